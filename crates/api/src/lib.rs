@@ -1,0 +1,1 @@
+//! The public client API: its JSON types and a client.

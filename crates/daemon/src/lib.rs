@@ -1,0 +1,1 @@
+//! The per-host daemon: drives the protocol with real sockets and disks.

@@ -1,0 +1,1 @@
+//! A user-space network with rate-limited links and finite queues.

@@ -1,0 +1,1 @@
+//! Local clusters, replay and benchmarks, as clients of the public API.

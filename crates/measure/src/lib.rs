@@ -1,0 +1,1 @@
+//! Workloads, reports and history checkers, shared by real and simulated runs.

@@ -1,0 +1,56 @@
+//! Names and units that every layer shares.
+
+use serde::{Deserialize, Serialize};
+
+/// A host's number in the cluster's host list.
+pub type HostId = u16;
+
+/// A span of time, or an instant on one host's monotonic clock.
+pub type Nanos = u64;
+pub const MICROSECOND: Nanos = 1_000;
+pub const MILLISECOND: Nanos = 1_000_000;
+pub const SECOND: Nanos = 1_000_000_000;
+
+/// The client's name for a coflow: a version 7 UUID, which starts with its creation time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CoflowId(pub [u8; 16]);
+
+impl CoflowId {
+    /// Creation time, in milliseconds since the Unix epoch.
+    pub fn created_ms(self) -> u64 {
+        (u128::from_be_bytes(self.0) >> 80) as u64
+    }
+}
+
+/// A coflow's place in arrival order, issued once by the host that admits it. It also names the
+/// coflow's bytes on the wire and on disk, so those of an admission that lost a race never count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket {
+    /// The admitting host's hybrid logical clock, in microseconds since the Unix epoch.
+    pub micros: u64,
+    pub host: HostId,
+    /// Random, so that a host whose disk and clock both went back cannot repeat a ticket.
+    pub salt: u32,
+}
+
+/// A flow within its coflow: the batch that added it, and its position in that batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FlowId {
+    pub batch: u32,
+    pub index: u32,
+}
+
+/// A flow within the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FlowKey {
+    pub ticket: Ticket,
+    pub flow: FlowId,
+}
+
+/// What the sender found when it opened a flow's source. A resumed flow must find the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FlowMeta {
+    pub length: u64,
+    /// A fingerprint of the source files, which changes if they do.
+    pub stamp: u64,
+}

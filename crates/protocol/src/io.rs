@@ -1,0 +1,122 @@
+//! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
+
+use crate::manifest::Source;
+use crate::request::{RequestId, Response};
+use crate::transport::DataHeader;
+use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
+
+/// Bytes that the driver adds to each datagram to address and seal it.
+pub const ENVELOPE_BYTES: usize = 32;
+
+/// The first byte of every unsealed datagram.
+pub mod kind {
+    /// A [`DataHeader`](crate::transport::DataHeader), then flow bytes.
+    pub const DATA: u8 = 1;
+    /// Offers, credit and acknowledgements.
+    pub const CREDIT: u8 = 2;
+    /// Admission, verdicts and liveness.
+    pub const CONTROL: u8 = 3;
+}
+
+/// Something to send. A host also sends to itself: the driver hands that back without a link.
+#[derive(Debug)]
+pub enum Transmit {
+    /// One datagram, for the peer's `handle_datagram`.
+    Datagram {
+        to: HostId,
+        bytes: Vec<u8>,
+    },
+    Data(Burst),
+}
+
+/// A run of one flow's bytes. The driver reads them and cuts them into datagrams, each led by
+/// `header` with its offset advanced.
+#[derive(Clone, Copy, Debug)]
+pub struct Burst {
+    pub to: HostId,
+    pub header: DataHeader,
+    pub source: SourceRef,
+    pub length: u32,
+}
+
+/// One receiver's part of an opened source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SourceRef {
+    pub token: u64,
+    pub part: u32,
+}
+
+/// Received bytes to append to the log. Pieces of a flow come in any order, and overlap only
+/// those of an earlier boot. An empty flow is one empty piece. Once it is synced, the driver
+/// passes it to `handle_saved`; it may first join adjacent pieces of a flow by adding lengths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub key: FlowKey,
+    pub meta: FlowMeta,
+    pub offset: u64,
+    pub length: u32,
+    /// The protocol's own name for the flow.
+    pub handle: u64,
+}
+
+/// Work for the driver. Disk operations take effect in the order given.
+#[derive(Debug)]
+pub enum Output {
+    /// Set or delete a record. With a token, call `handle_persisted` once it is synced.
+    Persist {
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+        token: Option<u64>,
+    },
+    /// Append an empty flow's only piece.
+    AppendEmpty(Piece),
+    /// Delete one flow's stored bytes.
+    DiscardFlow(FlowKey),
+    /// Delete all of a coflow's stored bytes.
+    Discard(Ticket),
+    /// Check and measure a source for `parts` receivers, then call `handle_source`. If it is
+    /// `late`, first wait for it to exist.
+    OpenSource {
+        token: u64,
+        ticket: Ticket,
+        source: Source,
+        parts: u32,
+        late: bool,
+    },
+    CloseSource {
+        token: u64,
+    },
+    Reply {
+        id: RequestId,
+        response: Response,
+    },
+}
+
+/// An opened source.
+#[derive(Clone, Debug)]
+pub struct SourceInfo {
+    /// Bytes for each receiver.
+    pub lengths: Vec<u64>,
+    pub stamp: u64,
+}
+
+/// What a host starts from. After a failed write or sync the driver drops its `Host`, recovers
+/// the disk, and boots a new one.
+#[derive(Debug, Default)]
+pub struct Boot {
+    pub now: Nanos,
+    pub unix_nanos: u64,
+    /// Random, and new at every boot.
+    pub seed: u64,
+    pub records: Vec<(Vec<u8>, Vec<u8>)>,
+    pub flows: Vec<StoredFlow>,
+}
+
+/// A flow found on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredFlow {
+    pub key: FlowKey,
+    pub meta: FlowMeta,
+    /// Synced bytes from the start, with no gap.
+    pub durable: u64,
+}

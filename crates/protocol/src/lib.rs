@@ -1,0 +1,16 @@
+//! Tagflow's protocol, as state machines. This crate opens no socket or file, reads no clock and
+//! starts no thread: the daemon and the simulator both drive it through [`Host`].
+//!
+//! It has two halves. [`transport`] moves bytes in rank order and forgets everything in a crash.
+//! [`control`] decides what is to be moved and what became of it, and keeps that on disk.
+
+pub mod control;
+mod host;
+mod ids;
+pub mod io;
+pub mod manifest;
+pub mod request;
+pub mod transport;
+
+pub use host::{Config, Host};
+pub use ids::*;

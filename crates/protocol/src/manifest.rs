@@ -1,0 +1,58 @@
+//! What a client asks to have moved.
+
+use serde::{Deserialize, Serialize};
+
+use crate::HostId;
+
+/// Flows that join a coflow together. They are numbered from 0: group by group, and within a
+/// group as `sender * receivers.len() + receiver`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    pub groups: Vec<Group>,
+}
+
+/// One flow from each sender to each receiver. A lone flow is a group of one by one. In this form
+/// a shuffle's manifest grows with its hosts, not with its flows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    pub senders: Vec<Sender>,
+    pub receivers: Vec<Receiver>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sender {
+    pub host: HostId,
+    pub source: Source,
+    /// The source does not exist yet, and its flows start when it appears.
+    pub late: bool,
+    /// Declared total of this entry's flows.
+    pub bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receiver {
+    pub host: HostId,
+    /// Declared total of this entry's flows.
+    pub bytes: Option<u64>,
+}
+
+/// Where a sender's bytes are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// Every receiver gets these extents, joined.
+    Extents {
+        extents: Vec<Extent>,
+        crc32c: Option<u32>,
+    },
+    /// Receiver `r` gets the bytes of `path` between entries `r` and `r + 1` of the `index` file,
+    /// which holds big-endian 64-bit offsets.
+    Partitioned { path: String, index: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    pub path: String,
+    pub offset: u64,
+    /// `None` runs to the end of the file.
+    pub length: Option<u64>,
+}

@@ -1,0 +1,138 @@
+//! Client calls and their answers, apart from HTTP. Every call is safe to repeat at any host.
+
+use serde::{Deserialize, Serialize};
+
+use crate::manifest::Batch;
+use crate::{CoflowId, FlowId, FlowKey, HostId, Ticket};
+
+/// The driver's name for a call in progress.
+pub type RequestId = u64;
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    pub coflow: CoflowId,
+    pub caller: Caller,
+    pub call: Call,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Caller {
+    pub tenant: String,
+    /// A digest of the application's secret. Only the key that made a coflow may use it.
+    pub key: [u8; 16],
+    /// An operator may use any coflow.
+    pub operator: bool,
+}
+
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// Admit a coflow: sealed with `whole` as batch 0, or else open.
+    Submit {
+        whole: Option<Batch>,
+        estimate: Option<Estimate>,
+        lease_ms: Option<u64>,
+    },
+    Add {
+        number: u32,
+        batch: Batch,
+    },
+    Seal,
+    /// Answered at once. Like every call by the owner, it renews the lease.
+    Status,
+    /// Answered when there is a verdict.
+    Wait,
+    Cancel,
+    /// Cancel if undecided, and free the coflow's bytes everywhere.
+    Release,
+    /// Answered when this host has saved the flow, which it fetches again if it has lost it.
+    Locate {
+        flow: FlowId,
+    },
+}
+
+/// A client's guess at the size of a coflow whose flows it cannot list yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Estimate {
+    pub total_bytes: u64,
+    /// The most that one host sends or receives.
+    pub bottleneck_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Response {
+    Status(Status),
+    Located { key: FlowKey, length: u64 },
+    Error(Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub ticket: Ticket,
+    pub sealed: bool,
+    pub verdict: Option<Verdict>,
+    pub released: bool,
+    pub flows: u64,
+    pub flows_saved: u64,
+    /// The declared total, if there is one.
+    pub bytes: Option<u64>,
+    pub bytes_saved: u64,
+    /// Some of the hosts that the coflow is waiting for.
+    pub holdups: Vec<(HostId, Holdup)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holdup {
+    Silent,
+    LateSource,
+    SlowDisk,
+    /// The host is serving a better-ranked coflow.
+    Behind(CoflowId),
+    Transferring,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Complete,
+    Failed(Error),
+}
+
+/// Why a call was refused or a coflow failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: Code,
+    pub message: String,
+    /// The host at fault, if one is.
+    pub host: Option<HostId>,
+    pub retry_after_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Code {
+    BadManifest,
+    TooLarge,
+    NotFound,
+    /// The ID is older than any record that is still kept.
+    Expired,
+    Forbidden,
+    /// The ID or batch number is already in use with other contents.
+    Conflict,
+    Sealed,
+    Overloaded,
+    NoSpace,
+    OverQuota,
+    Draining,
+    /// Too few keepers answer. The call may or may not have taken effect.
+    Unavailable,
+    /// The flow is saved on another host.
+    WrongHost,
+    SourceMissing,
+    SourceChanged,
+    SourceForbidden,
+    HostLost,
+    /// No copy of the flow is left.
+    DataLost,
+    Cancelled,
+    LeaseExpired,
+    Released,
+}

@@ -1,0 +1,1 @@
+//! The checksummed segment log, with group commit and recovery.

@@ -1,0 +1,3 @@
+//! The `tagflow` command. Each subcommand lives in its own module.
+
+fn main() {}
