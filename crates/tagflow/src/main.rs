@@ -1,3 +1,49 @@
-//! The `tagflow` command. Each subcommand lives in its own module.
+//! The `tagflow` command. Each subcommand lives in its own module, which has a clap `Args` struct
+//! and `pub fn run(args: Args) -> anyhow::Result<()>`.
 
-fn main() {}
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Declares the subcommands. A line's doc comment is its help.
+macro_rules! subcommands {
+    ($($(#[$help:meta])* $name:ident => $($module:ident)::+,)*) => {
+        #[derive(clap::Subcommand)]
+        enum Command {
+            $($(#[$help])* $name(Box<$($module)::+::Args>),)*
+        }
+
+        impl Command {
+            fn run(self) -> anyhow::Result<()> {
+                match self {
+                    $(Self::$name(args) => $($module)::+::run(*args),)*
+                }
+            }
+        }
+    };
+}
+
+mod new_id;
+
+subcommands! {
+    /// Print a new coflow ID
+    NewId => new_id,
+}
+
+/// Moves shuffle stages between hosts, in an order that makes them finish sooner.
+#[derive(Parser)]
+#[command(name = "tagflow", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! `tagflow new-id`: makes an ID ahead of a submission, so that a script can repeat it safely.
+
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_: Args) -> anyhow::Result<()> {
+    println!("{}", uuid::Uuid::now_v7());
+    Ok(())
+}
