@@ -83,6 +83,27 @@ impl Host {
     pub fn next_deadline(&self) -> Option<Nanos> {
         todo!()
     }
+    /// Takes up a new host list, in ascending order. Change it on every host, and wait until
+    /// `handovers_left` is 0 on all of them before the next change.
+    pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) {
+        todo!()
+    }
+    /// Takes up new limits, deadlines and quotas.
+    pub fn set_limits(&mut self, config: control::Config) {
+        todo!()
+    }
+    /// A draining host refuses to send or receive for new coflows. This survives a restart. The
+    /// host can leave the list once `coflows_joined` is 0.
+    pub fn set_draining(&mut self, draining: bool) {
+        todo!()
+    }
+    pub fn stats(&self) -> control::Stats {
+        todo!()
+    }
+    /// The ID of a coflow that this host sends or receives for.
+    pub fn coflow_of(&self, ticket: crate::Ticket) -> Option<crate::CoflowId> {
+        todo!()
+    }
     /// Counters and queues, for metrics.
     pub fn transport(&self) -> &Transport {
         &self.transport

@@ -1,5 +1,5 @@
 //! Admission, verdicts, liveness and recovery.
 
-/// Limits and deadlines.
-#[derive(Clone, Debug, Default)]
-pub struct Config {}
+mod config;
+
+pub use config::{Config, Quota, Stats};

@@ -1,0 +1,84 @@
+//! Limits, deadlines and counters.
+
+use std::collections::BTreeMap;
+
+use crate::{Nanos, SECOND};
+
+/// Limits and deadlines. Every host of a cluster should have the same deadlines.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Config {
+    /// How long a host may be silent before the coflows that wait for it fail.
+    pub host_timeout: Nanos,
+    /// How long a call tries to reach a quorum of keepers before it answers `Unavailable`.
+    pub call_timeout: Nanos,
+    /// How long a coflow outlives its owner's last call, unless the owner asks for another lease.
+    pub lease: Nanos,
+    /// The longest lease that an owner may ask for.
+    pub max_lease: Nanos,
+    /// How long after its ID was made a released coflow's verdict can still be asked for. Older
+    /// IDs cannot be submitted.
+    pub retention: Nanos,
+    /// The most unreleased coflows that a host takes part in, and the most that it keeps.
+    pub max_coflows: usize,
+    /// The most flows of unreleased coflows that a host sends or receives.
+    pub max_host_flows: u64,
+    /// The most calls in progress at a host.
+    pub max_calls: usize,
+    /// The quota of a tenant that `quotas` does not name.
+    pub default_quota: Quota,
+    pub quotas: BTreeMap<String, Quota>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            host_timeout: 60 * SECOND,
+            call_timeout: 20 * SECOND,
+            lease: 600 * SECOND,
+            max_lease: 86_400 * SECOND,
+            retention: 3_600 * SECOND,
+            max_coflows: 100_000,
+            max_host_flows: 2_000_000,
+            max_calls: 100_000,
+            default_quota: Quota::default(),
+            quotas: BTreeMap::new(),
+        }
+    }
+}
+
+/// What one tenant may hold on one host. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Quota {
+    /// Received or reserved bytes of unreleased coflows.
+    pub bytes: Option<u64>,
+    /// Unreleased coflows that the host takes part in.
+    pub coflows: Option<u64>,
+}
+
+/// The control plane's gauges and counters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Unreleased coflows that this host sends or receives for.
+    pub coflows_joined: u64,
+    /// Registers that this host keeps, released ones included.
+    pub coflows_kept: u64,
+    /// Unreleased coflows that this host is steward of.
+    pub coflows_stewarded: u64,
+    /// Registers that this host must pass on because the host list changed or it is draining.
+    pub handovers_left: u64,
+    pub calls_in_progress: u64,
+    /// Disk space promised to coflows and not yet written.
+    pub bytes_reserved: u64,
+    /// Peers that this host is waiting for and that do not answer.
+    pub peers_silent: u64,
+    pub draining: bool,
+    /// Admissions and verdicts that this host decided, and calls that it refused.
+    pub admitted: u64,
+    pub completed: u64,
+    pub failed: u64,
+    pub refused: u64,
+    /// Control datagrams, envelope included.
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub retransmits: u64,
+}
