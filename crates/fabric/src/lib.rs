@@ -1,1 +1,6 @@
-//! A user-space network with rate-limited links and finite queues.
+//! A user-space network with rate-limited links and finite queues. It routes on two host numbers
+//! and knows nothing of coflows or ranks.
+//!
+//! [`model`] touches no socket or clock, and the simulator runs it on virtual time.
+
+pub mod model;
