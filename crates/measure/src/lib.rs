@@ -1,1 +1,3 @@
 //! Workloads, reports and history checkers, shared by real and simulated runs.
+
+pub mod history;

@@ -1,0 +1,371 @@
+//! One checker for each promise. They read the history and nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cause, Coflow, Content, Disk, Event, Fault, Flow, History, Host, Outcome};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    /// Each flow's bytes arrive exactly once, and in order.
+    P1,
+    /// Complete means every flow is saved, and there is one verdict.
+    P2,
+    /// A restart loses and repeats nothing that was acknowledged.
+    P3,
+    /// Every coflow is refused, or comes to an end.
+    P4,
+    /// A fault costs time, never a right answer.
+    P5,
+    /// Hosts keep nothing of coflows that have gone.
+    Baseline,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub at_ms: f64,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (promise, at_ms, detail) = (self.promise, self.at_ms, &self.detail);
+        write!(f, "{promise:?} broken at {at_ms:.3} ms: {detail}")
+    }
+}
+
+/// When each breach was seen, and what it was.
+type Breaches = Vec<(f64, String)>;
+
+/// Every broken promise in the history of a run that has healed and ended, earliest first.
+pub fn check(history: &History) -> Vec<Violation> {
+    let found = [
+        (Promise::P1, right_bytes(history)),
+        (Promise::P2, one_true_verdict(history)),
+        (Promise::P3, resumes(history)),
+        (Promise::P4, everything_ends(history)),
+        (Promise::P5, right_answers(history)),
+        (Promise::Baseline, leftovers(history)),
+    ];
+    let mut violations = Vec::new();
+    for (promise, breaches) in found {
+        violations.extend(breaches.into_iter().map(|(at_ms, detail)| Violation {
+            promise,
+            at_ms,
+            detail,
+        }));
+    }
+    violations.sort_by(|a, b| a.at_ms.total_cmp(&b.at_ms));
+    violations
+}
+
+/// Every read gives one whole version of the source, the same each time, and every stored piece
+/// lands where it came from.
+fn right_bytes(history: &History) -> Breaches {
+    let mut breaches = Breaches::new();
+    let mut versions = BTreeMap::<Flow, Vec<Content>>::new();
+    let mut complete = BTreeSet::new();
+    for (at, event) in history.events() {
+        match event {
+            Event::Written { flow, content, .. } => {
+                versions.entry(*flow).or_default().push(*content);
+            }
+            Event::Verdict {
+                coflow,
+                outcome: Outcome::Complete,
+                ..
+            } => _ = complete.insert(*coflow),
+            Event::Read {
+                flow,
+                result: Ok(content),
+            } => {
+                let sent = versions.entry(*flow).or_default();
+                if !sent.contains(content) {
+                    breaches.push((at, format!("{flow:?} read as {content:?}, not {sent:?}")));
+                } else if complete.contains(&flow.coflow) {
+                    sent.retain(|version| version == content);
+                }
+            }
+            Event::Stored {
+                flow,
+                offset,
+                source,
+                source_offset,
+                ..
+            } if (flow, offset) != (source, source_offset) => {
+                let detail = format!("{flow:?} at {offset} got {source:?} at {source_offset}");
+                breaches.push((at, detail));
+            }
+            _ => {}
+        }
+    }
+    let twice = stored_twice(history).into_iter();
+    breaches.extend(twice.filter_map(|(breach, before_boot)| (!before_boot).then_some(breach)));
+    breaches
+}
+
+/// Pieces that overlap bytes the receiver holds, and whether it had those before it last started.
+fn stored_twice(history: &History) -> Vec<((f64, String), bool)> {
+    let mut found = Vec::new();
+    let mut receivers = BTreeMap::new();
+    let mut held = BTreeMap::<Flow, Vec<(u64, u64, bool)>>::new();
+    for (at, event) in history.events() {
+        match event {
+            Event::Written { flow, to, .. } => _ = receivers.insert(*flow, *to),
+            Event::Discarded { flow } => _ = held.remove(flow),
+            Event::Booted { host, held: found } => {
+                held.retain(|flow, _| receivers.get(flow) != Some(host));
+                held.extend(
+                    found
+                        .iter()
+                        .map(|&(flow, end)| (flow, vec![(0, end, true)])),
+                );
+            }
+            &Event::Stored {
+                flow,
+                offset,
+                length,
+                ..
+            } => {
+                let ranges = held.entry(flow).or_default();
+                let end = offset + length;
+                if let Some(old) = ranges.iter().find(|old| old.0 < end && offset < old.1) {
+                    let detail =
+                        format!("{flow:?} stored {offset}..{end} over {}..{}", old.0, old.1);
+                    found.push(((at, detail), old.2));
+                }
+                ranges.push((offset, end, false));
+            }
+            _ => {}
+        }
+    }
+    found
+}
+
+/// No coflow is both complete and failed, and none is complete before all its flows are synced.
+fn one_true_verdict(history: &History) -> Breaches {
+    let mut breaches = Breaches::new();
+    let mut added = BTreeSet::new();
+    let mut flows = BTreeMap::<Coflow, BTreeSet<Flow>>::new();
+    for (_, event) in history.events() {
+        match event {
+            Event::Added { coflow, batch } => _ = added.insert((*coflow, *batch)),
+            Event::Written { flow, .. } => _ = flows.entry(flow.coflow).or_default().insert(*flow),
+            _ => {}
+        }
+    }
+    let mut synced = BTreeSet::new();
+    let mut verdicts = BTreeMap::new();
+    for (at, event) in history.events() {
+        match event {
+            Event::Synced { flow } => _ = synced.insert(*flow),
+            Event::Verdict {
+                coflow,
+                host,
+                outcome,
+            } => match verdicts.insert(*coflow, outcome) {
+                Some(earlier) if earlier != outcome => {
+                    let detail = format!("host {host} calls coflow {coflow} {outcome:?}");
+                    breaches.push((at, format!("{detail}, after {earlier:?}")));
+                }
+                None if history.inside && *outcome == Outcome::Complete => {
+                    let unsaved = flows.get(coflow).into_iter().flatten().find(|flow| {
+                        added.contains(&(flow.coflow, flow.batch)) && !synced.contains(*flow)
+                    });
+                    let detail = |flow| format!("host {host} says complete with {flow:?} unsynced");
+                    breaches.extend(unsaved.map(|flow| (at, detail(flow))));
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+    breaches
+}
+
+/// A restarted receiver carries on from what it synced, and a complete coflow can be read until
+/// its client leaves, unless both copies of a flow were destroyed.
+fn resumes(history: &History) -> Breaches {
+    let twice = stored_twice(history).into_iter();
+    let mut breaches: Breaches = twice
+        .filter_map(|(b, before)| before.then_some(b))
+        .collect();
+    let mut receivers = BTreeMap::new();
+    let mut complete = BTreeSet::new();
+    let mut excuses = Excuses::new(history);
+    for (at, event) in history.events() {
+        excuses.note(at, event);
+        match event {
+            Event::Written { flow, from, to, .. } => _ = receivers.insert(*flow, (*from, *to)),
+            Event::Verdict {
+                coflow,
+                outcome: Outcome::Complete,
+                ..
+            } => _ = complete.insert(*coflow),
+            Event::Read {
+                flow,
+                result: Err(cause),
+            } if complete.contains(&flow.coflow) && !excuses.left.contains(&flow.coflow) => {
+                let excused = receivers.get(flow).is_some_and(|&(from, to)| {
+                    let no_source = excuses.spoiled.contains(&flow.coflow)
+                        || excuses.out_of_reach(at, Some(from));
+                    excuses.forgetful.contains(&to) && no_source
+                });
+                let lapsed = *cause == Cause::LeaseExpired && excuses.out_of_reach(at, None);
+                if !excused && !lapsed {
+                    breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
+                }
+            }
+            _ => {}
+        }
+    }
+    breaches
+}
+
+/// Every coflow whose client stayed was refused or got a verdict.
+fn everything_ends(history: &History) -> Breaches {
+    let mut open = BTreeMap::new();
+    for (at, event) in history.events() {
+        match event {
+            Event::Submitted { coflow } => _ = open.insert(*coflow, at),
+            Event::Refused { coflow, .. }
+            | Event::Verdict { coflow, .. }
+            | Event::Leaving { coflow } => _ = open.remove(coflow),
+            _ => {}
+        }
+    }
+    let end = history.entries.last().map_or(0.0, |entry| entry.at_ms);
+    let detail = |(coflow, at)| format!("coflow {coflow}, submitted at {at:.3} ms, never ended");
+    open.into_iter().map(|open| (end, detail(open))).collect()
+}
+
+/// No host forgets an admission or names a second ticket, and no coflow fails for a cause that
+/// did not occur.
+fn right_answers(history: &History) -> Breaches {
+    let mut breaches = Breaches::new();
+    let mut tickets = BTreeMap::new();
+    let mut decided = BTreeSet::new();
+    let mut excuses = Excuses::new(history);
+    for (at, event) in history.events() {
+        excuses.note(at, event);
+        match event {
+            Event::Admitted {
+                coflow,
+                host,
+                ticket,
+            } => {
+                let first = *tickets.entry(*coflow).or_insert(ticket);
+                if first != ticket {
+                    let detail = format!("host {host} gives coflow {coflow} ticket {ticket}");
+                    breaches.push((at, format!("{detail}, after {first}")));
+                }
+            }
+            Event::Denied { coflow, host } if tickets.contains_key(coflow) => {
+                breaches.push((at, format!("host {host} denies admitted coflow {coflow}")));
+            }
+            Event::Verdict {
+                coflow,
+                outcome: Outcome::Failed(cause),
+                ..
+            } if decided.insert(*coflow) && !excuses.explain(at, *coflow, cause) => {
+                breaches.push((
+                    at,
+                    format!("coflow {coflow} failed, wrongly, with {cause:?}"),
+                ));
+            }
+            _ => {}
+        }
+    }
+    breaches
+}
+
+fn leftovers(history: &History) -> Breaches {
+    let leftover = |(at, event): (f64, &Event)| match event {
+        Event::Leftover { host, what } => Some((at, format!("host {host} still holds {what}"))),
+        _ => None,
+    };
+    history.events().filter_map(leftover).collect()
+}
+
+/// What has happened so far that could rightly make something fail.
+#[derive(Default)]
+struct Excuses {
+    patience_ms: f64,
+    cancelled: BTreeSet<Coflow>,
+    left: BTreeSet<Coflow>,
+    spoiled: BTreeSet<Coflow>,
+    forgetful: BTreeSet<Host>,
+    disk_filled: bool,
+    /// Spans in which a host, or with `None` the network, was disturbed.
+    outages: Vec<(Option<Host>, f64, Option<f64>)>,
+}
+
+impl Excuses {
+    fn new(history: &History) -> Self {
+        Self {
+            patience_ms: history.patience_ms,
+            ..Self::default()
+        }
+    }
+
+    fn note(&mut self, at: f64, event: &Event) {
+        match event {
+            Event::Cancelling { coflow } => _ = self.cancelled.insert(*coflow),
+            Event::Leaving { coflow } => _ = self.left.insert(*coflow),
+            Event::SourceSpoiled { coflow } => _ = self.spoiled.insert(*coflow),
+            Event::Fault(fault) => match *fault {
+                Fault::Crash(host) | Fault::Pause(host) => {
+                    self.outages.push((Some(host), at, None))
+                }
+                Fault::FillDisk(host) => {
+                    self.disk_filled = true;
+                    self.outages.push((Some(host), at, None));
+                }
+                Fault::Partition { .. } => self.outages.push((None, at, None)),
+                Fault::Restart(host, disk) => {
+                    self.forgetful
+                        .extend((disk != Disk::Intact).then_some(host));
+                    self.mend(Some(host), at);
+                }
+                Fault::Resume(host) | Fault::FreeDisk(host) => self.mend(Some(host), at),
+                Fault::Reconnect => self.mend(None, at),
+                _ => {}
+            },
+            _ => {}
+        }
+    }
+
+    fn mend(&mut self, host: Option<Host>, at: f64) {
+        let open = self
+            .outages
+            .iter_mut()
+            .find(|o| o.0 == host && o.2.is_none());
+        if let Some(outage) = open {
+            outage.2 = Some(at);
+        }
+    }
+
+    /// Whether the host, or with `None` anything, has been out of reach for long in all.
+    fn out_of_reach(&self, now: f64, host: Option<Host>) -> bool {
+        let outages = self.outages.iter();
+        let felt = outages.filter(|o| host.is_none() || o.0.is_none() || o.0 == host);
+        let total: f64 = felt.map(|o| o.2.unwrap_or(now) - o.1).sum();
+        total > self.patience_ms
+    }
+
+    fn explain(&self, now: f64, coflow: Coflow, cause: &Cause) -> bool {
+        let left = self.left.contains(&coflow);
+        match *cause {
+            Cause::HostLost(host) => self.out_of_reach(now, host),
+            Cause::Source => self.spoiled.contains(&coflow),
+            Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
+            Cause::NoSpace => self.disk_filled,
+            Cause::Withdrawn => left || self.cancelled.contains(&coflow),
+            Cause::LeaseExpired => left || self.out_of_reach(now, None),
+            Cause::Other(_) => false,
+        }
+    }
+}
