@@ -1,3 +1,6 @@
 //! Workloads, reports and history checkers, shared by real and simulated runs.
 
 pub mod history;
+
+pub mod report;
+pub mod workload;
