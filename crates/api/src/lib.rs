@@ -1,1 +1,35 @@
-//! The public client API: its JSON types and a client.
+//! Tagflow's public HTTP API: its JSON types, and a [`Client`] for it. The daemon's OpenAPI
+//! description is generated from the same types. `docs/api.md` is the manual.
+
+mod client;
+mod error;
+pub mod frame;
+mod host;
+pub mod limits;
+mod manifest;
+mod read;
+mod status;
+
+pub use client::{Client, Endpoint};
+pub use error::{Code, Error, Problem};
+pub use host::*;
+pub use manifest::*;
+pub use read::{FlowReader, FlowsReader};
+pub use status::*;
+
+/// A coflow's name: a version 7 UUID made by the client, so that any call can be repeated.
+pub type CoflowId = uuid::Uuid;
+
+/// A host's number in the cluster's host list.
+pub type HostId = u16;
+
+/// The header that carries an application's secret.
+pub const KEY_HEADER: &str = "tagflow-key";
+
+/// Where a packaged daemon listens.
+pub const DEFAULT_SOCKET: &str = "/run/tagflow/api.sock";
+
+/// Makes the ID for a new coflow.
+pub fn new_id() -> CoflowId {
+    CoflowId::now_v7()
+}

@@ -1,0 +1,338 @@
+//! An async client for one daemon.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use reqwest::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::read::Body;
+use crate::*;
+
+/// Short enough to renew any sensible lease, since each poll is a call by the owner.
+const POLL: Duration = Duration::from_secs(5);
+
+/// Where a daemon listens.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Endpoint {
+    Unix(PathBuf),
+    /// `host:port`.
+    Tcp(String),
+}
+
+impl Endpoint {
+    pub(crate) fn unreachable(&self, mut error: &dyn std::error::Error) -> Error {
+        while let Some(source) = error.source() {
+            error = source;
+        }
+        Error::Unreachable {
+            endpoint: self.to_string(),
+            cause: error.to_string(),
+        }
+    }
+}
+
+/// Parses `http://host:port`, or else a socket's path.
+impl FromStr for Endpoint {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        Ok(match text.strip_prefix("http://") {
+            Some(address) => Self::Tcp(address.trim_end_matches('/').into()),
+            None => Self::Unix(text.into()),
+        })
+    }
+}
+
+impl fmt::Display for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Unix(path) => path.display().fmt(f),
+            Self::Tcp(address) => write!(f, "http://{address}"),
+        }
+    }
+}
+
+/// Making a client opens nothing, and clones share their connections, so one process can hold
+/// thousands. Calls need a Tokio runtime with I/O and time enabled.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    endpoint: Endpoint,
+    key: Option<String>,
+    token: Option<String>,
+    patience: Duration,
+}
+
+impl Client {
+    pub fn new(endpoint: Endpoint) -> Self {
+        let mut http = reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(Duration::from_secs(10))
+            .pool_max_idle_per_host(2)
+            .pool_idle_timeout(Duration::from_secs(10));
+        if let Endpoint::Unix(path) = &endpoint {
+            http = http.unix_socket(path.as_path());
+        }
+        let http = http
+            .build()
+            .expect("a client without TLS needs no resources");
+        Self {
+            http,
+            endpoint,
+            key: None,
+            token: None,
+            patience: Duration::ZERO,
+        }
+    }
+
+    pub fn unix(socket: impl Into<PathBuf>) -> Self {
+        Self::new(Endpoint::Unix(socket.into()))
+    }
+
+    /// Sets the application's secret. Only the key that made a coflow may use it.
+    pub fn with_key(mut self, key: impl Into<String>) -> Self {
+        self.key = Some(key.into());
+        self
+    }
+
+    /// Sets the bearer token, which TCP needs.
+    pub fn with_token(mut self, token: impl Into<String>) -> Self {
+        self.token = Some(token.into());
+        self
+    }
+
+    /// Repeats a call that fails [transiently](Error::is_transient) for this long, which rides out
+    /// a restart. By default nothing is repeated. A stream that breaks is never resumed.
+    pub fn with_patience(mut self, patience: Duration) -> Self {
+        self.patience = patience;
+        self
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Admits a coflow, whole or open.
+    pub async fn submit(&self, id: CoflowId, submission: &Submission) -> Result<Status, Error> {
+        self.call(Method::PUT, &format!("/v1/coflows/{id}"), json(submission))
+            .await
+    }
+
+    /// Adds a batch to an open coflow, under a number of the caller's choosing.
+    pub async fn add(&self, id: CoflowId, number: u32, batch: &Batch) -> Result<Status, Error> {
+        self.call(
+            Method::PUT,
+            &format!("/v1/coflows/{id}/batches/{number}"),
+            json(batch),
+        )
+        .await
+    }
+
+    pub async fn seal(&self, id: CoflowId) -> Result<Status, Error> {
+        self.call(Method::POST, &format!("/v1/coflows/{id}/seal"), None)
+            .await
+    }
+
+    pub async fn status(&self, id: CoflowId) -> Result<Status, Error> {
+        self.call(Method::GET, &format!("/v1/coflows/{id}"), None)
+            .await
+    }
+
+    /// The verdict as soon as there is one, or else the progress after `limit`. Call it in a loop
+    /// to watch a coflow.
+    pub async fn poll(&self, id: CoflowId, limit: Duration) -> Result<Status, Error> {
+        let path = format!("/v1/coflows/{id}?wait_ms={}", limit.as_millis());
+        self.call(Method::GET, &path, None).await
+    }
+
+    /// Waits for the verdict. A failed coflow is `Ok`, with [`State::Failed`].
+    pub async fn wait(&self, id: CoflowId) -> Result<Status, Error> {
+        loop {
+            let status = self.poll(id, POLL).await?;
+            if status.state.is_verdict() {
+                return Ok(status);
+            }
+        }
+    }
+
+    /// Fails the coflow, unless it already has a verdict. Returns the verdict that stands.
+    pub async fn cancel(&self, id: CoflowId) -> Result<Status, Error> {
+        self.call(Method::POST, &format!("/v1/coflows/{id}/cancel"), None)
+            .await
+    }
+
+    /// Cancels the coflow if it is undecided, and frees its bytes on every host.
+    pub async fn release(&self, id: CoflowId) -> Result<Status, Error> {
+        self.call(Method::DELETE, &format!("/v1/coflows/{id}"), None)
+            .await
+    }
+
+    /// Tells this host, a sender, to look for late sources now.
+    pub async fn ready(&self, id: CoflowId) -> Result<(), Error> {
+        self.send(Method::POST, &format!("/v1/coflows/{id}/ready"), None)
+            .await
+            .map(drop)
+    }
+
+    /// Reads a flow that this host receives, waiting until it is saved.
+    pub async fn read(&self, id: CoflowId, flow: FlowId) -> Result<FlowReader, Error> {
+        self.read_from(id, flow, 0).await
+    }
+
+    pub async fn read_from(
+        &self,
+        id: CoflowId,
+        flow: FlowId,
+        offset: u64,
+    ) -> Result<FlowReader, Error> {
+        let path = format!(
+            "/v1/coflows/{id}/flows/{}/{}?offset={offset}",
+            flow.batch, flow.index
+        );
+        let response = self.send(Method::GET, &path, None).await?;
+        FlowReader::new(Body::new(response, self.endpoint.clone()))
+    }
+
+    /// Reads many flows that this host receives in one call, each once it is saved.
+    pub async fn read_many(&self, id: CoflowId, flows: &[FlowRange]) -> Result<FlowsReader, Error> {
+        let count = flows.iter().map(|range| u64::from(range.count)).sum();
+        let body = json(&ReadRequest {
+            flows: flows.to_vec(),
+        });
+        let response = self
+            .send(Method::POST, &format!("/v1/coflows/{id}/read"), body)
+            .await?;
+        Ok(FlowsReader::new(
+            Body::new(response, self.endpoint.clone()),
+            count,
+        ))
+    }
+
+    /// The host's settings and counters, without its queues.
+    pub async fn host(&self) -> Result<HostInfo, Error> {
+        self.host_with_queues(0).await
+    }
+
+    /// The same, with the first `entries` coflows of each queue.
+    pub async fn host_with_queues(&self, entries: usize) -> Result<HostInfo, Error> {
+        self.call(Method::GET, &format!("/v1/host?queue={entries}"), None)
+            .await
+    }
+
+    /// The cluster's host list.
+    pub async fn hosts(&self) -> Result<Vec<Peer>, Error> {
+        self.call(Method::GET, "/v1/hosts", None).await
+    }
+
+    /// Succeeds if the daemon has recovered its disk and is serving.
+    pub async fn health(&self) -> Result<(), Error> {
+        self.send(Method::GET, "/healthz", None).await.map(drop)
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<T, Error> {
+        let answer = self
+            .repeat(|| async {
+                let response = self.send_once(method.clone(), path, body.clone()).await?;
+                response
+                    .bytes()
+                    .await
+                    .map_err(|error| self.endpoint.unreachable(&error))
+            })
+            .await?;
+        serde_json::from_slice(&answer).map_err(|error| Error::Garbled(error.to_string()))
+    }
+
+    async fn send(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<reqwest::Response, Error> {
+        self.repeat(|| self.send_once(method.clone(), path, body.clone()))
+            .await
+    }
+
+    async fn repeat<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut first_failure = None;
+        let mut pause = Duration::from_millis(5);
+        loop {
+            match attempt().await {
+                Err(error)
+                    if error.is_transient()
+                        && first_failure.get_or_insert_with(Instant::now).elapsed()
+                            < self.patience => {}
+                outcome => return outcome,
+            }
+            tokio::time::sleep(pause).await;
+            pause = (pause * 2).min(Duration::from_millis(200));
+        }
+    }
+
+    async fn send_once(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Bytes>,
+    ) -> Result<reqwest::Response, Error> {
+        let authority = match &self.endpoint {
+            Endpoint::Unix(_) => "localhost",
+            Endpoint::Tcp(address) => address,
+        };
+        let mut request = self
+            .http
+            .request(method, format!("http://{authority}{path}"));
+        if let Some(key) = &self.key {
+            request = request.header(KEY_HEADER, key);
+        }
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        if let Some(body) = body {
+            request = request
+                .header("content-type", "application/json")
+                .body(body);
+        }
+        let response = request.send().await.map_err(|error| {
+            if error.is_builder() {
+                let message = "the address, key or token has characters that HTTP cannot carry";
+                return Problem::new(Code::BadRequest, message).into();
+            }
+            self.endpoint.unreachable(&error)
+        })?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = response
+            .bytes()
+            .await
+            .map_err(|error| self.endpoint.unreachable(&error))?;
+        Err(match serde_json::from_slice::<Problem>(&body) {
+            Ok(problem) => problem.into(),
+            Err(_) => Error::Garbled(format!("HTTP status {status} from {}", self.endpoint)),
+        })
+    }
+}
+
+fn json(body: &impl Serialize) -> Option<Bytes> {
+    Some(
+        serde_json::to_vec(body)
+            .expect("API types are plain JSON")
+            .into(),
+    )
+}

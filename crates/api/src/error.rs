@@ -1,0 +1,110 @@
+//! Why a call was refused, or did not get through.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::HostId;
+
+/// The body of every refusal, and the reason in a failed coflow's status.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub code: Code,
+    pub message: String,
+    /// The host at fault, if one is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u16>)]
+    pub host: Option<HostId>,
+    /// When it is worth trying again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u64>,
+}
+
+impl Problem {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self {
+            code,
+            message: message.into(),
+            host: None,
+            retry_after_ms: None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    BadRequest,
+    BadManifest,
+    TooLarge,
+    NotFound,
+    Expired,
+    Unauthorized,
+    Forbidden,
+    Conflict,
+    Sealed,
+    Overloaded,
+    NoSpace,
+    OverQuota,
+    Draining,
+    Unavailable,
+    WrongHost,
+    SourceMissing,
+    SourceChanged,
+    SourceForbidden,
+    HostLost,
+    DataLost,
+    Cancelled,
+    LeaseExpired,
+    Released,
+    /// A code from a later version.
+    #[serde(other)]
+    Unknown,
+}
+
+impl Code {
+    pub fn http_status(self) -> u16 {
+        use Code::*;
+        match self {
+            BadRequest | BadManifest => 400,
+            Unauthorized => 401,
+            Forbidden | SourceForbidden => 403,
+            NotFound => 404,
+            Conflict | Sealed | WrongHost | SourceMissing | SourceChanged | HostLost
+            | Cancelled => 409,
+            Expired | DataLost | LeaseExpired | Released => 410,
+            TooLarge => 413,
+            Overloaded | NoSpace | OverQuota => 429,
+            Unknown => 500,
+            Draining | Unavailable => 503,
+        }
+    }
+}
+
+/// What a [`Client`](crate::Client) call fails with.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The daemon answered, and said no.
+    #[error(transparent)]
+    Refused(#[from] Problem),
+    /// No whole answer came. The call may or may not have taken effect.
+    #[error("no answer from the daemon at {endpoint}: {cause}")]
+    Unreachable { endpoint: String, cause: String },
+    /// What answered does not speak this API.
+    #[error("unexpected answer: {0}")]
+    Garbled(String),
+}
+
+impl Error {
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Self::Refused(problem) => Some(problem.code),
+            _ => None,
+        }
+    }
+
+    /// Whether the outcome is unknown, so that the call should be repeated, here or at another host.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. }) || self.code() == Some(Code::Unavailable)
+    }
+}

@@ -1,0 +1,93 @@
+//! What a host says about itself.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{CoflowId, HostId, Ticket};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct HostInfo {
+    #[schema(value_type = u16)]
+    pub host: HostId,
+    pub version: String,
+    pub pid: u32,
+    /// Counters start from zero when this does.
+    pub uptime_ms: u64,
+    /// The host's wall clock, in microseconds since the Unix epoch.
+    pub clock_micros: u64,
+    pub policy: String,
+    pub link_bytes_per_s: u64,
+    pub datagram_bytes: u32,
+    /// The directories that sources must be under.
+    pub roots: Vec<String>,
+    /// The host takes part in no new coflow.
+    pub draining: bool,
+    /// Credit is being withheld because the disk is behind.
+    pub disk_bound: bool,
+    /// Coflows that this host sends, receives or keeps the verdict of.
+    pub live_coflows: u64,
+    pub stored_bytes: u64,
+    pub free_bytes: u64,
+    /// Limits of the machine that the daemon has met and is working around.
+    pub warnings: Vec<String>,
+    pub counters: Counters,
+    /// The best-ranked coflows with flows to send, in order.
+    pub uplink: Vec<Queued>,
+    /// The best-ranked coflows with flows to receive, in order.
+    pub downlink: Vec<Queued>,
+}
+
+/// Totals since the daemon started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Counters {
+    /// Flow bytes.
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    pub bytes_saved: u64,
+    pub bytes_lost: u64,
+    pub bytes_duplicate: u64,
+    /// UDP payload bytes of every kind.
+    pub wire_bytes_sent: u64,
+    pub wire_bytes_received: u64,
+    /// Credit, acks, manifests, verdicts, liveness, and the ID, rank and progress fields on data.
+    pub control_bytes_sent: u64,
+    pub control_bytes_received: u64,
+    /// Datagrams dropped as forged, replayed or malformed.
+    pub datagrams_rejected: u64,
+    pub grants: u64,
+    pub grants_returned: u64,
+    pub grants_lapsed: u64,
+    pub turns: u64,
+    /// Control bytes as a share of the link, in the worst direction and the worst 10 s.
+    pub control_share_max: f64,
+    /// The same for every byte that is not flow data.
+    pub overhead_share_max: f64,
+    /// The longest gap between durable advances of a coflow with data on offer to this host.
+    pub longest_wait_ms: f64,
+}
+
+/// One coflow's place in a link's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Queued {
+    #[schema(value_type = Option<uuid::Uuid>)]
+    pub coflow: Option<CoflowId>,
+    pub ticket: Ticket,
+    /// Lower goes first.
+    pub rank: u64,
+    pub flows: u32,
+    pub bytes_left: u64,
+    pub bytes_moved: u64,
+    /// Time since it was last served.
+    pub idle_ms: f64,
+}
+
+/// An entry of the cluster's host list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    #[schema(value_type = u16)]
+    pub host: HostId,
+    /// Its UDP address, as `ip:port`.
+    pub address: String,
+}

@@ -1,0 +1,13 @@
+//! The sizes past which the HTTP server refuses a call.
+
+/// The largest request body.
+pub const BODY_BYTES: usize = 128 << 20;
+
+/// The most flows in one read call.
+pub const READ_FLOWS: u64 = 1 << 20;
+
+/// The longest that one status call waits for a verdict. Longer waits are cut to this.
+pub const WAIT_MS: u64 = 600_000;
+
+/// The most coflows listed from each of a host's queues.
+pub const QUEUE_ENTRIES: usize = 1_000;

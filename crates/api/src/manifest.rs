@@ -1,0 +1,213 @@
+//! What a client asks to have moved.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::HostId;
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// A new coflow: either all of its flows, or `open` to add them later in batches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Submission {
+    #[serde(skip_serializing_if = "is_default")]
+    pub flows: Vec<Flow>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub shuffles: Vec<Shuffle>,
+    /// Flows come later, and the coflow cannot complete until it is sealed.
+    #[serde(skip_serializing_if = "is_default")]
+    pub open: bool,
+    #[serde(skip_serializing_if = "is_default")]
+    pub estimate: Option<Estimate>,
+    /// The coflow is released if its owner makes no call about it for this long.
+    #[serde(skip_serializing_if = "is_default")]
+    pub lease_ms: Option<u64>,
+}
+
+impl Submission {
+    /// A sealed coflow with `batch` as its batch 0.
+    pub fn whole(batch: Batch) -> Self {
+        let Batch { flows, shuffles } = batch;
+        Self {
+            flows,
+            shuffles,
+            ..Self::default()
+        }
+    }
+
+    pub fn open(estimate: Option<Estimate>) -> Self {
+        Self {
+            open: true,
+            estimate,
+            ..Self::default()
+        }
+    }
+}
+
+/// Flows that join a coflow together. They are numbered from 0: first `flows`, then each shuffle's
+/// as `sender * receivers + receiver`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Batch {
+    #[serde(skip_serializing_if = "is_default")]
+    pub flows: Vec<Flow>,
+    #[serde(skip_serializing_if = "is_default")]
+    pub shuffles: Vec<Shuffle>,
+}
+
+/// Bytes to move from one host to another: a whole file (`path`), or `extents`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Flow {
+    #[schema(value_type = u16, maximum = 65535)]
+    pub from: HostId,
+    #[schema(value_type = u16, maximum = 65535)]
+    pub to: HostId,
+    /// An absolute path on the sender, under one of its roots.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub path: Option<String>,
+    /// Parts of files, joined in this order.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub extents: Option<Vec<Extent>>,
+    /// The declared size, which sets the coflow's rank.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bytes: Option<u64>,
+    /// The source does not exist yet. The flow starts when it is renamed into place.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub late: bool,
+    /// The CRC-32C that the source's bytes must have.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub crc32c: Option<u32>,
+}
+
+impl Flow {
+    /// A whole file of undeclared size.
+    pub fn file(from: HostId, to: HostId, path: impl Into<String>) -> Self {
+        Self {
+            from,
+            to,
+            path: Some(path.into()),
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Extent {
+    pub path: String,
+    #[serde(default)]
+    pub offset: u64,
+    /// Without a length, the extent runs to the end of the file.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub length: Option<u64>,
+}
+
+/// One flow from each sender to each receiver.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Shuffle {
+    pub senders: Vec<Sender>,
+    pub receivers: Vec<Receiver>,
+}
+
+/// With `path` and `index`, each receiver gets its own partition. With `path` alone or `extents`,
+/// every receiver gets the same bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Sender {
+    #[schema(value_type = u16, maximum = 65535)]
+    pub host: HostId,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub path: Option<String>,
+    /// A file of big-endian 64-bit offsets into `path`, one more than there are receivers.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub index: Option<String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub extents: Option<Vec<Extent>>,
+    /// The declared total of this sender's flows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bytes: Option<u64>,
+    /// The source does not exist yet. Its flows start when it (or its index) is renamed into place.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub late: bool,
+    /// The CRC-32C that the source's bytes must have. Not with `index`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub crc32c: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Receiver {
+    #[schema(value_type = u16, maximum = 65535)]
+    pub host: HostId,
+    /// The declared total of this receiver's flows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub bytes: Option<u64>,
+}
+
+/// A guess at the size of a coflow whose flows are not all declared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Estimate {
+    pub total_bytes: u64,
+    /// The most that one host sends or receives.
+    pub bottleneck_bytes: u64,
+}
+
+/// A flow within its coflow. A coflow submitted whole has only batch 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct FlowId {
+    pub batch: u32,
+    pub index: u32,
+}
+
+/// The flows to read in one call, in the order wanted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReadRequest {
+    pub flows: Vec<FlowRange>,
+}
+
+/// `count` flows of one batch, from `index` in steps of `stride`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FlowRange {
+    #[serde(default)]
+    pub batch: u32,
+    pub index: u32,
+    #[serde(default = "one")]
+    #[schema(default = 1)]
+    pub count: u32,
+    #[serde(default = "one")]
+    #[schema(default = 1)]
+    pub stride: u32,
+}
+
+fn one() -> u32 {
+    1
+}
+
+impl FlowRange {
+    pub fn single(FlowId { batch, index }: FlowId) -> Self {
+        Self {
+            batch,
+            index,
+            count: 1,
+            stride: 1,
+        }
+    }
+
+    /// The flows in the range, or `None` if it runs past the largest flow number.
+    pub fn flows(self) -> Option<impl Iterator<Item = FlowId>> {
+        let span = self.count.saturating_sub(1).checked_mul(self.stride)?;
+        self.index.checked_add(span)?;
+        Some((0..self.count).map(move |step| FlowId {
+            batch: self.batch,
+            index: self.index + step * self.stride,
+        }))
+    }
+}

@@ -1,0 +1,146 @@
+//! Streams of saved bytes. A stream that ends early is always an error.
+
+use bytes::Bytes;
+
+use crate::frame::Header;
+use crate::{Endpoint, Error, FlowId, Problem};
+
+/// A response body, cut at chosen places.
+pub(crate) struct Body {
+    response: reqwest::Response,
+    endpoint: Endpoint,
+    pending: Bytes,
+}
+
+impl Body {
+    pub(crate) fn new(response: reqwest::Response, endpoint: Endpoint) -> Self {
+        Self {
+            response,
+            endpoint,
+            pending: Bytes::new(),
+        }
+    }
+
+    /// The next piece of the `left` bytes that must still come.
+    async fn take(&mut self, left: &mut u64) -> Result<Option<Bytes>, Error> {
+        if *left == 0 {
+            return Ok(None);
+        }
+        if !self.fill().await? {
+            return Err(self
+                .endpoint
+                .unreachable(&std::io::Error::other("the read was cut short")));
+        }
+        let length = (*left).min(self.pending.len() as u64);
+        *left -= length;
+        Ok(Some(self.pending.split_to(length as usize)))
+    }
+
+    /// Returns false at the end of the body.
+    async fn fill(&mut self) -> Result<bool, Error> {
+        while self.pending.is_empty() {
+            match self.response.chunk().await {
+                Ok(Some(chunk)) => self.pending = chunk,
+                Ok(None) => return Ok(false),
+                Err(error) => return Err(self.endpoint.unreachable(&error)),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn exactly(&mut self, left: &mut u64) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::new();
+        while let Some(chunk) = self.take(left).await? {
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(bytes)
+    }
+
+    async fn rest(&mut self) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::new();
+        while self.fill().await? {
+            bytes.extend_from_slice(&std::mem::take(&mut self.pending));
+        }
+        Ok(bytes)
+    }
+}
+
+/// One flow's saved bytes.
+pub struct FlowReader {
+    body: Body,
+    left: u64,
+}
+
+impl FlowReader {
+    pub(crate) fn new(body: Body) -> Result<Self, Error> {
+        match body.response.content_length() {
+            Some(left) => Ok(Self { body, left }),
+            None => Err(Error::Garbled("a flow came without its length".into())),
+        }
+    }
+
+    /// Bytes not yet returned.
+    pub fn remaining(&self) -> u64 {
+        self.left
+    }
+
+    /// The next bytes, or `None` once all have come.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        self.body.take(&mut self.left).await
+    }
+
+    pub async fn bytes(mut self) -> Result<Vec<u8>, Error> {
+        self.body.exactly(&mut self.left).await
+    }
+}
+
+/// Many flows' saved bytes, in the order asked for. Call [`next_flow`](Self::next_flow), then
+/// [`chunk`](Self::chunk) or [`bytes`](Self::bytes), and repeat.
+pub struct FlowsReader {
+    body: Body,
+    flows_left: u64,
+    left: u64,
+}
+
+impl FlowsReader {
+    pub(crate) fn new(body: Body, flows: u64) -> Self {
+        Self {
+            body,
+            flows_left: flows,
+            left: 0,
+        }
+    }
+
+    /// Skips what is left of the current flow, and returns the next one's name and length.
+    pub async fn next_flow(&mut self) -> Result<Option<(FlowId, u64)>, Error> {
+        while self.chunk().await?.is_some() {}
+        if self.flows_left == 0 {
+            // Reaching the end of the body lets the connection be used again.
+            self.body.rest().await?;
+            return Ok(None);
+        }
+        let header = self.body.exactly(&mut (Header::BYTES as u64)).await?;
+        let header = Header::decode(header.try_into().expect("read exactly"));
+        if header.length == Header::FAILED {
+            return Err(
+                match serde_json::from_slice::<Problem>(&self.body.rest().await?) {
+                    Ok(problem) => problem.into(),
+                    Err(error) => Error::Garbled(error.to_string()),
+                },
+            );
+        }
+        self.flows_left -= 1;
+        self.left = header.length;
+        Ok(Some((header.flow, header.length)))
+    }
+
+    /// The current flow's next bytes, or `None` once all have come.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        self.body.take(&mut self.left).await
+    }
+
+    /// The rest of the current flow.
+    pub async fn bytes(&mut self) -> Result<Vec<u8>, Error> {
+        self.body.exactly(&mut self.left).await
+    }
+}

@@ -1,0 +1,80 @@
+//! What has become of a coflow.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{CoflowId, HostId, Problem};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    #[schema(value_type = uuid::Uuid)]
+    pub id: CoflowId,
+    pub state: State,
+    /// Why the coflow failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failure: Option<Problem>,
+    /// Its bytes have been freed and can no longer be read.
+    pub released: bool,
+    pub ticket: Ticket,
+    pub flows: u64,
+    pub flows_saved: u64,
+    /// The declared total, if there is one.
+    pub bytes: Option<u64>,
+    pub bytes_saved: u64,
+    /// Some of the hosts that the coflow is waiting for.
+    pub holdups: Vec<Holdup>,
+}
+
+/// `complete` and `failed` are verdicts, and never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// Batches may still be added.
+    Open,
+    Running,
+    Complete,
+    Failed,
+}
+
+impl State {
+    pub fn is_verdict(self) -> bool {
+        matches!(self, Self::Complete | Self::Failed)
+    }
+}
+
+/// A coflow's place in arrival order.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+pub struct Ticket {
+    /// When it was admitted, in microseconds since the Unix epoch.
+    pub micros: u64,
+    /// The admitting host.
+    #[schema(value_type = u16)]
+    pub host: HostId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Holdup {
+    #[schema(value_type = u16)]
+    pub host: HostId,
+    pub cause: Cause,
+    /// With the cause `behind`, the coflow that the host is serving instead.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<uuid::Uuid>)]
+    pub coflow: Option<CoflowId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The host does not answer.
+    Silent,
+    /// A source on the host does not exist yet.
+    LateSource,
+    /// The host's disk is slower than its link.
+    SlowDisk,
+    /// The host is serving a better-ranked coflow.
+    Behind,
+    Transferring,
+}
