@@ -1,0 +1,125 @@
+//! The host list: one line for each host, the same file on all of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use tagflow_protocol::HostId;
+
+use super::PublicKey;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HostEntry {
+    pub host: HostId,
+    /// Where the host receives UDP.
+    pub address: SocketAddr,
+    pub key: PublicKey,
+}
+
+impl FromStr for HostEntry {
+    type Err = anyhow::Error;
+
+    fn from_str(line: &str) -> Result<Self> {
+        let [host, address, key] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            bail!("expected a host number, an address and a public key");
+        };
+        let bad_host = |_| anyhow!("{host:?} is not a host number from 0 to 65535");
+        let bad_address = |_| anyhow!("{address:?} is not an IP address and port");
+        Ok(Self {
+            host: host.parse().map_err(bad_host)?,
+            address: address.parse().map_err(bad_address)?,
+            key: key.parse()?,
+        })
+    }
+}
+
+impl fmt::Display for HostEntry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {} {}", self.host, self.address, self.key)
+    }
+}
+
+/// The cluster's hosts, in ascending order. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HostList(Arc<[HostEntry]>);
+
+impl HostList {
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = super::read_text(path)?;
+        text.parse().with_context(|| path.display().to_string())
+    }
+
+    pub fn entries(&self) -> &[HostEntry] {
+        &self.0
+    }
+
+    pub fn get(&self, host: HostId) -> Option<&HostEntry> {
+        let at = self.0.binary_search_by_key(&host, |entry| entry.host);
+        at.ok().map(|at| &self.0[at])
+    }
+
+    pub fn ids(&self) -> Arc<[HostId]> {
+        self.0.iter().map(|entry| entry.host).collect()
+    }
+}
+
+impl FromStr for HostList {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let mut entries = BTreeMap::new();
+        let (mut addresses, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        let mut add = |line: &str| {
+            let entry @ HostEntry { host, address, key } = line.parse()?;
+            let repeated = entries.insert(host, entry).is_some();
+            ensure!(!repeated, "host {host} is listed twice");
+            ensure!(addresses.insert(address), "{address} is listed twice");
+            ensure!(keys.insert(key), "host {host} has an earlier host's key");
+            Ok(())
+        };
+        for (at, line) in text.lines().enumerate() {
+            let line = line.split('#').next().unwrap_or_default();
+            if !line.trim().is_empty() {
+                add(line).with_context(|| format!("line {}", at + 1))?;
+            }
+        }
+        ensure!(!entries.is_empty(), "the host list is empty");
+        Ok(Self(entries.into_values().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn comments_case_and_order_do_not_matter() {
+        let (a, b) = ("ab".repeat(32), "CD".repeat(32));
+        let text = format!("# hosts\r\n\r\n7\t[::1]:9 {b} # spare\r\n2 127.0.0.1:9 {a}");
+        let list: HostList = text.parse().unwrap();
+        assert_eq!(*list.ids(), [2, 7]);
+        assert_eq!(list.get(7).unwrap().key, PublicKey([0xcd; 32]));
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_cause() {
+        let (a, b) = ("ab".repeat(32), "cd".repeat(32));
+        for (line, cause) in [
+            (format!("1 127.0.0.1:2 {b}"), "host 1 is listed twice"),
+            (format!("2 127.0.0.1:2 {a}"), "host 2 has an earlier"),
+            (format!("2 example:2 {b}"), "\"example:2\" is not an IP"),
+            ("2 127.0.0.1:2 ff".into(), "a key is 64"),
+        ] {
+            let error = format!("1 127.0.0.1:1 {a}\n{line}").parse::<HostList>();
+            let message = format!("{:#}", error.unwrap_err());
+            assert!(
+                message.starts_with(&format!("line 2: {cause}")),
+                "{message}"
+            );
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! A host's long-lived X25519 key pair.
+
+use std::fmt;
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use aws_lc_rs::agreement;
+use hex::FromHex;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PublicKey(pub [u8; 32]);
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        decode(text).map(Self)
+    }
+}
+
+fn decode(text: &str) -> Result<[u8; 32]> {
+    <[u8; 32]>::from_hex(text).map_err(|_| anyhow!("a key is 64 hexadecimal digits"))
+}
+
+#[derive(Clone)]
+pub struct PrivateKey(pub(crate) [u8; 32]);
+
+impl PrivateKey {
+    pub fn generate() -> Self {
+        let mut key = [0; 32];
+        aws_lc_rs::rand::fill(&mut key).expect("the system has a random source");
+        Self(key)
+    }
+
+    pub fn public(&self) -> PublicKey {
+        let public = agreement::PrivateKey::from_private_key(&agreement::X25519, &self.0)
+            .ok()
+            .and_then(|private| private.compute_public_key().ok())
+            .and_then(|public| public.as_ref().try_into().ok());
+        PublicKey(public.expect("any 32 bytes are an X25519 key"))
+    }
+
+    /// Reads a key file, which only its owner may be able to read.
+    pub fn load(path: &Path) -> Result<Self> {
+        let (text, name) = (super::read_text(path)?, path.display());
+        ensure!(
+            path.metadata()?.permissions().mode() & 0o077 == 0,
+            "other users can open the key file {name}: set its mode to 600"
+        );
+        let key = decode(text.trim()).with_context(|| format!("{name}: line 1"))?;
+        Ok(Self(key))
+    }
+
+    /// Writes a new key file. It never replaces one.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_private(path, &format!("{}\n", hex::encode(self.0)))
+    }
+}
+
+/// Creates a file that only its owner can open.
+pub(super) fn write_private(path: &Path, text: &str) -> Result<()> {
+    let mut options = OpenOptions::new();
+    let file = options.write(true).create_new(true).mode(0o600).open(path);
+    file.and_then(|mut file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot create {}", path.display()))
+}

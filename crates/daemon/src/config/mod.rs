@@ -1,0 +1,326 @@
+//! A host's configuration: one TOML file, the cluster's host list, and the host's private key.
+
+mod hosts;
+mod keys;
+mod provision;
+mod range;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tagflow_protocol::control::{self, Quota};
+use tagflow_protocol::transport::Policy;
+use tagflow_protocol::{HostId, MILLISECOND};
+
+pub use hosts::{HostEntry, HostList};
+pub use keys::{PrivateKey, PublicKey};
+pub use provision::{HOSTS_FILE, config_path, provision};
+use range::within;
+
+/// The smallest datagram size, which every IPv4 and IPv6 path carries.
+pub const MIN_DATAGRAM_BYTES: u64 = 1_200;
+const MAX_DATAGRAM_BYTES: u64 = 65_000;
+const YEAR_MS: u64 = 365 * 86_400_000;
+
+/// The configuration file. `docs/configuration.md` describes each key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// This host's number in the host list.
+    pub host: HostId,
+    pub hosts_file: PathBuf,
+    pub key_file: PathBuf,
+    /// Sources may be read only from under these directories.
+    pub roots: Vec<PathBuf>,
+    #[serde(default)]
+    pub link: Link,
+    #[serde(default)]
+    pub storage: Storage,
+    #[serde(default)]
+    pub api: Api,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tenants: Vec<Tenant>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Link {
+    pub policy: Policy,
+    /// The link's rate in each direction, in 10^9 bits a second.
+    #[serde(deserialize_with = "range::gbps")]
+    pub gbps: f64,
+    /// The largest UDP payload.
+    #[serde(deserialize_with = "within::<_, _, MIN_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES>")]
+    pub datagram_bytes: u32,
+    /// Where to listen, if not at this host's address in the host list.
+    pub bind: Option<SocketAddr>,
+    /// A fabric relay that gets every datagram in place of the peer.
+    pub relay: Option<SocketAddr>,
+    /// Threads that read, seal and send data. 0 chooses by the link's rate.
+    #[serde(deserialize_with = "within::<_, _, 0, 16>")]
+    pub lanes: usize,
+    /// Whether to hand the kernel many datagrams in one call (GSO).
+    pub offload: bool,
+    /// The socket buffer to ask for in each direction.
+    #[serde(deserialize_with = "within::<_, _, 65_536, { 1 << 30 }>")]
+    pub socket_buffer_bytes: usize,
+}
+
+impl Default for Link {
+    fn default() -> Self {
+        Self {
+            policy: Policy::default(),
+            gbps: 25.0,
+            datagram_bytes: 8_972,
+            bind: None,
+            relay: None,
+            lanes: 0,
+            offload: true,
+            socket_buffer_bytes: 16 << 20,
+        }
+    }
+}
+
+impl Link {
+    pub fn bytes_per_s(&self) -> u64 {
+        (self.gbps * 1e9 / 8.0).round() as u64
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Storage {
+    pub dir: PathBuf,
+    /// The most disk space to use. `None` is whatever the file system has.
+    pub max_bytes: Option<u64>,
+    /// Whether to bypass the page cache, where the file system allows it.
+    pub direct_io: bool,
+}
+
+impl Default for Storage {
+    fn default() -> Self {
+        Self {
+            dir: "data".into(),
+            max_bytes: None,
+            direct_io: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Api {
+    pub socket: PathBuf,
+    /// A TCP listener, whose callers need a tenant's token.
+    pub listen: Option<SocketAddr>,
+}
+
+impl Default for Api {
+    fn default() -> Self {
+        Self {
+            socket: "api.sock".into(),
+            listen: None,
+        }
+    }
+}
+
+/// The control plane's limits: see [`control::Config`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
+    pub host_timeout_ms: u64,
+    #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
+    pub call_timeout_ms: u64,
+    #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
+    pub lease_ms: u64,
+    #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
+    pub max_lease_ms: u64,
+    #[serde(deserialize_with = "within::<_, _, 1_000, YEAR_MS>")]
+    pub retention_ms: u64,
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 30 }>")]
+    pub max_coflows: usize,
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
+    pub max_host_flows: u64,
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 30 }>")]
+    pub max_calls: usize,
+    /// The quota of a tenant that sets none.
+    pub tenant_bytes: Option<u64>,
+    pub tenant_coflows: Option<u64>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let control = control::Config::default();
+        Self {
+            host_timeout_ms: control.host_timeout / MILLISECOND,
+            call_timeout_ms: control.call_timeout / MILLISECOND,
+            lease_ms: control.lease / MILLISECOND,
+            max_lease_ms: control.max_lease / MILLISECOND,
+            retention_ms: control.retention / MILLISECOND,
+            max_coflows: control.max_coflows,
+            max_host_flows: control.max_host_flows,
+            max_calls: control.max_calls,
+            tenant_bytes: control.default_quota.bytes,
+            tenant_coflows: control.default_quota.coflows,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tenant {
+    pub name: String,
+    /// The bearer token that stands for this tenant.
+    #[serde(default, deserialize_with = "range::token")]
+    pub token: Option<String>,
+    /// An operator may use any coflow, and drain or reload the host.
+    #[serde(default)]
+    pub operator: bool,
+    pub max_bytes: Option<u64>,
+    pub max_coflows: Option<u64>,
+}
+
+impl Config {
+    /// The defaults, for a file that sits in the host's own directory beside the host list's.
+    pub fn new(host: HostId) -> Self {
+        Self {
+            host,
+            hosts_file: Path::new("..").join(HOSTS_FILE),
+            key_file: "host.key".into(),
+            roots: Vec::new(),
+            link: Link::default(),
+            storage: Storage::default(),
+            api: Api::default(),
+            limits: Limits::default(),
+            tenants: Vec::new(),
+        }
+    }
+
+    /// Reads and checks a file. Its relative paths start from the file's directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let text = read_text(path)?;
+        let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
+        let path = std::path::absolute(path)?;
+        let base = path.parent().unwrap_or(&path);
+        let fixed = [
+            &mut config.hosts_file,
+            &mut config.key_file,
+            &mut config.storage.dir,
+            &mut config.api.socket,
+        ];
+        for path in fixed.into_iter().chain(&mut config.roots) {
+            *path = base.join(&path);
+        }
+        Ok(config)
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let config: Self = toml::from_str(text).map_err(|error| {
+            // The library's own rendering quotes the line, which may hold a token.
+            let start = error.span().map_or(0, |span| span.start);
+            let line = text.bytes().take(start).filter(|&b| b == b'\n').count() + 1;
+            anyhow!("line {line}: {}", error.message())
+        })?;
+        config.check()?;
+        Ok(config)
+    }
+
+    /// The checks that span several keys.
+    fn check(&self) -> Result<()> {
+        ensure!(
+            self.limits.lease_ms <= self.limits.max_lease_ms,
+            "limits.lease_ms is more than limits.max_lease_ms"
+        );
+        let (mut names, mut tokens) = (BTreeSet::new(), BTreeSet::new());
+        for Tenant { name, token, .. } in &self.tenants {
+            ensure!(names.insert(name), "tenant {name:?} is listed twice");
+            if token.as_ref().is_some_and(|token| !tokens.insert(token)) {
+                bail!("tenant {name:?} has the token of an earlier tenant");
+            }
+        }
+        ensure!(
+            self.api.listen.is_none() || !tokens.is_empty(),
+            "api.listen is set, but no tenant has a token to call it with"
+        );
+        Ok(())
+    }
+
+    /// The control plane's part.
+    pub fn control(&self) -> control::Config {
+        let limits = &self.limits;
+        let quota = |bytes: Option<u64>, coflows: Option<u64>| Quota {
+            bytes: bytes.or(limits.tenant_bytes),
+            coflows: coflows.or(limits.tenant_coflows),
+        };
+        let tenants = self.tenants.iter();
+        #[allow(clippy::needless_update)] // Not every limit has to be a key of the file.
+        control::Config {
+            host_timeout: limits.host_timeout_ms * MILLISECOND,
+            call_timeout: limits.call_timeout_ms * MILLISECOND,
+            lease: limits.lease_ms * MILLISECOND,
+            max_lease: limits.max_lease_ms * MILLISECOND,
+            retention: limits.retention_ms * MILLISECOND,
+            max_coflows: limits.max_coflows,
+            max_host_flows: limits.max_host_flows,
+            max_calls: limits.max_calls,
+            default_quota: quota(None, None),
+            quotas: tenants
+                .map(|t| (t.name.clone(), quota(t.max_bytes, t.max_coflows)))
+                .collect(),
+            ..control::Config::default()
+        }
+    }
+}
+
+/// A UTF-8 file, without the byte-order mark that some editors add.
+fn read_text(path: &Path) -> Result<String> {
+    let text = std::fs::read_to_string(path)
+        .with_context(|| format!("cannot read {} as UTF-8 text", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINIMAL: &str = "host = 1\nhosts_file = 'h'\nkey_file = 'k'\nroots = ['in']\n";
+
+    fn refusal(rest: &str) -> String {
+        let error = Config::parse(&format!("{MINIMAL}{rest}")).unwrap_err();
+        error.to_string()
+    }
+
+    #[test]
+    fn errors_name_the_line_and_the_cause() {
+        for (rest, expected) in [
+            ("[link]\ngbps = 0", "line 6: the rate must be"),
+            ("[link]\n\ndatagram_bytes = 9", "line 7: 9 is not between"),
+            ("[link]\npolicy = 'lifo'", "line 6: unknown variant `lifo`"),
+            ("[api]\nsockit = 'x'", "line 6: unknown field `sockit`"),
+            ("[[tenants]]\nname='a'\ntoken='x'", "line 7: a token needs"),
+            ("[api]\nlisten = '127.0.0.1:1'", "api.listen is set, but"),
+        ] {
+            let message = refusal(rest);
+            assert!(message.starts_with(expected), "{message}");
+        }
+    }
+
+    #[test]
+    fn a_file_saved_on_windows_reads_the_same() {
+        let dir = tempfile::tempdir().unwrap();
+        let (plain, windows) = (dir.path().join("a"), dir.path().join("b"));
+        std::fs::write(&plain, MINIMAL).unwrap();
+        let saved = format!("\u{feff}{}\r\n", MINIMAL.replace('\n', "\r\n"));
+        std::fs::write(&windows, saved).unwrap();
+        let config = Config::load(&plain).unwrap();
+        assert_eq!(config, Config::load(&windows).unwrap());
+        assert_eq!(config.roots, [dir.path().join("in")]);
+        assert_eq!(config.control(), control::Config::default());
+    }
+}

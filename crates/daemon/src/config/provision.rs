@@ -1,0 +1,81 @@
+//! Writes keys, configuration files and the host list for a cluster.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tagflow_protocol::HostId;
+
+use super::keys::write_private;
+use super::{Config, HostEntry, HostList, PrivateKey};
+
+/// The host list's name in a provisioned directory.
+pub const HOSTS_FILE: &str = "hosts.txt";
+
+/// Where [`provision`] puts a host's configuration. Its key is beside it, as `host.key`.
+pub fn config_path(dir: &Path, host: HostId) -> PathBuf {
+    dir.join(format!("host-{host}")).join("tagflow.toml")
+}
+
+/// Gives each host a directory under `dir` with a new key and a configuration, and adds the hosts
+/// to `dir`'s host list. `adjust` edits each host's [`Config::new`]. Returns the configurations'
+/// paths. Nothing is written if a host is already listed or a configuration is invalid.
+pub fn provision(
+    dir: &Path,
+    hosts: &[(HostId, SocketAddr)],
+    mut adjust: impl FnMut(&mut Config),
+) -> Result<Vec<PathBuf>> {
+    let list_path = dir.join(HOSTS_FILE);
+    let mut list = match list_path.exists() {
+        true => format!("{}\n", super::read_text(&list_path)?.trim_end()),
+        false => "# host  address  public key\n".to_owned(),
+    };
+    let mut files = Vec::new();
+    for &(host, address) in hosts {
+        let (private, path) = (PrivateKey::generate(), config_path(dir, host));
+        ensure!(!path.exists(), "{} already exists", path.display());
+        let key = private.public();
+        list += &format!("{}\n", HostEntry { host, address, key });
+        let mut config = Config::new(host);
+        adjust(&mut config);
+        let text = toml::to_string(&config)?;
+        Config::parse(&text).with_context(|| format!("host {host}'s configuration"))?;
+        files.push((path, text, private));
+    }
+    list.parse::<HostList>().context("the new host list")?;
+
+    for (path, text, private) in &files {
+        let home = path.parent().unwrap_or(dir);
+        fs::create_dir_all(home).with_context(|| format!("cannot create {}", home.display()))?;
+        private.save(&home.join("host.key"))?;
+        // A configuration may hold tokens.
+        write_private(path, text)?;
+    }
+    // Running hosts may reload the list at any time, so they must never see half of it.
+    let staged = list_path.with_extension("new");
+    fs::write(&staged, list)?;
+    fs::rename(staged, list_path)?;
+    Ok(files.into_iter().map(|(path, ..)| path).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_can_be_added_but_not_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let host = |host: HostId| [(host, SocketAddr::from(([127, 0, 0, 1], 7_000 + host)))];
+        provision(dir.path(), &host(0), |_| {}).unwrap();
+        let paths = provision(dir.path(), &host(1), |config| config.link.gbps = 0.1).unwrap();
+        provision(dir.path(), &host(1), |_| {}).unwrap_err();
+
+        let config = Config::load(&paths[0]).unwrap();
+        let list = HostList::load(&config.hosts_file).unwrap();
+        let key = PrivateKey::load(&config.key_file).unwrap();
+        assert_eq!(config.link.bytes_per_s(), 12_500_000);
+        assert_eq!(*list.ids(), [0, 1]);
+        assert_eq!(list.get(1).unwrap().key, key.public());
+    }
+}
