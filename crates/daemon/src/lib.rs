@@ -4,5 +4,6 @@
 
 pub mod config;
 pub mod engine;
+pub mod service;
 
 pub use engine::Engine;

@@ -23,9 +23,12 @@ macro_rules! subcommands {
     };
 }
 
+mod daemon;
 mod new_id;
 
 subcommands! {
+    /// Run one host
+    Daemon => daemon,
     /// Print a new coflow ID
     NewId => new_id,
 }

@@ -1,0 +1,41 @@
+//! The daemon's life as a process: start, serve, reload on SIGHUP, stop on SIGTERM or SIGINT.
+
+use std::path::Path;
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::Engine;
+
+/// Runs the host that `config_path` describes, until the process is told to stop.
+pub fn run(config_path: &Path) -> Result<()> {
+    // One thread serves the API: a thousand daemons may share a machine.
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve(config_path));
+    runtime.shutdown_background();
+    result
+}
+
+async fn serve(config_path: &Path) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    let engine = Engine::start(config_path)?;
+    let mut api = std::pin::pin!(std::future::pending::<Result<()>>());
+    let result = loop {
+        tokio::select! {
+            result = &mut api => break result,
+            _ = terminate.recv() => break Ok(()),
+            _ = interrupt.recv() => break Ok(()),
+            _ = hangup.recv() => {
+                if let Err(error) = engine.reload() {
+                    tracing::error!("reload refused: {error:#}");
+                }
+            }
+        }
+    };
+    engine.shutdown();
+    result
+}

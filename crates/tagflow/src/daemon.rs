@@ -1,0 +1,32 @@
+//! `tagflow daemon`: runs one host.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use tracing::level_filters::LevelFilter;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The host's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The least severe messages to log: error, warn, info, debug or off
+    #[arg(long, env = "TAGFLOW_LOG", default_value = "info")]
+    log_level: LevelFilter,
+    /// Log one JSON object a line
+    #[arg(long)]
+    log_json: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let logs = tracing_subscriber::fmt()
+        .with_max_level(args.log_level)
+        .with_target(false)
+        .with_writer(std::io::stderr);
+    if args.log_json {
+        logs.json().flatten_event(true).init();
+    } else {
+        logs.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+    tagflow_daemon::service::run(&args.config)
+}
