@@ -2,5 +2,6 @@
 
 pub mod history;
 
+pub mod html;
 pub mod report;
 pub mod workload;

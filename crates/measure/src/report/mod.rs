@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::workload::{Scale, Stage, Workload};
 
 pub use summary::Summary;
+pub(crate) use summary::quantile;
+pub(crate) use text::table;
 pub use text::{bytes, comparison, count, duration};
 pub use timeline::Timeline;
 

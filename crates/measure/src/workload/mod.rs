@@ -1,5 +1,6 @@
 //! A stream of shuffle stages, and what follows from it without running it.
 
+mod generate;
 mod parse;
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+pub use generate::Shape;
 pub use parse::ParseError;
 
 /// Bytes a second on a link of one gigabit.
