@@ -23,12 +23,19 @@ macro_rules! subcommands {
     };
 }
 
+mod compare;
 mod daemon;
+mod generate;
 mod new_id;
+mod run_args;
 
 subcommands! {
     /// Run one host
     Daemon => daemon,
+    /// Print a seeded, uneven workload
+    Generate => generate,
+    /// Compare, plot or merge saved reports
+    Compare => compare,
     /// Print a new coflow ID
     NewId => new_id,
 }

@@ -1,5 +1,6 @@
 //! What a run measured. Real and simulated runs fill in the same type.
 
+mod merge;
 mod summary;
 mod text;
 mod timeline;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::workload::{Scale, Stage, Workload};
 
+pub use merge::{MergeError, Part};
 pub use summary::Summary;
 pub(crate) use summary::quantile;
 pub(crate) use text::table;
@@ -41,6 +43,8 @@ pub struct Report {
     /// Further figures, by a name that ends in its unit.
     pub figures: BTreeMap<String, f64>,
     pub timeline: Option<Timeline>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<Part>,
     /// In the workload's order.
     pub stages: Vec<StageResult>,
 }
@@ -152,6 +156,7 @@ impl Report {
             violations: Vec::new(),
             figures: BTreeMap::new(),
             timeline: None,
+            part: None,
             stages: Vec::new(),
         }
     }
