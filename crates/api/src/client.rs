@@ -200,14 +200,31 @@ impl Client {
         FlowReader::new(Body::new(response, self.endpoint.clone()))
     }
 
-    /// Reads many flows that this host receives in one call, each once it is saved.
+    /// Reads many flows that this host receives in one call, in the order given.
     pub async fn read_many(&self, id: CoflowId, flows: &[FlowRange]) -> Result<FlowsReader, Error> {
-        let count = flows.iter().map(|range| u64::from(range.count)).sum();
-        let body = json(&ReadRequest {
+        let request = ReadRequest {
             flows: flows.to_vec(),
-        });
+            any_order: false,
+        };
+        self.read_request(id, &request).await
+    }
+
+    pub async fn read_request(
+        &self,
+        id: CoflowId,
+        request: &ReadRequest,
+    ) -> Result<FlowsReader, Error> {
+        let count = request
+            .flows
+            .iter()
+            .map(|range| u64::from(range.count))
+            .sum();
         let response = self
-            .send(Method::POST, &format!("/v1/coflows/{id}/read"), body)
+            .send(
+                Method::POST,
+                &format!("/v1/coflows/{id}/read"),
+                json(request),
+            )
             .await?;
         Ok(FlowsReader::new(
             Body::new(response, self.endpoint.clone()),
@@ -234,6 +251,23 @@ impl Client {
     /// Succeeds if the daemon has recovered its disk and is serving.
     pub async fn health(&self) -> Result<(), Error> {
         self.send(Method::GET, "/healthz", None).await.map(drop)
+    }
+
+    /// Has the host refuse new coflows, or take them again. For operators.
+    pub async fn set_draining(&self, draining: bool) -> Result<(), Error> {
+        let method = if draining {
+            Method::PUT
+        } else {
+            Method::DELETE
+        };
+        self.send(method, "/v1/host/drain", None).await.map(drop)
+    }
+
+    /// Has the host read its configuration and host list again. For operators.
+    pub async fn reload(&self) -> Result<(), Error> {
+        self.send(Method::POST, "/v1/host/reload", None)
+            .await
+            .map(drop)
     }
 
     async fn call<T: DeserializeOwned>(

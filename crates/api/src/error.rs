@@ -81,6 +81,13 @@ impl Code {
     }
 }
 
+/// The code as JSON spells it.
+impl std::fmt::Display for Code {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
 /// What a [`Client`](crate::Client) call fails with.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

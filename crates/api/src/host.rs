@@ -25,8 +25,15 @@ pub struct HostInfo {
     pub draining: bool,
     /// Credit is being withheld because the disk is behind.
     pub disk_bound: bool,
-    /// Coflows that this host sends, receives or keeps the verdict of.
+    /// Unreleased coflows that this host sends or receives for.
     pub live_coflows: u64,
+    /// Coflows whose admission and verdict this host keeps, released ones included.
+    pub kept_coflows: u64,
+    /// Records still to pass to other keepers, after a drain or a change of the host list.
+    pub handovers_left: u64,
+    pub calls_in_progress: u64,
+    /// Peers that this host is waiting for and that do not answer.
+    pub peers_silent: u64,
     pub stored_bytes: u64,
     pub free_bytes: u64,
     /// Limits of the machine that the daemon has met and is working around.

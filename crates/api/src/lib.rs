@@ -33,3 +33,10 @@ pub const DEFAULT_SOCKET: &str = "/run/tagflow/api.sock";
 pub fn new_id() -> CoflowId {
     CoflowId::now_v7()
 }
+
+/// Parses JSON as an editor may have saved it. An error names the line and the cause.
+pub fn parse_json<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, String> {
+    let text =
+        std::str::from_utf8(text).map_err(|error| format!("the JSON is not UTF-8: {error}"))?;
+    serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| error.to_string())
+}

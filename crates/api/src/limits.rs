@@ -1,7 +1,7 @@
 //! The sizes past which the HTTP server refuses a call.
 
 /// The largest request body.
-pub const BODY_BYTES: usize = 128 << 20;
+pub const BODY_BYTES: usize = 64 << 20;
 
 /// The most flows in one read call.
 pub const READ_FLOWS: u64 = 1 << 20;

@@ -58,7 +58,7 @@ pub struct Batch {
     pub shuffles: Vec<Shuffle>,
 }
 
-/// Bytes to move from one host to another: a whole file (`path`), or `extents`.
+/// Bytes to move from one host to another: a whole file (`path`), `extents`, or `slices`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Flow {
@@ -72,6 +72,8 @@ pub struct Flow {
     /// Parts of files, joined in this order.
     #[serde(default, skip_serializing_if = "is_default")]
     pub extents: Option<Vec<Extent>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub slices: Option<Slices>,
     /// The declared size, which sets the coflow's rank.
     #[serde(default, skip_serializing_if = "is_default")]
     pub bytes: Option<u64>,
@@ -104,6 +106,20 @@ pub struct Extent {
     /// Without a length, the extent runs to the end of the file.
     #[serde(default, skip_serializing_if = "is_default")]
     pub length: Option<u64>,
+}
+
+/// Partitions `first..end` of several indexed files. For each file the flow has its index entries
+/// `first..=end`, as they are stored, and then the data between them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Slices {
+    /// Text that goes before each name in `files`.
+    #[serde(default)]
+    pub prefix: String,
+    /// Pairs of a data file and its index of big-endian 64-bit offsets.
+    pub files: Vec<(String, String)>,
+    pub first: u32,
+    pub end: u32,
 }
 
 /// One flow from each sender to each receiver.
@@ -165,11 +181,14 @@ pub struct FlowId {
     pub index: u32,
 }
 
-/// The flows to read in one call, in the order wanted.
+/// The flows to read in one call.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReadRequest {
     pub flows: Vec<FlowRange>,
+    /// Send each flow as soon as it is saved, instead of in the order asked for.
+    #[serde(default)]
+    pub any_order: bool,
 }
 
 /// `count` flows of one batch, from `index` in steps of `stride`.

@@ -12,6 +12,7 @@ pub fn run(config_path: &Path) -> Result<()> {
     // One thread serves the API: a thousand daemons may share a machine.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .max_blocking_threads(16)
         .build()?;
     let result = runtime.block_on(serve(config_path));
     runtime.shutdown_background();
@@ -23,14 +24,15 @@ async fn serve(config_path: &Path) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut hangup = signal(SignalKind::hangup())?;
     let engine = Engine::start(config_path)?;
-    let mut api = std::pin::pin!(std::future::pending::<Result<()>>());
+    let server = crate::http::Server::bind(engine.clone())?;
+    let mut api = std::pin::pin!(server.run());
     let result = loop {
         tokio::select! {
-            result = &mut api => break result,
+            never = &mut api => match never {},
             _ = terminate.recv() => break Ok(()),
             _ = interrupt.recv() => break Ok(()),
             _ = hangup.recv() => {
-                if let Err(error) = engine.reload() {
+                if let Err(error) = server.reload().await {
                     tracing::error!("reload refused: {error:#}");
                 }
             }

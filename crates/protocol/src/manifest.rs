@@ -47,6 +47,14 @@ pub enum Source {
     /// Receiver `r` gets the bytes of `path` between entries `r` and `r + 1` of the `index` file,
     /// which holds big-endian 64-bit offsets.
     Partitioned { path: String, index: String },
+    /// Every receiver gets, for each (data, index) pair of `files`, the index's entries
+    /// `first..=end` as they are stored, then the data between them. `prefix` goes before each name.
+    Slices {
+        prefix: String,
+        files: Vec<(String, String)>,
+        first: u32,
+        end: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

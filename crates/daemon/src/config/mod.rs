@@ -179,6 +179,9 @@ pub struct Tenant {
     /// The bearer token that stands for this tenant.
     #[serde(default, deserialize_with = "range::token")]
     pub token: Option<String>,
+    /// The user IDs that stand for this tenant on the Unix socket.
+    #[serde(default)]
+    pub users: Vec<u32>,
     /// An operator may use any coflow, and drain or reload the host.
     #[serde(default)]
     pub operator: bool,

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
+use tagflow_protocol::CoflowId;
 use tagflow_protocol::request::{Error, Request, Response};
-use tagflow_protocol::{CoflowId, FlowKey};
 
 use crate::config::{Config, HostList};
 pub use snapshot::{QueueEntry, SealingCounters, Snapshot, Traffic};
@@ -38,10 +38,10 @@ impl Engine {
         async { todo!() }
     }
 
-    /// Fills `buffer` with checked bytes of a flow that `Locate` has found. It blocks on the disk.
+    /// Returns the checked bytes of flows that `Locate` has found. It blocks on the disk.
     /// If they are damaged or gone, the answer is `Unavailable` and a refetch starts: call `Locate`
     /// again, then repeat the read.
-    pub fn read(&self, key: FlowKey, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+    pub fn read(&self, spans: &[tagflow_store::Span]) -> Result<Vec<bytes::Bytes>, Error> {
         todo!()
     }
 

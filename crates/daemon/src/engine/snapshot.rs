@@ -10,6 +10,7 @@ pub struct Snapshot {
     pub uptime: Duration,
     pub transport: Counters,
     pub control: control::Stats,
+    pub store: tagflow_store::Stats,
     /// The best-ranked coflows on each link, in order.
     pub uplink: Vec<QueueEntry>,
     pub downlink: Vec<QueueEntry>,

@@ -1,0 +1,170 @@
+//! Who is calling: a tenant, found from a token or from the socket's peer credentials, and within
+//! it an application, found from its key.
+
+use aws_lc_rs::{constant_time, digest};
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, header};
+use tagflow_api::{Code, KEY_HEADER};
+use tagflow_protocol::request::Caller;
+
+use super::{App, Refusal};
+use crate::config::Tenant;
+
+/// The tenant of root and of the daemon's own user, unless the configuration gives them another.
+const DEFAULT_TENANT: &str = "default";
+
+/// The far end of a connection.
+#[derive(Clone, Copy, Debug)]
+pub enum Origin {
+    Socket { uid: u32, owner: bool },
+    Tcp,
+}
+
+/// Any caller that is not a stranger.
+pub struct Known(pub Caller);
+
+/// A caller that may change the host.
+pub struct Operator;
+
+impl FromRequestParts<App> for Known {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
+        let origin = parts.extensions.get().copied().unwrap_or(Origin::Tcp);
+        identify(&app.engine.config().tenants, origin, &parts.headers).map(Self)
+    }
+}
+
+impl FromRequestParts<App> for Operator {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
+        let Known(caller) = Known::from_request_parts(parts, app).await?;
+        let message = "only an operator may do this, and with no application key";
+        caller
+            .operator
+            .then_some(Self)
+            .ok_or_else(|| Refusal::new(Code::Forbidden, message))
+    }
+}
+
+fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<Caller, Refusal> {
+    let stranger = |message: String| Refusal::new(Code::Unauthorized, message);
+    let (tenant, operator) = match (headers.get(header::AUTHORIZATION), origin) {
+        (Some(value), _) => {
+            let tenant = bearer(value.as_bytes()).and_then(|token| with_token(tenants, token));
+            let tenant =
+                tenant.ok_or_else(|| stranger("the bearer token is not a tenant's".into()))?;
+            (tenant.name.as_str(), tenant.operator)
+        }
+        (None, Origin::Tcp) => {
+            return Err(stranger(
+                "calls over TCP need a tenant's bearer token".into(),
+            ));
+        }
+        (None, Origin::Socket { uid, owner }) => {
+            match tenants.iter().find(|t| t.users.contains(&uid)) {
+                Some(tenant) => (tenant.name.as_str(), tenant.operator || owner),
+                None if owner => (DEFAULT_TENANT, true),
+                None => {
+                    return Err(stranger(format!(
+                        "user {uid} is not among any tenant's users"
+                    )));
+                }
+            }
+        }
+    };
+    let key = headers.get(KEY_HEADER).map(|key| key.as_bytes());
+    Ok(Caller {
+        tenant: tenant.into(),
+        key: key_digest(tenant, key.unwrap_or_default()),
+        // Applications often run as the daemon's user, and their keys must still keep them apart.
+        operator: operator && key.is_none(),
+    })
+}
+
+fn bearer(value: &[u8]) -> Option<&[u8]> {
+    let (scheme, token) = value.split_at_checked("bearer ".len())?;
+    scheme
+        .eq_ignore_ascii_case(b"bearer ")
+        .then_some(token.trim_ascii())
+}
+
+fn with_token<'a>(tenants: &'a [Tenant], token: &[u8]) -> Option<&'a Tenant> {
+    let matches =
+        |known: &String| constant_time::verify_slices_are_equal(known.as_bytes(), token).is_ok();
+    tenants
+        .iter()
+        .find(|tenant| tenant.token.as_ref().is_some_and(matches))
+}
+
+/// Includes the tenant, so that two tenants with the same key, or none, stay apart.
+fn key_digest(tenant: &str, key: &[u8]) -> [u8; 16] {
+    let input = [&(tenant.len() as u64).to_be_bytes(), tenant.as_bytes(), key].concat();
+    *digest::digest(&digest::SHA256, &input)
+        .as_ref()
+        .first_chunk()
+        .expect("32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWNER: Origin = Origin::Socket {
+        uid: 0,
+        owner: true,
+    };
+
+    fn user(uid: u32) -> Origin {
+        Origin::Socket { uid, owner: false }
+    }
+
+    fn who(origin: Origin, headers: &[(&'static str, &str)]) -> Result<Caller, Code> {
+        let tenants = [Tenant {
+            name: "etl".into(),
+            token: Some("0123456789abcdef".into()),
+            users: vec![1001],
+            ..Tenant::default()
+        }];
+        let headers = headers
+            .iter()
+            .map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        identify(&tenants, origin, &headers.collect()).map_err(|refusal| refusal.0.code)
+    }
+
+    #[test]
+    fn strangers_are_refused() {
+        assert_eq!(who(user(1002), &[]), Err(Code::Unauthorized));
+        assert_eq!(who(Origin::Tcp, &[]), Err(Code::Unauthorized));
+        for value in ["Bearer 0123456789abcdeX", "Bearer ", "0123456789abcdef"] {
+            assert_eq!(
+                who(OWNER, &[("authorization", value)]),
+                Err(Code::Unauthorized)
+            );
+        }
+    }
+
+    #[test]
+    fn a_token_and_a_listed_user_are_the_same_tenant() {
+        let by_token = who(Origin::Tcp, &[("authorization", "bearer 0123456789abcdef")]).unwrap();
+        assert_eq!(
+            (by_token.tenant.as_str(), by_token.operator),
+            ("etl", false)
+        );
+        assert_eq!(who(user(1001), &[]), Ok(by_token));
+    }
+
+    #[test]
+    fn a_key_gives_up_operator_rights_and_differs_by_tenant() {
+        assert!(who(OWNER, &[]).unwrap().operator);
+        let keyed = who(OWNER, &[(KEY_HEADER, "a")]).unwrap();
+        assert!(!keyed.operator);
+        assert_ne!(keyed.key, who(OWNER, &[(KEY_HEADER, "b")]).unwrap().key);
+        assert_ne!(
+            keyed.key,
+            who(user(1001), &[(KEY_HEADER, "a")]).unwrap().key
+        );
+    }
+}

@@ -1,0 +1,130 @@
+//! The calls that make, change and ask about a coflow.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use tagflow_api::{Batch, Code, CoflowId, Status, Submission, limits};
+use tagflow_protocol::request::{Call, Caller, Response};
+use utoipa::IntoParams;
+
+use super::auth::Known;
+use super::extract::{Path, Query, require_version_7};
+use super::{App, Refusal, convert};
+
+type Answer = Result<Json<Status>, Refusal>;
+
+async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Answer {
+    require_version_7(id)?;
+    match app.call(id, caller, call).await? {
+        Response::Status(status) => Ok(Json(convert::status(id, status))),
+        _ => Err(Refusal::stopping()),
+    }
+}
+
+/// Admit a coflow, whole or open
+#[utoipa::path(put, path = "/v1/coflows/{id}", params(("id" = Uuid, Path)),
+    request_body = Submission, responses((status = 200, description = "Admitted", body = Status)))]
+pub async fn submit(
+    State(app): State<App>,
+    Known(caller): Known,
+    Path(id): Path<CoflowId>,
+    body: Body,
+) -> Answer {
+    let call = app
+        .bodies
+        .json(body, Code::BadManifest, convert::submission)
+        .await?;
+    answer(&app, id, &caller, call).await
+}
+
+/// Add a batch of flows to an open coflow
+#[utoipa::path(put, path = "/v1/coflows/{id}/batches/{number}",
+    params(("id" = Uuid, Path), ("number" = u32, Path, description = "The caller's choice")),
+    request_body = Batch, responses((status = 200, description = "Added", body = Status)))]
+pub async fn add(
+    State(app): State<App>,
+    Known(caller): Known,
+    Path((id, number)): Path<(CoflowId, u32)>,
+    body: Body,
+) -> Answer {
+    let batch = app
+        .bodies
+        .json(body, Code::BadManifest, convert::batch)
+        .await?;
+    answer(&app, id, &caller, Call::Add { number, batch }).await
+}
+
+/// Say that an open coflow has all of its batches
+#[utoipa::path(post, path = "/v1/coflows/{id}/seal", params(("id" = Uuid, Path)),
+    responses((status = 200, description = "Sealed", body = Status)))]
+pub async fn seal(
+    State(app): State<App>,
+    Known(caller): Known,
+    Path(id): Path<CoflowId>,
+) -> Answer {
+    answer(&app, id, &caller, Call::Seal).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Patience {
+    /// How long to wait for a verdict before answering with the progress so far.
+    #[serde(default)]
+    #[param(required = false)]
+    wait_ms: u64,
+}
+
+/// Get a coflow's status, or wait for its verdict
+#[utoipa::path(get, path = "/v1/coflows/{id}", params(("id" = Uuid, Path), Patience),
+    responses((status = 200, description = "The status", body = Status)))]
+pub async fn status(
+    State(app): State<App>,
+    Known(caller): Known,
+    Path(id): Path<CoflowId>,
+    Query(Patience { wait_ms }): Query<Patience>,
+) -> Answer {
+    if wait_ms > 0 {
+        let limit = Duration::from_millis(wait_ms.min(limits::WAIT_MS));
+        let verdict = answer(&app, id, &caller, Call::Wait);
+        if let Ok(verdict) = tokio::time::timeout(limit, verdict).await {
+            return verdict;
+        }
+    }
+    answer(&app, id, &caller, Call::Status).await
+}
+
+/// Fail a coflow, unless it already has a verdict
+#[utoipa::path(post, path = "/v1/coflows/{id}/cancel", params(("id" = Uuid, Path)),
+    responses((status = 200, description = "The verdict that stands", body = Status)))]
+pub async fn cancel(
+    State(app): State<App>,
+    Known(caller): Known,
+    Path(id): Path<CoflowId>,
+) -> Answer {
+    answer(&app, id, &caller, Call::Cancel).await
+}
+
+/// Cancel a coflow if it is undecided, and free its bytes on every host
+#[utoipa::path(delete, path = "/v1/coflows/{id}", params(("id" = Uuid, Path)),
+    responses((status = 200, description = "Released", body = Status)))]
+pub async fn release(
+    State(app): State<App>,
+    Known(caller): Known,
+    Path(id): Path<CoflowId>,
+) -> Answer {
+    answer(&app, id, &caller, Call::Release).await
+}
+
+/// Have this host look for a coflow's late sources now
+#[utoipa::path(post, path = "/v1/coflows/{id}/ready", params(("id" = Uuid, Path)),
+    responses((status = 204, description = "Looking")))]
+pub async fn ready(State(app): State<App>, _: Known, Path(id): Path<CoflowId>) -> StatusCode {
+    app.engine
+        .look_for_sources(tagflow_protocol::CoflowId(id.into_bytes()));
+    StatusCode::NO_CONTENT
+}

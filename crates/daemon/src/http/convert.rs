@@ -1,0 +1,277 @@
+//! Between the API's JSON types and the protocol's own. Only the shape of a manifest is checked
+//! here: hosts, sizes and paths are the protocol's to judge.
+
+use tagflow_api as api;
+use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
+use tagflow_protocol::request::{self, Call, Code, Estimate, Holdup, Verdict};
+use tagflow_protocol::{CoflowId, Ticket};
+
+use super::Refusal;
+
+fn bad(message: impl Into<String>) -> Refusal {
+    Refusal::new(api::Code::BadManifest, message)
+}
+
+pub fn submission(submission: api::Submission) -> Result<Call, Refusal> {
+    let api::Submission {
+        flows,
+        shuffles,
+        open,
+        estimate,
+        lease_ms,
+    } = submission;
+    let whole = match (open, flows.is_empty() && shuffles.is_empty()) {
+        (true, true) => None,
+        (true, false) => {
+            return Err(bad(
+                "an open coflow takes its flows in batches, after it is admitted",
+            ));
+        }
+        (false, true) => {
+            return Err(bad(
+                "the manifest has no flows or shuffles, and is not open",
+            ));
+        }
+        (false, false) => Some(batch(api::Batch { flows, shuffles })?),
+    };
+    let estimate = estimate.map(|estimate| Estimate {
+        total_bytes: estimate.total_bytes,
+        bottleneck_bytes: estimate.bottleneck_bytes,
+    });
+    Ok(Call::Submit {
+        whole,
+        estimate,
+        lease_ms,
+    })
+}
+
+pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
+    let flows = batch.flows.into_iter().enumerate();
+    let flows =
+        flows.map(|(at, one)| flow(one).map_err(|cause| bad(format!("flows[{at}]: {cause}"))));
+    let shuffles = batch.shuffles.into_iter().enumerate();
+    let shuffles = shuffles
+        .map(|(at, one)| shuffle(one).map_err(|cause| bad(format!("shuffles[{at}].{cause}"))));
+    Ok(Batch {
+        groups: flows.chain(shuffles).collect::<Result<_, _>>()?,
+    })
+}
+
+fn flow(flow: api::Flow) -> Result<Group, &'static str> {
+    let source = match (flow.slices, &flow.path, &flow.extents, flow.crc32c) {
+        (None, ..) => extents(flow.path, flow.extents, flow.crc32c)?,
+        (
+            Some(api::Slices {
+                prefix,
+                files,
+                first,
+                end,
+            }),
+            None,
+            None,
+            None,
+        ) => Source::Slices {
+            prefix,
+            files,
+            first,
+            end,
+        },
+        _ => return Err("slices cannot go with path, extents or crc32c"),
+    };
+    let bytes = flow.bytes.or_else(|| known_length(&source));
+    Ok(Group {
+        senders: vec![Sender {
+            host: flow.from,
+            source,
+            late: flow.late,
+            bytes,
+        }],
+        receivers: vec![Receiver {
+            host: flow.to,
+            bytes,
+        }],
+    })
+}
+
+fn shuffle(shuffle: api::Shuffle) -> Result<Group, String> {
+    let senders = shuffle.senders.into_iter().enumerate();
+    let senders =
+        senders.map(|(at, one)| sender(one).map_err(|cause| format!("senders[{at}]: {cause}")));
+    let receivers = shuffle.receivers.into_iter();
+    Ok(Group {
+        senders: senders.collect::<Result<_, _>>()?,
+        receivers: receivers
+            .map(|api::Receiver { host, bytes }| Receiver { host, bytes })
+            .collect(),
+    })
+}
+
+fn sender(sender: api::Sender) -> Result<Sender, &'static str> {
+    let source = match (sender.index, sender.path, sender.extents, sender.crc32c) {
+        (None, path, parts, crc32c) => extents(path, parts, crc32c)?,
+        (Some(index), Some(path), None, None) => Source::Partitioned { path, index },
+        _ => return Err("index needs path, and cannot go with extents or crc32c"),
+    };
+    Ok(Sender {
+        host: sender.host,
+        source,
+        late: sender.late,
+        bytes: sender.bytes,
+    })
+}
+
+fn extents(
+    path: Option<String>,
+    parts: Option<Vec<api::Extent>>,
+    crc32c: Option<u32>,
+) -> Result<Source, &'static str> {
+    let extents = match (path, parts) {
+        (Some(path), None) => vec![Extent {
+            path,
+            offset: 0,
+            length: None,
+        }],
+        (None, Some(parts)) => {
+            let extent = |api::Extent {
+                              path,
+                              offset,
+                              length,
+                          }| Extent {
+                path,
+                offset,
+                length,
+            };
+            parts.into_iter().map(extent).collect()
+        }
+        (None, None) => return Err("there is no source: give path or extents"),
+        (Some(_), Some(_)) => return Err("give path or extents, not both"),
+    };
+    Ok(Source::Extents { extents, crc32c })
+}
+
+fn known_length(source: &Source) -> Option<u64> {
+    let Source::Extents { extents, .. } = source else {
+        return None;
+    };
+    extents
+        .iter()
+        .try_fold(0u64, |sum, extent| sum.checked_add(extent.length?))
+}
+
+pub fn coflow_id(id: CoflowId) -> api::CoflowId {
+    api::CoflowId::from_bytes(id.0)
+}
+
+pub fn ticket(Ticket { micros, host, .. }: Ticket) -> api::Ticket {
+    api::Ticket { micros, host }
+}
+
+pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
+    let (state, failure) = match status.verdict {
+        Some(Verdict::Complete) => (api::State::Complete, None),
+        Some(Verdict::Failed(error)) => (api::State::Failed, Some(problem(error))),
+        None if status.sealed => (api::State::Running, None),
+        None => (api::State::Open, None),
+    };
+    let holdup = |(host, holdup)| {
+        let (cause, coflow) = match holdup {
+            Holdup::Silent => (api::Cause::Silent, None),
+            Holdup::LateSource => (api::Cause::LateSource, None),
+            Holdup::SlowDisk => (api::Cause::SlowDisk, None),
+            Holdup::Behind(other) => (api::Cause::Behind, Some(coflow_id(other))),
+            Holdup::Transferring => (api::Cause::Transferring, None),
+        };
+        api::Holdup {
+            host,
+            cause,
+            coflow,
+        }
+    };
+    api::Status {
+        id,
+        state,
+        failure,
+        released: status.released,
+        ticket: ticket(status.ticket),
+        flows: status.flows,
+        flows_saved: status.flows_saved,
+        bytes: status.bytes,
+        bytes_saved: status.bytes_saved,
+        holdups: status.holdups.into_iter().map(holdup).collect(),
+    }
+}
+
+pub fn problem(error: request::Error) -> api::Problem {
+    api::Problem {
+        code: code(error.code),
+        message: error.message,
+        host: error.host,
+        retry_after_ms: error.retry_after_ms,
+    }
+}
+
+pub fn code(code: Code) -> api::Code {
+    match code {
+        Code::BadManifest => api::Code::BadManifest,
+        Code::TooLarge => api::Code::TooLarge,
+        Code::NotFound => api::Code::NotFound,
+        Code::Expired => api::Code::Expired,
+        Code::Forbidden => api::Code::Forbidden,
+        Code::Conflict => api::Code::Conflict,
+        Code::Sealed => api::Code::Sealed,
+        Code::Overloaded => api::Code::Overloaded,
+        Code::NoSpace => api::Code::NoSpace,
+        Code::OverQuota => api::Code::OverQuota,
+        Code::Draining => api::Code::Draining,
+        Code::Unavailable => api::Code::Unavailable,
+        Code::WrongHost => api::Code::WrongHost,
+        Code::SourceMissing => api::Code::SourceMissing,
+        Code::SourceChanged => api::Code::SourceChanged,
+        Code::SourceForbidden => api::Code::SourceForbidden,
+        Code::HostLost => api::Code::HostLost,
+        Code::DataLost => api::Code::DataLost,
+        Code::Cancelled => api::Code::Cancelled,
+        Code::LeaseExpired => api::Code::LeaseExpired,
+        Code::Released => api::Code::Released,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn convert(json: &str) -> Result<Call, String> {
+        submission(api::parse_json(json.as_bytes())?).map_err(|refusal| refusal.0.message)
+    }
+
+    #[test]
+    fn extents_with_lengths_declare_their_size() {
+        let json = r#"{"flows": [{"from": 0, "to": 1, "extents": [
+            {"path": "/a", "length": 3}, {"path": "/b", "offset": 9, "length": 4}]}]}"#;
+        let Ok(Call::Submit {
+            whole: Some(batch), ..
+        }) = convert(json)
+        else {
+            panic!("refused");
+        };
+        assert_eq!(batch.groups[0].receivers[0].bytes, Some(7));
+    }
+
+    #[test]
+    fn a_refusal_names_the_entry() {
+        for (json, start) in [
+            (
+                r#"{"flows": [{"from": 0, "to": 1}]}"#,
+                "flows[0]: there is no source",
+            ),
+            (
+                r#"{"shuffles": [{"senders": [{"host": 0, "index": "/i"}], "receivers": []}]}"#,
+                "shuffles[0].senders[0]: index needs path",
+            ),
+            ("{}", "the manifest has no flows"),
+        ] {
+            let message = convert(json).unwrap_err();
+            assert!(message.starts_with(start), "{message}");
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The calls about the host itself.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use tagflow_api::{Code, Counters, HostInfo, Peer, Queued, limits};
+use tagflow_protocol::MILLISECOND;
+use utoipa::IntoParams;
+
+use super::auth::{Known, Operator};
+use super::extract::Query;
+use super::{App, Refusal, convert};
+use crate::engine::{QueueEntry, Snapshot};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Depth {
+    /// How many coflows to list from each link's queue.
+    #[serde(default)]
+    #[param(required = false)]
+    queue: usize,
+}
+
+/// Get this host's settings, counters and queues
+#[utoipa::path(get, path = "/v1/host", params(Depth),
+    responses((status = 200, description = "The host", body = HostInfo)))]
+pub async fn host(
+    State(app): State<App>,
+    _: Known,
+    Query(Depth { queue }): Query<Depth>,
+) -> Result<Json<HostInfo>, Refusal> {
+    let snapshot = app
+        .engine
+        .snapshot(queue.min(limits::QUEUE_ENTRIES))
+        .await?;
+    let config = app.engine.config();
+    let clock = SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default();
+    Ok(Json(HostInfo {
+        host: config.host,
+        version: env!("CARGO_PKG_VERSION").into(),
+        pid: std::process::id(),
+        uptime_ms: snapshot.uptime.as_millis() as u64,
+        clock_micros: clock.as_micros() as u64,
+        policy: toml::Value::try_from(config.link.policy)
+            .ok()
+            .and_then(|v| v.as_str().map(String::from))
+            .unwrap_or_default(),
+        link_bytes_per_s: config.link.bytes_per_s(),
+        datagram_bytes: config.link.datagram_bytes,
+        roots: config
+            .roots
+            .iter()
+            .map(|root| root.display().to_string())
+            .collect(),
+        draining: snapshot.control.draining,
+        disk_bound: snapshot.disk_bound,
+        live_coflows: snapshot.control.coflows_joined,
+        kept_coflows: snapshot.control.coflows_kept,
+        handovers_left: snapshot.control.handovers_left,
+        calls_in_progress: snapshot.control.calls_in_progress,
+        peers_silent: snapshot.control.peers_silent,
+        stored_bytes: snapshot.store.disk_bytes,
+        free_bytes: snapshot.disk_free_bytes,
+        counters: counters(&snapshot),
+        uplink: snapshot.uplink.iter().map(queued).collect(),
+        downlink: snapshot.downlink.iter().map(queued).collect(),
+        warnings: snapshot.limits_met,
+    }))
+}
+
+fn counters(snapshot: &Snapshot) -> Counters {
+    let Snapshot {
+        transport,
+        sent,
+        received,
+        sealing,
+        ..
+    } = snapshot;
+    Counters {
+        bytes_sent: transport.bytes_sent,
+        bytes_received: transport.bytes_received,
+        bytes_saved: transport.bytes_saved,
+        bytes_lost: transport.bytes_lost,
+        bytes_duplicate: transport.bytes_duplicate,
+        wire_bytes_sent: sent.bytes,
+        wire_bytes_received: received.bytes,
+        control_bytes_sent: sent.control_bytes,
+        control_bytes_received: received.control_bytes,
+        datagrams_rejected: sealing.rejected + sealing.replayed + sealing.wrong_version,
+        grants: transport.grants,
+        grants_returned: transport.grants_returned,
+        grants_lapsed: transport.grants_lapsed,
+        turns: transport.turns,
+        control_share_max: sent.control_share_max.max(received.control_share_max),
+        overhead_share_max: sent.overhead_share_max.max(received.overhead_share_max),
+        longest_wait_ms: transport.longest_wait as f64 / MILLISECOND as f64,
+    }
+}
+
+fn queued(entry: &QueueEntry) -> Queued {
+    Queued {
+        coflow: entry.coflow.map(convert::coflow_id),
+        ticket: convert::ticket(entry.queued.ticket),
+        rank: entry.queued.rank,
+        flows: entry.queued.flows,
+        bytes_left: entry.queued.bytes_left,
+        bytes_moved: entry.queued.bytes_moved,
+        idle_ms: entry.waited.as_secs_f64() * 1e3,
+    }
+}
+
+/// Get the cluster's host list
+#[utoipa::path(get, path = "/v1/hosts", responses((status = 200, description = "The hosts", body = Vec<Peer>)))]
+pub async fn hosts(State(app): State<App>, _: Known) -> Json<Vec<Peer>> {
+    let list = app.engine.hosts();
+    let peers = list.entries().iter().map(|entry| Peer {
+        host: entry.host,
+        address: entry.address.to_string(),
+    });
+    Json(peers.collect())
+}
+
+/// Have this host take part in no new coflow (operators only)
+#[utoipa::path(put, path = "/v1/host/drain", responses((status = 204, description = "Draining")))]
+pub async fn drain(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
+    set_draining(&app, true).await
+}
+
+/// Have this host take part in new coflows again (operators only)
+#[utoipa::path(delete, path = "/v1/host/drain", responses((status = 204, description = "Serving")))]
+pub async fn undrain(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
+    set_draining(&app, false).await
+}
+
+async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> {
+    app.engine.set_draining(draining);
+    // The engine takes commands in order, so its answer to this one shows that it took the last.
+    app.engine.snapshot(0).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Read the configuration and the host list again (operators only)
+#[utoipa::path(post, path = "/v1/host/reload", responses((status = 204, description = "In force")))]
+pub async fn reload(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
+    match app.reload().await {
+        Ok(()) => Ok(StatusCode::NO_CONTENT),
+        Err(error) => Err(Refusal::new(Code::BadRequest, format!("{error:#}"))),
+    }
+}
+
+/// Check that the host has recovered its disk and is serving
+#[utoipa::path(get, path = "/healthz", security(()),
+    responses((status = 200, description = "Serving", body = String, content_type = "text/plain")))]
+pub async fn health(State(app): State<App>) -> Result<&'static str, Refusal> {
+    app.engine.snapshot(0).await?;
+    Ok("ok\n")
+}

@@ -1,0 +1,177 @@
+//! Prometheus metrics. Every label comes from a fixed set: none names a coflow, peer or tenant.
+
+use std::fmt;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::IntoResponse;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tagflow_protocol::SECOND;
+use tagflow_protocol::request::{Call, Response};
+
+use super::auth::Known;
+use super::{App, Refusal, convert};
+use crate::engine::Snapshot;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What the HTTP server counts for itself.
+pub struct Calls {
+    seconds: Family<[(&'static str, &'static str); 1], Histogram>,
+    errors: Family<[(&'static str, String); 1], Counter>,
+}
+
+impl Default for Calls {
+    fn default() -> Self {
+        Self {
+            seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.00025, 4.0, 9))
+            }),
+            errors: Family::default(),
+        }
+    }
+}
+
+/// A call's label, unless it is meant to wait, which makes its time say nothing of the daemon.
+pub fn timed_name(call: &Call) -> Option<&'static str> {
+    match call {
+        Call::Submit { .. } => Some("submit"),
+        Call::Add { .. } => Some("add"),
+        Call::Seal => Some("seal"),
+        Call::Status => Some("status"),
+        Call::Cancel => Some("cancel"),
+        Call::Release => Some("release"),
+        Call::Wait | Call::Locate { .. } => None,
+    }
+}
+
+impl Calls {
+    pub fn observe(&self, name: Option<&'static str>, time: Duration, response: &Response) {
+        if let Some(name) = name {
+            self.seconds
+                .get_or_create(&[("call", name)])
+                .observe(time.as_secs_f64());
+        }
+        if let Response::Error(error) = response {
+            let code = convert::code(error.code).to_string();
+            self.errors.get_or_create(&[("code", code)]).inc();
+        }
+    }
+}
+
+/// Get metrics in the OpenMetrics text format
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, description = "Metrics", body = String, content_type = "application/openmetrics-text")))]
+pub async fn metrics(State(app): State<App>, _: Known) -> Result<impl IntoResponse, Refusal> {
+    let mut registry = Registry::with_prefix("tagflow");
+    registry.register_collector(Box::new(Readings {
+        snapshot: app.engine.snapshot(0).await?,
+        link_bytes_per_s: app.engine.config().link.bytes_per_s(),
+    }));
+    let Calls { seconds, errors } = &app.calls;
+    registry.register(
+        "call_seconds",
+        "Time to answer client calls",
+        seconds.clone(),
+    );
+    registry.register(
+        "call_errors",
+        "Client calls answered with an error",
+        errors.clone(),
+    );
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a string takes any text");
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], page))
+}
+
+#[derive(Debug)]
+struct Readings {
+    snapshot: Snapshot,
+    link_bytes_per_s: u64,
+}
+
+/// A name, its help text, and its value.
+type Reading = (&'static str, &'static str, f64);
+
+impl Readings {
+    #[rustfmt::skip]
+    fn counters(&self) -> Vec<Reading> {
+        let Snapshot { transport, control, store, sent, received, sealing, .. } = &self.snapshot;
+        let counts = [
+            ("flow_sent_bytes", "Flow bytes sent", transport.bytes_sent),
+            ("flow_received_bytes", "Flow bytes received", transport.bytes_received),
+            ("flow_saved_bytes", "Flow bytes synced to disk", transport.bytes_saved),
+            ("flow_lost_bytes", "Flow bytes that had to be asked for again", transport.bytes_lost),
+            ("flow_duplicate_bytes", "Flow bytes received twice", transport.bytes_duplicate),
+            ("wire_sent_bytes", "UDP payload bytes sent", sent.bytes),
+            ("wire_received_bytes", "UDP payload bytes received", received.bytes),
+            ("control_sent_bytes", "Control bytes sent", sent.control_bytes),
+            ("control_received_bytes", "Control bytes received", received.control_bytes),
+            ("control_retransmits", "Control messages sent again", control.retransmits),
+            ("grants", "Credit grants issued", transport.grants),
+            ("grants_returned", "Grants that a busy sender handed back", transport.grants_returned),
+            ("grants_lapsed", "Grants that a sender never used", transport.grants_lapsed),
+            ("turns", "Turns given to starved coflows", transport.turns),
+            ("coflows_admitted", "Coflows that this host admitted", control.admitted),
+            ("coflows_completed", "Complete verdicts that this host decided", control.completed),
+            ("coflows_failed", "Failed verdicts that this host decided", control.failed),
+            ("coflows_refused", "Submissions that this host refused", control.refused),
+            ("disk_written_bytes", "Bytes written to the log", store.bytes_written),
+            ("disk_read_bytes", "Bytes read from the log", store.bytes_read),
+            ("disk_syncs", "Syncs", store.syncs),
+            ("disk_failures", "Failed writes or syncs", self.snapshot.disk_failures),
+            ("handshakes", "Handshakes with peers", sealing.handshakes),
+            ("datagrams_rejected", "Malformed or forged datagrams", sealing.rejected),
+            ("datagrams_replayed", "Replayed datagrams", sealing.replayed),
+            ("datagrams_wrong_version", "Datagrams of an unknown wire version", sealing.wrong_version),
+        ];
+        let sync_time = ("disk_sync_seconds", "Time spent in syncs", store.sync_nanos as f64 / SECOND as f64);
+        counts.map(|(name, help, count)| (name, help, count as f64)).into_iter().chain([sync_time]).collect()
+    }
+
+    #[rustfmt::skip]
+    fn gauges(&self) -> Vec<Reading> {
+        let snapshot @ Snapshot { transport, control, store, sealing, .. } = &self.snapshot;
+        let levels = [
+            ("uptime_seconds", "Time since the daemon started", snapshot.uptime.as_secs()),
+            ("link_bytes_per_second", "The link's configured rate", self.link_bytes_per_s),
+            ("coflows_live", "Unreleased coflows that this host sends or receives for", control.coflows_joined),
+            ("coflows_kept", "Coflows whose verdict this host keeps", control.coflows_kept),
+            ("handovers_left", "Records still to pass to other keepers", control.handovers_left),
+            ("calls_in_progress", "Client calls not yet answered", control.calls_in_progress),
+            ("peers_connected", "Peers with a session", sealing.peers),
+            ("peers_silent", "Peers that this host waits for and that do not answer", control.peers_silent),
+            ("draining", "1 while the host takes no new coflows", control.draining.into()),
+            ("disk_bound", "1 while the disk holds back the link", snapshot.disk_bound.into()),
+            ("disk_used_bytes", "Disk space in use", store.disk_bytes),
+            ("disk_free_bytes", "Flow bytes that the disk can still take", snapshot.disk_free_bytes),
+            ("disk_reserved_bytes", "Space promised to coflows and not yet written", control.bytes_reserved),
+            ("disk_buffered_bytes", "Bytes received and not yet synced", store.buffered_bytes),
+            ("limits_met", "Machine limits being worked around", snapshot.limits_met.len() as u64),
+        ];
+        let wait = ("longest_wait_seconds", "The longest that a coflow has gone unserved here", transport.longest_wait as f64 / SECOND as f64);
+        levels.map(|(name, help, level)| (name, help, level as f64)).into_iter().chain([wait]).collect()
+    }
+}
+
+impl Collector for Readings {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let mut write = |name, help, metric: &dyn EncodeMetric| {
+            metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+        };
+        for (name, help, value) in self.counters() {
+            write(name, help, &ConstCounter::new(value))?;
+        }
+        for (name, help, value) in self.gauges() {
+            write(name, help, &ConstGauge::new(value))?;
+        }
+        Ok(())
+    }
+}

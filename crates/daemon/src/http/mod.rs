@@ -1,0 +1,103 @@
+//! The client API: HTTP and JSON in front of an [`Engine`]. `docs/api.md` is its manual.
+
+mod auth;
+mod coflows;
+mod convert;
+mod extract;
+mod host;
+mod listen;
+mod metrics;
+mod openapi;
+mod read;
+mod refusal;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Router;
+use axum::http::{Method, Uri};
+use tagflow_api::{Code, CoflowId};
+use tagflow_protocol::request::{Call, Caller, Request, Response};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::Engine;
+pub use listen::Server;
+pub use openapi::description;
+use refusal::Refusal;
+
+/// What every handler shares.
+struct Shared {
+    engine: Engine,
+    calls: metrics::Calls,
+    bodies: extract::BodyBudget,
+    read_ahead: read::Budget,
+}
+
+type App = Arc<Shared>;
+
+impl Shared {
+    fn new(engine: Engine) -> App {
+        Arc::new(Self {
+            engine,
+            calls: Default::default(),
+            bodies: Default::default(),
+            read_ahead: Default::default(),
+        })
+    }
+
+    async fn call(&self, id: CoflowId, caller: &Caller, call: Call) -> Result<Response, Refusal> {
+        let (name, start) = (metrics::timed_name(&call), Instant::now());
+        let request = Request {
+            coflow: tagflow_protocol::CoflowId(id.into_bytes()),
+            caller: caller.clone(),
+            call,
+        };
+        let response = self.engine.request(request).await;
+        self.calls.observe(name, start.elapsed(), &response);
+        match response {
+            Response::Error(error) => Err(error.into()),
+            response => Ok(response),
+        }
+    }
+
+    async fn reload(&self) -> anyhow::Result<()> {
+        let engine = self.engine.clone();
+        tokio::task::spawn_blocking(move || engine.reload()).await??;
+        listen::set_socket_mode(&self.engine.config())
+    }
+}
+
+fn routes() -> OpenApiRouter<App> {
+    OpenApiRouter::new()
+        .routes(routes!(coflows::submit, coflows::status, coflows::release))
+        .routes(routes!(coflows::add))
+        .routes(routes!(coflows::seal))
+        .routes(routes!(coflows::cancel))
+        .routes(routes!(coflows::ready))
+        .routes(routes!(read::read_flow))
+        .routes(routes!(read::read_flows))
+        .routes(routes!(host::host))
+        .routes(routes!(host::hosts))
+        .routes(routes!(host::drain, host::undrain))
+        .routes(routes!(host::reload))
+        .routes(routes!(host::health))
+        .routes(routes!(metrics::metrics))
+}
+
+fn router(app: App) -> Router {
+    let unknown = async |method: Method, uri: Uri| {
+        let message = format!(
+            "there is no call {method} {}; see /openapi.json",
+            uri.path()
+        );
+        Refusal::new(Code::NotFound, message)
+    };
+    Router::from(routes())
+        .route(
+            "/openapi.json",
+            axum::routing::get(async || axum::Json(description())),
+        )
+        .fallback(unknown)
+        .with_state(app)
+}

@@ -1,0 +1,42 @@
+//! Errors as HTTP responses.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use tagflow_api::{Code, Problem};
+use tagflow_protocol::request;
+
+use super::convert;
+
+#[derive(Clone, Debug)]
+pub struct Refusal(pub Problem);
+
+impl Refusal {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self(Problem::new(code, message))
+    }
+
+    /// The engine gave an answer of the wrong kind, or a worker thread is gone.
+    pub fn stopping() -> Self {
+        Self::new(Code::Unavailable, "the daemon is stopping")
+    }
+}
+
+impl From<request::Error> for Refusal {
+    fn from(error: request::Error) -> Self {
+        Self(convert::problem(error))
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let Self(problem) = self;
+        let status = StatusCode::from_u16(problem.code.http_status()).expect("a valid status");
+        let retry = problem
+            .retry_after_ms
+            .map(|ms| [(header::RETRY_AFTER, ms.div_ceil(1_000))]);
+        let challenge =
+            (problem.code == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
+        (status, retry, challenge, Json(problem)).into_response()
+    }
+}
