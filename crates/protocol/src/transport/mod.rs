@@ -1,218 +1,248 @@
 //! Moves flows in rank order.
-#![allow(unused_variables)]
+//!
+//! Senders offer flows, receivers grant credit, and busy senders hand it back, each in the same
+//! order. That is a running stable matching between uplinks and downlinks, with no one in charge.
+//! Nothing here is stored: after a crash, the control plane opens the coflows again.
 
-use serde::{Deserialize, Serialize};
+mod coflows;
+mod config;
+mod early;
+mod progress;
+mod queue;
+mod ranges;
+mod rank;
+mod receiver;
+mod sender;
+mod silence;
+#[cfg(test)]
+mod tests;
+mod timing;
+mod types;
+mod window;
+mod wire;
 
-use crate::io::{Piece, SourceRef, StoredFlow, Transmit};
-use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
+use std::collections::VecDeque;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Policy {
-    Fair,
-    FifoLm,
-    #[default]
-    FifoTiers,
+pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
+pub use progress::Level;
+pub use types::*;
+pub use wire::DataHeader;
+
+use self::coflows::Coflows;
+use self::early::EarlyOffers;
+use self::receiver::Receiver;
+use self::sender::Sender;
+use self::silence::Silence;
+use self::wire::{FIELD_MASK, Frame, Handle, Outbox};
+use crate::io::{ENVELOPE_BYTES, Piece, StoredFlow, Transmit};
+use crate::{FlowKey, HostId, Nanos, Ticket};
+
+/// What the sending and receiving sides both use.
+struct Shared {
+    host: HostId,
+    config: Config,
+    coflows: Coflows,
+    silence: Silence,
+    outbox: Outbox,
+    events: VecDeque<Event>,
+    counters: Counters,
+    last_handle: Handle,
 }
-// Also: Policy::ALL, FromStr, Display.
 
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub policy: Policy,
-    pub link_bytes_per_s: u64,
-    /// The largest UDP payload, envelope included.
-    pub datagram_bytes: u32,
-    /// What the link charges for a datagram beyond its UDP payload.
-    pub framing_bytes: u32,
-    /// The unit of credit, in flow bytes. The simulator raises it to move coarse chunks.
-    pub quantum_bytes: u32,
-    /// The most credit outstanding: what the socket's receive buffer can hold.
-    pub receive_buffer_bytes: u64,
-    /// How long news of a peer's progress is withheld, to measure the cost of stale views.
-    pub progress_delay: Nanos,
-}
-impl Config {
-    pub fn new(policy: Policy, link_bytes_per_s: u64, datagram_bytes: u32) -> Self {
-        todo!()
-    }
-    /// Flow bytes in a full datagram.
-    pub fn payload_bytes(&self) -> u32 {
-        todo!()
-    }
-}
-
-/// Leads the flow bytes of every data datagram.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DataHeader {
-    pub handle: u64,
-    pub offset: u64, /* and private progress fields */
-}
-impl DataHeader {
-    /// Encoded size, kind byte included.
-    pub const BYTES: usize = 19;
-    /// How many of those are ID, rank and progress fields.
-    pub const CONTROL_BYTES: usize = 12;
-    pub fn encode(&self) -> [u8; Self::BYTES] {
-        todo!()
-    }
-    /// Splits a datagram of kind `DATA` into header and flow bytes.
-    pub fn decode(datagram: &[u8]) -> Option<(Self, &[u8])> {
-        todo!()
+impl Shared {
+    fn new_handle(&mut self) -> Handle {
+        self.last_handle = (self.last_handle + 1) & FIELD_MASK;
+        self.last_handle
     }
 }
 
-/// A size on a logarithmic scale, in one byte.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Level(u8);
-impl Level {
-    pub fn of(bytes: u64) -> Self {
-        todo!()
-    }
+/// One host's sending and receiving. After any call that changes it, drain
+/// [`Transport::poll_transmit`] and then [`Transport::poll_event`].
+pub struct Transport {
+    shared: Shared,
+    sender: Sender,
+    receiver: Receiver,
+    early: EarlyOffers,
 }
 
-/// What every participant is told about a coflow, and ranks it by. Loads leave out flows within
-/// one host.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Profile {
-    pub ticket: Ticket,
-    /// Declared or estimated sizes.
-    pub size: Option<Size>,
-    /// Distinct sending and receiving hosts, or 0 if the coflow was admitted open.
-    pub senders: u32,
-    pub receivers: u32,
-    /// The coflow was admitted whole, and every sending host has a flow to every receiving one.
-    pub mesh: bool,
-}
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Size {
-    pub total: u64,
-    pub most_sent: u64,
-    pub most_received: u64,
-}
-
-/// This host's declared part of a coflow; 0 where undeclared.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Load {
-    pub sends: u64,
-    pub receives: u64,
-}
-
-/// A flow whose bytes are ready on this host.
-#[derive(Clone, Copy, Debug)]
-pub struct Outgoing {
-    pub key: FlowKey,
-    pub to: HostId,
-    pub meta: FlowMeta,
-    pub source: SourceRef,
-    /// The receiving host's declared load in this coflow, if known.
-    pub receiver_load: Option<Level>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// This host has durably stored the whole flow. Raised once, and never for a restored one.
-    Saved {
-        key: FlowKey,
-        length: u64,
-    },
-    /// The receiver acknowledged the whole flow as durable.
-    Delivered {
-        key: FlowKey,
-    },
-    /// The sender offered other bytes than those that this host has begun to store.
-    Changed {
-        key: FlowKey,
-        sender: HostId,
-    },
-    AppendEmpty(Piece),
-}
-
-/// One coflow's place in a link's queue.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Queued {
-    pub ticket: Ticket,
-    pub rank: u64,
-    pub flows: u32,
-    pub bytes_left: u64,
-    pub bytes_moved: u64,
-    pub last_served: Nanos,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Counters {
-    pub bytes_sent: u64,
-    pub bytes_received: u64,
-    pub bytes_saved: u64,
-    pub bytes_lost: u64,
-    pub bytes_duplicate: u64,
-    pub grants: u64,
-    pub grants_returned: u64,
-    pub grants_lapsed: u64,
-    pub turns: u64,
-    /// The longest gap between durable advances of a coflow with data on offer to this host.
-    pub longest_wait: Nanos,
-}
-
-pub struct Transport {}
 impl Transport {
     pub fn new(host: HostId, config: Config, seed: u64) -> Self {
-        todo!()
+        Self {
+            sender: Sender::new(&config),
+            receiver: Receiver::new(&config),
+            early: EarlyOffers::default(),
+            shared: Shared {
+                host,
+                coflows: Coflows::new(host, config.clone()),
+                silence: Silence::default(),
+                outbox: Outbox::new(config.datagram_bytes as usize - ENVELOPE_BYTES),
+                events: VecDeque::new(),
+                counters: Counters::default(),
+                last_handle: fastrand::Rng::with_seed(seed).u64(..FIELD_MASK),
+                config,
+            },
+        }
     }
+
     /// Starts taking part in a coflow. Offers for it are accepted from the next poll, so restore
     /// its stored flows first. A repeat changes nothing.
     pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
-        todo!()
+        if self.shared.coflows.slot(profile.ticket).is_none() {
+            self.shared.coflows.open(now, profile, load);
+            self.early.admit(profile.ticket);
+        }
     }
+
     /// Tells of a flow found on disk, whole or in part.
     pub fn restore(&mut self, flow: StoredFlow) {
-        todo!()
+        if let Some(slot) = self.shared.coflows.slot(flow.key.ticket) {
+            self.receiver.restore(&mut self.shared, slot, flow);
+        }
     }
+
     /// Offers a flow until it is delivered. A repeat offers it afresh, which is how a receiver that
     /// restarted or lost its copy gets it again.
     pub fn send(&mut self, now: Nanos, flow: Outgoing) {
-        todo!()
+        if let Some(slot) = self.shared.coflows.slot(flow.key.ticket) {
+            self.sender.add(now, &mut self.shared, slot, flow);
+        }
     }
+
     /// Forgets whatever was received of a flow.
     pub fn forget(&mut self, key: FlowKey) {
-        todo!()
+        if let Some(slot) = self.shared.coflows.slot(key.ticket) {
+            self.receiver.forget(&mut self.shared, slot, key);
+        }
     }
+
     /// Drops all state of a coflow.
     pub fn close(&mut self, ticket: Ticket) {
-        todo!()
+        if let Some(slot) = self.shared.coflows.slot(ticket) {
+            self.sender.close(&mut self.shared, slot);
+            self.receiver.close(&mut self.shared, slot);
+            self.shared.coflows.close(slot);
+        }
     }
+
     /// The flow's length, if it is saved here.
     pub fn saved_length(&self, key: FlowKey) -> Option<u64> {
-        todo!()
+        self.shared
+            .coflows
+            .get(key.ticket)?
+            .saved
+            .get(&key.flow)
+            .copied()
     }
+
     /// Flows and bytes of a coflow that are durable here, restored ones included.
     pub fn saved(&self, ticket: Ticket) -> (u64, u64) {
-        todo!()
+        let coflow = self.shared.coflows.get(ticket);
+        coflow.map_or((0, 0), |coflow| {
+            (coflow.saved.len() as u64, coflow.saved_bytes)
+        })
     }
+
     /// The better-ranked coflow that this host is serving instead, if any.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
-        todo!()
+        let coflows = &self.shared.coflows;
+        let slot = coflows.slot(ticket)?;
+        let on_uplink = coflows.uplink.outranked_by(slot, self.sender.last_served);
+        on_uplink.or_else(|| {
+            coflows
+                .downlink
+                .outranked_by(slot, self.receiver.last_served)
+        })
     }
+
     /// Whether credit is being withheld because the disk is behind.
     pub fn disk_bound(&self) -> bool {
-        todo!()
+        self.receiver.window.is_disk_bound()
     }
+
     /// The best-ranked `limit` coflows that have flows to send, in order.
     pub fn uplink(&self, limit: usize) -> Vec<Queued> {
-        todo!()
+        self.shared.coflows.uplink.snapshot(limit)
     }
+
+    /// The best-ranked `limit` coflows that have flows to receive, in order.
     pub fn downlink(&self, limit: usize) -> Vec<Queued> {
-        todo!()
+        self.shared.coflows.downlink.snapshot(limit)
     }
+
     pub fn counters(&self) -> Counters {
-        todo!()
+        let Coflows {
+            uplink, downlink, ..
+        } = &self.shared.coflows;
+        Counters {
+            longest_wait: uplink.longest_wait().max(downlink.longest_wait()),
+            ..self.shared.counters
+        }
     }
-    /// Charges the uplink for a control datagram.
+
+    /// Charges the uplink for a control datagram of this unsealed size.
     pub fn charge(&mut self, now: Nanos, datagram_bytes: usize) {
-        todo!()
+        self.sender
+            .charge(now, &self.shared.config, 1, datagram_bytes);
     }
+
+    /// Takes a datagram of kind `CREDIT`.
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
-        todo!()
+        wire::frames(bytes).for_each(|frame| self.handle_frame(now, from, frame));
     }
+
+    fn handle_frame(&mut self, now: Nanos, from: HostId, frame: Frame) {
+        let Self {
+            shared,
+            sender: sending,
+            receiver: receiving,
+            early,
+        } = self;
+        match frame {
+            Frame::Offer(offer) => match shared.coflows.slot(offer.key.ticket) {
+                Some(slot) => receiving.handle_offer(now, shared, slot, from, offer),
+                None => {
+                    early.keep(now, from, offer);
+                    shared.outbox.push(
+                        from,
+                        Frame::Later {
+                            sender: offer.sender,
+                            epoch: offer.demand.epoch,
+                        },
+                    );
+                }
+            },
+            Frame::Grant(grant) => sending.handle_grant(now, shared, from, grant),
+            Frame::Queued {
+                sender,
+                epoch,
+                report,
+            } => sending.handle_queued(now, shared, from, sender, epoch, report),
+            Frame::Later { sender, epoch } => sending.handle_later(now, from, sender, epoch),
+            Frame::Return(back) => receiving.handle_return(now, shared, from, back),
+            Frame::Saved { sender, report } => {
+                sending.handle_saved(now, shared, from, sender, report)
+            }
+            Frame::Ping => shared.outbox.push(from, Frame::Pong),
+            Frame::Pong => {
+                let Some(silent) = shared.silence.clear(from) else {
+                    return;
+                };
+                if silent.pings <= 2 {
+                    receiving.window.lost(silent.lapsed_bytes);
+                }
+                silent
+                    .outgoing
+                    .into_iter()
+                    .for_each(|handle| sending.wake(now, shared, handle));
+                silent
+                    .incoming
+                    .into_iter()
+                    .for_each(|handle| receiving.wake(now, shared, handle));
+            }
+        }
+    }
+
+    /// Takes `length` bytes of one flow, and returns the part to store, if any is new.
     pub fn handle_data(
         &mut self,
         now: Nanos,
@@ -220,21 +250,79 @@ impl Transport {
         header: DataHeader,
         length: u32,
     ) -> Option<Piece> {
-        todo!()
+        self.receiver
+            .handle_data(now, &mut self.shared, from, header, length)
     }
-    pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
-        todo!()
+
+    /// Takes back a piece once it is synced.
+    pub fn handle_saved(&mut self, _now: Nanos, piece: Piece) {
+        self.receiver.handle_saved(&mut self.shared, piece);
     }
+
     pub fn handle_timeout(&mut self, now: Nanos) {
-        todo!()
+        let Self {
+            shared,
+            sender,
+            receiver,
+            ..
+        } = self;
+        sender.handle_timeout(now, shared);
+        receiver.handle_timeout(now, shared);
+        while let Some((peer, silent)) = shared.silence.poll_ping(now, sender.timeout()) {
+            silent.outgoing.retain(|&handle| sender.has(handle));
+            silent.incoming.retain(|&handle| receiver.has(handle));
+            if silent.pings > 1 && silent.outgoing.is_empty() && silent.incoming.is_empty() {
+                shared.silence.clear(peer);
+            } else {
+                shared.outbox.push(peer, Frame::Ping);
+            }
+        }
     }
+
     pub fn poll_event(&mut self) -> Option<Event> {
-        todo!()
+        self.shared.events.pop_front()
     }
+
     pub fn poll_transmit(&mut self, now: Nanos) -> Option<Transmit> {
-        todo!()
+        while let Some((from, offer)) = self.early.pop_admitted() {
+            self.handle_frame(now, from, Frame::Offer(offer));
+        }
+        let Self {
+            shared,
+            sender,
+            receiver,
+            ..
+        } = self;
+        shared.coflows.catch_up(now);
+        receiver.make_grants(now, shared);
+        sender.make_offers(now, shared);
+        let Some((to, bytes)) = shared.outbox.pop() else {
+            return sender.poll_burst(now, shared).map(Transmit::Data);
+        };
+        if to != shared.host {
+            self.charge(now, bytes.len());
+        }
+        Some(Transmit::Datagram { to, bytes })
     }
+
     pub fn next_deadline(&self) -> Option<Nanos> {
-        todo!()
+        let Shared {
+            coflows, silence, ..
+        } = &self.shared;
+        let others = [
+            self.receiver.deadline(),
+            coflows
+                .downlink
+                .turn_deadline()
+                .filter(|_| self.receiver.window.has_room_for_turn()),
+            coflows.uplink.turn_deadline(),
+            silence.deadline(),
+        ];
+        self.sender
+            .deadlines()
+            .into_iter()
+            .chain(others)
+            .flatten()
+            .min()
     }
 }

@@ -1,0 +1,146 @@
+//! The coflows that this host takes part in: their progress, their ranks, and both links' queues.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::progress::{Progress, Report, Side};
+use super::queue::{Queue, Slot};
+use super::rank::{self, Rank};
+use super::wire::Handle;
+use super::{Config, Load, Policy, Profile};
+use crate::{FlowId, HostId, Nanos, Ticket};
+
+/// Reports held back by `Config::progress_delay`; more are dropped.
+const MOST_DELAYED: usize = 1 << 16;
+
+pub(super) struct Coflow {
+    pub profile: Profile,
+    pub progress: Progress,
+    weight: f64,
+    rank: Rank,
+    pub outgoing: FxHashMap<FlowId, Handle>,
+    pub incoming: FxHashMap<FlowId, Handle>,
+    /// The lengths of the flows that are wholly durable here.
+    pub saved: FxHashMap<FlowId, u64>,
+    /// Durable bytes, those of unfinished flows included.
+    pub saved_bytes: u64,
+}
+
+pub(super) struct Coflows {
+    host: HostId,
+    config: Config,
+    pub all: Slab<Coflow>,
+    slots: FxHashMap<Ticket, Slot>,
+    pub uplink: Queue,
+    pub downlink: Queue,
+    delayed: VecDeque<(Nanos, Ticket, HostId, Side, Report)>,
+}
+
+impl Coflows {
+    pub fn new(host: HostId, config: Config) -> Self {
+        Self {
+            host,
+            all: Slab::new(),
+            slots: FxHashMap::default(),
+            uplink: Queue::new(&config),
+            downlink: Queue::new(&config),
+            delayed: VecDeque::new(),
+            config,
+        }
+    }
+
+    pub fn slot(&self, ticket: Ticket) -> Option<Slot> {
+        self.slots.get(&ticket).copied()
+    }
+
+    pub fn get(&self, ticket: Ticket) -> Option<&Coflow> {
+        self.slot(ticket).map(|slot| &self.all[slot])
+    }
+
+    pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
+        let progress = Progress::new(&profile, load, self.config.policy == Policy::FifoTiers);
+        let weight = rank::weight(&profile);
+        let rank = rank::rank(&self.config, &profile, weight, &progress);
+        let slot = self.all.insert(Coflow {
+            profile,
+            progress,
+            weight,
+            rank,
+            outgoing: FxHashMap::default(),
+            incoming: FxHashMap::default(),
+            saved: FxHashMap::default(),
+            saved_bytes: 0,
+        });
+        self.slots.insert(profile.ticket, slot);
+        for queue in [&mut self.uplink, &mut self.downlink] {
+            queue.open(now, slot, profile.ticket, rank, profile.size.is_some());
+        }
+    }
+
+    /// Removes a coflow, all of whose flows have left the queues.
+    pub fn close(&mut self, slot: Slot) {
+        self.slots.remove(&self.all.remove(slot).profile.ticket);
+        self.uplink.close(slot);
+        self.downlink.close(slot);
+        if self.all.is_empty() {
+            (self.all, self.slots) = Default::default();
+            self.uplink.shrink();
+            self.downlink.shrink();
+        }
+    }
+
+    /// Counts bytes of a flow to or from `peer` as moved. A flow within one host uses no link.
+    pub fn advance(&mut self, slot: Slot, side: Side, peer: HostId, bytes: u64) {
+        let bytes = if peer == self.host { 0 } else { bytes };
+        let host = self.host;
+        self.update(slot, |progress| progress.advance(host, side, bytes));
+    }
+
+    /// Takes in the report of a peer on `side`.
+    pub fn hear(&mut self, now: Nanos, slot: Slot, peer: HostId, side: Side, report: Report) {
+        if self.config.progress_delay == 0 {
+            self.update(slot, |progress| progress.hear(peer, side, report));
+        } else if self.delayed.len() < MOST_DELAYED {
+            let ticket = self.all[slot].profile.ticket;
+            self.delayed
+                .push_back((now + self.config.progress_delay, ticket, peer, side, report));
+        }
+    }
+
+    /// Takes in the delayed reports that are due.
+    pub fn catch_up(&mut self, now: Nanos) {
+        while let Some((_, ticket, peer, side, report)) =
+            self.delayed.pop_front_if(|entry| entry.0 <= now)
+        {
+            if let Some(slot) = self.slot(ticket) {
+                self.update(slot, |progress| progress.hear(peer, side, report));
+            }
+        }
+    }
+
+    fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) {
+        let coflow = &mut self.all[slot];
+        let inputs = |p: &Progress| (p.bottleneck_left(), p.bottleneck_moved(), p.total_moved());
+        let before = inputs(&coflow.progress);
+        change(&mut coflow.progress);
+        if inputs(&coflow.progress) == before {
+            return;
+        }
+        let rank = rank::rank(
+            &self.config,
+            &coflow.profile,
+            coflow.weight,
+            &coflow.progress,
+        );
+        if std::mem::replace(&mut coflow.rank, rank) != rank {
+            self.uplink.rerank(slot, rank);
+            self.downlink.rerank(slot, rank);
+        }
+    }
+
+    pub fn report(&self, slot: Slot, side: Side) -> Report {
+        self.all[slot].progress.report(side)
+    }
+}

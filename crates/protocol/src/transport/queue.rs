@@ -1,0 +1,408 @@
+//! The order in which one link serves the flows that wait for it. Uplink and downlink each have a
+//! queue, and the three policies differ only in how it keys coflows and flows.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+
+use super::config::{PATIENCE, k};
+use super::rank::Rank;
+use super::wire::Handle;
+use super::{Config, Policy, Queued};
+use crate::{Nanos, Ticket};
+
+/// A coflow's index on this host.
+pub(super) type Slot = usize;
+
+/// A flow's precedence: the coflow's key, its tie-break, and the flow's key. The lowest goes first.
+pub(super) type Key = (u64, u32, u64);
+
+/// Under `fifo-lm`, added to the key of a coflow without a seat: it gets only what is left over.
+const UNSEATED: u64 = 1 << 62;
+
+/// What the queue needs to know of a flow. The flow's owner keeps it.
+#[derive(Debug)]
+pub(super) struct Place {
+    pub slot: Slot,
+    pub handle: Handle,
+    /// Virtual time under `fair`.
+    clock: u64,
+    /// The flow's key while it waits.
+    listed: Option<u64>,
+}
+
+impl Place {
+    pub fn new(slot: Slot, handle: Handle) -> Self {
+        Self {
+            slot,
+            handle,
+            clock: 0,
+            listed: None,
+        }
+    }
+}
+
+/// One coflow on this link.
+#[derive(Debug)]
+struct Lane {
+    ticket: Ticket,
+    rank: Rank,
+    /// Whether flows' lengths may be used to order them.
+    declared: bool,
+    seated: bool,
+    /// Virtual time under `fifo-lm`.
+    clock: u64,
+    waiting: BTreeSet<(u64, Handle)>,
+    /// The coflow's key while it has flows waiting.
+    listed: Option<u64>,
+    /// Unfinished flows, waiting or not.
+    flows: u32,
+    bytes_left: u64,
+    bytes_moved: u64,
+    last_served: Nanos,
+    /// Since when it has been watched for starvation, and when it is next looked at.
+    watch: Option<(Nanos, Nanos)>,
+}
+
+pub(super) struct Queue {
+    policy: Policy,
+    lanes: Vec<Option<Lane>>,
+    /// Coflows with waiting flows.
+    order: BTreeSet<(u64, u32, Slot)>,
+    /// The virtual time of what was last served, in bytes.
+    clock: u64,
+    /// How far a flow that was idle may start behind `clock`.
+    head_start: u64,
+    /// Under `fifo-lm`: the light and the heavy coflows with unfinished flows, and those seated.
+    by_weight: [BTreeSet<(Ticket, Slot)>; 2],
+    seated: Vec<Slot>,
+    watches: BinaryHeap<Reverse<(Nanos, Slot)>>,
+    turn_interval: Nanos,
+    next_turn: Nanos,
+    longest_wait: Nanos,
+}
+
+impl Queue {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            policy: config.policy,
+            lanes: Vec::new(),
+            order: BTreeSet::new(),
+            clock: 0,
+            head_start: k!("HEAD", 4.0) as u64 * config.quantum(),
+            by_weight: Default::default(),
+            seated: Vec::new(),
+            watches: BinaryHeap::new(),
+            turn_interval: config.turn_interval(),
+            next_turn: 0,
+            longest_wait: 0,
+        }
+    }
+
+    fn lane(&self, slot: Slot) -> &Lane {
+        self.lanes[slot].as_ref().expect("the coflow is open")
+    }
+
+    fn lane_mut(&mut self, slot: Slot) -> &mut Lane {
+        self.lanes[slot].as_mut().expect("the coflow is open")
+    }
+
+    pub fn open(&mut self, now: Nanos, slot: Slot, ticket: Ticket, rank: Rank, declared: bool) {
+        self.lanes
+            .resize_with(self.lanes.len().max(slot + 1), || None);
+        self.lanes[slot] = Some(Lane {
+            ticket,
+            rank,
+            declared,
+            seated: false,
+            clock: 0,
+            waiting: BTreeSet::new(),
+            listed: None,
+            flows: 0,
+            bytes_left: 0,
+            bytes_moved: 0,
+            last_served: now,
+            watch: None,
+        });
+    }
+
+    /// Removes a coflow, all of whose flows have left.
+    pub fn close(&mut self, slot: Slot) {
+        debug_assert!(self.lane(slot).flows == 0 && self.lane(slot).listed.is_none());
+        self.lanes[slot] = None;
+    }
+
+    /// Gives back the memory of a past peak. No coflow is open.
+    pub fn shrink(&mut self) {
+        (self.lanes, self.watches) = Default::default();
+    }
+
+    /// Counts a flow as unfinished.
+    pub fn join(&mut self, place: &Place, bytes_left: u64) {
+        let lane = self.lane_mut(place.slot);
+        lane.flows += 1;
+        lane.bytes_left += bytes_left;
+        if lane.flows == 1 {
+            self.reseat(place.slot);
+        }
+    }
+
+    pub fn leave(&mut self, place: &mut Place, bytes_left: u64) {
+        self.remove(place);
+        let lane = self.lane_mut(place.slot);
+        lane.flows -= 1;
+        lane.bytes_left -= bytes_left;
+        if lane.flows == 0 {
+            self.reseat(place.slot);
+        }
+    }
+
+    pub fn rerank(&mut self, slot: Slot, rank: Rank) {
+        self.lane_mut(slot).rank = rank;
+        self.reseat(slot);
+        self.relist(slot);
+    }
+
+    /// Baraat's limited multiplexing: seats go in ticket order up to the first light coflow, and
+    /// the last seat is kept for that one, so that heavy coflows never hold them all.
+    fn reseat(&mut self, changed: Slot) {
+        if self.policy != Policy::FifoLm {
+            return;
+        }
+        let lane = self.lane(changed);
+        let (entry, heavy, active) = ((lane.ticket, changed), lane.rank.heavy, lane.flows > 0);
+        self.by_weight
+            .iter_mut()
+            .for_each(|set| _ = set.remove(&entry));
+        if active {
+            self.by_weight[usize::from(heavy)].insert(entry);
+        }
+        let [light, heavy] = &self.by_weight;
+        let first_light = light.first();
+        let older = heavy
+            .iter()
+            .take_while(|&entry| first_light.is_none_or(|light| entry < light));
+        let seated: Vec<Slot> = older
+            .take(k!("SEATS", 16.0) as usize - 1)
+            .chain(first_light)
+            .map(|entry| entry.1)
+            .collect();
+        if seated == self.seated {
+            return;
+        }
+        for slot in std::mem::replace(&mut self.seated, seated.clone())
+            .into_iter()
+            .chain(seated)
+        {
+            let seated = self.seated.contains(&slot);
+            if std::mem::replace(&mut self.lane_mut(slot).seated, seated) != seated {
+                self.relist(slot);
+            }
+        }
+    }
+
+    fn start_time(&self, clock: u64) -> u64 {
+        clock.max(self.clock.saturating_sub(self.head_start))
+    }
+
+    fn coflow_key(&self, lane: &Lane, flow_key: u64, pending: u64) -> u64 {
+        match self.policy {
+            Policy::Fair => flow_key,
+            Policy::FifoLm if lane.seated => self.start_time(lane.clock) + pending,
+            Policy::FifoLm => UNSEATED.saturating_add(lane.rank.time),
+            Policy::FifoTiers => lane.rank.time,
+        }
+    }
+
+    /// The precedence of a flow's bytes from `offset`. The flow and its coflow already have
+    /// `pending` bytes lined up on this link.
+    pub fn key(&self, place: &Place, offset: u64, length: u64, pending: (u64, u64)) -> Key {
+        let lane = self.lane(place.slot);
+        // Within a coflow, the flow that is furthest behind goes first.
+        let flow_key = match self.policy {
+            Policy::Fair => self.start_time(place.clock) + pending.0,
+            // Equal flows are shuffled, or every host would start on the same peer.
+            _ => {
+                let shuffle = place.handle.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 54;
+                if k!("COARSE", 0.0) > 0.0 {
+                    let l = |b: u64| {
+                        super::Level::of(b.max(k!("COARSE", 0.0) as u64 * self.head_start / 4))
+                            .bytes()
+                    };
+                    (if lane.declared {
+                        !l(length - offset)
+                    } else {
+                        l(offset)
+                    }) << 10
+                        | shuffle
+                } else {
+                    (if lane.declared {
+                        !(length - offset)
+                    } else {
+                        offset
+                    }) << 10
+                        | shuffle
+                }
+            }
+        };
+        (
+            self.coflow_key(lane, flow_key, pending.1),
+            lane.ticket.salt,
+            flow_key,
+        )
+    }
+
+    /// Lets a flow wait for the link, in place of any earlier entry.
+    pub fn push(&mut self, now: Nanos, place: &mut Place, offset: u64, length: u64) {
+        let flow_key = self.key(place, offset, length, (0, 0)).2;
+        let lane = self.lanes[place.slot].as_mut().expect("the coflow is open");
+        if let Some(old) = place.listed.replace(flow_key) {
+            lane.waiting.remove(&(old, place.handle));
+        }
+        lane.waiting.insert((flow_key, place.handle));
+        if lane.watch.is_none() {
+            let due = now.max(lane.last_served + PATIENCE);
+            lane.watch = Some((now, due));
+            self.watches.push(Reverse((due, place.slot)));
+        }
+        self.relist(place.slot);
+    }
+
+    pub fn remove(&mut self, place: &mut Place) {
+        if let Some(flow_key) = place.listed.take() {
+            self.lane_mut(place.slot)
+                .waiting
+                .remove(&(flow_key, place.handle));
+            self.relist(place.slot);
+        }
+    }
+
+    fn relist(&mut self, slot: Slot) {
+        let lane = self.lane(slot);
+        let key = lane
+            .waiting
+            .first()
+            .map(|first| self.coflow_key(lane, first.0, 0));
+        let (old, salt) = (lane.listed, lane.ticket.salt);
+        if key != old {
+            old.inspect(|&old| _ = self.order.remove(&(old, salt, slot)));
+            key.inspect(|&key| _ = self.order.insert((key, salt, slot)));
+            self.lane_mut(slot).listed = key;
+        }
+    }
+
+    /// The flow to serve next.
+    pub fn peek(&self) -> Option<(Key, Handle)> {
+        let &(key, salt, slot) = self.order.first()?;
+        let &(flow_key, handle) = self.lane(slot).waiting.first()?;
+        Some(((key, salt, flow_key), handle))
+    }
+
+    /// Charges a flow for link time, which moves it back under the policies that share.
+    pub fn charge(&mut self, place: &mut Place, bytes: u64) {
+        let start = match self.policy {
+            Policy::Fair => {
+                let start = self.start_time(place.clock);
+                place.clock = start + bytes;
+                start
+            }
+            Policy::FifoLm if self.lane(place.slot).seated => {
+                let start = self.start_time(self.lane(place.slot).clock);
+                self.lane_mut(place.slot).clock = start + bytes;
+                start
+            }
+            _ => return,
+        };
+        self.clock = self.clock.max(start);
+        self.relist(place.slot);
+    }
+
+    /// Notes that the link carried data of a coflow, `new_bytes` of it for the first time.
+    pub fn served(&mut self, now: Nanos, slot: Slot, new_bytes: u64) {
+        let wait = self.lane(slot).wait(now);
+        self.longest_wait = self.longest_wait.max(wait);
+        let lane = self.lane_mut(slot);
+        lane.last_served = now;
+        lane.bytes_left -= new_bytes;
+        lane.bytes_moved += new_bytes;
+    }
+
+    /// A flow of the coflow that has starved longest, if it is time for a turn. Should the turn
+    /// come to nothing, the coflow gets another after `retry`.
+    pub fn poll_turn(&mut self, now: Nanos, retry: Nanos) -> Option<Handle> {
+        while self.turn_deadline()? <= now {
+            let Reverse((due, slot)) = self.watches.pop()?;
+            let Some(lane) = &mut self.lanes[slot] else {
+                continue;
+            };
+            let Some((since, _)) = lane.watch.filter(|watch| watch.1 == due) else {
+                continue;
+            };
+            let Some(&(_, handle)) = lane.waiting.first() else {
+                lane.watch = None;
+                continue;
+            };
+            let starves_at = lane.last_served + PATIENCE;
+            let next = if starves_at > now {
+                starves_at
+            } else {
+                now + retry
+            };
+            lane.watch = Some((since, next));
+            self.watches.push(Reverse((next, slot)));
+            if starves_at <= now {
+                // A late timer may catch up, so that the rate of turns holds.
+                self.next_turn =
+                    self.next_turn.max(now.saturating_sub(PATIENCE / 64)) + self.turn_interval;
+                return Some(handle);
+            }
+        }
+        None
+    }
+
+    pub fn turn_deadline(&self) -> Option<Nanos> {
+        self.watches
+            .peek()
+            .map(|Reverse((due, _))| self.next_turn.max(*due))
+    }
+
+    /// The longest that a coflow has waited on this link, so far as it has been served since.
+    pub fn longest_wait(&self) -> Nanos {
+        self.longest_wait
+    }
+
+    /// The best-ranked `limit` coflows with unfinished flows.
+    pub fn snapshot(&self, limit: usize) -> Vec<Queued> {
+        let mut lanes: Vec<&Lane> = self
+            .lanes
+            .iter()
+            .flatten()
+            .filter(|lane| lane.flows > 0)
+            .collect();
+        lanes.sort_unstable_by_key(|lane| (lane.rank.time, lane.ticket.salt));
+        let describe = |lane: &Lane| Queued {
+            ticket: lane.ticket,
+            rank: lane.rank.time,
+            flows: lane.flows,
+            bytes_left: lane.bytes_left,
+            bytes_moved: lane.bytes_moved,
+            last_served: lane.last_served,
+        };
+        lanes.into_iter().take(limit).map(describe).collect()
+    }
+
+    /// `other`'s ticket, if it outranks `slot` while that has flows waiting.
+    pub fn outranked_by(&self, slot: Slot, other: Slot) -> Option<Ticket> {
+        let (lane, other) = (self.lane(slot), self.lanes.get(other)?.as_ref()?);
+        let outranked =
+            lane.listed.is_some() && other.flows > 0 && other.rank.time < lane.rank.time;
+        outranked.then_some(other.ticket)
+    }
+}
+
+impl Lane {
+    fn wait(&self, now: Nanos) -> Nanos {
+        self.watch.map_or(0, |(since, _)| {
+            now.saturating_sub(since.max(self.last_served))
+        })
+    }
+}

@@ -1,0 +1,328 @@
+//! Transports wired together in memory, over links that lose, repeat and reorder.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::io::SourceRef;
+use crate::{FlowId, FlowMeta, MICROSECOND, MILLISECOND, SECOND};
+
+/// 100 Mbps, at which a quantum is one datagram.
+const RATE: u64 = 12_500_000;
+
+enum Packet {
+    Credit(Vec<u8>),
+    Data(DataHeader, u32, SourceRef),
+}
+
+struct Net {
+    now: Nanos,
+    config: Config,
+    rng: fastrand::Rng,
+    hosts: Vec<Transport>,
+    /// Chance of loss, and of a copy that comes late.
+    noise: f64,
+    dead: Vec<HostId>,
+    wire: BTreeMap<(Nanos, u64), (HostId, HostId, Packet)>,
+    downlinks: Vec<Nanos>,
+    deepest_queue: Nanos,
+    flows: Vec<Outgoing>,
+    stored: BTreeMap<FlowKey, Vec<(u64, u32)>>,
+    saved_at: BTreeMap<FlowKey, Nanos>,
+}
+
+impl Net {
+    fn new(policy: Policy, hosts: u16, seed: u64) -> Self {
+        let config = Config::new(policy, RATE, 8972);
+        Self {
+            now: 0,
+            rng: fastrand::Rng::with_seed(seed),
+            hosts: (0..hosts)
+                .map(|host| Transport::new(host, config.clone(), seed << 16 | u64::from(host)))
+                .collect(),
+            config,
+            noise: 0.0,
+            dead: Vec::new(),
+            wire: BTreeMap::new(),
+            downlinks: vec![0; hosts.into()],
+            deepest_queue: 0,
+            flows: Vec::new(),
+            stored: BTreeMap::new(),
+            saved_at: BTreeMap::new(),
+        }
+    }
+
+    /// Starts a mesh with `length` bytes in each flow.
+    fn start(&mut self, senders: &[HostId], receivers: &[HostId], length: u64) -> Profile {
+        let ticket = Ticket {
+            micros: self.now / MICROSECOND + self.flows.len() as u64,
+            host: 0,
+            salt: self.rng.u32(..),
+        };
+        let (sends, receives) = (
+            length * receivers.len() as u64,
+            length * senders.len() as u64,
+        );
+        let size = Size {
+            total: sends * senders.len() as u64,
+            most_sent: sends,
+            most_received: receives,
+        };
+        let profile = Profile {
+            ticket,
+            size: Some(size),
+            senders: senders.len() as u32,
+            receivers: receivers.len() as u32,
+            mesh: true,
+        };
+        for &host in senders.iter().chain(receivers) {
+            self.hosts[usize::from(host)].open(self.now, profile, Load { sends, receives });
+        }
+        for &from in senders {
+            for &to in receivers {
+                let index = self.flows.len() as u32;
+                let key = FlowKey {
+                    ticket,
+                    flow: FlowId { batch: 0, index },
+                };
+                let source = SourceRef {
+                    token: 0,
+                    part: index,
+                };
+                let flow = Outgoing {
+                    key,
+                    to,
+                    meta: FlowMeta { length, stamp: 7 },
+                    source,
+                    receiver_load: None,
+                };
+                self.flows.push(flow);
+                self.hosts[usize::from(from)].send(self.now, flow);
+            }
+        }
+        profile
+    }
+
+    fn run_until(&mut self, end: Nanos) {
+        loop {
+            let live: Vec<_> = (0..self.hosts.len() as HostId)
+                .filter(|host| !self.dead.contains(host))
+                .collect();
+            live.iter().for_each(|&host| self.poll(host));
+            let timers = live
+                .iter()
+                .filter_map(|&host| self.hosts[usize::from(host)].next_deadline());
+            let next = timers
+                .chain(self.wire.first_key_value().map(|(key, _)| key.0))
+                .min();
+            self.now = next.unwrap_or(end).clamp(self.now, end);
+            if self.now == end {
+                return;
+            }
+            while let Some(entry) = self
+                .wire
+                .first_entry()
+                .filter(|entry| entry.key().0 <= self.now)
+            {
+                let (from, to, packet) = entry.remove();
+                self.deliver(from, to, packet);
+            }
+        }
+    }
+
+    fn poll(&mut self, from: HostId) {
+        let host = usize::from(from);
+        self.hosts[host].handle_timeout(self.now);
+        while let Some(transmit) = self.hosts[host].poll_transmit(self.now) {
+            let copies = usize::from(self.rng.f64() >= self.noise)
+                + usize::from(self.rng.f64() < self.noise);
+            for copy in 0..copies {
+                let (to, bytes, packet) = match &transmit {
+                    Transmit::Datagram { to, bytes } => {
+                        (*to, bytes.len() as u32, Packet::Credit(bytes.clone()))
+                    }
+                    Transmit::Data(burst) => (
+                        burst.to,
+                        burst.length,
+                        Packet::Data(burst.header, burst.length, burst.source),
+                    ),
+                };
+                let idle_at = &mut self.downlinks[usize::from(to)];
+                *idle_at =
+                    (*idle_at).max(self.now + 50 * MICROSECOND) + self.config.time_of(bytes.into());
+                self.deepest_queue = self.deepest_queue.max(*idle_at - self.now);
+                let due = *idle_at + copy as u64 * self.rng.u64(..100 * MILLISECOND);
+                self.wire
+                    .insert((due, self.rng.u64(..)), (from, to, packet));
+            }
+        }
+        while let Some(event) = self.hosts[host].poll_event() {
+            match event {
+                Event::Saved { key, .. } => assert!(self.saved_at.insert(key, self.now).is_none()),
+                Event::AppendEmpty(piece) => self.hosts[host].handle_saved(self.now, piece),
+                Event::Delivered { key } => assert!(self.saved_at.contains_key(&key)),
+                Event::Changed { .. } => panic!("no source changed"),
+            }
+        }
+    }
+
+    fn deliver(&mut self, from: HostId, to: HostId, packet: Packet) {
+        let host = &mut self.hosts[usize::from(to)];
+        match packet {
+            _ if self.dead.contains(&to) => {}
+            Packet::Credit(bytes) => host.handle_datagram(self.now, from, &bytes),
+            Packet::Data(header, length, source) => {
+                assert_eq!(
+                    DataHeader::decode(&header.encode()),
+                    Some((header, &[][..]))
+                );
+                if let Some(piece) = host.handle_data(self.now, from, header, length) {
+                    assert_eq!(piece.key, self.flows[source.part as usize].key);
+                    self.stored
+                        .entry(piece.key)
+                        .or_default()
+                        .push((piece.offset, piece.length));
+                    host.handle_saved(self.now, piece);
+                }
+            }
+        }
+    }
+
+    fn finish_ms(&self, profile: Profile) -> u64 {
+        let flows = self
+            .flows
+            .iter()
+            .filter(|flow| flow.key.ticket == profile.ticket);
+        flows.map(|flow| self.saved_at[&flow.key]).max().unwrap() / MILLISECOND
+    }
+
+    fn assert_each_byte_stored_once(&mut self) {
+        for flow in &self.flows {
+            let pieces = self.stored.entry(flow.key).or_default();
+            pieces.sort_unstable();
+            let end = pieces.iter().fold(0, |end, &(offset, length)| {
+                assert_eq!(offset, end);
+                end + u64::from(length)
+            });
+            assert_eq!(end, flow.meta.length);
+            assert!(self.saved_at.contains_key(&flow.key));
+        }
+    }
+}
+
+#[test]
+fn every_byte_is_stored_once_despite_loss_and_late_copies() {
+    for (seed, policy) in (0..30).zip(Policy::ALL.into_iter().cycle()) {
+        let mut net = Net::new(policy, 6, seed);
+        net.noise = 0.1;
+        for length in [0, 1, 8922, 300_000, 40_000] {
+            net.start(&[0, 1, 2, 3], &[2, 3, 4, 5], length);
+            net.run_until(net.now + 20 * MILLISECOND);
+        }
+        net.run_until(8 * SECOND);
+        net.assert_each_byte_stored_once();
+    }
+}
+
+#[test]
+fn a_light_coflow_passes_a_heavy_one_only_under_tiers() {
+    let finish_ms = Policy::ALL.map(|policy| {
+        let mut net = Net::new(policy, 6, 1);
+        net.start(&[0, 1, 2, 3], &[5], RATE);
+        net.run_until(100 * MILLISECOND);
+        let light = net.start(&[4], &[5], RATE / 5);
+        net.run_until(5 * SECOND);
+        (net.finish_ms(light) - 100 + 50) / 100 * 100
+    });
+    // A fifth of the link as one flow of five, half as one coflow of two, then all of it.
+    assert_eq!(finish_ms, [1000, 400, 200]);
+}
+
+#[test]
+fn a_starved_coflow_gets_turns_whichever_link_it_waits_for() {
+    for (senders, receivers) in [([0], [2]), ([3], [1])] {
+        let mut net = Net::new(Policy::FifoTiers, 4, 1);
+        net.start(&[0], &[1], 10 * RATE);
+        let starved = net.start(&senders, &receivers, 100 * RATE);
+        let mut before = 0;
+        for _ in 0..10 {
+            net.run_until(net.now + PATIENCE + 50 * MILLISECOND);
+            let saved = net.hosts[usize::from(receivers[0])].saved(starved.ticket).1;
+            assert!(saved > before && saved < RATE / 10, "{before} then {saved}");
+            before = saved;
+        }
+    }
+}
+
+#[test]
+fn dead_senders_hold_no_credit_and_resume_on_return() {
+    let mut net = Net::new(Policy::FifoTiers, 12, 1);
+    let senders: Vec<_> = (0..10).collect();
+    net.start(&senders, &[11], RATE / 10);
+    let other = net.start(&[10], &[11], 2 * RATE);
+    net.run_until(200 * MILLISECOND);
+    net.dead = senders;
+    net.run_until(3 * SECOND);
+    assert!(net.finish_ms(other) < 200 + 2000 + 100);
+    net.dead.clear();
+    net.run_until(5 * SECOND);
+    net.assert_each_byte_stored_once();
+}
+
+#[test]
+fn a_restarted_receiver_asks_only_for_what_it_lacks() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    let profile = net.start(&[0], &[1], RATE);
+    net.run_until(500 * MILLISECOND);
+    let (flow, durable) = (net.flows[0], net.hosts[1].saved(profile.ticket).1);
+    net.hosts[1] = Transport::new(1, net.config.clone(), 99);
+    net.hosts[1].open(net.now, profile, Load::default());
+    net.hosts[1].restore(StoredFlow {
+        key: flow.key,
+        meta: flow.meta,
+        durable,
+    });
+    net.hosts[0].send(net.now, flow);
+    net.run_until(1100 * MILLISECOND);
+    net.assert_each_byte_stored_once();
+}
+
+#[test]
+fn incast_never_overflows_the_standard_queue() {
+    let mut net = Net::new(Policy::FifoTiers, 101, 1);
+    net.start(&(0..100).collect::<Vec<_>>(), &[100], 50_000);
+    net.run_until(450 * MILLISECOND);
+    net.assert_each_byte_stored_once();
+    assert!(net.config.bytes_in(net.deepest_queue) < 256 << 10);
+}
+
+#[test]
+fn hosts_agree_on_a_rank_that_improves_as_the_bottleneck_drains() {
+    let mut net = Net::new(Policy::FifoTiers, 8, 1);
+    net.start(&[0, 1, 2, 3], &[4, 5, 6, 7], RATE);
+    let first = net.hosts[0].uplink(1)[0].rank;
+    net.run_until(3300 * MILLISECOND);
+    let ranks: Vec<_> = net
+        .hosts
+        .iter()
+        .map(|host| [host.uplink(1), host.downlink(1)].concat()[0].rank)
+        .collect();
+    assert!(
+        ranks
+            .iter()
+            .all(|&rank| rank == ranks[0] && rank < first / 3),
+        "{first} then {ranks:?}"
+    );
+}
+
+#[test]
+fn levels_round_up_by_at_most_a_quarter() {
+    for bytes in
+        (0..5000).chain((12..59).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 1]))
+    {
+        let rounded = Level::of(bytes).bytes();
+        assert!(
+            bytes <= rounded && rounded <= bytes + bytes / 4,
+            "{bytes} became {rounded}"
+        );
+    }
+}

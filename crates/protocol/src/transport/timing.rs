@@ -1,0 +1,65 @@
+//! Round-trip estimates, and pacing of the uplink.
+
+use super::Config;
+use super::config::k;
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+
+/// How long to wait for an answer, from smoothed samples as in RFC 6298.
+pub(super) struct Timeout {
+    mean: Nanos,
+    deviation: Nanos,
+    least: Nanos,
+}
+
+impl Timeout {
+    pub fn new(config: &Config) -> Self {
+        // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
+        let least = config
+            .time_of(k!("RTO", 32.0) as u64 * config.quantum())
+            .max(10 * MILLISECOND);
+        Self {
+            mean: 0,
+            deviation: 0,
+            least,
+        }
+    }
+
+    pub fn sample(&mut self, took: Nanos) {
+        self.deviation = (3 * self.deviation + self.mean.abs_diff(took)) / 4;
+        self.mean = (7 * self.mean + took) / 8;
+    }
+
+    pub fn get(&self) -> Nanos {
+        (self.mean + 4 * self.deviation).min(SECOND).max(self.least)
+    }
+}
+
+/// Keeps the queue before the uplink short, so that a change of order takes effect at once.
+pub(super) struct Pacer {
+    /// When the link will have carried everything handed to it.
+    idle_at: Nanos,
+    /// How far ahead of the link to run, to cover a late timer.
+    lead: Nanos,
+}
+
+impl Pacer {
+    pub fn new(config: &Config) -> Self {
+        let lead = config
+            .time_of(2 * config.quantum())
+            .clamp(300 * MICROSECOND, 1500 * MICROSECOND);
+        Self { idle_at: 0, lead }
+    }
+
+    pub fn charge(&mut self, now: Nanos, time: Nanos) {
+        self.idle_at = self.idle_at.max(now) + time;
+    }
+
+    pub fn is_open(&self, now: Nanos) -> bool {
+        self.idle_at <= now + self.lead
+    }
+
+    /// A little after the pacer opens, so that a fast link wakes once for several quanta.
+    pub fn deadline(&self) -> Nanos {
+        self.idle_at.saturating_sub(self.lead * 2 / 3)
+    }
+}

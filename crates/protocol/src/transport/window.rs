@@ -1,0 +1,79 @@
+//! How much credit a receiver may have outstanding: what its link, its socket and its disk can take.
+
+use super::Config;
+use super::config::k;
+use crate::{MILLISECOND, Nanos};
+
+pub(super) struct Window {
+    quantum: u64,
+    /// The window on a clear path.
+    most: u64,
+    size: u64,
+    granted: u64,
+    /// Bytes received and not yet synced, and the most that may be.
+    unsynced: u64,
+    disk_buffer: u64,
+}
+
+impl Window {
+    pub fn new(config: &Config) -> Self {
+        let quantum = config.quantum();
+        let most = (k!("W", 12.0) as u64 * quantum)
+            .min(config.receive_buffer_bytes)
+            .max(quantum);
+        // Enough to ride out a slow sync. More would only queue, first in first out, at the disk.
+        let disk_buffer = config
+            .bytes_in(50 * MILLISECOND)
+            .min(64 << 20)
+            .max(2 * most);
+        Self {
+            quantum,
+            most,
+            size: most,
+            granted: 0,
+            unsynced: 0,
+            disk_buffer,
+        }
+    }
+
+    pub fn has_room(&self, _now: Nanos) -> bool {
+        self.granted + self.quantum <= self.size && !self.is_disk_bound()
+    }
+
+    /// Turns have a little room of their own, so that they never wait for the window.
+    pub fn has_room_for_turn(&self) -> bool {
+        self.granted < 2 * self.most && self.granted + self.unsynced < self.disk_buffer + self.most
+    }
+
+    pub fn is_disk_bound(&self) -> bool {
+        self.granted + self.unsynced >= self.disk_buffer
+    }
+
+    pub fn take(&mut self, _now: Nanos, bytes: u64) {
+        self.granted += bytes;
+    }
+
+    pub fn release(&mut self, bytes: u64) {
+        self.granted -= bytes;
+    }
+
+    pub fn refund(&mut self, bytes: u64) {
+        self.granted -= bytes;
+    }
+
+    /// Grows the window by a quantum for each window's worth that arrives.
+    pub fn arrived(&mut self, bytes: u64) {
+        self.unsynced += bytes;
+        self.size = (self.size + bytes * self.quantum / self.size).min(self.most);
+    }
+
+    /// Shrinks it in proportion to loss: a lossy cable costs little, an overloaded core a lot.
+    pub fn lost(&mut self, bytes: u64) {
+        let cut = (k!("CUT", 4.0) as u64 * bytes).min(self.size / 2);
+        self.size = (self.size - cut).max(self.quantum);
+    }
+
+    pub fn saved(&mut self, bytes: u64) {
+        self.unsynced = self.unsynced.saturating_sub(bytes);
+    }
+}
