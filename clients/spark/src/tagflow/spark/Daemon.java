@@ -1,0 +1,189 @@
+package tagflow.spark;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.apache.spark.TaskContext;
+import org.apache.spark.TaskKilledException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Coflow;
+
+/**
+ * This host's daemon. Calls outlast a restart, and give up once it has been silent too long.
+ *
+ * <p>A read may rightly wait for minutes behind other stages, so calls have no timeout of their
+ * own. The owner calls {@link #probe} regularly, and that tells queued from dead.
+ */
+final class Daemon implements AutoCloseable {
+  static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+  private static final long RETRY_INTERVAL_MS = 50;
+
+  /** An attempt that lasted this long before it broke had reached a working daemon. */
+  private static final Duration WORKING_ATTEMPT = Duration.ofSeconds(1);
+
+  private final Path socket;
+  private final Duration patience;
+  private final Http http;
+  private volatile long goneAtNanos = System.nanoTime();
+  private volatile String lastTrouble = "silent";
+
+  Daemon(Settings settings) {
+    socket = settings.socket();
+    patience = settings.patience();
+    http = new Http(socket);
+  }
+
+  /** What the daemon says about itself, or null if it does not answer. */
+  JsonNode probe() {
+    long start = System.nanoTime();
+    UnixSocket.Watch timeout =
+        () -> {
+          if (Thread.currentThread().isInterrupted() || passed(start, PROBE_TIMEOUT)) {
+            throw new SocketTimeoutException("silent");
+          }
+        };
+    try (var response = succeed(http.send("GET", "/v1/host", null, new byte[0], timeout))) {
+      JsonNode host = JSON.readTree(response.finish());
+      goneAtNanos = System.nanoTime() + patience.toNanos();
+      return host;
+    } catch (IOException | Unserved e) {
+      lastTrouble = e.getMessage();
+      return null;
+    }
+  }
+
+  /** Throws if the daemon has never answered a probe, or has not for longer than the patience. */
+  void requirePresent() throws Unserved {
+    if (gone()) {
+      throw new Unserved("no daemon answers at " + socket + " (" + lastTrouble + ")");
+    }
+  }
+
+  private boolean gone() {
+    return System.nanoTime() - goneAtNanos >= 0;
+  }
+
+  void open(Coflow coflow, Estimate estimate, Duration lease) throws Unserved {
+    var sizes = Map.of("total_bytes", estimate.total(), "bottleneck_bytes", estimate.bottleneck());
+    call("PUT", coflow, "", Map.of("open", true, "estimate", sizes, "lease_ms", lease.toMillis()));
+  }
+
+  /** Makes a call about a coflow, as often as it takes. {@code body} may be null. */
+  JsonNode call(String method, Coflow coflow, String suffix, Object body) throws Unserved {
+    return persist(
+        () -> {
+          try (var response = send(method, coflow, suffix, body)) {
+            return JSON.readTree(response.finish());
+          }
+        });
+  }
+
+  /** Makes a call once, and leaves the body of a successful answer to the caller. */
+  Http.Response send(String method, Coflow coflow, String suffix, Object body)
+      throws IOException, Unserved {
+    byte[] json = body == null ? new byte[0] : JSON.writeValueAsBytes(body);
+    String target = "/v1/coflows/" + coflow.id() + suffix;
+    return succeed(http.send(method, target, coflow.key(), json, this::watch));
+  }
+
+  private static Http.Response succeed(Http.Response response) throws IOException, Unserved {
+    if (response.status == 200) {
+      return response;
+    }
+    try (response) {
+      throw refusal(response.finish());
+    }
+  }
+
+  /** Reads an error of the API, and throws it if the call should be repeated. */
+  static Unserved refusal(byte[] json) throws IOException {
+    JsonNode error = JSON.readTree(json);
+    String code = error.path("code").asText();
+    if (code.isEmpty()) {
+      throw new IOException("the daemon's answer was cut short");
+    }
+    String text = code + ": " + error.path("message").asText();
+    if (code.equals("unavailable")) {
+      throw new Unavailable(text);
+    }
+    return new Unserved(text);
+  }
+
+  private static final class Unavailable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Unavailable(String message) {
+      super(message);
+    }
+  }
+
+  interface Attempt<T> {
+    T run() throws IOException, Unserved;
+  }
+
+  /** Repeats an attempt until it works, is refused, or has failed for the whole patience. */
+  <T> T persist(Attempt<T> attempt) throws Unserved {
+    Long failingSince = null;
+    while (true) {
+      requirePresent();
+      long start = System.nanoTime();
+      try {
+        return attempt.run();
+      } catch (IOException e) {
+        boolean wasWorking = passed(start, WORKING_ATTEMPT) && !(e instanceof Unavailable);
+        if (failingSince == null || wasWorking) {
+          LOG.info("Repeating an interrupted call to Tagflow: {}", e.toString());
+          failingSince = System.nanoTime();
+        } else if (passed(failingSince, patience)) {
+          throw new Unserved("calls to " + socket + " keep failing (" + e.getMessage() + ")");
+        }
+      }
+      pause();
+    }
+  }
+
+  private void watch() throws IOException {
+    stopIfKilled();
+    if (gone()) {
+      throw new SocketTimeoutException("silent");
+    }
+  }
+
+  private static void pause() {
+    try {
+      Thread.sleep(RETRY_INTERVAL_MS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    stopIfKilled();
+  }
+
+  private static void stopIfKilled() {
+    TaskContext task = TaskContext.get();
+    if (task != null) {
+      task.killTaskIfInterrupted();
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      throw new TaskKilledException("interrupted while waiting for Tagflow");
+    }
+  }
+
+  private static boolean passed(long sinceNanos, Duration span) {
+    return System.nanoTime() - sinceNanos > span.toNanos();
+  }
+
+  @Override
+  public void close() {
+    goneAtNanos = System.nanoTime();
+    http.close();
+  }
+}

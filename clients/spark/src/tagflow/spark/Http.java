@@ -1,0 +1,109 @@
+package tagflow.spark;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import org.apache.http.HttpException;
+import org.apache.http.HttpResponse;
+import org.apache.http.entity.ByteArrayEntity;
+import org.apache.http.impl.DefaultBHttpClientConnection;
+import org.apache.http.message.BasicHttpEntityEnclosingRequest;
+
+/** HTTP calls over a pool of connections to one Unix socket. */
+final class Http implements AutoCloseable {
+  private static final int IDLE_CONNECTIONS_MAX = 64;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private record Connection(UnixSocket socket, DefaultBHttpClientConnection http) {}
+
+  private final Path path;
+  private final BlockingDeque<Connection> idle = new LinkedBlockingDeque<>(IDLE_CONNECTIONS_MAX);
+
+  Http(Path path) {
+    this.path = path;
+  }
+
+  Response send(String method, String target, String key, byte[] json, UnixSocket.Watch watch)
+      throws IOException {
+    var request = new BasicHttpEntityEnclosingRequest(method, target);
+    request.setHeader("Host", "tagflow");
+    request.setHeader("Content-Type", "application/json");
+    request.setHeader("Content-Length", Integer.toString(json.length));
+    if (key != null) {
+      request.setHeader("Tagflow-Key", key);
+    }
+    request.setEntity(new ByteArrayEntity(json));
+
+    Connection connection = take();
+    Response answer = null;
+    try {
+      connection.socket.watchWith(watch);
+      connection.http.sendRequestHeader(request);
+      connection.http.sendRequestEntity(request);
+      connection.http.flush();
+      HttpResponse response = connection.http.receiveResponseHeader();
+      connection.http.receiveResponseEntity(response);
+      int status = response.getStatusLine().getStatusCode();
+      answer = new Response(status, response.getEntity().getContent(), connection);
+      return answer;
+    } catch (HttpException e) {
+      throw new IOException(e);
+    } finally {
+      if (answer == null) {
+        connection.socket.close();
+        // After a restart of the daemon the idle ones are dead too.
+        close();
+      }
+    }
+  }
+
+  private Connection take() throws IOException {
+    Connection connection = idle.pollFirst();
+    if (connection == null) {
+      connection =
+          new Connection(new UnixSocket(path), new DefaultBHttpClientConnection(BUFFER_BYTES));
+      connection.http.bind(connection.socket);
+    }
+    return connection;
+  }
+
+  /** Closes the idle connections. */
+  @Override
+  public void close() {
+    for (Connection connection; (connection = idle.pollFirst()) != null; ) {
+      connection.socket.close();
+    }
+  }
+
+  final class Response implements AutoCloseable {
+    final int status;
+    final InputStream body;
+    private Connection connection;
+
+    private Response(int status, InputStream body, Connection connection) {
+      this.status = status;
+      this.body = body;
+      this.connection = connection;
+    }
+
+    /** Reads the rest of the body, which frees the connection for another call. */
+    byte[] finish() throws IOException {
+      byte[] rest = body.readAllBytes();
+      if (idle.offerFirst(connection)) {
+        connection = null;
+      }
+      close();
+      return rest;
+    }
+
+    @Override
+    public void close() {
+      if (connection != null) {
+        connection.socket.close();
+        connection = null;
+      }
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package tagflow.spark;
+
+import static scala.collection.JavaConverters.asJavaIterator;
+import static scala.collection.JavaConverters.asScalaBuffer;
+import static scala.collection.JavaConverters.asScalaIterator;
+
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.internal.config.package$;
+import org.apache.spark.io.CompressionCodec$;
+import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
+import org.apache.spark.shuffle.sort.SortShuffleManager;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.ShuffleBlockFetcherIterator;
+import org.apache.spark.storage.ShuffleBlockId;
+import org.apache.spark.util.SystemClock;
+import scala.Function2;
+import scala.Tuple2;
+import scala.Tuple3;
+import scala.collection.Seq;
+
+/** One task's read of a range of a shuffle's partitions, and the calls into Spark that it needs. */
+record Read(
+    ShuffleDependency<?, ?, ?> dependency,
+    int startPartition,
+    int endPartition,
+    TaskContext task,
+    ShuffleReadMetricsReporter metrics) {
+
+  private static final package$ CONFIG = package$.MODULE$;
+
+  /** One partition of one map's output. It is never empty, and its size is approximate. */
+  record Block(BlockManagerId address, ShuffleBlockId id, long size, int mapIndex) {}
+
+  /** The blocks to read, by the executor that holds them, and then by map and partition. */
+  List<List<Block>> locate(int startMap, int endMap) {
+    var tracker = SparkEnv.get().mapOutputTracker();
+    var found =
+        tracker.getMapSizesByExecutorId(
+            dependency.shuffleId(), startMap, endMap, startPartition, endPartition);
+    List<List<Block>> byExecutor = new ArrayList<>();
+    while (found.hasNext()) {
+      var executor = found.next();
+      List<Block> blocks = new ArrayList<>();
+      for (var each = executor._2().iterator(); each.hasNext(); ) {
+        var block = each.next();
+        var id = (ShuffleBlockId) block._1();
+        blocks.add(new Block(executor._1(), id, (Long) block._2(), (Integer) block._3()));
+      }
+      byExecutor.add(blocks);
+    }
+    return byExecutor;
+  }
+
+  /** Whether a map's adjacent blocks can be decoded as one stream. */
+  boolean joinsBlocks() {
+    SparkConf conf = SparkEnv.get().conf();
+    var codecs = CompressionCodec$.MODULE$;
+    return SortShuffleManager.canUseBatchFetch(startPartition, endPartition, task)
+        && dependency.serializer().supportsRelocationOfSerializedObjects()
+        && !(Boolean) conf.get(CONFIG.IO_ENCRYPTION_ENABLED())
+        && (!(Boolean) conf.get(CONFIG.SHUFFLE_COMPRESS())
+            || codecs.supportsConcatenationOfSerializedStreams(codecs.createCodec(conf)));
+  }
+
+  /** Decrypts and decompresses. */
+  InputStream decode(BlockId id, InputStream stored) {
+    return SparkEnv.get().serializerManager().wrapStream(id, stored);
+  }
+
+  /** Reads blocks by stock shuffle, decoded and in any order. */
+  Iterator<InputStream> fetch(List<Block> blocks) {
+    return fetch(blocks, this::decode, joinsBlocks());
+  }
+
+  /** Reads one block by stock shuffle, as it is stored. */
+  InputStream fetchStored(Block block) {
+    return fetch(List.of(block), (id, stored) -> stored, false).next();
+  }
+
+  private Iterator<InputStream> fetch(
+      List<Block> blocks, Function2<BlockId, InputStream, InputStream> wrap, boolean join) {
+    if (blocks.isEmpty()) {
+      return List.<InputStream>of().iterator();
+    }
+    Map<BlockManagerId, List<Tuple3<BlockId, Object, Object>>> grouped = new LinkedHashMap<>();
+    for (Block block : blocks) {
+      grouped
+          .computeIfAbsent(block.address(), address -> new ArrayList<>())
+          .add(new Tuple3<>(block.id(), block.size(), block.mapIndex()));
+    }
+    List<Tuple2<BlockManagerId, Seq<Tuple3<BlockId, Object, Object>>>> wanted = new ArrayList<>();
+    grouped.forEach((address, each) -> wanted.add(new Tuple2<>(address, asScalaBuffer(each))));
+
+    SparkEnv env = SparkEnv.get();
+    SparkConf conf = env.conf();
+    var fetcher =
+        new ShuffleBlockFetcherIterator(
+            task,
+            env.blockManager().blockStoreClient(),
+            env.blockManager(),
+            env.mapOutputTracker(),
+            asScalaIterator(wanted.iterator()),
+            wrap,
+            (Long) conf.get(CONFIG.REDUCER_MAX_SIZE_IN_FLIGHT()) << 20,
+            (Integer) conf.get(CONFIG.REDUCER_MAX_REQS_IN_FLIGHT()),
+            (Integer) conf.get(CONFIG.REDUCER_MAX_BLOCKS_IN_FLIGHT_PER_ADDRESS()),
+            (Long) conf.get(CONFIG.MAX_REMOTE_BLOCK_SIZE_FETCH_TO_MEM()),
+            (Integer) conf.get(CONFIG.SHUFFLE_MAX_ATTEMPTS_ON_NETTY_OOM()),
+            (Boolean) conf.get(CONFIG.SHUFFLE_DETECT_CORRUPT()),
+            (Boolean) conf.get(CONFIG.SHUFFLE_DETECT_CORRUPT_MEMORY()),
+            (Boolean) conf.get(CONFIG.SHUFFLE_CHECKSUM_ENABLED()),
+            conf.get(CONFIG.SHUFFLE_CHECKSUM_ALGORITHM()),
+            metrics,
+            join,
+            new SystemClock());
+    return asJavaIterator(fetcher.toCompletionIterator().map(Tuple2::_2));
+  }
+}

@@ -1,0 +1,79 @@
+package tagflow.spark;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkConf;
+import org.apache.spark.TaskContext;
+import org.apache.spark.shuffle.BaseShuffleHandle;
+import org.apache.spark.shuffle.ShuffleHandle;
+import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
+import org.apache.spark.shuffle.ShuffleReader;
+import org.apache.spark.shuffle.sort.SortShuffleManager;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Spark's sort shuffle, with the fetches between hosts made by Tagflow.
+ *
+ * <p>The map side is Spark's own, so stock shuffle can take over any read at any point.
+ */
+public final class TagflowShuffleManager extends SortShuffleManager {
+  private static final Logger LOG = LoggerFactory.getLogger(TagflowShuffleManager.class);
+
+  /** On the driver, each live shuffle's number of partitions. */
+  private static final Map<Integer, Integer> PARTITIONS = new ConcurrentHashMap<>();
+
+  private final boolean oldFetchProtocol;
+  private final AtomicBoolean warnedOfMissingPlugin = new AtomicBoolean();
+
+  public TagflowShuffleManager(SparkConf conf) {
+    super(conf);
+    oldFetchProtocol = conf.getBoolean("spark.shuffle.useOldFetchProtocol", false);
+  }
+
+  static int partitionsOf(int shuffle) {
+    return PARTITIONS.getOrDefault(shuffle, 0);
+  }
+
+  @Override
+  public <K, V, C> ShuffleHandle registerShuffle(int shuffle, ShuffleDependency<K, V, C> source) {
+    PARTITIONS.put(shuffle, source.partitioner().numPartitions());
+    return super.registerShuffle(shuffle, source);
+  }
+
+  @Override
+  public boolean unregisterShuffle(int shuffle) {
+    PARTITIONS.remove(shuffle);
+    return super.unregisterShuffle(shuffle);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <K, C> ShuffleReader<K, C> getReader(
+      ShuffleHandle handle,
+      int startMap,
+      int endMap,
+      int startPartition,
+      int endPartition,
+      TaskContext task,
+      ShuffleReadMetricsReporter metrics) {
+    var dependency = ((BaseShuffleHandle<K, Object, C>) handle).dependency();
+    ExecutorAgent agent = ExecutorAgent.current();
+    if (agent == null) {
+      if (!warnedOfMissingPlugin.getAndSet(true)) {
+        LOG.warn("Using stock shuffle: spark.plugins lacks {}", TagflowPlugin.class.getName());
+      }
+    } else if (oldFetchProtocol) {
+      // Attempts of a map then share one file name, so a resumed read could mix their bytes.
+      agent.reportFallback(task, "spark.shuffle.useOldFetchProtocol is set");
+    } else if (dependency.isShuffleMergeFinalizedMarked()) {
+      agent.reportFallback(task, "push-based shuffle has merged the map outputs");
+    } else {
+      var read = new Read(dependency, startPartition, endPartition, task, metrics);
+      return new RecordReader<>(dependency, read, read.locate(startMap, endMap), agent);
+    }
+    return super.getReader(handle, startMap, endMap, startPartition, endPartition, task, metrics);
+  }
+}
