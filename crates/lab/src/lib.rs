@@ -1,1 +1,3 @@
 //! Local clusters, replay and benchmarks, as clients of the public API.
+
+pub mod cluster;

@@ -23,8 +23,12 @@ macro_rules! subcommands {
     };
 }
 
+mod cluster;
+mod cluster_args;
 mod compare;
 mod daemon;
+mod daemon;
+mod fabric;
 mod generate;
 mod new_id;
 mod run_args;
@@ -36,6 +40,10 @@ subcommands! {
     Generate => generate,
     /// Compare, plot or merge saved reports
     Compare => compare,
+    /// Start, disturb and stop a cluster on this machine
+    Cluster => cluster,
+    /// Run a relay that enforces link rates between hosts
+    Fabric => fabric,
     /// Print a new coflow ID
     NewId => new_id,
 }

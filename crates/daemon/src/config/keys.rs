@@ -35,6 +35,12 @@ fn decode(text: &str) -> Result<[u8; 32]> {
 #[derive(Clone)]
 pub struct PrivateKey(pub(crate) [u8; 32]);
 
+impl From<[u8; 32]> for PrivateKey {
+    fn from(secret: [u8; 32]) -> Self {
+        Self(secret)
+    }
+}
+
 impl PrivateKey {
     pub fn generate() -> Self {
         let mut key = [0; 32];

@@ -17,7 +17,7 @@ use tagflow_protocol::{HostId, MILLISECOND};
 
 pub use hosts::{HostEntry, HostList};
 pub use keys::{PrivateKey, PublicKey};
-pub use provision::{HOSTS_FILE, config_path, provision};
+pub use provision::{HOSTS_FILE, config_path, provision, provision_with_keys};
 use range::within;
 
 /// The smallest datagram size, which every IPv4 and IPv6 path carries.

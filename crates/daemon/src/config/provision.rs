@@ -24,6 +24,16 @@ pub fn config_path(dir: &Path, host: HostId) -> PathBuf {
 pub fn provision(
     dir: &Path,
     hosts: &[(HostId, SocketAddr)],
+    adjust: impl FnMut(&mut Config),
+) -> Result<Vec<PathBuf>> {
+    provision_with_keys(dir, hosts, |_| PrivateKey::generate(), adjust)
+}
+
+/// [`provision`], with the caller's keys.
+pub fn provision_with_keys(
+    dir: &Path,
+    hosts: &[(HostId, SocketAddr)],
+    key_of: impl Fn(HostId) -> PrivateKey,
     mut adjust: impl FnMut(&mut Config),
 ) -> Result<Vec<PathBuf>> {
     let list_path = dir.join(HOSTS_FILE);
@@ -33,7 +43,7 @@ pub fn provision(
     };
     let mut files = Vec::new();
     for &(host, address) in hosts {
-        let (private, path) = (PrivateKey::generate(), config_path(dir, host));
+        let (private, path) = (key_of(host), config_path(dir, host));
         ensure!(!path.exists(), "{} already exists", path.display());
         let key = private.public();
         list += &format!("{}\n", HostEntry { host, address, key });

@@ -102,6 +102,20 @@ impl Faults {
     }
 }
 
+impl Cut {
+    /// The cuts that stop `side` from reaching the rest of `hosts` hosts, and from hearing them
+    /// unless `one_way`.
+    pub fn around(side: &[HostId], hosts: HostId, one_way: bool) -> Vec<Self> {
+        let rest: Vec<_> = (0..hosts).filter(|host| !side.contains(host)).collect();
+        let cut = |from: &[HostId], to: &[HostId]| Self {
+            from: from.to_vec(),
+            to: to.to_vec(),
+        };
+        let back = (!one_way).then(|| cut(&rest, side));
+        std::iter::once(cut(side, &rest)).chain(back).collect()
+    }
+}
+
 impl Fate {
     /// The copies that travel on: none, one or two.
     pub fn arrivals(self) -> impl Iterator<Item = Arrival> {

@@ -1,0 +1,81 @@
+//! Writes a cluster's keys and configurations.
+
+use std::fs;
+use std::net::IpAddr;
+
+use anyhow::{Context, Result, anyhow};
+use tagflow_daemon::config::{Config, PrivateKey, provision_with_keys};
+use tagflow_fabric::address::attachment;
+use tagflow_fabric::model::HostId;
+use tagflow_fabric::relay::{self, Attachment};
+use toml::{Table, Value};
+
+use super::Options;
+use super::layout::Layout;
+
+/// `own_address` is this machine's.
+pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr) -> Result<()> {
+    let address_of = |host| match &options.span {
+        Some(span) => span.machines[options.machine_of(host)],
+        None => own_address,
+    };
+    let attachments: Vec<Attachment> = (0..options.hosts)
+        .map(|host| attachment(address_of(host), host))
+        .collect();
+    let listed: Vec<_> = (0..).zip(attachments.iter().map(|at| at.host)).collect();
+    let template = template(options, layout)?;
+    let key_of = |host: HostId| match &options.span {
+        Some(span) => {
+            let material = format!("{host} {}", span.secret);
+            blake3::derive_key("tagflow local cluster host key", material.as_bytes()).into()
+        }
+        None => PrivateKey::generate(),
+    };
+    provision_with_keys(&layout.dir, &listed, key_of, |config| {
+        let host = config.host;
+        *config = template.clone();
+        config.host = host;
+        config.link.relay = (options.fabric).then(|| attachments[usize::from(host)].port);
+        config.storage.dir = layout.disk(host);
+        config.api.socket = layout.socket(host);
+    })?;
+    let fabric = relay::Config {
+        topology: options.topology(),
+        hosts: attachments,
+        local: options.local_hosts(),
+        threads: options.relay_threads(),
+        seed: options.seed,
+    };
+    let fabric = serde_json::to_vec_pretty(&fabric)?;
+    Ok(fs::write(layout.fabric_config(), fabric)?)
+}
+
+/// What all hosts' configurations have in common.
+fn template(options: &Options, layout: &Layout) -> Result<Config> {
+    let mut config = Config::new(0);
+    config.link.gbps = options.link_gbps;
+    config.link.datagram_bytes = options.datagram_bytes;
+    config.link.policy = options.policy;
+    config.roots.push(layout.sources());
+    for root in &options.roots {
+        let found = root.canonicalize();
+        let found = found.with_context(|| format!("cannot use {} as a root", root.display()))?;
+        config.roots.push(found);
+    }
+    for setting in &options.settings {
+        let refuse = |error: toml::de::Error| anyhow!("setting {setting:?}: {}", error.message());
+        let mut table = Table::try_from(&config)?;
+        overlay(&mut table, setting.parse().map_err(refuse)?);
+        config = table.try_into().map_err(refuse)?;
+    }
+    Ok(config)
+}
+
+fn overlay(table: &mut Table, changes: Table) {
+    for (key, change) in changes {
+        match (table.get_mut(&key), change) {
+            (Some(Value::Table(inner)), Value::Table(changes)) => overlay(inner, changes),
+            (_, change) => drop(table.insert(key, change)),
+        }
+    }
+}
