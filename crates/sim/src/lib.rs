@@ -1,1 +1,11 @@
 //! The protocol and the link model on a seeded virtual clock and disk.
+//!
+//! The `world` runs the same [`Host`](tagflow_protocol::Host) as the daemon. Bytes are never made:
+//! a packet says which range of which source it stands for. A scenario plays the clients and their
+//! files. [`stages`] replays a workload and measures it.
+//!
+//! One seed gives one run, whatever the number of threads.
+
+mod parallel;
+pub mod stages;
+pub mod world;

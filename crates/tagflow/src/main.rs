@@ -32,10 +32,13 @@ mod fabric;
 mod generate;
 mod new_id;
 mod run_args;
+mod sim;
 
 subcommands! {
     /// Run one host
     Daemon => daemon,
+    /// Run a workload on simulated hosts
+    Sim => sim,
     /// Print a seeded, uneven workload
     Generate => generate,
     /// Compare, plot or merge saved reports

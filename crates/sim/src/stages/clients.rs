@@ -1,0 +1,325 @@
+//! Submits each stage at its arrival, waits for the verdict, and releases it.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Mutex, MutexGuard};
+
+use rustc_hash::FxHashMap;
+use tagflow_measure::report::{Outcome, Timeline};
+use tagflow_measure::workload::{Stage, Workload};
+use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
+use tagflow_protocol::request::{Call, Caller, Code, Request, Response, Verdict};
+use tagflow_protocol::transport::Queued;
+use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND};
+
+use super::divergence::View;
+use super::ledger::Account;
+use crate::world::{Input, Notice, Opened, Scenario, SourceRequest, World, Written, millis, nanos};
+
+/// Long enough that no stage needs to renew it.
+const LEASE: Nanos = 86_400 * SECOND;
+/// Coflows further back than this get no share of a link, so their order does not matter.
+const VIEW_DEPTH: usize = 16;
+const MOST_VIOLATIONS: usize = 20;
+
+/// What all shards share.
+pub struct Cast<'a> {
+    pub workload: &'a Workload,
+    accounts: Vec<Mutex<Account>>,
+    pub stages_left: AtomicUsize,
+    /// Queues are sampled at this many multiples of this interval.
+    pub samples: (usize, Nanos),
+}
+
+impl<'a> Cast<'a> {
+    pub fn new(workload: &'a Workload, samples: (usize, Nanos)) -> Self {
+        Self {
+            workload,
+            accounts: workload
+                .stages
+                .iter()
+                .map(|stage| Mutex::new(Account::new(stage)))
+                .collect(),
+            stages_left: AtomicUsize::new(workload.stages.len()),
+            samples,
+        }
+    }
+
+    pub fn account(&self, stage: usize) -> MutexGuard<'_, Account> {
+        self.accounts[stage].lock().expect("no shard panicked")
+    }
+}
+
+pub struct Ending {
+    pub stage: usize,
+    pub at: Nanos,
+    pub outcome: Outcome,
+    pub reason: Option<String>,
+}
+
+enum Alarm {
+    Arrival(usize),
+    SourceReady(Box<SourceRequest>),
+    Sample(usize),
+}
+
+/// The clients on one shard's hosts.
+pub struct Clients<'a> {
+    cast: &'a Cast<'a>,
+    alarms: FxHashMap<u64, Alarm>,
+    alarms_set: u64,
+    /// Stages without an outcome, and whether each is admitted. A call's ID is its stage.
+    calls: FxHashMap<usize, (CoflowId, bool)>,
+    pub endings: Vec<Ending>,
+    pub violations: Vec<(Nanos, String)>,
+    pub views: Vec<Vec<View>>,
+    pub timeline: Option<Timeline>,
+}
+
+impl<'a> Clients<'a> {
+    pub fn new(cast: &'a Cast<'a>, world: &mut World) -> Self {
+        let timeline = Timeline::new(cast.workload);
+        let mut clients = Self {
+            cast,
+            alarms: FxHashMap::default(),
+            alarms_set: 0,
+            calls: FxHashMap::default(),
+            endings: Vec::new(),
+            violations: Vec::new(),
+            views: (0..cast.samples.0).map(|_| Vec::new()).collect(),
+            timeline: world.has(timeline.host).then_some(timeline),
+        };
+        for (number, stage) in cast.workload.stages.iter().enumerate() {
+            let host = (number % cast.workload.hosts) as HostId;
+            if world.has(host) {
+                clients.set_alarm(world, host, nanos(stage.arrival_ms), Alarm::Arrival(number));
+            }
+        }
+        for index in 0..world.nodes.len() {
+            let host = world.nodes[index].id;
+            clients.set_alarm(world, host, cast.samples.1, Alarm::Sample(0));
+        }
+        clients
+    }
+
+    fn set_alarm(&mut self, world: &mut World, host: HostId, at: Nanos, alarm: Alarm) {
+        self.alarms_set += 1;
+        self.alarms.insert(self.alarms_set, alarm);
+        world.wake(host, at, self.alarms_set);
+    }
+
+    fn alarm(&mut self, world: &mut World, host: HostId, alarm: Alarm) {
+        match alarm {
+            Alarm::Arrival(stage) => {
+                self.calls.insert(stage, (world.coflow_id(host), false));
+                self.call_again(world, host, stage);
+            }
+            Alarm::SourceReady(request) => self.open_source(world, host, request),
+            Alarm::Sample(sample) => {
+                if let Some(transport) = world.node(host).running().map(|host| host.transport()) {
+                    let queues = [transport.uplink(VIEW_DEPTH), transport.downlink(VIEW_DEPTH)];
+                    let view = |queue: Vec<Queued>| View {
+                        host,
+                        order: queue.iter().map(|queued| queued.ticket).collect(),
+                    };
+                    self.views[sample].extend(queues.into_iter().map(view));
+                }
+                if sample + 1 < self.views.len() {
+                    let at = world.now + self.cast.samples.1;
+                    self.set_alarm(world, host, at, Alarm::Sample(sample + 1));
+                }
+            }
+        }
+    }
+
+    fn call_again(&mut self, world: &mut World, host: HostId, stage: usize) {
+        let (coflow, admitted) = self.calls[&stage];
+        let submit = || Call::Submit {
+            whole: Some(manifest(stage, &self.cast.workload.stages[stage])),
+            estimate: None,
+            lease_ms: Some(millis(LEASE) as u64),
+        };
+        call(
+            world,
+            host,
+            stage,
+            coflow,
+            if admitted { Call::Wait } else { submit() },
+        );
+    }
+
+    fn reply(&mut self, world: &mut World, host: HostId, stage: usize, response: Response) {
+        let Some((coflow, admitted)) = self.calls.get_mut(&stage) else {
+            return;
+        };
+        let (outcome, error) = match response {
+            Response::Status(status) => match status.verdict {
+                Some(Verdict::Complete) => (Outcome::Complete, None),
+                Some(Verdict::Failed(error)) => (Outcome::Failed, Some(error)),
+                None => {
+                    *admitted = true;
+                    return self.call_again(world, host, stage);
+                }
+            },
+            Response::Error(error) if error.code == Code::Unavailable => {
+                return self.call_again(world, host, stage);
+            }
+            Response::Error(error) if *admitted => (Outcome::Failed, Some(error)),
+            Response::Error(error) => (Outcome::Refused, Some(error)),
+            Response::Located { .. } => return,
+        };
+        call(world, host, stage, *coflow, Call::Release);
+        self.calls.remove(&stage);
+        let shortfall = self.cast.account(stage).shortfall();
+        if let (Outcome::Complete, Some(shortfall)) = (outcome, shortfall) {
+            self.violate(
+                world,
+                stage,
+                format!("was reported complete with {shortfall}"),
+            );
+        }
+        let reason = error.map(|error| error.message);
+        self.endings.push(Ending {
+            stage,
+            at: world.now,
+            outcome,
+            reason,
+        });
+        self.cast.stages_left.fetch_sub(1, Ordering::Relaxed);
+    }
+
+    fn open_source(&mut self, world: &mut World, host: HostId, request: Box<SourceRequest>) {
+        let (number, entry) =
+            source_of(&request.source).expect("hosts open only what clients named");
+        let stage = &self.cast.workload.stages[number];
+        let ready = nanos(stage.arrival_ms + stage.senders[entry].ready_ms);
+        if request.late && ready > world.now {
+            return self.set_alarm(world, host, ready, Alarm::SourceReady(request));
+        }
+        if (host, request.parts as usize) != (stage.senders[entry].host, stage.receivers.len()) {
+            self.violate(
+                world,
+                number,
+                format!("had source {entry} opened wrongly on host {host}"),
+            );
+        }
+        let opened = Opened {
+            coflow: number as u32,
+            first: FlowId {
+                batch: 0,
+                index: (entry * stage.receivers.len()) as u32,
+            },
+            version: number as u32,
+            lengths: stage.sent_by(entry).collect(),
+        };
+        world.open_source(host, &request, Ok(opened));
+    }
+
+    /// Checks that a piece is the right range of the right flow, on the right host, and new.
+    fn written(&mut self, world: &World, host: HostId, written: Written) {
+        let (piece, origin) = (written.append.piece, written.append.origin);
+        // An empty flow has only its source's stamp to say where it came from.
+        let number = origin.map_or(piece.meta.stamp as usize, |origin| origin.coflow as usize);
+        let stage = &self.cast.workload.stages[number];
+        let (index, width) = (piece.key.flow.index as usize, stage.receivers.len());
+        let placed = (piece.key.ticket.salt, piece.key.flow, piece.offset);
+        if origin.is_some_and(|origin| (origin.salt, origin.flow, origin.offset) != placed) {
+            self.violate(world, number, format!("had {origin:?} stored as {piece:?}"));
+        } else if stage.receivers[index % width].host != host {
+            self.violate(
+                world,
+                number,
+                format!("had {piece:?} stored on host {host}"),
+            );
+        } else if !written.fresh {
+            self.violate(world, number, format!("had {piece:?} stored twice"));
+        } else {
+            let bytes = u64::from(piece.length);
+            self.cast
+                .account(number)
+                .save(world.now, bytes, written.whole);
+            let watched = self
+                .timeline
+                .as_mut()
+                .filter(|timeline| timeline.host == host);
+            if let Some(timeline) = watched.filter(|_| stage.senders[index / width].host != host) {
+                timeline.record(millis(world.now), number, bytes);
+            }
+        }
+    }
+
+    fn violate(&mut self, world: &World, stage: usize, what: String) {
+        if self.violations.len() < MOST_VIOLATIONS {
+            let id = &self.cast.workload.stages[stage].id;
+            self.violations
+                .push((world.now, format!("stage {id} {what}")));
+        }
+    }
+}
+
+impl Scenario for Clients<'_> {
+    fn notice(&mut self, world: &mut World, host: HostId, notice: Notice) {
+        match notice {
+            Notice::Written(written) => self.written(world, host, written),
+            Notice::Reply(id, response) => self.reply(world, host, id as usize / 2, *response),
+            Notice::OpenSource(request) => self.open_source(world, host, request),
+            Notice::Wake(token) => {
+                if let Some(alarm) = self.alarms.remove(&token) {
+                    self.alarm(world, host, alarm);
+                }
+            }
+            Notice::Discarded(..) | Notice::Booted(_) | Notice::Crashed => {}
+        }
+    }
+}
+
+fn call(world: &mut World, host: HostId, stage: usize, coflow: CoflowId, call: Call) {
+    let id = 2 * stage as u64 + u64::from(matches!(call, Call::Release));
+    let request = Request {
+        coflow,
+        caller: Caller::default(),
+        call,
+    };
+    world.input(host, Input::Request(id, Box::new(request)));
+}
+
+fn manifest(number: usize, stage: &Stage) -> Batch {
+    let totals = stage.declared.then(|| stage.totals());
+    let senders = stage
+        .senders
+        .iter()
+        .enumerate()
+        .map(|(entry, sender)| Sender {
+            host: sender.host,
+            source: Source::Partitioned {
+                path: format!("/var/lib/shuffle/{number}/{entry}.data"),
+                index: format!("/var/lib/shuffle/{number}/{entry}.index"),
+            },
+            late: sender.ready_ms > 0.0,
+            bytes: totals.as_ref().map(|totals| totals.senders[entry]),
+        });
+    let receivers = stage
+        .receivers
+        .iter()
+        .enumerate()
+        .map(|(entry, receiver)| Receiver {
+            host: receiver.host,
+            bytes: totals.as_ref().map(|totals| totals.receivers[entry]),
+        });
+    let group = Group {
+        senders: senders.collect(),
+        receivers: receivers.collect(),
+    };
+    Batch {
+        groups: vec![group],
+    }
+}
+
+/// The stage and sender entry that [`manifest`] named a source for.
+fn source_of(source: &Source) -> Option<(usize, usize)> {
+    let Source::Partitioned { path, .. } = source else {
+        return None;
+    };
+    let mut names = path.strip_suffix(".data")?.rsplit('/');
+    let entry = names.next()?.parse().ok()?;
+    Some((names.next()?.parse().ok()?, entry))
+}

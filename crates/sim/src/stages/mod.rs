@@ -1,0 +1,227 @@
+//! Replays a workload under one policy, and measures it.
+
+mod clients;
+mod divergence;
+mod figures;
+mod ledger;
+
+use std::sync::atomic::Ordering;
+
+use tagflow_fabric::model::{Racks, Topology};
+use tagflow_measure::report::{Conditions, Report, STANDARD_DATAGRAM_BYTES};
+use tagflow_measure::workload::Workload;
+use tagflow_protocol::transport::{self, Policy};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND, control};
+
+use crate::parallel;
+use crate::world::{DiskSpeed, Setup, Shard, WINDOW, Wire, World, millis, nanos};
+use clients::{Cast, Clients};
+
+/// Instants at which every host's queues are compared.
+const SAMPLES: usize = 40;
+/// A run is given up once nothing has been due or saved for this long.
+const STALL: Nanos = 150 * SECOND;
+/// A window has too few events to share out unless each shard has about this many hosts.
+const HOSTS_PER_SHARD: usize = 250;
+
+/// The size of the packets that carry flow bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Grain {
+    /// As fine as the workload's size allows.
+    #[default]
+    Auto,
+    Datagrams,
+    Chunks(u32),
+}
+
+/// The default is the standard conditions.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub policy: Policy,
+    pub seed: u64,
+    /// The most threads to use. It changes no result.
+    pub threads: usize,
+    pub grain: Grain,
+    pub datagram_bytes: u32,
+    pub stale_ms: f64,
+    /// The hosts' wall clocks are spread evenly over this span.
+    pub clock_skew_ms: f64,
+    /// The share of packets that is lost.
+    pub loss: f64,
+    /// The disk's rate over the link's.
+    pub disk_ratio: f64,
+    pub sync_ms: f64,
+    pub racks: Option<Racks>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            policy: Policy::default(),
+            seed: 1,
+            threads: 1,
+            grain: Grain::Auto,
+            datagram_bytes: STANDARD_DATAGRAM_BYTES,
+            stale_ms: 0.0,
+            clock_skew_ms: 0.0,
+            loss: 0.0,
+            disk_ratio: 1.0,
+            sync_ms: 1.0,
+            racks: None,
+        }
+    }
+}
+
+impl Options {
+    /// Names the first value that makes no sense.
+    pub fn check(&self, workload: &Workload) -> Result<(), &'static str> {
+        self.topology(workload).check()
+    }
+
+    fn topology(&self, workload: &Workload) -> Topology {
+        Topology {
+            racks: self.racks,
+            ..Topology::flat(8.0 * workload.link_bytes_per_s() as f64)
+        }
+    }
+}
+
+/// How far a run has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub simulated_ms: f64,
+    pub stages_ended: usize,
+}
+
+/// Runs a workload to its end. `watch` is called every few simulated milliseconds.
+pub fn simulate(
+    workload: &Workload,
+    mut conditions: Conditions,
+    options: &Options,
+    mut watch: impl FnMut(Progress),
+) -> Report {
+    let setup = setup(workload, options);
+    echo(&mut conditions, &setup, options);
+    let cast = Cast::new(
+        workload,
+        (SAMPLES, (busy_span(workload) / SAMPLES as u64).max(WINDOW)),
+    );
+    let shard = |number| {
+        let mut world = World::new(setup.clone(), number);
+        world.faults.loss = options.loss;
+        for index in 0..world.nodes.len() {
+            let node = &mut world.nodes[index];
+            node.clock_offset =
+                (nanos(options.clock_skew_ms) as f64 * (node.rng.f64() - 0.5)) as i64;
+            let host = node.id;
+            world.boot(host);
+        }
+        let scenario = Clients::new(&cast, &mut world);
+        Shard { world, scenario }
+    };
+    let shards = (0..usize::from(setup.shards)).map(shard).collect();
+
+    let stages = workload.stages.len();
+    let (mut end, mut next_watch) = (0, 0);
+    let (mut next_audit, mut saved_before) = (last_ready(workload) + STALL, 0);
+    let shards = parallel::run(shards, |now| {
+        end = now;
+        let left = cast.stages_left.load(Ordering::Relaxed);
+        if now >= next_watch {
+            next_watch = now + 5 * MILLISECOND;
+            watch(Progress {
+                simulated_ms: millis(now),
+                stages_ended: stages - left,
+            });
+        }
+        if now >= next_audit {
+            next_audit = now + STALL;
+            let saved = (0..stages)
+                .map(|stage| cast.account(stage).saved_bytes())
+                .sum();
+            return std::mem::replace(&mut saved_before, saved) != saved;
+        }
+        left > 0
+    });
+    figures::report(options.policy, conditions, &cast, shards, end)
+}
+
+fn setup(workload: &Workload, options: &Options) -> Setup {
+    let link = workload.link_bytes_per_s();
+    let mut transport = transport::Config::new(options.policy, link, options.datagram_bytes);
+    // The fabric charges UDP payload bytes alone.
+    transport.framing_bytes = 0;
+    let chunk_bytes = match options.grain {
+        Grain::Auto => chunk_for(workload.nominal_bytes(), &transport),
+        Grain::Datagrams => None,
+        Grain::Chunks(bytes) => Some(bytes),
+    };
+    Setup {
+        seed: options.seed,
+        hosts: (0..workload.hosts).map(|host| host as HostId).collect(),
+        shards: options.threads.clamp(1, workload.hosts) as u16,
+        wire: Wire::new(options.topology(workload), &mut transport, chunk_bytes),
+        disk: DiskSpeed {
+            bytes_per_s: ((link as f64 * options.disk_ratio) as u64).max(1),
+            sync: nanos(options.sync_ms),
+        },
+        transport,
+        control: control::Config::default(),
+        most_stale: nanos(options.stale_ms),
+    }
+}
+
+/// The most threads that a workload can keep busy.
+pub fn useful_threads(workload: &Workload) -> usize {
+    (workload.hosts / HOSTS_PER_SHARD).clamp(1, 16)
+}
+
+/// Real datagrams if they are few. Otherwise chunks of up to 1 MiB, or 8 MiB for the largest runs.
+fn chunk_for(bytes: u64, transport: &transport::Config) -> Option<u32> {
+    const FEW: u64 = 4_000_000;
+    const TOO_MANY: u64 = 200_000_000;
+    if bytes / u64::from(transport.payload_bytes()) <= FEW {
+        None
+    } else if bytes >> 20 > TOO_MANY {
+        Some(8 << 20)
+    } else {
+        let chunk = (bytes / FEW).next_power_of_two().min(1 << 20) as u32;
+        Some(chunk.max(transport.quantum_bytes))
+    }
+}
+
+/// Roughly how long the cluster is busy.
+fn busy_span(workload: &Workload) -> Nanos {
+    let capacity = workload.link_bytes_per_s() as f64 * workload.hosts as f64;
+    nanos(
+        workload
+            .span_ms()
+            .max(1e3 * workload.nominal_bytes() as f64 / capacity),
+    )
+}
+
+fn last_ready(workload: &Workload) -> Nanos {
+    let stages = workload.stages.iter();
+    let ready =
+        stages.flat_map(|stage| stage.senders.iter().map(|s| stage.arrival_ms + s.ready_ms));
+    ready.map(nanos).max().unwrap_or(0)
+}
+
+fn echo(conditions: &mut Conditions, setup: &Setup, options: &Options) {
+    let topology = setup.wire.topology;
+    let standard = tagflow_fabric::model::standard_queue_bytes(topology.bits_per_second);
+    conditions.datagram_bytes = options.datagram_bytes;
+    conditions.round_trip_us = 2e3 * millis(WINDOW);
+    conditions.queue_bytes = topology.queue_bytes.unwrap_or(standard);
+    conditions.loss = options.loss;
+    conditions.set("seed", options.seed);
+    conditions.set("chunk_bytes", setup.wire.packet_bytes);
+    conditions.set("sync_ms", options.sync_ms);
+    conditions.set("disk_ratio", options.disk_ratio);
+    conditions.set("stale_ms", options.stale_ms);
+    conditions.set("clock_skew_ms", options.clock_skew_ms);
+    if let Some(racks) = options.racks {
+        conditions.set("rack_hosts", racks.hosts_per_rack);
+        conditions.set("oversubscription", racks.oversubscription);
+    }
+}

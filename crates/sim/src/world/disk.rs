@@ -1,0 +1,306 @@
+//! One host's disk, with the store's guarantees and no more.
+//!
+//! Records and discards form one journal, of which a crash keeps a prefix. Pieces form a second
+//! log, which the journal can overtake. A piece is acknowledged only after the journal entries
+//! made before it.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+use tagflow_protocol::io::{Piece, StoredFlow};
+use tagflow_protocol::{FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket};
+
+use super::ranges::Ranges;
+use super::{NEVER, Origin};
+
+/// How long a journal entry that nobody waits for may stay unsynced.
+const LAZY_SYNC: Nanos = 100 * MILLISECOND;
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskSpeed {
+    pub bytes_per_s: u64,
+    pub sync: Nanos,
+}
+
+/// What would survive a power cut.
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub flows: FxHashMap<Ticket, FxHashMap<FlowId, Replica>>,
+}
+
+/// A receiver's copy of one flow.
+#[derive(Clone, Debug)]
+pub struct Replica {
+    pub meta: FlowMeta,
+    pub held: Ranges,
+    /// The version of the source that every byte came from, or `None` for a mixture.
+    pub version: Option<u32>,
+    /// A bit has flipped, which the next read will notice.
+    pub damaged: bool,
+}
+
+/// A piece and where its bytes were read. An empty flow has no origin.
+#[derive(Clone, Copy, Debug)]
+pub struct Append {
+    pub piece: Piece,
+    pub origin: Option<Origin>,
+}
+
+/// A piece that has reached the platter.
+#[derive(Clone, Copy, Debug)]
+pub struct Written {
+    pub append: Append,
+    /// The disk held none of it before.
+    pub fresh: bool,
+    /// The disk now holds the whole flow.
+    pub whole: bool,
+}
+
+#[derive(Debug)]
+pub enum Done {
+    Record(u64),
+    /// The flow was discarded meanwhile if nothing was written.
+    Piece(Piece, Option<Written>),
+}
+
+enum Entry {
+    Record(Vec<u8>, Option<Vec<u8>>),
+    /// Copies are hidden at once, and come back if a crash loses the entry.
+    Discard(Vec<(FlowKey, Replica)>),
+}
+
+struct Pending {
+    due: Nanos,
+    /// Journal entries made before this piece.
+    after: u64,
+    append: Append,
+    discarded: bool,
+}
+
+/// Group commit: one sync at a time, for everything written before it began.
+#[derive(Default)]
+struct Syncs {
+    latest_start: Option<Nanos>,
+}
+
+impl Syncs {
+    fn done(&mut self, written: Nanos, sync: Nanos) -> Nanos {
+        let start = match self.latest_start {
+            Some(start) if start >= written => start,
+            Some(start) => written.max(start + sync),
+            None => written,
+        };
+        self.latest_start = Some(start);
+        start + sync
+    }
+}
+
+pub struct Disk {
+    pub image: Image,
+    pub full: bool,
+    speed: DiskSpeed,
+    journal: VecDeque<(Nanos, Entry)>,
+    journal_synced: u64,
+    /// When each awaited record is due, the entries up to it, and its token.
+    awaited: VecDeque<(Nanos, u64, u64)>,
+    journal_syncs: Syncs,
+    pieces: VecDeque<Pending>,
+    writing_until: Nanos,
+    piece_syncs: Syncs,
+}
+
+impl Disk {
+    pub fn new(speed: DiskSpeed) -> Self {
+        Self {
+            image: Image::default(),
+            full: false,
+            speed,
+            journal: VecDeque::new(),
+            journal_synced: 0,
+            awaited: VecDeque::new(),
+            journal_syncs: Syncs::default(),
+            pieces: VecDeque::new(),
+            writing_until: 0,
+            piece_syncs: Syncs::default(),
+        }
+    }
+
+    pub fn persist(
+        &mut self,
+        now: Nanos,
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+        token: Option<u64>,
+    ) {
+        self.journal.push_back((now, Entry::Record(key, value)));
+        if let Some(token) = token {
+            let due = self.journal_syncs.done(now, self.speed.sync);
+            self.awaited.push_back((due, self.journal_made(), token));
+        }
+    }
+
+    /// Queues a piece whose first bytes came at `since`, and whose last came `now`.
+    pub fn append(&mut self, now: Nanos, since: Nanos, append: Append) {
+        let writing = u64::from(append.piece.length) * SECOND / self.speed.bytes_per_s;
+        self.writing_until = now.max(self.writing_until.max(since) + writing);
+        self.pieces.push_back(Pending {
+            due: self.piece_syncs.done(self.writing_until, self.speed.sync),
+            after: self.journal_made(),
+            append,
+            discarded: false,
+        });
+    }
+
+    /// Deletes one flow of a coflow, or all of them.
+    pub fn discard(&mut self, now: Nanos, ticket: Ticket, only: Option<FlowId>) {
+        for pending in &mut self.pieces {
+            let key = pending.append.piece.key;
+            pending.discarded |= key.ticket == ticket && only.is_none_or(|flow| flow == key.flow);
+        }
+        let mut flows = self.image.flows.remove(&ticket).unwrap_or_default();
+        let gone = flows.extract_if(|&flow, _| only.is_none_or(|only| only == flow));
+        let gone = gone.map(|(flow, replica)| (FlowKey { ticket, flow }, replica));
+        self.journal
+            .push_back((now, Entry::Discard(gone.collect())));
+        if !flows.is_empty() {
+            self.image.flows.insert(ticket, flows);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Nanos {
+        let lazy = self
+            .journal
+            .front()
+            .map_or(NEVER, |entry| entry.0 + LAZY_SYNC);
+        let awaited = self.awaited.front().map_or(NEVER, |awaited| awaited.0);
+        let piece = self.pieces.front().filter(|_| !self.full);
+        lazy.min(awaited)
+            .min(piece.map_or(NEVER, |piece| piece.due))
+    }
+
+    /// The next thing whose sync has ended by `now`.
+    pub fn poll(&mut self, now: Nanos) -> Option<Done> {
+        if self
+            .journal
+            .front()
+            .is_some_and(|entry| entry.0 + LAZY_SYNC <= now)
+        {
+            self.sync_journal(self.journal_made());
+        }
+        if let Some((_, entries, token)) = self.awaited.pop_front_if(|awaited| awaited.0 <= now) {
+            self.sync_journal(entries);
+            return Some(Done::Record(token));
+        }
+        let pending = self
+            .pieces
+            .pop_front_if(|piece| piece.due <= now && !self.full)?;
+        self.sync_journal(pending.after);
+        let written = (!pending.discarded).then(|| self.image.write(pending.append));
+        Some(Done::Piece(pending.append.piece, written))
+    }
+
+    /// Keeps a random prefix of each log's unsynced writes, and returns the pieces among them.
+    pub fn crash(&mut self, rng: &mut Rng) -> Vec<Written> {
+        let mut kept = |unsynced: usize| {
+            if rng.bool() {
+                0
+            } else {
+                rng.usize(..=unsynced)
+            }
+        };
+        self.sync_journal(self.journal_synced + kept(self.journal.len()) as u64);
+        let pieces = if self.full {
+            0
+        } else {
+            kept(self.pieces.len())
+        };
+        let pieces = self.pieces.drain(..).take(pieces);
+        let written = pieces
+            .filter(|pending| !pending.discarded)
+            .map(|pending| self.image.write(pending.append))
+            .collect();
+        for (_, entry) in self.journal.drain(..).rev() {
+            if let Entry::Discard(gone) = entry {
+                for (key, replica) in gone {
+                    let flows = self.image.flows.entry(key.ticket).or_default();
+                    flows.insert(key.flow, replica);
+                }
+            }
+        }
+        self.awaited.clear();
+        written
+    }
+
+    fn journal_made(&self) -> u64 {
+        self.journal_synced + self.journal.len() as u64
+    }
+
+    fn sync_journal(&mut self, entries: u64) {
+        while self.journal_synced < entries {
+            self.journal_synced += 1;
+            match self.journal.pop_front() {
+                Some((_, Entry::Record(key, Some(value)))) => {
+                    _ = self.image.records.insert(key, value)
+                }
+                Some((_, Entry::Record(key, None))) => _ = self.image.records.remove(&key),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Image {
+    pub fn replica(&self, key: FlowKey) -> Option<&Replica> {
+        self.flows.get(&key.ticket)?.get(&key.flow)
+    }
+
+    /// The flows as a starting host finds them.
+    pub fn recover(&mut self) -> Vec<StoredFlow> {
+        let mut found = Vec::new();
+        for (&ticket, flows) in &mut self.flows {
+            for (&flow, replica) in flows {
+                replica.held.truncate(u64::MAX);
+                found.push(StoredFlow {
+                    key: FlowKey { ticket, flow },
+                    meta: replica.meta,
+                    durable: replica.held.prefix(),
+                });
+            }
+        }
+        found.sort_by_key(|flow| flow.key);
+        found
+    }
+
+    fn write(&mut self, append: Append) -> Written {
+        let Piece {
+            key,
+            meta,
+            offset,
+            length,
+            ..
+        } = append.piece;
+        let version = Some(append.origin.map_or(0, |origin| origin.version));
+        let flows = self.flows.entry(key.ticket).or_default();
+        let mut first = false;
+        let replica = flows.entry(key.flow).or_insert_with(|| {
+            first = true;
+            Replica {
+                meta,
+                held: Ranges::default(),
+                version,
+                damaged: false,
+            }
+        });
+        if (replica.version, replica.meta) != (version, meta) {
+            replica.version = None;
+        }
+        let fresh = replica.held.insert(offset, offset + u64::from(length));
+        Written {
+            append,
+            fresh: fresh && (first || length > 0),
+            whole: replica.held.prefix() == meta.length,
+        }
+    }
+}

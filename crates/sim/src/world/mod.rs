@@ -1,0 +1,268 @@
+//! Hosts, their disks and the network between them, on a virtual clock.
+
+mod calendar;
+mod disk;
+mod meter;
+mod network;
+mod node;
+mod ranges;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tagflow_fabric::model::{Faults, Hop};
+use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::manifest::Source;
+use tagflow_protocol::request::{RequestId, Response};
+use tagflow_protocol::{CoflowId, FlowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
+use tagflow_protocol::{control, transport};
+
+use calendar::Calendar;
+use disk::Disk;
+pub use disk::{DiskSpeed, Written};
+pub use network::Wire;
+use network::{Packet, Port};
+pub use node::{Input, Node, Opened, Origin};
+
+/// The delay between any two hosts, and so the span that shards can run without each other.
+pub const WINDOW: Nanos = 50 * MICROSECOND;
+pub const NEVER: u64 = u64::MAX;
+/// The true wall clock's reading at time zero.
+const EPOCH_UNIX_NANOS: u64 = 1_800_000_000 * SECOND;
+
+/// Everything that is fixed for a run.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    /// Numbered from 0, with no gap.
+    pub hosts: Arc<[HostId]>,
+    pub shards: u16,
+    pub wire: Wire,
+    pub disk: DiskSpeed,
+    pub transport: transport::Config,
+    pub control: control::Config,
+    /// Each host withholds news of progress for its own time, up to this.
+    pub most_stale: Nanos,
+}
+
+impl Setup {
+    fn rack_size(&self) -> u16 {
+        self.wire
+            .topology
+            .racks
+            .map_or(1, |racks| racks.hosts_per_rack)
+    }
+
+    /// Racks are dealt out to shards in turn, since neighbours tend to be busy together.
+    fn shard_of(&self, host: HostId) -> usize {
+        usize::from(host / self.rack_size() % self.shards)
+    }
+}
+
+/// A [`Setup`], and each host's place within its shard.
+struct Layout {
+    setup: Setup,
+    indices: Vec<u16>,
+}
+
+impl Layout {
+    fn index_of(&self, host: HostId) -> usize {
+        usize::from(self.indices[usize::from(host)])
+    }
+}
+
+impl std::ops::Deref for Layout {
+    type Target = Setup;
+
+    fn deref(&self) -> &Setup {
+        &self.setup
+    }
+}
+
+/// A host's wish to open a source.
+#[derive(Debug)]
+pub struct SourceRequest {
+    token: u64,
+    boot: u32,
+    pub ticket: Ticket,
+    pub source: Source,
+    pub parts: u32,
+    pub late: bool,
+}
+
+/// What a scenario is told about one host.
+#[derive(Debug)]
+pub enum Notice {
+    /// The time asked for with [`World::wake`] has come.
+    Wake(u64),
+    Reply(RequestId, Box<Response>),
+    OpenSource(Box<SourceRequest>),
+    Written(Written),
+    /// One flow of a coflow was deleted, or all of them.
+    Discarded(Ticket, Option<FlowId>),
+    Booted(Vec<StoredFlow>),
+    Crashed,
+}
+
+/// The clients and their files. In a world of several shards, it may act only on the host that a
+/// notice is about.
+pub trait Scenario {
+    fn notice(&mut self, world: &mut World, host: HostId, notice: Notice);
+}
+
+#[derive(Debug)]
+enum Action {
+    Cross(Hop, Packet),
+    Input(Input),
+    Timer,
+    Wake(u64),
+}
+
+#[derive(Debug)]
+pub struct Event {
+    at: Nanos,
+    /// Who scheduled it, and as which of its events. Unlike the order in which events were added,
+    /// this does not depend on how hosts are dealt to shards.
+    order: u64,
+    host: HostId,
+    action: Action,
+}
+
+impl Event {
+    pub fn window(&self) -> u64 {
+        self.at / WINDOW
+    }
+}
+
+/// The hosts of one shard.
+pub struct World {
+    pub now: Nanos,
+    pub faults: Faults,
+    pub nodes: Vec<Node>,
+    pub events_run: u64,
+    setup: Layout,
+    shard: usize,
+    calendar: Calendar<(HostId, Action)>,
+    outbox: Vec<(usize, Event)>,
+    notices: VecDeque<(HostId, Notice)>,
+}
+
+impl World {
+    /// One of the setup's shards, with every host still down.
+    pub fn new(setup: Setup, shard: usize) -> Self {
+        let mut rng = Rng::with_seed(setup.seed);
+        let (mut nodes, mut indices) = (Vec::new(), Vec::new());
+        for &host in setup.hosts.iter() {
+            let (rng, mine) = (rng.fork(), setup.shard_of(host) == shard);
+            indices.push(if mine { nodes.len() as u16 } else { u16::MAX });
+            if mine {
+                let port = Port::new(&setup.wire.topology, host);
+                nodes.push(Node::new(host, Disk::new(setup.disk), port, rng));
+            }
+        }
+        Self {
+            now: 0,
+            faults: Faults::default(),
+            nodes,
+            events_run: 0,
+            setup: Layout { setup, indices },
+            shard,
+            calendar: Calendar::new(),
+            outbox: Vec::new(),
+            notices: VecDeque::new(),
+        }
+    }
+
+    pub fn has(&self, host: HostId) -> bool {
+        self.setup.shard_of(host) == self.shard
+    }
+
+    pub fn node(&self, host: HostId) -> &Node {
+        &self.nodes[self.setup.index_of(host)]
+    }
+
+    pub fn node_mut(&mut self, host: HostId) -> &mut Node {
+        &mut self.nodes[self.setup.index_of(host)]
+    }
+
+    /// Asks for a [`Notice::Wake`].
+    pub fn wake(&mut self, host: HostId, at: Nanos, token: u64) {
+        self.schedule(host, at.max(self.now), host, Action::Wake(token));
+    }
+
+    /// A new ID, made by a client on `host`.
+    pub fn coflow_id(&mut self, host: HostId) -> CoflowId {
+        let (now, node) = (self.now, self.node_mut(host));
+        let millis = u128::from(node.unix_nanos(now) / MILLISECOND);
+        let (version, variant) = (0x7 << 76, 0b10 << 62);
+        let random = u128::from(node.rng.u64(..) >> 2);
+        CoflowId((millis << 80 | version | variant | random).to_be_bytes())
+    }
+
+    /// Takes an event from another shard.
+    pub fn accept(&mut self, event: Event) {
+        self.calendar
+            .push(event.at, event.order, (event.host, event.action));
+    }
+
+    /// Events for other shards, by shard.
+    pub fn drain_outbox(&mut self) -> impl Iterator<Item = (usize, Event)> {
+        self.outbox.drain(..)
+    }
+
+    fn schedule(&mut self, by: HostId, at: Nanos, host: HostId, action: Action) {
+        let node = self.node_mut(by);
+        node.scheduled += 1;
+        let order = u64::from(by) << 48 | node.scheduled;
+        let event = Event {
+            at,
+            order,
+            host,
+            action,
+        };
+        if self.setup.indices[usize::from(host)] != u16::MAX {
+            self.accept(event);
+        } else {
+            self.outbox.push((self.setup.shard_of(host), event));
+        }
+    }
+}
+
+/// Some hosts, and the scenario that plays their clients.
+pub struct Shard<S> {
+    pub world: World,
+    pub scenario: S,
+}
+
+impl<S: Scenario> Shard<S> {
+    /// Runs one window's events, and returns the next window that has any.
+    pub fn run_window(&mut self, window: u64) -> u64 {
+        let world = &mut self.world;
+        world.calendar.open(window);
+        loop {
+            while let Some((host, notice)) = world.notices.pop_front() {
+                self.scenario.notice(world, host, notice);
+            }
+            let Some((at, (host, action))) = world.calendar.pop() else {
+                return world.calendar.next_window();
+            };
+            world.now = at;
+            world.events_run += 1;
+            match action {
+                Action::Cross(hop, packet) => world.cross(host, hop, packet),
+                Action::Input(input) => world.input(host, input),
+                Action::Timer => world.timer(host),
+                Action::Wake(token) => self.scenario.notice(world, host, Notice::Wake(token)),
+            }
+        }
+    }
+}
+
+pub fn nanos(ms: f64) -> Nanos {
+    (ms * MILLISECOND as f64).round() as Nanos
+}
+
+pub fn millis(nanos: Nanos) -> f64 {
+    nanos as f64 / MILLISECOND as f64
+}

@@ -1,0 +1,449 @@
+//! One machine: does for a [`Host`] what the daemon does.
+
+use fastrand::Rng;
+use rustc_hash::FxHashMap;
+use tagflow_protocol::io::{Boot, Burst, Output, SourceInfo, Transmit};
+use tagflow_protocol::request::{Code, Error, Request, RequestId};
+use tagflow_protocol::{Config, FlowId, FlowKey, Host, HostId, Nanos, Ticket};
+
+use super::disk::{Append, Disk, Done};
+use super::network::{Body, Packet, Port};
+use super::{Action, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
+
+/// Room on a disk that is not full.
+const FREE_BYTES: u64 = 1 << 60;
+/// What a paused process's socket holds before it drops packets.
+const SOCKET_PACKETS: usize = 256;
+/// A host that asks to be woken this often at one instant would hang a daemon too.
+const MOST_WAKES_AT_ONCE: u32 = 100_000;
+
+/// Which bytes a packet stands for.
+#[derive(Clone, Copy, Debug)]
+pub struct Origin {
+    /// The scenario's number for the coflow, and the salt of its ticket.
+    pub coflow: u32,
+    pub salt: u32,
+    pub flow: FlowId,
+    /// Counts the rewrites of the source.
+    pub version: u32,
+    pub offset: u64,
+}
+
+/// A scenario's answer to a [`SourceRequest`].
+#[derive(Debug)]
+pub struct Opened {
+    pub coflow: u32,
+    /// The flow to the first receiver.
+    pub first: FlowId,
+    pub version: u32,
+    pub lengths: Vec<u64>,
+}
+
+/// Something for a host to handle, which waits while the host is paused.
+#[derive(Debug)]
+pub enum Input {
+    Packet(Packet),
+    Request(RequestId, Box<Request>),
+    Abandon(RequestId),
+    Source(u64, Box<Result<Opened, Error>>),
+    Damage(FlowKey),
+    /// The disk has filled up, or been freed.
+    Space,
+}
+
+enum SourceState {
+    Opening(Ticket),
+    Open(Origin),
+    /// Rewritten since it was opened, which the next read will notice.
+    Changed,
+}
+
+/// What lasts from a boot to a crash.
+pub struct Process {
+    pub host: Host,
+    /// The host's monotonic clock starts again at each boot.
+    booted: Nanos,
+    deadline: Nanos,
+    sources: FxHashMap<u64, SourceState>,
+    paused: Option<Vec<Input>>,
+}
+
+pub struct Node {
+    pub id: HostId,
+    pub process: Option<Process>,
+    pub disk: Disk,
+    pub port: Port,
+    pub rng: Rng,
+    pub clock_offset: i64,
+    pub fail_next_sync: bool,
+    pub boots: u32,
+    /// Counts the events that this node has scheduled, to break ties between them.
+    pub(super) scheduled: u64,
+    /// Timer events in the calendar, earliest last. One that turns out early is harmless, so a
+    /// deadline that moves later costs nothing.
+    timers: Vec<Nanos>,
+    wakes_at_once: (Nanos, u32),
+}
+
+impl Node {
+    pub fn new(id: HostId, disk: Disk, port: Port, rng: Rng) -> Self {
+        Self {
+            id,
+            process: None,
+            disk,
+            port,
+            rng,
+            clock_offset: 0,
+            fail_next_sync: false,
+            boots: 0,
+            scheduled: 0,
+            timers: Vec::new(),
+            wakes_at_once: (0, 0),
+        }
+    }
+
+    /// The host, unless it is down or paused.
+    pub fn running(&self) -> Option<&Host> {
+        let process = self.process.as_ref()?;
+        process.paused.is_none().then_some(&process.host)
+    }
+
+    pub fn open_sources(&self) -> usize {
+        self.process
+            .as_ref()
+            .map_or(0, |process| process.sources.len())
+    }
+
+    /// Notes that the source whose first flow is `first` has been rewritten.
+    pub fn change_source(&mut self, coflow: u32, first: FlowId) {
+        for source in self
+            .process
+            .iter_mut()
+            .flat_map(|process| process.sources.values_mut())
+        {
+            if matches!(source, SourceState::Open(o) if (o.coflow, o.flow) == (coflow, first)) {
+                *source = SourceState::Changed;
+            }
+        }
+    }
+
+    pub fn unix_nanos(&self, now: Nanos) -> u64 {
+        (EPOCH_UNIX_NANOS + now).saturating_add_signed(self.clock_offset)
+    }
+}
+
+impl World {
+    /// Starts a host that is down.
+    pub fn boot(&mut self, id: HostId) {
+        let (now, setup) = (self.now, &self.setup);
+        let node = &mut self.nodes[setup.index_of(id)];
+        let mut transport = setup.transport.clone();
+        transport.progress_delay =
+            Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
+        let config = Config {
+            host: id,
+            hosts: setup.hosts.clone(),
+            transport,
+            control: setup.control.clone(),
+        };
+        let flows = node.disk.image.recover();
+        self.notices.push_back((id, Notice::Booted(flows.clone())));
+        let boot = Boot {
+            now: 0,
+            unix_nanos: node.unix_nanos(now),
+            seed: node.rng.u64(..),
+            records: node.disk.image.records.clone().into_iter().collect(),
+            flows,
+        };
+        node.boots += 1;
+        node.process = Some(Process {
+            host: Host::new(config, boot),
+            booted: now,
+            deadline: NEVER,
+            sources: FxHashMap::default(),
+            paused: None,
+        });
+        self.input(id, Input::Space);
+    }
+
+    /// Cuts a host's power.
+    pub fn crash(&mut self, id: HostId) {
+        let node = &mut self.nodes[self.setup.index_of(id)];
+        node.process = None;
+        let survivors = node.disk.crash(&mut node.rng).into_iter();
+        self.notices
+            .extend(survivors.map(|written| (id, Notice::Written(written))));
+        self.notices.push_back((id, Notice::Crashed));
+    }
+
+    pub fn pause(&mut self, id: HostId) {
+        if let Some(process) = &mut self.node_mut(id).process {
+            process.paused.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, id: HostId) {
+        let process = self.node_mut(id).process.as_mut();
+        let backlog = process.and_then(|process| process.paused.take());
+        self.arm(id);
+        for input in backlog.into_iter().flatten() {
+            self.input(id, input);
+        }
+    }
+
+    /// Hands something to a host. One that is down never hears of it.
+    pub fn input(&mut self, id: HostId, input: Input) {
+        let node = &mut self.nodes[self.setup.index_of(id)];
+        let unix_nanos = node.unix_nanos(self.now);
+        let Some(process) = &mut node.process else {
+            return;
+        };
+        if let Some(backlog) = &mut process.paused {
+            if backlog.len() < SOCKET_PACKETS || !matches!(input, Input::Packet(_)) {
+                backlog.push(input);
+            }
+            return;
+        }
+        let (host, now) = (&mut process.host, self.now - process.booted);
+        match input {
+            Input::Packet(Packet {
+                from, body, spread, ..
+            }) => match body {
+                Body::Datagram(bytes) => host.handle_datagram(now, from, &bytes),
+                Body::Data {
+                    header,
+                    length,
+                    mut origin,
+                } => {
+                    if let Some(piece) = host.handle_data(now, from, header, length) {
+                        // The daemon finds the piece's bytes in the packet by their offset.
+                        let room = u64::from(length).checked_sub(u64::from(piece.length));
+                        let skip = piece.offset.checked_sub(header.offset);
+                        origin.offset = match skip {
+                            Some(skipped) if skip <= room => origin.offset + skipped,
+                            _ => u64::MAX,
+                        };
+                        let append = Append {
+                            piece,
+                            origin: Some(origin),
+                        };
+                        node.disk.append(self.now, self.now - spread, append);
+                    }
+                }
+            },
+            Input::Request(request_id, request) => {
+                host.handle_wall_clock(now, unix_nanos);
+                host.handle_request(now, request_id, *request);
+            }
+            Input::Abandon(request_id) => host.abandon_request(request_id),
+            Input::Source(token, result) => process.source_opened(now, token, *result),
+            Input::Damage(key) => host.handle_damage(now, key),
+            Input::Space => {
+                host.handle_free_space(now, if node.disk.full { 0 } else { FREE_BYTES })
+            }
+        }
+        self.drain(id);
+    }
+
+    pub(super) fn timer(&mut self, id: HostId) {
+        let node = &mut self.nodes[self.setup.index_of(id)];
+        node.timers.pop();
+        let unix_nanos = node.unix_nanos(self.now);
+        let Some(process) = node
+            .process
+            .as_mut()
+            .filter(|process| process.paused.is_none())
+        else {
+            return;
+        };
+        let syncs = node.disk.next_deadline() <= self.now;
+        if syncs && std::mem::take(&mut node.fail_next_sync) {
+            self.crash(id);
+            return self.boot(id);
+        } else if !syncs && process.deadline > self.now {
+            return self.arm(id);
+        }
+        let now = self.now - process.booted;
+        while let Some(done) = node.disk.poll(self.now) {
+            match done {
+                Done::Record(token) => process.host.handle_persisted(now, token),
+                Done::Piece(piece, written) => {
+                    self.notices
+                        .extend(written.map(|written| (id, Notice::Written(written))));
+                    process.host.handle_saved(now, piece);
+                }
+            }
+        }
+        if process.deadline <= self.now {
+            let (at, wakes) = &mut node.wakes_at_once;
+            (*at, *wakes) = (self.now, if *at == self.now { *wakes + 1 } else { 0 });
+            assert!(
+                *wakes < MOST_WAKES_AT_ONCE,
+                "host {id} never gets past its deadline"
+            );
+            process.host.handle_wall_clock(now, unix_nanos);
+            process.host.handle_timeout(now);
+        }
+        self.drain(id);
+    }
+
+    /// Does all that the host asks for, then lets it sleep.
+    fn drain(&mut self, id: HostId) {
+        let index = self.setup.index_of(id);
+        while let Some(process) = &mut self.nodes[index].process {
+            if let Some(output) = process.host.poll_output() {
+                self.carry_out(id, output);
+                continue;
+            }
+            let now = self.now - process.booted;
+            match process.host.poll_transmit(now) {
+                Some(Transmit::Datagram { to, bytes }) => self.send(id, to, Body::Datagram(bytes)),
+                Some(Transmit::Data(burst)) => {
+                    if let Some(origin) = process.read(now, &burst) {
+                        self.send_burst(id, burst, origin);
+                    }
+                }
+                None => match process.host.poll_output() {
+                    Some(output) => self.carry_out(id, output),
+                    None => {
+                        let deadline = process.host.next_deadline().unwrap_or(NEVER);
+                        process.deadline = deadline.saturating_add(process.booted);
+                        return self.arm(id);
+                    }
+                },
+            }
+        }
+    }
+
+    fn carry_out(&mut self, id: HostId, output: Output) {
+        let (now, node) = (self.now, &mut self.nodes[self.setup.index_of(id)]);
+        let Some(process) = &mut node.process else {
+            return;
+        };
+        let notice = match output {
+            Output::Persist { key, value, token } => {
+                return node.disk.persist(now, key, value, token);
+            }
+            Output::AppendEmpty(piece) => {
+                return node.disk.append(
+                    now,
+                    now,
+                    Append {
+                        piece,
+                        origin: None,
+                    },
+                );
+            }
+            Output::CloseSource { token } => {
+                process.sources.remove(&token);
+                return;
+            }
+            Output::DiscardFlow(key) => {
+                node.disk.discard(now, key.ticket, Some(key.flow));
+                Notice::Discarded(key.ticket, Some(key.flow))
+            }
+            Output::Discard(ticket) => {
+                node.disk.discard(now, ticket, None);
+                Notice::Discarded(ticket, None)
+            }
+            Output::OpenSource {
+                token,
+                ticket,
+                source,
+                parts,
+                late,
+            } => {
+                process.sources.insert(token, SourceState::Opening(ticket));
+                let request = SourceRequest {
+                    token,
+                    boot: node.boots,
+                    ticket,
+                    source,
+                    parts,
+                    late,
+                };
+                Notice::OpenSource(Box::new(request))
+            }
+            Output::Reply { id, response } => Notice::Reply(id, Box::new(response)),
+        };
+        self.notices.push_back((id, notice));
+    }
+
+    fn arm(&mut self, id: HostId) {
+        let node = &mut self.nodes[self.setup.index_of(id)];
+        let deadline = node
+            .process
+            .as_ref()
+            .map_or(NEVER, |process| process.deadline);
+        let at = deadline.min(node.disk.next_deadline()).max(self.now);
+        if at < node.timers.last().copied().unwrap_or(NEVER) {
+            node.timers.push(at);
+            self.schedule(id, at, id, Action::Timer);
+        }
+    }
+
+    /// Answers a request for a source, unless the process that made it has died.
+    pub fn open_source(
+        &mut self,
+        id: HostId,
+        request: &SourceRequest,
+        result: Result<Opened, Error>,
+    ) {
+        if self.node(id).boots == request.boot {
+            self.input(id, Input::Source(request.token, Box::new(result)));
+        }
+    }
+}
+
+impl Process {
+    fn source_opened(&mut self, now: Nanos, token: u64, result: Result<Opened, Error>) {
+        let Some(&SourceState::Opening(ticket)) = self.sources.get(&token) else {
+            return;
+        };
+        let info = result.map(
+            |Opened {
+                 coflow,
+                 first,
+                 version,
+                 lengths,
+             }| {
+                let origin = Origin {
+                    coflow,
+                    salt: ticket.salt,
+                    flow: first,
+                    version,
+                    offset: 0,
+                };
+                self.sources.insert(token, SourceState::Open(origin));
+                SourceInfo {
+                    lengths,
+                    stamp: u64::from(version),
+                }
+            },
+        );
+        if info.is_err() {
+            self.sources.remove(&token);
+        }
+        self.host.handle_source(now, token, info);
+    }
+
+    fn read(&mut self, now: Nanos, burst: &Burst) -> Option<Origin> {
+        match *self.sources.get(&burst.source.token)? {
+            SourceState::Open(mut origin) => {
+                origin.flow.index += burst.source.part;
+                Some(origin)
+            }
+            SourceState::Opening(_) => None,
+            SourceState::Changed => {
+                let error = Error {
+                    code: Code::SourceChanged,
+                    message: "the source changed while it was being sent".into(),
+                    host: None,
+                    retry_after_ms: None,
+                };
+                self.host.handle_source(now, burst.source.token, Err(error));
+                None
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! `tagflow sim`: runs a workload on simulated hosts.
+
+use std::io::IsTerminal;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use clap::value_parser;
+use tagflow_fabric::model::Racks;
+use tagflow_measure::report::{self, Conditions, Report, STANDARD_DATAGRAM_BYTES};
+use tagflow_measure::workload::Workload;
+use tagflow_protocol::transport::Policy;
+use tagflow_sim::stages::{self, Grain, Options, Progress};
+
+use crate::run_args::{OutputArgs, WorkloadArgs, positive, share};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// fair, fifo-lm or fifo-tiers. Several, with commas between, run side by side
+    #[arg(long, value_delimiter = ',', default_value = "fifo-tiers", value_parser = policy)]
+    policy: Vec<Policy>,
+    /// The same seed gives the same run
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The most threads for each policy, which changes no result [default: by hosts and cores]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
+    threads: Option<u16>,
+    /// Print progress even if the output is not a terminal
+    #[arg(long)]
+    progress: bool,
+    #[command(flatten)]
+    output: OutputArgs,
+    #[command(flatten)]
+    conditions: ConditionArgs,
+    #[command(flatten)]
+    workload: WorkloadArgs,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Conditions")]
+struct ConditionArgs {
+    /// Delay what each host learns of others' progress by a different time, up to this
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    stale_ms: u32,
+    /// Spread the hosts' wall clocks over this span
+    #[arg(long, value_name = "MS", default_value_t = 0)]
+    clock_skew_ms: u32,
+    /// Lose this share of packets
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = share)]
+    loss: f64,
+    /// The disk's rate over the link's
+    #[arg(long, value_name = "RATIO", default_value_t = 1.0, value_parser = positive)]
+    disk_ratio: f64,
+    /// How long a sync takes
+    #[arg(long, value_name = "MS", default_value_t = 1.0, value_parser = positive)]
+    sync_ms: f64,
+    /// Put this many hosts in each rack
+    #[arg(long, value_name = "HOSTS", value_parser = value_parser!(u16).range(1..))]
+    rack_hosts: Option<u16>,
+    /// The summed rate of a rack's hosts over the rate of its link
+    #[arg(
+        long,
+        value_name = "RATIO",
+        default_value_t = 4.0,
+        requires = "rack_hosts"
+    )]
+    oversubscription: f64,
+    /// The largest UDP payload: 1472 for an MTU of 1500
+    #[arg(long, value_name = "BYTES", default_value_t = STANDARD_DATAGRAM_BYTES)]
+    #[arg(value_parser = value_parser!(u32).range(1200..=65_000))]
+    datagram_bytes: u32,
+    /// Move chunks of this size, or with 0 single datagrams [default: by the workload's size]
+    #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(..=65_536))]
+    chunk_kib: Option<u32>,
+}
+
+fn policy(name: &str) -> Result<Policy, serde_json::Error> {
+    serde_json::from_value(name.into())
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let scale = args.workload.scale().unwrap_or_default();
+    let workload = args.workload.load()?.scaled(scale);
+    let options = args.options(&workload);
+    options.check(&workload).map_err(|cause| anyhow!(cause))?;
+    let conditions = Conditions::new(&args.workload.name(), &workload, scale);
+    let progress = args.progress || std::io::stderr().is_terminal();
+    let simulate = |policy| {
+        let options = Options {
+            policy,
+            ..options.clone()
+        };
+        let report = simulate(&workload, conditions.clone(), &options, progress);
+        println!("{report}");
+        report
+    };
+    let reports: Vec<Report> = thread::scope(|scope| {
+        let start = |&policy| scope.spawn(move || simulate(policy));
+        let runs: Vec<_> = args.policy.iter().map(start).collect();
+        runs.into_iter()
+            .map(|run| run.join().expect("no run panicked"))
+            .collect()
+    });
+    args.output.finish(&reports)
+}
+
+fn simulate(
+    workload: &Workload,
+    conditions: Conditions,
+    options: &Options,
+    progress: bool,
+) -> Report {
+    let started = Instant::now();
+    let mut next_line = PROGRESS_INTERVAL;
+    let watch = |Progress {
+                     simulated_ms,
+                     stages_ended,
+                 }| {
+        if progress && started.elapsed() > next_line {
+            next_line += PROGRESS_INTERVAL;
+            let (at, stages) = (report::duration(simulated_ms), workload.stages.len());
+            eprintln!(
+                "{:?}: {stages_ended} of {stages} stages ended after {at}",
+                options.policy
+            );
+        }
+    };
+    let report = stages::simulate(workload, conditions, options, watch);
+    eprintln!("{}: simulated in {:.1?}", report.policy, started.elapsed());
+    report
+}
+
+impl Args {
+    fn options(&self, workload: &Workload) -> Options {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let threads = stages::useful_threads(workload).min(cores / self.policy.len());
+        let conditions = &self.conditions;
+        Options {
+            policy: Policy::default(),
+            seed: self.seed,
+            threads: self.threads.map_or(threads, usize::from),
+            grain: match conditions.chunk_kib {
+                None => Grain::Auto,
+                Some(0) => Grain::Datagrams,
+                Some(kib) => Grain::Chunks(kib << 10),
+            },
+            datagram_bytes: conditions.datagram_bytes,
+            stale_ms: conditions.stale_ms.into(),
+            clock_skew_ms: conditions.clock_skew_ms.into(),
+            loss: conditions.loss,
+            disk_ratio: conditions.disk_ratio,
+            sync_ms: conditions.sync_ms,
+            racks: conditions.rack_hosts.map(|hosts_per_rack| Racks {
+                hosts_per_rack,
+                oversubscription: conditions.oversubscription,
+            }),
+        }
+    }
+}
