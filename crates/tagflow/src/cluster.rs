@@ -65,7 +65,7 @@ struct Start {
     #[arg(long, value_name = "GBPS", default_value_t = 1.0)]
     link_gbps: f64,
     /// fair, fifo-lm or fifo-tiers
-    #[arg(long, default_value = "fifo-tiers", value_parser = |name: &str| serde_json::from_value::<Policy>(name.into()))]
+    #[arg(long, default_value_t)]
     policy: Policy,
     /// A directory that hosts may send files from
     #[arg(long = "root", value_name = "DIR", default_value = ".")]
@@ -166,7 +166,7 @@ fn describe(cluster: &Cluster) {
     let options = cluster.options();
     let (local, gbps, policy) = (options.local_hosts(), options.link_gbps, options.policy);
     let (first, last) = (local.start, local.end - 1);
-    println!("Hosts {first} to {last} at {gbps} Gbps, policy {policy:?}.");
+    println!("Hosts {first} to {last} at {gbps} Gbps, policy {policy}.");
     println!("Host {first}'s API: {}", cluster.socket(first).display());
 }
 

@@ -27,7 +27,6 @@ mod cluster;
 mod cluster_args;
 mod compare;
 mod daemon;
-mod daemon;
 mod fabric;
 mod generate;
 mod new_id;
