@@ -19,7 +19,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct Args {
     /// fair, fifo-lm or fifo-tiers. Several, with commas between, run side by side
-    #[arg(long, value_delimiter = ',', default_value = "fifo-tiers", value_parser = policy)]
+    #[arg(long, value_delimiter = ',', default_value = "fifo-tiers")]
     policy: Vec<Policy>,
     /// The same seed gives the same run
     #[arg(long, default_value_t = 1)]
@@ -76,10 +76,6 @@ struct ConditionArgs {
     chunk_kib: Option<u32>,
 }
 
-fn policy(name: &str) -> Result<Policy, serde_json::Error> {
-    serde_json::from_value(name.into())
-}
-
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scale = args.workload.scale().unwrap_or_default();
     let workload = args.workload.load()?.scaled(scale);
@@ -122,7 +118,7 @@ fn simulate(
             next_line += PROGRESS_INTERVAL;
             let (at, stages) = (report::duration(simulated_ms), workload.stages.len());
             eprintln!(
-                "{:?}: {stages_ended} of {stages} stages ended after {at}",
+                "{}: {stages_ended} of {stages} stages ended after {at}",
                 options.policy
             );
         }

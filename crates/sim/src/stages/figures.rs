@@ -16,11 +16,7 @@ pub fn report(
     mut shards: Vec<Shard<Clients>>,
     end: Nanos,
 ) -> Report {
-    let mut report = Report::new(
-        serde_json::json!(policy).as_str().unwrap_or_default(),
-        Kind::Simulated,
-        conditions,
-    );
+    let mut report = Report::new(policy, Kind::Simulated, conditions);
     let mut violations = Vec::new();
     let mut endings: Vec<Option<Ending>> = cast.workload.stages.iter().map(|_| None).collect();
     for clients in shards.iter_mut().map(|shard| &mut shard.scenario) {
