@@ -1,0 +1,227 @@
+//! All that the journal describes: records, the index and the segments' space. A running store
+//! and a recovering one change it through the same [`Catalog::apply`].
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tagflow_protocol::{FlowKey, FlowMeta};
+
+use crate::frame::HEADER_BYTES;
+use crate::index::{Extent, Index, SegmentId, Target};
+use crate::space::Space;
+
+/// A piece in a frame's table. The pieces' bytes lie end to end, in the table's order.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub key: FlowKey,
+    pub meta: FlowMeta,
+    pub offset: u64,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+impl Entry {
+    /// The most that one takes when encoded.
+    pub const BYTES: usize = 72;
+}
+
+/// A frame of flow data, and where it is.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Frame {
+    pub segment: SegmentId,
+    pub start: u32,
+    pub end: u32,
+    /// Pieces are numbered in the order of their appending, across all segments.
+    pub first_piece: u64,
+    pub entries: Vec<Entry>,
+}
+
+/// An item of the journal. A snapshot is a list of these too.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change<'a> {
+    Record {
+        key: Bytes,
+        value: Option<Bytes>,
+    },
+    /// Deletes the target's pieces with numbers below `before`, whenever they are indexed.
+    Discard {
+        target: Target,
+        before: u64,
+    },
+    Frame(Frame),
+    Flow {
+        key: FlowKey,
+        meta: FlowMeta,
+        extents: Cow<'a, [Extent]>,
+    },
+    Segment {
+        id: SegmentId,
+        end: u32,
+    },
+    Counters {
+        next_piece: u64,
+        next_segment: SegmentId,
+    },
+}
+
+impl Change<'_> {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("changes have no part that postcard cannot encode");
+    }
+}
+
+#[derive(Default)]
+pub struct Catalog {
+    pub records: BTreeMap<Bytes, Bytes>,
+    record_bytes: u64,
+    pub index: Index,
+    pub space: Space,
+    /// Discards that overtook pieces on their way to the disk, and must still catch them.
+    tombstones: FxHashMap<Target, u64>,
+    /// The number of the first piece that is not yet indexed.
+    pub next_piece: u64,
+    pub next_segment: SegmentId,
+}
+
+impl Catalog {
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Record { key, value } => self.set_record(key, value),
+            Change::Discard { target, before } => {
+                self.remove(target);
+                if before > self.next_piece {
+                    self.tombstones.insert(target, before);
+                }
+            }
+            Change::Frame(frame) => self.add_frame(frame),
+            Change::Flow { key, meta, extents } => self.add_extents(key, meta, &extents),
+            Change::Segment { id, end } => self.extend_segment(id, end),
+            Change::Counters {
+                next_piece,
+                next_segment,
+            } => {
+                (self.next_piece, self.next_segment) = (next_piece, next_segment);
+            }
+        }
+    }
+
+    /// Changes that build this catalog from an empty one.
+    pub fn snapshot(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(self.snapshot_bytes() as usize);
+        Change::Counters {
+            next_piece: self.next_piece,
+            next_segment: self.next_segment,
+        }
+        .encode(&mut out);
+        for (&target, &before) in &self.tombstones {
+            Change::Discard { target, before }.encode(&mut out);
+        }
+        for (id, end) in self.space.ends() {
+            Change::Segment { id, end }.encode(&mut out);
+        }
+        for (key, value) in &self.records {
+            Change::Record {
+                key: key.clone(),
+                value: Some(value.clone()),
+            }
+            .encode(&mut out);
+        }
+        for (key, flow) in self.index.flows() {
+            let extents = Cow::Borrowed(&flow.extents[..]);
+            Change::Flow {
+                key,
+                meta: flow.meta,
+                extents,
+            }
+            .encode(&mut out);
+        }
+        out
+    }
+
+    /// Roughly how large a snapshot would be.
+    pub fn snapshot_bytes(&self) -> u64 {
+        let small = self.records.len() as u64 + self.space.segment_count();
+        let large = self.index.flow_count + self.tombstones.len() as u64;
+        self.record_bytes + 8 * small + 40 * large + 20 * self.index.extent_count
+    }
+
+    /// Moves on past the pieces that a crash lost, so that no old discard catches a new piece.
+    pub fn skip_lost_pieces(&mut self) {
+        let discarded = self.tombstones.drain().map(|(_, before)| before);
+        self.next_piece = discarded.fold(self.next_piece, u64::max);
+    }
+
+    pub fn extend_segment(&mut self, id: SegmentId, end: u32) {
+        self.space.extend(id, end);
+        self.next_segment = self.next_segment.max(id.saturating_add(1));
+    }
+
+    fn set_record(&mut self, key: Bytes, value: Option<Bytes>) {
+        let key_bytes = key.len();
+        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, |v| key_bytes + v.len()) as u64;
+        self.record_bytes += size(&value);
+        let old = match value {
+            Some(value) => self.records.insert(key, value),
+            None => self.records.remove(&key),
+        };
+        self.record_bytes -= size(&old);
+    }
+
+    fn remove(&mut self, target: Target) {
+        self.index
+            .remove(target, |extent| self.space.vacate(extent));
+    }
+
+    fn add_frame(&mut self, frame: Frame) {
+        self.extend_segment(frame.segment, frame.end);
+        let mut position = frame.start + HEADER_BYTES as u32;
+        for (number, entry) in (frame.first_piece..).zip(&frame.entries) {
+            let Entry {
+                key,
+                meta,
+                offset,
+                length,
+                checksum,
+            } = *entry;
+            let extent = Extent {
+                offset,
+                segment: frame.segment,
+                position,
+                length,
+                checksum,
+            };
+            position += length;
+            let extents = (length > 0).then_some(extent);
+            let discarded = [Target::Coflow(key.ticket), Target::Flow(key)]
+                .iter()
+                .any(|target| {
+                    self.tombstones
+                        .get(target)
+                        .is_some_and(|before| number < *before)
+                });
+            if discarded {
+                extents.inspect(|extent| self.space.vacate(extent));
+            } else {
+                self.add_extents(key, meta, extents.as_slice());
+            }
+        }
+        self.next_piece = frame.first_piece + frame.entries.len() as u64;
+        if !self.tombstones.is_empty() {
+            self.tombstones
+                .retain(|_, before| *before > self.next_piece);
+            self.tombstones.shrink_to(2 * self.tombstones.len());
+        }
+    }
+
+    fn add_extents(&mut self, key: FlowKey, meta: FlowMeta, extents: &[Extent]) {
+        // Bytes of two versions of a source must never be joined.
+        if self.index.get(key).is_some_and(|flow| flow.meta != meta) {
+            self.remove(Target::Flow(key));
+        }
+        extents.iter().for_each(|extent| self.space.occupy(extent));
+        self.index.add(key, meta, extents);
+    }
+}

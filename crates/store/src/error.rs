@@ -1,0 +1,59 @@
+//! What stops a store.
+
+use std::io;
+use std::path::PathBuf;
+
+use crate::FORMAT_VERSION;
+
+/// Why a store cannot be opened, or has stopped.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{} is in use by another process", .0.display())]
+    Locked(PathBuf),
+    #[error(
+        "{} has disk format version {found}, and this program reads only version {FORMAT_VERSION}",
+        .directory.display()
+    )]
+    UnknownFormat { directory: PathBuf, found: String },
+    #[error("cannot {action}: {cause}")]
+    Io { action: String, cause: io::Error },
+    /// Never tried again, whatever the cause: Linux reports lost writes to one sync only, so a
+    /// second would succeed without them.
+    #[error("cannot sync {file}: {cause}")]
+    Sync { file: String, cause: io::Error },
+}
+
+impl Error {
+    pub(crate) fn sync(file: &str, cause: io::Error) -> Self {
+        Self::Sync {
+            file: file.into(),
+            cause,
+        }
+    }
+
+    /// Whether trying again can succeed once space is freed.
+    pub(crate) fn is_full(&self) -> bool {
+        matches!(self, Self::Io { cause, .. } if is_full(cause))
+    }
+}
+
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(
+        error.kind(),
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+    )
+}
+
+/// Says what was being done to which file when a system call failed.
+pub(crate) trait Context<T> {
+    fn to(self, verb: &str, file: &str) -> Result<T, Error>;
+}
+
+impl<T> Context<T> for io::Result<T> {
+    fn to(self, verb: &str, file: &str) -> Result<T, Error> {
+        self.map_err(|cause| Error::Io {
+            action: format!("{verb} {file}"),
+            cause,
+        })
+    }
+}

@@ -1,0 +1,207 @@
+//! Disk faults for tests of real processes, switched from outside by files.
+//!
+//! A store obeys the switches only if its directory had a `faults` folder when it was opened.
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+
+use crate::disk::{Disk, File};
+
+const FOLDER: &str = "faults";
+const FAIL_SYNC: &str = "fail-sync";
+const FULL: &str = "full";
+const SLOW: &str = "slow";
+
+/// The fault switches of one store's directory.
+#[derive(Clone, Debug)]
+pub struct Switches {
+    folder: PathBuf,
+}
+
+impl Switches {
+    /// Makes stores that are opened in `directory` from now on obey the switches.
+    pub fn install(directory: &Path) -> io::Result<Self> {
+        let folder = directory.join(FOLDER);
+        fs::create_dir_all(&folder)?;
+        Ok(Self { folder })
+    }
+
+    /// Fails the next sync that has something to save, and destroys what it should have saved.
+    pub fn fail_next_sync(&self) -> io::Result<()> {
+        fs::write(self.folder.join(FAIL_SYNC), "")
+    }
+
+    /// Whether the sync that was ordered to fail is still to come.
+    pub fn sync_will_fail(&self) -> bool {
+        self.folder.join(FAIL_SYNC).exists()
+    }
+
+    /// While the disk is full no file can be created or grow, and no space shows as free.
+    pub fn set_full(&self, full: bool) -> io::Result<()> {
+        self.set(FULL, full.then(String::new))
+    }
+
+    /// Limits the rate of writes.
+    pub fn set_rate(&self, bytes_per_s: Option<u64>) -> io::Result<()> {
+        self.set(SLOW, bytes_per_s.map(|rate| rate.to_string()))
+    }
+
+    fn set(&self, name: &str, contents: Option<String>) -> io::Result<()> {
+        let path = self.folder.join(name);
+        match contents {
+            Some(contents) => fs::write(path, contents),
+            None if path.exists() => fs::remove_file(path),
+            None => Ok(()),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.folder.join(FULL).exists()
+    }
+
+    fn rate(&self) -> Option<u64> {
+        let text = fs::read_to_string(self.folder.join(SLOW)).ok()?;
+        text.trim().parse().ok().filter(|rate| *rate > 0)
+    }
+}
+
+/// Puts `disk` under the switches in `directory`, if there are any.
+pub(crate) fn wrap(directory: &Path, disk: impl Disk + 'static) -> Box<dyn Disk> {
+    let folder = directory.join(FOLDER);
+    if !folder.is_dir() {
+        return Box::new(disk);
+    }
+    let faults = Faults {
+        switches: Switches { folder },
+        busy_until: Mutex::new(Instant::now()),
+    };
+    Box::new(FaultyDisk {
+        disk,
+        faults: Arc::new(faults),
+    })
+}
+
+struct Faults {
+    switches: Switches,
+    busy_until: Mutex<Instant>,
+}
+
+impl Faults {
+    fn refuse_if_full(&self, grows: impl FnOnce() -> io::Result<bool>) -> io::Result<()> {
+        if self.switches.is_full() && grows()? {
+            return Err(Errno::NOSPC.into());
+        }
+        Ok(())
+    }
+
+    /// Waits as if all files shared one queue at the set rate.
+    fn throttle(&self, bytes: usize) {
+        let Some(rate) = self.switches.rate() else {
+            return;
+        };
+        let now = Instant::now();
+        let done = {
+            let mut busy_until = self.busy_until.lock();
+            *busy_until =
+                now.max(*busy_until) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+            *busy_until
+        };
+        thread::sleep(done - now);
+    }
+}
+
+struct FaultyDisk<D> {
+    disk: D,
+    faults: Arc<Faults>,
+}
+
+impl<D: Disk> Disk for FaultyDisk<D> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn open(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+        self.faults
+            .refuse_if_full(|| Ok(create && !self.list()?.iter().any(|n| n == name)))?;
+        Ok(Box::new(FaultyFile {
+            file: self.disk.open(name, create)?,
+            faults: self.faults.clone(),
+            unsynced: Mutex::default(),
+        }))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.disk.remove(name)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk.sync()
+    }
+
+    fn available_bytes(&self) -> io::Result<u64> {
+        if self.faults.switches.is_full() {
+            Ok(0)
+        } else {
+            self.disk.available_bytes()
+        }
+    }
+
+    fn is_direct(&self) -> bool {
+        self.disk.is_direct()
+    }
+}
+
+struct FaultyFile {
+    file: Box<dyn File>,
+    faults: Arc<Faults>,
+    unsynced: Mutex<Vec<Range<u64>>>,
+}
+
+impl File for FaultyFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.file.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let end = offset + bytes.len() as u64;
+        self.faults.refuse_if_full(|| Ok(end > self.size()?))?;
+        self.faults.throttle(bytes.len());
+        self.unsynced.lock().push(offset..end);
+        self.file.write_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let unsynced = std::mem::take(&mut *self.unsynced.lock());
+        let switch = self.faults.switches.folder.join(FAIL_SYNC);
+        if unsynced.is_empty() || !switch.exists() || fs::remove_file(switch).is_err() {
+            return self.file.sync();
+        }
+        for range in unsynced {
+            self.file.punch(range.start, range.end - range.start)?;
+        }
+        Err(Errno::IO.into())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.file.size()
+    }
+
+    fn reserve(&self, size: u64) -> io::Result<()> {
+        self.faults.refuse_if_full(|| Ok(size > self.size()?))?;
+        self.file.reserve(size)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.truncate(size)
+    }
+
+    fn punch(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.file.punch(offset, length)
+    }
+}

@@ -1,0 +1,152 @@
+//! The unit in which both segments and the journal are written: a header, flow bytes, a table,
+//! and zeros up to the next block. The journal's frames have no flow bytes.
+
+use std::io;
+
+use rustix::io::Errno;
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::buffer::{BUFFER_BYTES, Buffer, Pool};
+use crate::disk::{BLOCK, File};
+
+const MAGIC: [u8; 8] = *b"Tagflow1";
+
+pub const HEADER_BYTES: usize = size_of::<Header>();
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct Header {
+    magic: [u8; 8],
+    /// Ties the frame to its segment, or to its generation of the journal.
+    pub stream: U64,
+    /// In a segment, the number of the first piece. In the journal, the frame's own number.
+    pub sequence: U64,
+    data_bytes: U64,
+    table_bytes: U64,
+    table_checksum: U32,
+    /// Of all the fields above.
+    checksum: U32,
+}
+
+impl Header {
+    fn expected_checksum(&self) -> u32 {
+        checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<U32>()])
+    }
+
+    pub fn frame_bytes(&self) -> usize {
+        frame_bytes(
+            self.data_bytes.get() as usize,
+            self.table_bytes.get() as usize,
+        )
+    }
+
+    /// Splits a whole frame into its flow bytes and its table, if the table is sound.
+    pub fn split<'a>(&self, frame: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
+        let (data, rest) = frame
+            .get(HEADER_BYTES..)?
+            .split_at_checked(self.data_bytes.get() as usize)?;
+        let table = rest.get(..self.table_bytes.get() as usize)?;
+        (checksum(table) == self.table_checksum.get()).then_some((data, table))
+    }
+}
+
+/// CRC-32C.
+pub fn checksum(bytes: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(bytes)
+}
+
+pub fn frame_bytes(data_bytes: usize, table_bytes: usize) -> usize {
+    (HEADER_BYTES + data_bytes + table_bytes).next_multiple_of(BLOCK)
+}
+
+/// Completes the frame around flow bytes that are already in `buffer`, and returns all of it.
+pub fn seal<'a>(
+    buffer: &'a mut [u8],
+    stream: u64,
+    sequence: u64,
+    data_bytes: usize,
+    table: &[u8],
+) -> &'a [u8] {
+    let mut header = Header {
+        magic: MAGIC,
+        stream: stream.into(),
+        sequence: sequence.into(),
+        data_bytes: (data_bytes as u64).into(),
+        table_bytes: (table.len() as u64).into(),
+        table_checksum: checksum(table).into(),
+        checksum: 0.into(),
+    };
+    header.checksum = header.expected_checksum().into();
+    let frame = &mut buffer[..header.frame_bytes()];
+    frame[..HEADER_BYTES].copy_from_slice(header.as_bytes());
+    let (place, padding) = frame[HEADER_BYTES + data_bytes..].split_at_mut(table.len());
+    place.copy_from_slice(table);
+    padding.fill(0);
+    frame
+}
+
+/// Reads a file's frames in large steps, for recovery.
+pub struct Scanner<'a> {
+    file: &'a dyn File,
+    pool: &'a Pool,
+    window: Buffer,
+    start: u64,
+    filled: usize,
+}
+
+impl<'a> Scanner<'a> {
+    pub fn new(file: &'a dyn File, pool: &'a Pool) -> Self {
+        Self {
+            file,
+            pool,
+            window: pool.take(BLOCK, false),
+            start: 0,
+            filled: 0,
+        }
+    }
+
+    /// The header at `offset`, if a sound one is there.
+    pub fn header(&mut self, offset: u64) -> io::Result<Option<Header>> {
+        let header = Header::read_from_prefix(self.bytes(offset, BLOCK)?).ok();
+        Ok(header.map(|(header, _)| header).filter(|header| {
+            header.magic == MAGIC && header.checksum.get() == header.expected_checksum()
+        }))
+    }
+
+    /// The `length` bytes at `offset`, or fewer where the file ends or cannot be read.
+    pub fn bytes(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
+        if offset < self.start || offset + length as u64 > self.start + self.filled as u64 {
+            let left = self.file.size()?.saturating_sub(offset) as usize;
+            let step = left.min(length.max(BUFFER_BYTES)).next_multiple_of(BLOCK);
+            if step > self.window.len() {
+                self.window = self.pool.take(step, true);
+            }
+            self.start = offset;
+            self.filled = 0;
+            // A bad sector costs the frames that lie on it, not its neighbours or the whole host.
+            for step in [step, step.min(length)] {
+                match self.file.read_at(&mut self.window[..step], offset) {
+                    Err(error) if is_bad_sector(&error) => continue,
+                    read => self.filled = read?,
+                }
+                break;
+            }
+        }
+        let rest = &self.window[(offset - self.start) as usize..self.filled];
+        Ok(&rest[..length.min(rest.len())])
+    }
+}
+
+/// Whether a read failed because the bytes are gone, and not for a reason that will pass.
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    [
+        Errno::IO,
+        Errno::NODATA,
+        Errno::ILSEQ,
+        Errno::BADMSG,
+        Errno::UCLEAN,
+    ]
+    .iter()
+    .any(|errno| Errno::from_io_error(error) == Some(*errno))
+}

@@ -1,0 +1,173 @@
+//! The state that a store's handle, its readers and its workers share.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::{Condvar, Mutex};
+use tagflow_protocol::io::Piece;
+
+use crate::buffer::Pool;
+use crate::catalog::{Catalog, Change, Frame};
+use crate::disk::Disk;
+use crate::queue::Queue;
+use crate::{Error, Event, Options};
+
+/// Flow data leaves this much of the file system for the journal to grow into.
+const JOURNAL_HEADROOM: u64 = 8 << 20;
+
+/// This fraction of the space is never offered, since headers and padding take some too.
+const OVERHEAD_SHARE: u64 = 64;
+
+/// A synced frame that is not yet reported.
+pub struct Written {
+    pub frame: Frame,
+    pub pieces: Vec<Piece>,
+    pub changes_before: u64,
+    pub ends_segment: bool,
+}
+
+/// The catalog, and how far the journal and the reports lag behind it.
+#[derive(Default)]
+pub struct Ledger {
+    pub catalog: Catalog,
+    /// Encoded changes that are in the catalog and not yet in the journal.
+    pub unjournaled: Vec<u8>,
+    /// The bytes of the frames among them, which recovery would have to read.
+    pub unjournaled_data_bytes: u64,
+    /// How many records and discards are synced.
+    pub changes_synced: u64,
+    /// By first piece. Frames are indexed in that order, whichever lane finishes first.
+    pub written: BTreeMap<u64, Written>,
+}
+
+impl Ledger {
+    pub fn new(catalog: Catalog) -> Self {
+        Self {
+            catalog,
+            ..Self::default()
+        }
+    }
+
+    pub fn record(&mut self, change: Change) {
+        if let Change::Frame(frame) = &change {
+            self.unjournaled_data_bytes += u64::from(frame.end - frame.start);
+        }
+        change.encode(&mut self.unjournaled);
+        self.catalog.apply(change);
+    }
+
+    /// Indexes the frames that nothing holds back, and lists their pieces as saved.
+    pub fn publish(&mut self, events: &mut Vec<Event>) {
+        while let Some(next) = self.written.first_entry()
+            && *next.key() == self.catalog.next_piece
+            && next.get().changes_before <= self.changes_synced
+        {
+            let Written {
+                frame,
+                pieces,
+                ends_segment,
+                ..
+            } = next.remove();
+            let segment = frame.segment;
+            self.record(Change::Frame(frame));
+            if ends_segment {
+                self.catalog.space.close(segment);
+            }
+            events.extend(pieces.into_iter().map(Event::Saved));
+        }
+    }
+}
+
+/// Figures that can be read without waiting for the ledger, which a snapshot holds for long.
+#[derive(Default)]
+pub struct Meters {
+    pub disk_bytes: AtomicU64,
+    pub segments: AtomicU64,
+    pub flows: AtomicU64,
+    pub stalled_writes: AtomicU32,
+    pub bytes_written: AtomicU64,
+    pub bytes_read: AtomicU64,
+    pub syncs: AtomicU64,
+    pub sync_nanos: AtomicU64,
+}
+
+impl Meters {
+    pub fn update(&self, catalog: &Catalog) {
+        self.disk_bytes.store(catalog.space.held_bytes, Relaxed);
+        self.segments.store(catalog.space.segment_count(), Relaxed);
+        self.flows.store(catalog.index.flow_count, Relaxed);
+    }
+}
+
+#[derive(Default)]
+pub struct Outbox {
+    pub events: Vec<Event>,
+    /// The free space that the owner last heard of.
+    pub free_bytes: u64,
+}
+
+/// No two of the locks are ever held together.
+pub struct Shared {
+    pub options: Options,
+    pub disk: Box<dyn Disk>,
+    pub pool: Pool,
+    pub queue: Mutex<Queue>,
+    /// Wakes workers. The last of them to leave a stopped store signals it too.
+    pub wake: Condvar,
+    pub ledger: Mutex<Ledger>,
+    pub outbox: Mutex<Outbox>,
+    pub notify: Box<dyn Fn() + Send + Sync>,
+    pub next_segment: AtomicU32,
+    /// The store was dropped or has failed.
+    pub stopped: AtomicBool,
+    pub meters: Meters,
+}
+
+impl Shared {
+    /// The bytes that segments may still grow by.
+    pub fn room(&self) -> u64 {
+        // A disk that cannot even say will fail its next write, with a better message.
+        let available = self.disk.available_bytes().unwrap_or(u64::MAX);
+        let capacity = self.options.capacity_bytes.unwrap_or(u64::MAX);
+        let under_cap = capacity.saturating_sub(self.meters.disk_bytes.load(Relaxed));
+        available.saturating_sub(JOURNAL_HEADROOM).min(under_cap)
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        if self.meters.stalled_writes.load(Relaxed) > 0 {
+            return 0;
+        }
+        let room = self.room();
+        room - room / OVERHEAD_SHARE
+    }
+
+    /// Hands `events` to the owner, with news of the free space if it has changed much.
+    pub fn report(&self, events: Vec<Event>) {
+        let mut outbox = self.outbox.lock();
+        if self.stopped.load(Relaxed) {
+            return;
+        }
+        let was_empty = outbox.events.is_empty();
+        outbox.events.extend(events);
+        let free = self.free_bytes();
+        if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / OVERHEAD_SHARE {
+            outbox.free_bytes = free;
+            outbox.events.push(Event::FreeSpace(free));
+        }
+        let news = was_empty && !outbox.events.is_empty();
+        drop(outbox);
+        if news {
+            (self.notify)();
+        }
+    }
+
+    /// Stops the store. Whatever is in flight is never reported.
+    pub fn fail(&self, error: Error) {
+        let mut outbox = self.outbox.lock();
+        if !self.stopped.swap(true, Relaxed) {
+            outbox.events.push(Event::Failed(error));
+            drop(outbox);
+            (self.notify)();
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! The threads that do a store's disk work. They start when there is some and end when there is
+//! none, so an idle store has no thread and no timer.
+
+use std::mem::take;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use parking_lot::MutexGuard;
+
+use crate::batch::Batch;
+use crate::catalog::Frame;
+use crate::error::Context;
+use crate::journal::{Journal, Update};
+use crate::queue::{Changes, Job, LANES, Lane, Queue, TIDY_PERIOD};
+use crate::segment::{self, Writer};
+use crate::shared::{Ledger, Shared, Written};
+use crate::space::Reclaim;
+use crate::{Error, Event};
+
+/// One for each lane, one for the journal and one to reclaim, so that none waits for another.
+const MOST_WORKERS: usize = LANES + 2;
+
+/// The index goes to the journal at the latest after this long, or this much flow data. Recovery
+/// reads whatever it lacks.
+const INDEX_LINGER: Duration = Duration::from_secs(1);
+const MOST_UNJOURNALED_BYTES: u64 = 128 << 20;
+
+/// How often a write that waits for space tries again.
+const FULL_RETRY: Duration = Duration::from_millis(20);
+
+/// With less free space than this the store keeps looking, since others may free some.
+const LOW_SPACE: u64 = 64 << 20;
+
+/// Makes sure that a worker looks at the queue when its next job is due.
+pub fn schedule(shared: &Arc<Shared>, queue: &mut MutexGuard<Queue>) {
+    let now = Instant::now();
+    let Some(due) = queue.next_due(now) else {
+        return;
+    };
+    if queue.alarm.is_some_and(|alarm| alarm <= due.max(now)) || shared.stopped.load(Relaxed) {
+        return;
+    }
+    if queue.sleepers > 0 {
+        queue.alarm = Some(now);
+        shared.wake.notify_one();
+    } else if queue.workers < MOST_WORKERS {
+        queue.alarm = Some(now);
+        queue.workers += 1;
+        let worker = Worker(shared.clone());
+        let builder = thread::Builder::new().name("store".into());
+        let spawned = MutexGuard::unlocked(queue, || builder.spawn(move || worker.run()));
+        if let Err(error) = spawned.to("start", "a disk thread") {
+            queue.alarm = None;
+            queue.workers -= 1;
+            if queue.workers == 0 {
+                MutexGuard::unlocked(queue, || shared.fail(error));
+            }
+        }
+    }
+}
+
+struct Worker(Arc<Shared>);
+
+impl Worker {
+    fn run(self) {
+        let shared = &self.0;
+        let mut queue = shared.queue.lock();
+        queue.alarm = None;
+        let mut last_job = Instant::now();
+        while !shared.stopped.load(Relaxed) {
+            let now = Instant::now();
+            if let Some(job) = queue.take_job(now) {
+                schedule(shared, &mut queue);
+                if let Err(error) = MutexGuard::unlocked(&mut queue, || self.work(job)) {
+                    MutexGuard::unlocked(&mut queue, || shared.fail(error));
+                }
+                last_job = Instant::now();
+                continue;
+            }
+            let unwatched = |due: &Instant| queue.alarm.is_none_or(|alarm| alarm > *due);
+            let watch = queue.next_due(now).filter(unwatched);
+            let until = watch.unwrap_or(last_job + TIDY_PERIOD);
+            if until <= now {
+                break;
+            }
+            queue.alarm = watch.or(queue.alarm);
+            queue.sleepers += 1;
+            let woken = !shared.wake.wait_until(&mut queue, until).timed_out();
+            queue.sleepers -= 1;
+            if woken || queue.alarm.is_some_and(|alarm| alarm <= Instant::now()) {
+                queue.alarm = None;
+            }
+        }
+        queue.workers -= 1;
+        if shared.stopped.load(Relaxed) {
+            shared.wake.notify_all();
+        }
+    }
+
+    fn work(&self, job: Job) -> Result<(), Error> {
+        match job {
+            Job::Write(lane, batches) => self.write(lane, batches)?,
+            Job::Commit(journal, changes) => self.commit(journal, changes)?,
+            Job::Reclaim(reclaims) => self.reclaim(&reclaims),
+            Job::Tidy(lanes) => self.tidy(lanes),
+        }
+        Ok(())
+    }
+
+    fn write(&self, mut lane: Lane, batches: Vec<Batch>) -> Result<(), Error> {
+        let shared = &self.0;
+        let buffered_bytes: usize = batches.iter().map(Batch::bytes).sum();
+        let mut written = Vec::new();
+        for mut batch in batches {
+            let Some(frame) = self.append_when_room(&mut lane, &mut batch)? else {
+                return Ok(());
+            };
+            shared
+                .meters
+                .bytes_written
+                .fetch_add((frame.end - frame.start).into(), Relaxed);
+            let Batch {
+                pieces,
+                changes_before,
+                ..
+            } = batch;
+            written.push(Written {
+                frame,
+                pieces,
+                changes_before,
+                ends_segment: false,
+            });
+        }
+        let took = self.timed(|| lane.iter_mut().try_for_each(|w| w.sync(&*shared.disk)))?;
+        if lane
+            .take_if(|writer| writer.end >= shared.options.segment_bytes)
+            .is_some()
+            && let Some(last) = written.last_mut()
+        {
+            last.ends_segment = true;
+        }
+
+        let mut ledger = shared.ledger.lock();
+        ledger
+            .written
+            .extend(written.into_iter().map(|w| (w.frame.first_piece, w)));
+        let mut queue = self.publish(ledger, Vec::new());
+        queue.lanes.push(lane);
+        queue.buffered_bytes -= buffered_bytes;
+        queue.note_sync_time(took);
+        Ok(())
+    }
+
+    /// On a full disk, waits while records and discards go on. Gives `None` if the store stops.
+    fn append_when_room(&self, lane: &mut Lane, batch: &mut Batch) -> Result<Option<Frame>, Error> {
+        let shared = &self.0;
+        let mut attempt = || {
+            if shared.room() == 0 {
+                return Ok(None);
+            }
+            let writer = match lane {
+                Some(writer) => Ok(writer),
+                None => Writer::create(&*shared.disk, &shared.next_segment).map(|w| lane.insert(w)),
+            };
+            match writer.and_then(|writer| writer.append(batch)) {
+                Err(error) if error.is_full() => Ok(None),
+                other => other.map(Some),
+            }
+        };
+        let mut outcome = attempt();
+        if matches!(outcome, Ok(None)) {
+            shared.meters.stalled_writes.fetch_add(1, Relaxed);
+            while matches!(outcome, Ok(None)) && !shared.stopped.load(Relaxed) {
+                shared.report(Vec::new());
+                thread::sleep(FULL_RETRY);
+                outcome = attempt();
+            }
+            shared.meters.stalled_writes.fetch_sub(1, Relaxed);
+        }
+        outcome
+    }
+
+    fn commit(&self, mut journal: Journal, changes: Changes) -> Result<(), Error> {
+        let shared = &self.0;
+        let count = changes.list.len() as u64;
+        let mut ledger = shared.ledger.lock();
+        changes
+            .list
+            .into_iter()
+            .for_each(|change| ledger.record(change));
+        let encoded = take(&mut ledger.unjournaled);
+        ledger.unjournaled_data_bytes = 0;
+        let update = if journal.is_oversized(&ledger.catalog) && count == 0 {
+            Some(Update::Snapshot(ledger.catalog.snapshot()))
+        } else if encoded.is_empty() {
+            None
+        } else if journal.has_room(encoded.len()) {
+            Some(Update::Changes(encoded))
+        } else {
+            Some(Update::Snapshot(ledger.catalog.snapshot()))
+        };
+        // Taken now, because only what is unused in the state being synced may go.
+        let reclaims = ledger.catalog.space.take_reclaims();
+        drop(ledger);
+
+        if let Some(update) = update {
+            self.timed(|| self.write_journal(&mut journal, &update, &reclaims))?;
+        }
+        let mut ledger = shared.ledger.lock();
+        ledger.changes_synced += count;
+        let oversized = journal.is_oversized(&ledger.catalog);
+        let events = changes.tokens.into_iter().map(Event::Persisted).collect();
+        let mut queue = self.publish(ledger, events);
+        queue.journal = Some(journal);
+        queue.buffered_bytes -= changes.bytes;
+        queue.reclaims.extend(reclaims);
+        if oversized {
+            queue.commit_within(INDEX_LINGER);
+        }
+        Ok(())
+    }
+
+    /// If even the journal's own space is too small, removes emptied segments ahead of the sync.
+    /// A crash in between shows their discarded flows as lost.
+    fn write_journal(
+        &self,
+        journal: &mut Journal,
+        update: &Update,
+        reclaims: &[Reclaim],
+    ) -> Result<(), Error> {
+        match journal.write(&self.0.pool, update) {
+            Err(error) if error.is_full() => {
+                for reclaim in reclaims.iter().filter(|r| matches!(r, Reclaim::Remove(_))) {
+                    let _ = segment::reclaim(&*self.0.disk, reclaim);
+                }
+                journal.write(&self.0.pool, update)
+            }
+            other => other,
+        }
+    }
+
+    /// Reports `events` and whatever has become saved, and returns the locked queue.
+    fn publish(
+        &self,
+        mut ledger: MutexGuard<Ledger>,
+        mut events: Vec<Event>,
+    ) -> MutexGuard<'_, Queue> {
+        let shared = &self.0;
+        ledger.publish(&mut events);
+        shared.meters.update(&ledger.catalog);
+        let urgent = ledger.unjournaled_data_bytes > MOST_UNJOURNALED_BYTES
+            || ledger.catalog.space.has_changed();
+        let behind = !ledger.unjournaled.is_empty();
+        drop(ledger);
+        shared.report(events);
+        let mut queue = shared.queue.lock();
+        if urgent || behind {
+            queue.commit_within(if urgent { Duration::ZERO } else { INDEX_LINGER });
+        }
+        queue.tidy_soon();
+        queue
+    }
+
+    fn timed(&self, sync: impl FnOnce() -> Result<(), Error>) -> Result<Duration, Error> {
+        let start = Instant::now();
+        sync()?;
+        let took = start.elapsed();
+        self.0.meters.syncs.fetch_add(1, Relaxed);
+        self.0
+            .meters
+            .sync_nanos
+            .fetch_add(took.as_nanos() as u64, Relaxed);
+        Ok(took)
+    }
+
+    fn reclaim(&self, reclaims: &[Reclaim]) {
+        let shared = &self.0;
+        for reclaim in reclaims
+            .iter()
+            .take_while(|_| !shared.stopped.load(Relaxed))
+        {
+            // A file system without holes frees a segment only when all of it is unused.
+            let _ = segment::reclaim(&*shared.disk, reclaim);
+            shared.report(Vec::new());
+        }
+        shared.queue.lock().reclaiming = false;
+    }
+
+    /// Lets go of spare memory and emptied segments, and looks at the free space.
+    fn tidy(&self, mut lanes: Vec<Lane>) {
+        let shared = &self.0;
+        let mut closed = false;
+        let mut ledger = shared.ledger.lock();
+        for lane in &mut lanes {
+            closed |= lane
+                .take_if(|w| ledger.catalog.space.close_if_unused(w.id, w.end))
+                .is_some();
+        }
+        drop(ledger);
+        {
+            let mut queue = shared.queue.lock();
+            queue.lanes.extend(lanes);
+            if closed {
+                queue.commit_within(Duration::ZERO);
+            }
+            schedule(shared, &mut queue);
+        }
+        shared.report(Vec::new());
+        if shared.pool.trim() || shared.free_bytes() < LOW_SPACE {
+            shared.queue.lock().tidy_soon();
+        }
+    }
+}

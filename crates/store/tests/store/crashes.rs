@@ -1,0 +1,270 @@
+//! Seeded runs of random work, each ended by a kill, a power cut or a failed sync, and checked
+//! against a model of what was promised. `STORE_SEEDS=N` runs more of them.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use fastrand::Rng;
+use rangemap::RangeSet;
+use tagflow_protocol::FlowKey;
+use tagflow_store::{Options, Store};
+
+use crate::memory::MemoryDisk;
+use crate::{Flow, Host};
+
+type Records = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// One version of a flow. Its stamp is unique, so a discarded one cannot pass for its successor.
+struct Version {
+    flow: Flow,
+    unsent: Vec<Range<u64>>,
+    acknowledged: RangeSet<u64>,
+    /// How many changes came before its first piece, and before its discard.
+    born: usize,
+    discarded: Option<usize>,
+    saved: bool,
+}
+
+/// One boot's promises.
+#[derive(Default)]
+struct Model {
+    versions: Vec<Version>,
+    /// The records after each change. Every change stamps its number in one of them.
+    states: Vec<Records>,
+    /// The most changes that are known to be synced.
+    synced: usize,
+}
+
+impl Model {
+    fn changes(&self) -> usize {
+        self.states.len() - 1
+    }
+
+    fn persist(&mut self, host: &Host, key: Vec<u8>, value: Option<Vec<u8>>, wait: bool) {
+        let mut records = self.states[self.changes()].clone();
+        match value.clone() {
+            Some(value) => records.insert(key.clone(), value),
+            None => records.remove(&key),
+        };
+        self.states.push(records);
+        host.store
+            .persist(key, value, wait.then_some(self.changes() as u64));
+    }
+
+    fn discard(&mut self, covers: impl Fn(FlowKey) -> bool) {
+        self.states.push(self.states[self.changes()].clone());
+        let changes = self.changes();
+        for version in self
+            .versions
+            .iter_mut()
+            .filter(|version| covers(version.flow.key))
+        {
+            version.discarded.get_or_insert(changes);
+        }
+    }
+
+    fn step(&mut self, host: &mut Host, rng: &mut Rng) {
+        let mut flow = Flow::new(rng.u64(..4), rng.u32(..4), 0);
+        match rng.u8(..40) {
+            0..4 => {
+                let size = if rng.u8(..12) == 0 { 60_000 } else { 40 };
+                let value = rng.bool().then(|| vec![rng.u8(..); rng.usize(..size)]);
+                self.persist(host, vec![rng.u8(..6)], value, rng.bool());
+            }
+            4 => {
+                host.store.discard(flow.key.ticket);
+                self.discard(|key| key.ticket == flow.key.ticket);
+            }
+            5 => {
+                host.store.discard_flow(flow.key);
+                self.discard(|key| key == flow.key);
+            }
+            6..10 => host.wait_for_pieces(),
+            10..16 => host.store.commit(),
+            _ => {
+                let live = |v: &Version| v.flow.key == flow.key && v.discarded.is_none();
+                if !self.versions.iter().any(live) {
+                    let most = [1, 3_000, 60_000, 200_000][rng.usize(..4)];
+                    flow.meta.length = rng.u64(..most);
+                    if rng.u8(..150) == 0 {
+                        flow.meta.length = 2_500_000;
+                    }
+                    flow.meta.stamp = rng.u64(..);
+                    self.versions
+                        .push(Version::new(flow, 0, self.changes(), rng));
+                }
+                let version = self.versions.iter_mut().find(|v| live(v)).unwrap();
+                if let Some(range) = version.unsent.pop() {
+                    host.append(version.flow, range);
+                }
+            }
+        }
+    }
+
+    fn note_reports(&mut self, host: &mut Host) {
+        host.poll();
+        self.synced = host.tokens.iter().max().map_or(0, |token| *token as usize);
+        for piece in &host.saved {
+            let version = self
+                .versions
+                .iter_mut()
+                .find(|v| v.flow.meta == piece.meta)
+                .unwrap();
+            version.saved = true;
+            if piece.length > 0 {
+                version
+                    .acknowledged
+                    .insert(piece.offset..piece.offset + u64::from(piece.length));
+            }
+            self.synced = self.synced.max(version.born);
+        }
+    }
+
+    /// Checks a new boot against the last one's promises, and returns those that it makes.
+    fn check(&self, host: &Host, rng: &mut Rng) -> Self {
+        assert_eq!(host.found.damage, [""; 0]);
+        let records: Records = host.found.records.iter().cloned().collect();
+        let explains = |kept: &usize| {
+            self.states[*kept] == records
+                && self
+                    .versions
+                    .iter()
+                    .all(|version| version.fits(host, *kept, self))
+        };
+        assert!(
+            (self.synced..=self.changes()).any(|kept| explains(&kept)),
+            "a promise is broken"
+        );
+
+        let mut next = Self {
+            states: vec![records],
+            ..Self::default()
+        };
+        let mut flows = host.found.flows.clone();
+        flows.sort_by_key(|found| found.key);
+        for found in flows {
+            let flow = Flow {
+                key: found.key,
+                meta: found.meta,
+            };
+            assert!(
+                self.versions.iter().any(|version| version.flow == flow),
+                "{flow:?} is back"
+            );
+            let start = rng.u64(..=found.durable);
+            for range in [0..found.durable, start..rng.u64(start..=found.durable)] {
+                assert!(host.read(flow, range.clone()).unwrap() == flow.bytes(range));
+            }
+            // A sender may resume a little early, so pieces overlap those of the last boot.
+            let mut version =
+                Version::new(flow, found.durable.saturating_sub(rng.u64(..99)), 0, rng);
+            version.saved = true;
+            version
+                .acknowledged
+                .extend((found.durable > 0).then_some(0..found.durable));
+            next.versions.push(version);
+        }
+        next
+    }
+}
+
+impl Version {
+    fn new(flow: Flow, from: u64, born: usize, rng: &mut Rng) -> Self {
+        let mut cuts: Vec<u64> = (0..rng.u8(..4))
+            .map(|_| rng.u64(from..=flow.meta.length))
+            .collect();
+        cuts.extend([from, flow.meta.length]);
+        cuts.sort_unstable();
+        let mut unsent: Vec<_> = cuts.windows(2).map(|cut| cut[0]..cut[1]).rev().collect();
+        unsent.retain(|range| !range.is_empty() || flow.meta.length == 0);
+        if rng.bool() {
+            rng.shuffle(&mut unsent);
+        }
+        Self {
+            flow,
+            unsent,
+            acknowledged: RangeSet::new(),
+            born,
+            discarded: None,
+            saved: false,
+        }
+    }
+
+    /// Whether what `host` found of this version is right, if `kept` changes reached the disk.
+    fn fits(&self, host: &Host, kept: usize, model: &Model) -> bool {
+        let found = host.durable_at_boot(self.flow);
+        let succeeded = model.versions.iter().any(|next| {
+            next.flow.key == self.flow.key
+                && self
+                    .discarded
+                    .is_some_and(|discarded| next.born >= discarded)
+                && host.durable_at_boot(next.flow).is_some()
+        });
+        if succeeded || self.discarded.is_some_and(|discarded| discarded <= kept) {
+            return found.is_none();
+        }
+        let prefix = self.acknowledged.get(&0).map_or(0, |range| range.end);
+        !self.saved || found.is_some_and(|durable| durable >= prefix)
+    }
+}
+
+fn run(seed: u64) {
+    let rng = &mut Rng::with_seed(seed);
+    let disk = MemoryDisk::default();
+    let options = Options {
+        segment_bytes: 1 << rng.u32(12..20),
+        ..Options::default()
+    };
+    let mut model = Model {
+        states: vec![Records::new()],
+        ..Model::default()
+    };
+    for _ in 0..8 {
+        // Recovery itself may be cut short.
+        if rng.u8(..4) == 0 {
+            disk.state().fuse = Some(rng.u32(..12));
+            drop(Store::open_on(
+                Box::new(disk.clone()),
+                options.clone(),
+                || {},
+            ));
+            disk.state().fuse = None;
+        }
+        let mut host = Host::on(&disk, options.clone());
+        model = model.check(&host, rng);
+        match rng.u8(..4) {
+            0 => disk.state().bad_sync = Some(rng.u32(..40)),
+            1 => disk.state().fuse = Some(rng.u32(..3)),
+            _ => disk.state().fuse = Some(rng.u32(..150)),
+        }
+        for _ in 0..rng.u32(..300) {
+            model.step(&mut host, rng);
+            if host.failure.is_some() {
+                break;
+            }
+        }
+        disk.state().fuse = Some(0);
+        model.note_reports(&mut host);
+        drop(host);
+        if rng.bool() {
+            disk.cut_power(rng);
+        }
+        let mut state = disk.state();
+        (state.fuse, state.bad_sync) = (None, None);
+    }
+}
+
+#[test]
+fn nothing_reported_is_lost_and_nothing_discarded_returns() {
+    let seeds = std::env::var("STORE_SEEDS").map_or(60, |text| text.parse().unwrap());
+    std::thread::scope(|scope| {
+        for first in 0..4 {
+            scope.spawn(move || {
+                for seed in (first..seeds).step_by(4) {
+                    let outcome = std::panic::catch_unwind(|| run(seed));
+                    assert!(outcome.is_ok(), "seed {seed} failed");
+                }
+            });
+        }
+    });
+}

@@ -1,0 +1,140 @@
+//! Flipped bits and files that are cut short or gone.
+
+use tagflow_store::disk::{BLOCK, Disk};
+use tagflow_store::{Options, ReadError};
+
+use crate::memory::MemoryDisk;
+use crate::{Flow, Host};
+
+const SEGMENT: &str = "segment-00000000";
+
+fn assert_damaged(host: &Host, flow: Flow, cause: &str) {
+    match host.read(flow, 0..flow.meta.length) {
+        Err(ReadError::Damaged { key, reason }) => {
+            assert_eq!(key, flow.key);
+            assert!(reason.contains(cause), "{reason}");
+        }
+        other => panic!("read gave {:?}", other.map(|bytes| bytes.len())),
+    }
+}
+
+#[test]
+fn a_flipped_bit_fails_only_its_own_flow_until_it_is_saved_again() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let (hit, spared) = (Flow::new(1, 0, 5_000), Flow::new(1, 1, 5_000));
+    host.append(hit, 0..5_000);
+    host.save(spared);
+    disk.edit(SEGMENT, |bytes| bytes[2_500] ^= 4);
+    assert_damaged(&host, hit, "checksum");
+    host.assert_holds(spared);
+    host.store.discard_flow(hit.key);
+    host.save(hit);
+    host.assert_holds(hit);
+}
+
+#[test]
+fn a_short_or_missing_segment_is_never_read_as_a_short_flow() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let flow = Flow::new(1, 0, 1_500_000);
+    host.save(flow);
+    host.set("index", None);
+    disk.edit(SEGMENT, |bytes| bytes.truncate(1_200_001));
+    assert_damaged(&host, flow, "cut short");
+
+    drop(host);
+    let host = Host::on(&disk, Options::default());
+    assert_eq!(host.durable_at_boot(flow), Some(1 << 20));
+    assert!(host.found.damage[0].contains(SEGMENT));
+    assert_damaged(&host, flow, "lacks byte 1048576");
+    disk.remove(SEGMENT).unwrap();
+    assert!(matches!(
+        host.read(flow, 0..1),
+        Err(ReadError::Damaged { .. })
+    ));
+
+    drop(host);
+    assert_eq!(
+        Host::on(&disk, Options::default()).durable_at_boot(flow),
+        Some(0)
+    );
+}
+
+#[test]
+fn a_corrupt_journal_gives_an_earlier_state_and_says_so() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    for count in 0..10 {
+        host.set("count", Some(&[count]));
+    }
+    drop(host);
+    disk.edit("journal-0", |bytes| bytes[5 * BLOCK + 50] ^= 1);
+    let mut host = Host::on(&disk, Options::default());
+    assert_eq!(host.found.records, [(b"count".to_vec(), vec![4])]);
+    assert!(host.found.damage[0].contains("journal"));
+
+    // The frames beyond the damage must stay lost.
+    host.set("count", Some(&[99]));
+    drop(host);
+    let host = Host::on(&disk, Options::default());
+    assert_eq!(host.found.records, [(b"count".to_vec(), vec![99])]);
+    assert_eq!(host.found.damage, [""; 0]);
+}
+
+#[test]
+fn no_damage_anywhere_yields_wrong_bytes_or_stops_the_store() {
+    for seed in 0..60 {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let disk = MemoryDisk::default();
+        let options = Options {
+            segment_bytes: 60_000,
+            ..Options::default()
+        };
+        let mut host = Host::on(&disk, options.clone());
+        let flows: Vec<_> = (0..40)
+            .map(|i| Flow::new(i % 3, i as u32, rng.u64(1..9_000)))
+            .collect();
+        for (number, flow) in (0..).zip(&flows) {
+            host.save(*flow);
+            if rng.u8(..10) > 0 {
+                host.set("count", Some(&[number; 9]));
+            }
+        }
+        drop(host);
+        for _ in 0..rng.u8(1..20) {
+            disk.edit(&rng.choice(disk.list().unwrap()).unwrap(), |bytes| {
+                // Mostly near the start of a block, where headers and tables are.
+                let at = rng.usize(..=bytes.len()) / BLOCK * BLOCK + rng.usize(..150);
+                match bytes.get_mut(at) {
+                    Some(byte) if rng.u8(..10) > 0 => *byte ^= 1 << rng.u8(..8),
+                    _ => bytes.truncate(at),
+                }
+            });
+        }
+
+        let mut host = Host::on(&disk, options.clone());
+        assert!(
+            host.found
+                .records
+                .iter()
+                .all(|(_, value)| *value == [value[0]; 9])
+        );
+        for flow in &flows {
+            match host.read(*flow, 0..flow.meta.length) {
+                Ok(bytes) => assert!(bytes == flow.bytes(0..flow.meta.length), "seed {seed}"),
+                Err(error) => {
+                    assert!(
+                        matches!(error, ReadError::Damaged { .. }),
+                        "seed {seed}: {error}"
+                    );
+                    host.store.discard_flow(flow.key);
+                    host.save(*flow);
+                }
+            }
+        }
+        drop(host);
+        let host = Host::on(&disk, options);
+        flows.iter().for_each(|flow| host.assert_holds(*flow));
+    }
+}

@@ -1,0 +1,95 @@
+//! The store on the real file system.
+
+use std::fs;
+
+use tagflow_store::faults::Switches;
+use tagflow_store::{Error, Options};
+
+use crate::{Flow, Host};
+
+#[test]
+fn flows_and_records_outlast_a_restart_with_and_without_direct_io() {
+    for direct_io in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("new/data");
+        let options = Options {
+            direct_io,
+            ..Options::default()
+        };
+        let mut host = Host::in_directory(&path, options.clone()).unwrap();
+        let flows = [
+            Flow::new(1, 0, 0),
+            Flow::new(1, 1, 1),
+            Flow::new(2, 0, 5_000_003),
+        ];
+        host.set("key", Some(b"value"));
+        flows.iter().for_each(|flow| host.save(*flow));
+        drop(host);
+
+        let host = Host::in_directory(&path, options).unwrap();
+        assert_eq!(host.found.records, [(b"key".to_vec(), b"value".to_vec())]);
+        for flow in flows {
+            assert_eq!(host.durable_at_boot(flow), Some(flow.meta.length));
+            host.assert_holds(flow);
+        }
+    }
+}
+
+#[test]
+fn a_directory_in_use_or_of_another_version_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = || Host::in_directory(directory.path(), Options::default());
+    let host = open().unwrap();
+    assert!(matches!(open(), Err(Error::Locked(_))));
+    let _reader = host.store.reader();
+    drop(host);
+    fs::rename(
+        directory.path().join("format-1"),
+        directory.path().join("format-2"),
+    )
+    .unwrap();
+    assert!(
+        open()
+            .err()
+            .unwrap()
+            .to_string()
+            .contains("disk format version 2")
+    );
+}
+
+#[test]
+fn nothing_is_acknowledged_after_a_failed_sync() {
+    let directory = tempfile::tempdir().unwrap();
+    let switches = Switches::install(directory.path()).unwrap();
+    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    let (before, lost) = (Flow::new(1, 0, 9_000), Flow::new(1, 1, 9_000));
+    host.save(before);
+    host.set("index", None);
+    switches.fail_next_sync().unwrap();
+    host.save(lost);
+    assert!(matches!(host.failure, Some(Error::Sync { .. })));
+    assert!(host.saved.iter().all(|piece| piece.key == before.key));
+    drop(host);
+
+    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    assert_eq!(host.durable_at_boot(lost), None);
+    host.assert_holds(before);
+    host.save(lost);
+    host.assert_holds(lost);
+}
+
+#[test]
+fn writes_resume_when_another_program_frees_space() {
+    let directory = tempfile::tempdir().unwrap();
+    let switches = Switches::install(directory.path()).unwrap();
+    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    let flow = Flow::new(1, 0, 9_000);
+    switches.set_full(true).unwrap();
+    host.append(flow, 0..9_000);
+    host.wait(|host| host.free_space.last() == Some(&0));
+    assert_eq!(host.saved, []);
+    switches.set_full(false).unwrap();
+    host.wait_for_pieces();
+    host.assert_holds(flow);
+    assert!(host.free_space.last() > Some(&0));
+}

@@ -1,0 +1,186 @@
+//! The store through its public interface, on real and on hostile disks.
+
+mod crashes;
+mod damage;
+mod directory;
+mod memory;
+mod ordering;
+mod space;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+use std::time::{Duration, Instant};
+
+use memory::MemoryDisk;
+use tagflow_protocol::io::Piece;
+use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
+use tagflow_store::{Error, Event, Options, ReadError, Recovered, Span, Store};
+
+/// Only a hang takes this long, even on a slow machine.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Flow {
+    key: FlowKey,
+    meta: FlowMeta,
+}
+
+impl Flow {
+    fn new(coflow: u64, index: u32, length: u64) -> Self {
+        let ticket = Ticket {
+            micros: coflow,
+            host: 1,
+            salt: 7,
+        };
+        let meta = FlowMeta {
+            length,
+            stamp: coflow << 32 | u64::from(index),
+        };
+        Self {
+            key: FlowKey {
+                ticket,
+                flow: FlowId { batch: 0, index },
+            },
+            meta,
+        }
+    }
+
+    /// Differs with the stamp and the offset, so misplaced bytes show.
+    fn bytes(&self, range: Range<u64>) -> Vec<u8> {
+        let seed = fastrand::Rng::with_seed(self.meta.stamp).u64(..) | 1;
+        range
+            .map(|at| ((at + 1).wrapping_mul(seed).wrapping_mul(at ^ seed) >> 56) as u8)
+            .collect()
+    }
+}
+
+/// A store, and what it has reported.
+struct Host {
+    store: Store,
+    found: Recovered,
+    wakes: Receiver<()>,
+    appended_bytes: u64,
+    saved: Vec<Piece>,
+    tokens: Vec<u64>,
+    free_space: Vec<u64>,
+    failure: Option<Error>,
+}
+
+impl Host {
+    fn start(
+        open: impl FnOnce(Box<dyn Fn() + Send + Sync>) -> Result<(Store, Recovered), Error>,
+    ) -> Result<Self, Error> {
+        let (wake, wakes) = channel();
+        let (store, found) = open(Box::new(move || wake.send(()).unwrap_or_default()))?;
+        let (saved, tokens, free_space) = Default::default();
+        Ok(Self {
+            store,
+            found,
+            wakes,
+            appended_bytes: 0,
+            saved,
+            tokens,
+            free_space,
+            failure: None,
+        })
+    }
+
+    fn on(disk: &MemoryDisk, options: Options) -> Self {
+        Self::start(|notify| Store::open_on(Box::new(disk.clone()), options, notify)).unwrap()
+    }
+
+    fn in_directory(path: &Path, options: Options) -> Result<Self, Error> {
+        Self::start(|notify| Store::open(path, options, notify))
+    }
+
+    fn append(&mut self, flow: Flow, range: Range<u64>) {
+        let bytes = flow.bytes(range.clone());
+        let Flow { key, meta } = flow;
+        let length = bytes.len() as u32;
+        let piece = Piece {
+            key,
+            meta,
+            offset: range.start,
+            length,
+            handle: meta.stamp,
+        };
+        self.store.append(piece, bytes.chunks(8921));
+        self.appended_bytes += u64::from(length);
+    }
+
+    fn poll(&mut self) {
+        let mut events = Vec::new();
+        self.store.poll(&mut events);
+        for event in events {
+            assert!(self.failure.is_none(), "{event:?} follows a failure");
+            match event {
+                Event::Saved(piece) => self.saved.push(piece),
+                Event::Persisted(token) => self.tokens.push(token),
+                Event::FreeSpace(bytes) => self.free_space.push(bytes),
+                Event::Failed(error) => self.failure = Some(error),
+            }
+        }
+    }
+
+    /// Sleeps on the store's notices alone, so a lost one hangs the test.
+    fn wait(&mut self, done: impl Fn(&Self) -> bool) {
+        self.store.commit();
+        while !done(self) && self.failure.is_none() {
+            self.wakes
+                .recv_timeout(PATIENCE)
+                .expect("the store went quiet");
+            self.poll();
+        }
+    }
+
+    fn wait_for_pieces(&mut self) {
+        let saved = |host: &Self| host.saved.iter().map(|p| u64::from(p.length)).sum::<u64>();
+        self.wait(|host| saved(host) == host.appended_bytes);
+    }
+
+    fn save(&mut self, flow: Flow) {
+        self.append(flow, 0..flow.meta.length);
+        self.wait_for_pieces();
+    }
+
+    /// Sets a record and waits for it, which also brings the journal up to date.
+    fn set(&mut self, key: &str, value: Option<&[u8]>) {
+        let token = self.tokens.len() as u64;
+        self.store
+            .persist(key.into(), value.map(Vec::from), Some(token));
+        self.wait(|host| host.tokens.contains(&token));
+    }
+
+    fn read(&self, flow: Flow, range: Range<u64>) -> Result<Vec<u8>, ReadError> {
+        let span = Span {
+            key: flow.key,
+            offset: range.start,
+            length: range.end - range.start,
+        };
+        Ok(self.store.reader().read(&[span])?.concat())
+    }
+
+    fn assert_holds(&self, flow: Flow) {
+        let all = 0..flow.meta.length;
+        assert!(
+            self.read(flow, all.clone()).unwrap() == flow.bytes(all),
+            "{flow:?} is wrong"
+        );
+    }
+
+    fn durable_at_boot(&self, flow: Flow) -> Option<u64> {
+        let mut found = self.found.flows.iter();
+        found
+            .find(|found| (found.key, found.meta) == (flow.key, flow.meta))
+            .map(|f| f.durable)
+    }
+}
+
+fn eventually(what: &str, done: impl Fn() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !done() {
+        assert!(Instant::now() < deadline, "never saw that {what}");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}

@@ -1,0 +1,273 @@
+//! A disk in memory that loses power, fails syncs and fills up as unkindly as a real one may.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::io::Errno;
+use tagflow_store::disk::{BLOCK, Disk, File};
+
+const SECTOR: usize = 512;
+
+#[derive(Default)]
+pub struct Contents {
+    /// What a read sees.
+    pub cached: Vec<u8>,
+    /// What a power cut is sure to leave.
+    pub durable: Vec<u8>,
+    /// Whether each block takes space.
+    allocated: Vec<bool>,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub files: Vec<Contents>,
+    pub names: BTreeMap<String, usize>,
+    durable_names: BTreeMap<String, usize>,
+    pub capacity: Option<usize>,
+    /// Free space that the disk claims beyond what it has, as when another program races for it.
+    pub overstated: u64,
+    /// After this many more changes to the disk, every call fails, as if the process had died.
+    pub fuse: Option<u32>,
+    /// After this many more syncs, one fails and loses its writes.
+    pub bad_sync: Option<u32>,
+    /// Syncs of files whose names start with this wait.
+    held: Option<&'static str>,
+    pub bytes_read: usize,
+}
+
+impl State {
+    pub fn used(&self) -> usize {
+        let blocks = self
+            .names
+            .values()
+            .flat_map(|file| &self.files[*file].allocated);
+        blocks.filter(|allocated| **allocated).count() * BLOCK
+    }
+
+    fn step(&mut self) -> io::Result<()> {
+        match &mut self.fuse {
+            Some(0) => return Err(io::Error::other("the fuse has blown")),
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn allocate(&mut self, file: usize, start: usize, end: usize) -> io::Result<()> {
+        let blocks = start / BLOCK..end.div_ceil(BLOCK);
+        let allocated = &self.files[file].allocated;
+        let new = blocks
+            .clone()
+            .filter(|block| allocated.get(*block) != Some(&true))
+            .count();
+        if new > 0
+            && self
+                .capacity
+                .is_some_and(|capacity| self.used() + new * BLOCK > capacity)
+        {
+            return Err(Errno::NOSPC.into());
+        }
+        let Contents {
+            cached, allocated, ..
+        } = &mut self.files[file];
+        allocated.resize(allocated.len().max(blocks.end), false);
+        allocated[blocks].fill(true);
+        cached.resize(cached.len().max(end), 0);
+        Ok(())
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<(Mutex<State>, Condvar)>);
+
+impl MemoryDisk {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.0.lock()
+    }
+
+    pub fn hold_syncs(&self, prefix: Option<&'static str>) {
+        self.state().held = prefix;
+        self.0.1.notify_all();
+    }
+
+    /// Keeps any subset of the unsynced sectors and names.
+    pub fn cut_power(&self, rng: &mut fastrand::Rng) {
+        let state = &mut *self.state();
+        for Contents {
+            cached,
+            durable,
+            allocated,
+        } in &mut state.files
+        {
+            let odds = [0.0, 0.5, 0.99, 1.0][rng.usize(..4)];
+            if rng.f64() < odds {
+                durable.resize(cached.len(), 0);
+            }
+            for (old, new) in durable.chunks_mut(SECTOR).zip(cached.chunks(SECTOR)) {
+                if old.len() == new.len() && rng.f64() < odds {
+                    old.copy_from_slice(new);
+                }
+            }
+            cached.clone_from(durable);
+            allocated.resize(cached.len().div_ceil(BLOCK), true);
+        }
+        state
+            .names
+            .retain(|name, _| state.durable_names.contains_key(name) || rng.bool());
+        for (name, file) in &state.durable_names {
+            if rng.bool() {
+                state.names.insert(name.clone(), *file);
+            }
+        }
+        state.durable_names.clone_from(&state.names);
+    }
+
+    /// Changes a file behind the store's back.
+    pub fn edit(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+        let state = &mut *self.state();
+        let contents = &mut state.files[state.names[name]];
+        edit(&mut contents.cached);
+        contents.durable.clone_from(&contents.cached);
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.state().names.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+        let state = &mut *self.state();
+        if create && !state.names.contains_key(name) {
+            state.step()?;
+            state.names.insert(name.into(), state.files.len());
+            state.files.push(Contents::default());
+        }
+        let number = *state.names.get(name).ok_or(io::ErrorKind::NotFound)?;
+        Ok(Box::new(MemoryFile {
+            disk: self.clone(),
+            name: name.into(),
+            number,
+        }))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let mut state = self.state();
+        state.step()?;
+        state
+            .names
+            .remove(name)
+            .map(drop)
+            .ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let state = &mut *self.state();
+        state.step()?;
+        state.durable_names.clone_from(&state.names);
+        Ok(())
+    }
+
+    fn available_bytes(&self) -> io::Result<u64> {
+        let state = self.state();
+        let free = state
+            .capacity
+            .map_or(1 << 40, |capacity| capacity.saturating_sub(state.used()));
+        Ok(free as u64 + state.overstated)
+    }
+
+    fn is_direct(&self) -> bool {
+        false
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    name: String,
+    number: usize,
+}
+
+fn assert_aligned(bytes: &[u8], offset: u64) {
+    let parts = [bytes.as_ptr() as usize, bytes.len(), offset as usize];
+    assert!(
+        parts.iter().all(|part| part % BLOCK == 0),
+        "direct I/O would refuse {parts:?}"
+    );
+}
+
+impl File for MemoryFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        assert_aligned(buffer, offset);
+        let mut state = self.disk.state();
+        let rest = state.files[self.number]
+            .cached
+            .get(offset as usize..)
+            .unwrap_or_default();
+        let count = rest.len().min(buffer.len());
+        buffer[..count].copy_from_slice(&rest[..count]);
+        state.bytes_read += count;
+        Ok(count)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        assert_aligned(bytes, offset);
+        let (start, end) = (offset as usize, offset as usize + bytes.len());
+        let mut state = self.disk.state();
+        state.step()?;
+        state.allocate(self.number, start, end)?;
+        state.files[self.number].cached[start..end].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.disk.state();
+        let held = |state: &mut State| state.held.is_some_and(|held| self.name.starts_with(held));
+        self.disk.0.1.wait_while(&mut state, held);
+        state.step()?;
+        let fails = state.bad_sync == Some(0);
+        state.bad_sync = state.bad_sync.and_then(|left| left.checked_sub(1));
+        let Contents {
+            cached, durable, ..
+        } = &mut state.files[self.number];
+        if fails {
+            cached.clone_from(durable);
+            return Err(Errno::IO.into());
+        }
+        durable.clone_from(cached);
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.disk.state().files[self.number].cached.len() as u64)
+    }
+
+    fn reserve(&self, size: u64) -> io::Result<()> {
+        let mut state = self.disk.state();
+        state.step()?;
+        state.allocate(self.number, 0, size as usize)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let mut state = self.disk.state();
+        state.step()?;
+        let contents = &mut state.files[self.number];
+        contents.cached.truncate(size as usize);
+        contents.allocated.truncate(size as usize / BLOCK);
+        Ok(())
+    }
+
+    fn punch(&self, offset: u64, length: u64) -> io::Result<()> {
+        let mut state = self.disk.state();
+        state.step()?;
+        let Contents {
+            cached, allocated, ..
+        } = &mut state.files[self.number];
+        let end = cached.len().min((offset + length) as usize);
+        let start = end.min(offset as usize);
+        cached[start..end].fill(0);
+        allocated[start / BLOCK..end / BLOCK].fill(false);
+        Ok(())
+    }
+}

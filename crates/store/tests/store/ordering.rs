@@ -1,0 +1,101 @@
+//! What waits for what.
+
+use tagflow_store::{Options, Span};
+
+use crate::memory::MemoryDisk;
+use crate::{Flow, Host, eventually};
+
+#[test]
+fn records_and_discards_pass_bulk_data_and_the_buffers_are_capped() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(
+        &disk,
+        Options {
+            buffer_bytes: 12 << 20,
+            ..Options::default()
+        },
+    );
+    let (giant, successor) = (Flow::new(1, 0, 64 << 20), Flow::new(1, 1, 10));
+    disk.hold_syncs(Some("segment"));
+    let mut sent = 0;
+    while host.store.has_room() {
+        host.append(giant, sent..sent + (1 << 20));
+        sent += 1 << 20;
+    }
+    assert_eq!(sent, 12 << 20);
+    host.store.discard(giant.key.ticket);
+    host.append(successor, 0..10);
+    host.set("key", Some(b"value"));
+    assert_eq!(host.saved, []);
+
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+    assert!(
+        host.read(giant, 0..1).is_err(),
+        "the discard must catch what it overtook"
+    );
+    host.assert_holds(successor);
+    eventually("there is room", || host.store.has_room());
+}
+
+#[test]
+fn a_piece_is_not_saved_before_an_earlier_record() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    disk.hold_syncs(Some("journal"));
+    host.store
+        .persist(b"key".into(), Some(b"value".into()), None);
+    host.append(Flow::new(1, 0, 10), 0..10);
+    host.store.commit();
+    eventually("the piece is synced and dealt with", || {
+        let stats = host.store.stats();
+        stats.syncs == 1 && stats.buffered_bytes < 10 + 200
+    });
+    host.poll();
+    let early = host.saved.len();
+    disk.hold_syncs(None);
+    assert_eq!(early, 0);
+    host.wait_for_pieces();
+}
+
+#[test]
+fn many_flows_are_read_in_one_call_and_recovered_without_reading_them() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let mut flows: Vec<_> = (0..2_000)
+        .map(|i| Flow::new(1, i, u64::from(i) * 7))
+        .collect();
+    flows
+        .iter()
+        .for_each(|flow| host.append(*flow, 0..flow.meta.length));
+    host.wait_for_pieces();
+    host.set("index", None);
+    drop(host);
+
+    disk.state().bytes_read = 0;
+    let host = Host::on(&disk, Options::default());
+    assert!(
+        disk.state().bytes_read < 4 << 20,
+        "there are 14 MB of flows"
+    );
+    assert!(
+        flows
+            .iter()
+            .all(|flow| host.durable_at_boot(*flow) == Some(flow.meta.length))
+    );
+    fastrand::Rng::with_seed(1).shuffle(&mut flows);
+    let span = |flow: &Flow| Span {
+        key: flow.key,
+        offset: 0,
+        length: flow.meta.length,
+    };
+    let read = host
+        .store
+        .reader()
+        .read(&flows.iter().map(span).collect::<Vec<_>>())
+        .unwrap();
+    let expected = flows
+        .iter()
+        .flat_map(|flow| flow.bytes(0..flow.meta.length));
+    assert!(read.concat().into_iter().eq(expected));
+}

@@ -1,0 +1,87 @@
+//! Getting space back, and running out of it.
+
+use tagflow_store::Options;
+use tagflow_store::disk::Disk;
+
+use crate::memory::MemoryDisk;
+use crate::{Flow, Host, eventually};
+
+const IDLE_BYTES: usize = 256 << 10;
+
+#[test]
+fn a_long_lived_coflow_does_not_pin_its_neighbours_space() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(
+        &disk,
+        Options {
+            segment_bytes: 2 << 20,
+            ..Options::default()
+        },
+    );
+    let (kept, released) = (Flow::new(1, 0, 40_000), Flow::new(2, 0, 8_000_000));
+    for i in 0..40 {
+        host.append(kept, i * 1_000..(i + 1) * 1_000);
+        host.append(released, i * 200_000..(i + 1) * 200_000);
+    }
+    host.wait_for_pieces();
+    host.set("large", Some(&[1; 1 << 20]));
+    host.set("large", None);
+    host.store.discard(released.key.ticket);
+    host.store.commit();
+    eventually("holes are punched", || {
+        disk.state().used() < IDLE_BYTES + 500_000
+    });
+    host.assert_holds(kept);
+
+    host.store.discard(kept.key.ticket);
+    host.store.commit();
+    eventually("only the journal is left", || {
+        disk.list().unwrap().len() == 2
+    });
+    assert_eq!(disk.state().used(), IDLE_BYTES);
+}
+
+/// Fills the store, and checks that deleting gets it going again.
+fn fill_and_free(disk: &MemoryDisk, options: Options, fill: impl Fn()) {
+    let mut host = Host::on(disk, options.clone());
+    let (old, new) = (Flow::new(1, 0, 1_500_000), Flow::new(2, 0, 900_000));
+    host.save(old);
+    fill();
+    drop(host);
+
+    let mut host = Host::on(disk, options);
+    host.append(new, 0..new.meta.length);
+    host.store.commit();
+    eventually("the write waits", || host.store.stats().full);
+    // Enough to go round both of the journal's files.
+    for count in 0..100 {
+        host.set("count", Some(&[count]));
+    }
+    assert_eq!((host.store.free_bytes(), host.saved.len()), (0, 0));
+    host.assert_holds(old);
+
+    host.store.discard(old.key.ticket);
+    host.wait_for_pieces();
+    host.assert_holds(new);
+    host.wait(|host| host.free_space.last().is_some_and(|free| *free > 0));
+    assert!(host.failure.is_none());
+}
+
+#[test]
+fn deleting_frees_a_full_disk() {
+    let disk = MemoryDisk::default();
+    disk.state().overstated = 1 << 30;
+    fill_and_free(&disk, Options::default(), || {
+        let mut state = disk.state();
+        state.capacity = Some(state.used());
+    });
+}
+
+#[test]
+fn the_cap_acts_as_a_full_disk() {
+    let options = Options {
+        capacity_bytes: Some(1_400_000),
+        ..Options::default()
+    };
+    fill_and_free(&MemoryDisk::default(), options, || {});
+}
