@@ -1,3 +1,4 @@
 //! Local clusters, replay and benchmarks, as clients of the public API.
 
 pub mod cluster;
+pub mod replay;

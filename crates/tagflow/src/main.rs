@@ -27,9 +27,11 @@ mod cluster;
 mod cluster_args;
 mod compare;
 mod daemon;
+mod demo;
 mod fabric;
 mod generate;
 mod new_id;
+mod replay;
 mod run_args;
 mod sim;
 
@@ -38,6 +40,10 @@ subcommands! {
     Daemon => daemon,
     /// Run a workload on simulated hosts
     Sim => sim,
+    /// Compare fair sharing with the default policy on a small local cluster
+    Demo => demo,
+    /// Run a workload on real daemons, and check every byte
+    Replay => replay,
     /// Print a seeded, uneven workload
     Generate => generate,
     /// Compare, plot or merge saved reports

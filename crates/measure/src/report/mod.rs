@@ -14,8 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::workload::{Scale, Stage, Workload};
 
 pub use merge::{MergeError, Part};
-pub use summary::Summary;
-pub(crate) use summary::quantile;
+pub use summary::{Summary, quantile};
 pub(crate) use text::table;
 pub use text::{bytes, comparison, count, duration};
 pub use timeline::Timeline;

@@ -60,7 +60,7 @@ fn mean(values: &[f64]) -> f64 {
 }
 
 /// The nearest-rank quantile of sorted values.
-pub(crate) fn quantile(sorted: &[f64], share: f64) -> f64 {
+pub fn quantile(sorted: &[f64], share: f64) -> f64 {
     let rank = (sorted.len() as f64 * share).ceil() as usize;
     sorted.get(rank.saturating_sub(1)).copied().unwrap_or(0.0)
 }

@@ -1,0 +1,189 @@
+//! What every task of one replay shares: the clock, the hosts and the record.
+
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tagflow_api::{Client, Code, CoflowId, Error, HostId, Problem, State, Status};
+use tagflow_measure::history::{Cause, Event, History, Outcome};
+use tagflow_measure::workload::Workload;
+use tokio::time::Instant;
+
+use super::pool::mix;
+use super::sources::Sources;
+use crate::cluster::Cluster;
+
+/// How long a call is repeated, at one host after another, before the run gives it up.
+pub const PATIENCE: Duration = Duration::from_secs(150);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub struct Context {
+    pub workload: Workload,
+    pub sources: Sources,
+    /// The hosts on this machine, which are the only ones that this process calls.
+    pub local: Range<HostId>,
+    /// The workload's time zero, on both clocks.
+    pub start: Instant,
+    pub start_ms: u64,
+    /// Faults are being injected, so a host that does not answer soon is passed over.
+    pub faulty: bool,
+    pub history: Mutex<History>,
+    /// What went wrong that the history has no event for.
+    pub complaints: Mutex<Vec<String>>,
+}
+
+/// A client for each of this machine's hosts. Connections belong to the runtime that opened them,
+/// so each runtime has its own.
+pub struct Clients {
+    first: HostId,
+    clients: Vec<Client>,
+}
+
+impl Clients {
+    pub fn new(cluster: &Cluster) -> Self {
+        let hosts = cluster.options().local_hosts();
+        Self {
+            first: hosts.start,
+            clients: hosts.map(|host| cluster.client(host)).collect(),
+        }
+    }
+
+    pub fn of(&self, host: HostId) -> &Client {
+        &self.clients[usize::from(host - self.first)]
+    }
+}
+
+pub fn unix_ms() -> u64 {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .map_or(0, |time| time.as_millis() as u64)
+}
+
+impl Context {
+    pub fn now_ms(&self) -> f64 {
+        self.start.elapsed().as_secs_f64() * 1e3
+    }
+
+    pub async fn sleep_until(&self, ms: f64) {
+        tokio::time::sleep_until(self.start + Duration::from_secs_f64(ms / 1e3)).await;
+    }
+
+    /// The same on every machine. Numbers past the last stage are free for other coflows.
+    pub fn id(&self, number: usize) -> CoflowId {
+        let arrival_ms = self
+            .workload
+            .stages
+            .get(number)
+            .map_or(self.workload.span_ms(), |s| s.arrival_ms);
+        let mut random = [0; 10];
+        random[2..].copy_from_slice(&mix(self.sources.pool.draw(number)).to_be_bytes());
+        uuid::Builder::from_unix_timestamp_millis(self.start_ms + arrival_ms as u64, &random)
+            .into_uuid()
+    }
+
+    /// The host that a stage's client calls first: any, as a job's driver can be anywhere.
+    pub fn home(&self, number: usize) -> HostId {
+        self.local.start + (self.sources.pool.draw(number) % self.local.len() as u64) as HostId
+    }
+
+    pub fn after(&self, host: HostId) -> HostId {
+        if host + 1 < self.local.end {
+            host + 1
+        } else {
+            self.local.start
+        }
+    }
+
+    /// Makes a call that any host can answer, and moves `host` on while the outcome is unknown.
+    /// `takes` is how long the call may rightly block.
+    pub async fn call<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        host: &mut HostId,
+        takes: Duration,
+        attempt: impl Fn(HostId) -> F,
+    ) -> Result<T, Error> {
+        let begun = Instant::now();
+        let limit = takes
+            + if self.faulty {
+                Duration::from_secs(3)
+            } else {
+                PATIENCE
+            };
+        loop {
+            match tokio::time::timeout(limit, attempt(*host))
+                .await
+                .unwrap_or_else(|_| Err(silent(*host)))
+            {
+                Err(error) if error.is_transient() && begun.elapsed() < PATIENCE => {}
+                outcome => return outcome,
+            }
+            *host = self.after(*host);
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    pub fn record(&self, events: impl IntoIterator<Item = Event>) {
+        let mut history = self.history.lock().expect("no task panics");
+        let now_ms = self.now_ms();
+        events
+            .into_iter()
+            .for_each(|event| history.record(now_ms, event));
+    }
+
+    /// Records the ticket that a host gave, and its verdict if it gave one.
+    pub fn record_status(&self, number: usize, host: HostId, status: &Status) {
+        let coflow = number as u64;
+        let ticket = format!("{}@{}", status.ticket.micros, status.ticket.host);
+        let outcome = match status.state {
+            State::Complete => Some(Outcome::Complete),
+            State::Failed => Some(Outcome::Failed(
+                status
+                    .failure
+                    .as_ref()
+                    .map_or(Cause::Other("no reason".into()), cause),
+            )),
+            State::Open | State::Running => None,
+        };
+        let verdict = outcome.map(|outcome| Event::Verdict {
+            coflow,
+            host,
+            outcome,
+        });
+        self.record(
+            [Event::Admitted {
+                coflow,
+                host,
+                ticket,
+            }]
+            .into_iter()
+            .chain(verdict),
+        );
+    }
+
+    pub fn complain(&self, number: usize, what: String) {
+        let stage = &self.workload.stages[number].id;
+        self.complaints
+            .lock()
+            .expect("no task panics")
+            .push(format!("stage {stage:?}: {what}"));
+    }
+}
+
+pub fn silent(host: HostId) -> Error {
+    Error::Unreachable {
+        endpoint: format!("host {host}"),
+        cause: "timed out".into(),
+    }
+}
+
+pub fn cause(problem: &Problem) -> Cause {
+    match problem.code {
+        Code::HostLost => Cause::HostLost(problem.host),
+        Code::SourceMissing | Code::SourceChanged => Cause::Source,
+        Code::DataLost => Cause::DataLost,
+        Code::NoSpace => Cause::NoSpace,
+        Code::Cancelled | Code::Released => Cause::Withdrawn,
+        Code::LeaseExpired => Cause::LeaseExpired,
+        _ => Cause::Other(problem.message.clone()),
+    }
+}

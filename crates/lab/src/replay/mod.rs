@@ -1,0 +1,198 @@
+//! Replays a workload on a cluster of real daemons, as a client of their public API, and checks
+//! every byte. `docs/workloads.md` is the manual.
+
+mod check;
+mod context;
+mod faults;
+mod fit;
+mod observe;
+mod pool;
+mod rendezvous;
+mod run;
+mod sources;
+mod timed;
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, ensure};
+use tagflow_fabric::model::standard_queue_bytes;
+use tagflow_measure::history::{self, Event, History, Plan};
+use tagflow_measure::report::{Conditions, Kind, Part, Report};
+use tagflow_measure::workload::{Scale, Workload};
+use tokio::time::Instant;
+
+use crate::cluster::{self, Cluster};
+use context::{Context, unix_ms};
+pub use fit::Machine;
+use pool::Pool;
+use run::Run;
+use sources::Sources;
+
+/// Time between the end of set-up and the workload's time zero.
+const HEAD_START_MS: u64 = 200;
+/// Below the daemons' default `host_timeout`, by a margin for restarts.
+const HOST_PATIENCE_MS: f64 = 30_000.0;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Its hosts and link rate must be the workload's.
+    pub cluster: cluster::Options,
+    /// The workload's name, and the scale that it has been given, for the report.
+    pub name: String,
+    pub scale: Scale,
+    pub chaos_seed: Option<u64>,
+    /// The share of hosts to kill at the peak, and restart 10 s later.
+    pub kill_share: Option<f64>,
+    /// Keep every stage on disk, and check none until all have ended. Several machines always do.
+    pub check_at_end: bool,
+    /// Time zero, in milliseconds since the Unix epoch. Several machines need one.
+    pub start_ms: Option<u64>,
+}
+
+/// Starts a cluster, runs the workload on it, and removes it. Returns the report and the history.
+pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History)> {
+    let spans = options.cluster.span.is_some();
+    ensure!(
+        !spans || options.start_ms.is_some(),
+        "a replay on several machines needs --start-at"
+    );
+    ensure!(options.chaos_seed.is_none(), "--chaos is not supported yet");
+    let check_at_end = options.check_at_end || spans;
+    let local = options.cluster.local_hosts();
+    let machine = Machine::this(&options.cluster.data_root)?;
+    machine.admit(workload, local.len(), check_at_end)?;
+
+    let seed = pool::mix(options.start_ms.unwrap_or_else(unix_ms));
+    let cluster = Cluster::start(cluster::Options {
+        // A manifest names paths on other machines, so all must choose the same.
+        name: spans.then(|| format!("replay-{:08x}", seed as u32)),
+        host_faults: options.chaos_seed.is_some(),
+        ..options.cluster.clone()
+    })?;
+    let sources = Sources {
+        root: cluster.source_root(),
+        pool: Pool { seed },
+    };
+    sources
+        .prepare(workload, local.clone())
+        .context("cannot write the sources")?;
+
+    let plan = plan(workload, options);
+    let now_ms = unix_ms();
+    let start_ms = options.start_ms.unwrap_or(now_ms + HEAD_START_MS);
+    ensure!(
+        start_ms >= now_ms,
+        "set-up ended {} ms after --start-at: choose a later time",
+        now_ms.saturating_sub(start_ms)
+    );
+    let context = Arc::new(Context {
+        start: Instant::now() + Duration::from_millis(start_ms - now_ms),
+        workload: workload.clone(),
+        faulty: options.chaos_seed.is_some() || options.kill_share.is_some(),
+        history: Mutex::new(History {
+            patience_ms: HOST_PATIENCE_MS,
+            ..History::default()
+        }),
+        complaints: Mutex::default(),
+        sources,
+        local,
+        start_ms,
+    });
+
+    let mut report = Report::new(
+        options.cluster.policy,
+        Kind::Real,
+        conditions(workload, options, machine),
+    );
+    report.part = (options.cluster.span.as_ref()).map(|span| Part {
+        machine: span.machine,
+        machines: span.machines.len(),
+        start_ms,
+    });
+    let injector = inject(&cluster, plan, context.clone())?;
+    let healed = || injector.join().expect("the injector does not panic");
+    Run::new(&cluster, context.clone(), check_at_end, machine.cores)?.play(&mut report, healed)?;
+    cluster.check()?;
+
+    let history = std::mem::take(&mut *context.history.lock().expect("no task panics"));
+    report.violations = history::check(&history)
+        .iter()
+        .map(ToString::to_string)
+        .collect();
+    report
+        .violations
+        .append(&mut context.complaints.lock().expect("no task panics"));
+    report.verified = report.violations.is_empty();
+    Ok((report, history))
+}
+
+fn plan(workload: &Workload, options: &Options) -> Plan {
+    match options.kill_share {
+        Some(share) => faults::kill_at_peak(workload, share),
+        None => Plan::default(),
+    }
+}
+
+/// Applies the plan on a thread of its own, which a run that fails early need not wait for.
+fn inject(
+    cluster: &Cluster,
+    plan: Plan,
+    context: Arc<Context>,
+) -> Result<std::thread::JoinHandle<Result<()>>> {
+    let cluster = Cluster::open(cluster.options().name.as_deref().unwrap_or_default())?;
+    Ok(std::thread::spawn(move || {
+        let record = |fault| context.record([Event::Fault(fault)]);
+        faults::inject(&cluster, &plan, context.start.into_std(), record)
+    }))
+}
+
+fn conditions(workload: &Workload, options: &Options, machine: Machine) -> Conditions {
+    let cluster = &options.cluster;
+    let mut conditions = Conditions {
+        datagram_bytes: cluster.datagram_bytes,
+        round_trip_us: 2.0 * cluster.faults.delay_nanos as f64 / 1e3,
+        queue_bytes: cluster
+            .queue_bytes
+            .unwrap_or(standard_queue_bytes(cluster.link_gbps * 1e9)),
+        loss: cluster.faults.loss,
+        chaos_seed: options.chaos_seed,
+        ..Conditions::new(&options.name, workload, options.scale)
+    };
+    let nonzero = |share: f64| (share > 0.0).then(|| share.into());
+    let others: [(&str, Option<serde_json::Value>); 12] = [
+        ("cores", Some(machine.cores.into())),
+        (
+            "data_root",
+            Some(cluster.data_root.display().to_string().into()),
+        ),
+        (
+            "machines",
+            cluster.span.as_ref().map(|span| span.machines.len().into()),
+        ),
+        ("fabric", (!cluster.fabric).then(|| false.into())),
+        (
+            "rack_hosts",
+            cluster.racks.map(|racks| racks.hosts_per_rack.into()),
+        ),
+        (
+            "oversubscription",
+            cluster.racks.map(|racks| racks.oversubscription.into()),
+        ),
+        ("disk_gbps", cluster.disk_gbps.map(Into::into)),
+        ("duplicate", nonzero(cluster.faults.duplicate)),
+        ("reorder", nonzero(cluster.faults.reorder)),
+        ("corrupt", nonzero(cluster.faults.corrupt)),
+        ("killed_at_peak", options.kill_share.map(Into::into)),
+        (
+            "settings",
+            (!cluster.settings.is_empty()).then(|| cluster.settings.clone().into()),
+        ),
+    ];
+    conditions.other.extend(
+        others
+            .into_iter()
+            .filter_map(|(name, value)| Some((name.into(), value?))),
+    );
+    conditions
+}

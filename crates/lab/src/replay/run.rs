@@ -1,0 +1,285 @@
+//! Takes every stage through its life, on two runtimes: one keeps time, and one checks bytes at the
+//! lowest priority.
+
+use std::ops::Add;
+use std::sync::Arc;
+
+use anyhow::Result;
+use tagflow_api::HostId;
+use tagflow_measure::report::{Outcome, Report, StageResult, quantile};
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::{JoinHandle, JoinSet};
+
+use super::check::{Checked, Checker};
+use super::context::{Clients, Context};
+use super::observe::{self, LinkWatch};
+use super::rendezvous;
+use super::timed::{self, LEAD_MS, Timing};
+use crate::cluster::Cluster;
+
+/// In a run with faults, one stage in this many is kept, and read again after the last fault.
+const KEPT_EVERY: usize = 8;
+const CHECKED_AT_ONCE: usize = 16;
+/// Lets the other machines hear the last meeting's verdict from keepers on this one.
+const LINGER: std::time::Duration = std::time::Duration::from_secs(10);
+
+pub struct Run<'a> {
+    cluster: &'a Cluster,
+    context: Arc<Context>,
+    clients: Arc<Clients>,
+    checker: Arc<Checker>,
+    check_at_end: bool,
+    timing: Runtime,
+    checking: Runtime,
+}
+
+/// A stage that has had its outcome, and its check if that is under way.
+struct Ended {
+    number: usize,
+    timing: Timing,
+    check: Option<JoinHandle<Checked>>,
+}
+
+impl<'a> Run<'a> {
+    pub fn new(
+        cluster: &'a Cluster,
+        context: Arc<Context>,
+        check_at_end: bool,
+        cores: usize,
+    ) -> Result<Self> {
+        let threads = cores.div_ceil(4);
+        let timing = Builder::new_multi_thread()
+            .worker_threads(cores.div_ceil(8))
+            .enable_all()
+            .build()?;
+        let mut checking = Builder::new_multi_thread();
+        // On Linux this lowers the calling thread alone. If it fails, checks only cost more.
+        checking.on_thread_start(|| _ = rustix::process::nice(19));
+        Ok(Self {
+            clients: Arc::new(Clients::new(cluster)),
+            checker: Arc::new(Checker::new(Clients::new(cluster), 4 * threads)),
+            checking: checking.worker_threads(threads).enable_all().build()?,
+            cluster,
+            context,
+            check_at_end,
+            timing,
+        })
+    }
+
+    /// Fills in the report's stages and figures. `healed` blocks until the last fault is mended.
+    pub fn play(&self, report: &mut Report, healed: impl FnOnce() -> Result<()>) -> Result<()> {
+        let (context, clients) = (&*self.context, &*self.clients);
+        let mut link = LinkWatch::new(context);
+        let ended = self.timing.block_on(async {
+            let watch = async {
+                match &mut link {
+                    Some(link) => link.watch(context, clients).await,
+                    None => std::future::pending().await,
+                }
+            };
+            tokio::select! {
+                ended = self.submit_all() => ended,
+                crashed = self.first_crash() => Err(crashed),
+                () = watch => unreachable!("the watch has no end"),
+                () = observe::keep_sweeping(context, clients, report) => unreachable!("nor has the sweep"),
+            }
+        })?;
+        healed()?;
+        self.meet(0)?;
+
+        let counters = self
+            .timing
+            .block_on(observe::sweep(context, clients, report));
+        let mut figures = observe::costs(self.cluster, &counters)?;
+        figures.extend(delays(&ended));
+        let failed = |number| {
+            ended
+                .iter()
+                .any(|e| e.number == number && e.timing.outcome != Outcome::Complete)
+        };
+        report.timeline = link.map(|link| link.finish(&context.workload.stages, failed));
+        report.stages = ended.iter().map(|ended| self.result(ended)).collect();
+
+        let checked = self.checking.block_on(self.check_the_rest(ended))?;
+        figures.extend([
+            ("checked_bytes", checked.bytes as f64),
+            ("checked_flows", checked.flows as f64),
+        ]);
+        report.figures.extend(
+            figures
+                .into_iter()
+                .map(|(name, value)| (name.into(), value)),
+        );
+        self.meet(1)?;
+        if self.machines() > 1 {
+            std::thread::sleep(LINGER);
+        }
+        Ok(())
+    }
+
+    /// Runs this machine's share of the stages to their outcomes, and its hosts' late senders.
+    async fn submit_all(&self) -> Result<Vec<Ended>> {
+        let machine = self
+            .cluster
+            .options()
+            .span
+            .as_ref()
+            .map_or(0, |span| span.machine);
+        let mut stages = JoinSet::new();
+        for (number, stage) in self.context.workload.stages.iter().enumerate() {
+            self.context
+                .sleep_until((stage.arrival_ms - LEAD_MS).max(0.0))
+                .await;
+            if number % self.machines() == machine {
+                stages.spawn(self.live(number));
+            }
+            for (entry, sender) in stage.senders.iter().enumerate() {
+                if sender.ready_ms > 0.0 && self.context.local.contains(&sender.host) {
+                    let (context, clients) = (self.context.clone(), self.clients.clone());
+                    tokio::spawn(async move {
+                        timed::late_sender(&context, &clients, number, entry).await
+                    });
+                }
+            }
+        }
+        let mut ended = stages.join_all().await;
+        ended.sort_by_key(|ended| ended.number);
+        Ok(ended)
+    }
+
+    fn live(&self, number: usize) -> impl Future<Output = Ended> + use<> {
+        let (context, clients, checker) = (
+            self.context.clone(),
+            self.clients.clone(),
+            self.checker.clone(),
+        );
+        let (checking, at_end, kept) = (
+            self.checking.handle().clone(),
+            self.check_at_end,
+            self.is_kept(number),
+        );
+        async move {
+            let timing = timed::run(&context, &clients, number).await;
+            let outcome = timing.outcome;
+            let check = async move {
+                let mut checked = Checked::default();
+                if outcome == Outcome::Complete {
+                    checked = checker.read_back(&context, number).await;
+                }
+                if outcome != Outcome::Refused && !kept {
+                    checker.release(&context, number).await;
+                }
+                checked
+            };
+            Ended {
+                number,
+                timing,
+                check: (!at_end).then(|| checking.spawn(check)),
+            }
+        }
+    }
+
+    /// Waits for the checks under way, then makes those that were put off. Returns the first
+    /// readings' total.
+    async fn check_the_rest(&self, ended: Vec<Ended>) -> Result<Checked> {
+        let mut total = Checked::default();
+        for check in ended.into_iter().filter_map(|ended| ended.check) {
+            total = total + check.await?;
+        }
+        let mut checks = JoinSet::new();
+        let mut late = Checked::default();
+        for number in (0..self.context.workload.stages.len())
+            .filter(|&n| self.check_at_end || self.is_kept(n))
+        {
+            let (context, checker) = (self.context.clone(), self.checker.clone());
+            if context.workload.stages[number]
+                .receivers
+                .iter()
+                .any(|r| context.local.contains(&r.host))
+            {
+                checks.spawn(async move {
+                    match checker.is_complete(&context, number).await {
+                        true => checker.read_back(&context, number).await,
+                        false => Checked::default(),
+                    }
+                });
+            }
+            if checks.len() >= CHECKED_AT_ONCE {
+                late = late + checks.join_next().await.expect("the set is not empty")?;
+            }
+        }
+        late = checks.join_all().await.into_iter().fold(late, Checked::add);
+        Ok(if self.check_at_end { late } else { total })
+    }
+
+    /// Returns when a daemon or the fabric has ended unasked, which no later result could excuse.
+    async fn first_crash(&self) -> anyhow::Error {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+            // The supervisor may be busy with a fault, which must not hold up arrivals.
+            let name = self.cluster.options().name.clone().unwrap_or_default();
+            if let Ok(Err(error)) =
+                tokio::task::spawn_blocking(move || Cluster::open(&name)?.check()).await
+            {
+                return error;
+            }
+        }
+    }
+
+    fn meet(&self, round: usize) -> Result<()> {
+        if self.machines() == 1 {
+            return Ok(());
+        }
+        let options = self.cluster.options();
+        let mut firsts: Vec<HostId> = (0..options.hosts).collect();
+        firsts.dedup_by_key(|host| options.machine_of(*host));
+        self.timing.block_on(rendezvous::meet(
+            &self.context,
+            &self.clients,
+            &firsts,
+            round,
+        ))
+    }
+
+    fn result(&self, Ended { number, timing, .. }: &Ended) -> StageResult {
+        let workload = &self.context.workload;
+        let result = StageResult::new(
+            &workload.stages[*number],
+            workload.link_bytes_per_s(),
+            timing.outcome,
+            timing.completion_ms,
+        );
+        StageResult {
+            reason: timing.reason.clone(),
+            ..result
+        }
+    }
+
+    fn is_kept(&self, number: usize) -> bool {
+        self.context.faulty && number.is_multiple_of(KEPT_EVERY)
+    }
+
+    fn machines(&self) -> usize {
+        self.cluster
+            .options()
+            .span
+            .as_ref()
+            .map_or(1, |span| span.machines.len())
+    }
+}
+
+/// How late this process submitted, and how long admission took. Both are part of completion time.
+fn delays(ended: &[Ended]) -> [(&'static str, f64); 2] {
+    let p99 = |delay: fn(&Timing) -> f64| {
+        let mut delays: Vec<f64> = ended.iter().map(|ended| delay(&ended.timing)).collect();
+        delays.sort_by(f64::total_cmp);
+        quantile(&delays, 0.99)
+    };
+    [
+        ("submit_lateness_p99_ms", p99(|timing| timing.submitted_ms)),
+        (
+            "admission_p99_ms",
+            p99(|timing| timing.admitted_ms - timing.submitted_ms),
+        ),
+    ]
+}

@@ -1,0 +1,81 @@
+//! `tagflow demo`: one generated workload under fair sharing and under the default policy.
+
+use anyhow::Result;
+use tagflow_lab::cluster;
+use tagflow_lab::replay::{Options, replay};
+use tagflow_measure::report::{bytes, count, duration};
+use tagflow_measure::workload::{Scale, Shape};
+use tagflow_protocol::transport::Policy;
+
+use crate::run_args::OutputArgs;
+
+/// Light enough that two cores keep every link full.
+const SHAPE: Shape = Shape {
+    hosts: 12,
+    link_gbps: 0.04,
+    stages: 150,
+    seconds: 20.0,
+    load: 0.6,
+    width: 12,
+    undeclared: 0.0,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Draws the workload
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    output: OutputArgs,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let workload = SHAPE.generate(args.seed);
+    println!(
+        "{} daemons, each behind a {} Mbit/s link, get {} shuffle stages in {} s:\n\
+         {} in {} flows, which is {:.0}% of what the links can carry.\n",
+        SHAPE.hosts,
+        SHAPE.link_gbps * 1e3,
+        SHAPE.stages,
+        SHAPE.seconds,
+        bytes(workload.nominal_bytes()),
+        count(workload.flows()),
+        SHAPE.load * 100.0
+    );
+    let mut reports = Vec::new();
+    for (policy, meaning) in [
+        (Policy::Fair, "every flow gets an equal share"),
+        (Policy::default(), "the hosts agree on an order of stages"),
+    ] {
+        println!("Running {policy}: {meaning}...");
+        let options = Options {
+            cluster: cluster::Options {
+                link_gbps: SHAPE.link_gbps,
+                policy,
+                ..cluster::Options::new(SHAPE.hosts as u16)
+            },
+            name: format!("demo, seed {}", args.seed),
+            scale: Scale::default(),
+            chaos_seed: None,
+            kill_share: None,
+            check_at_end: false,
+            start_ms: None,
+        };
+        let (report, _) = replay(&workload, &options)?;
+        if !report.passed() {
+            print!("{report}");
+        }
+        reports.push(report);
+    }
+    args.output.finish(&reports)?;
+    let [fair, default] = [0, 1].map(|run| reports[run].summary());
+    println!(
+        "\nThe mean stage took {} under fair sharing and {} under {}. Alone it would take {}.\n\
+         These were real processes, sockets and disks, and every byte was read back and checked.",
+        duration(fair.mean_ms),
+        duration(default.mean_ms),
+        Policy::default(),
+        duration(default.alone_mean_ms)
+    );
+    Ok(())
+}
