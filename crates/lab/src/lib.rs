@@ -1,4 +1,5 @@
 //! Local clusters, replay and benchmarks, as clients of the public API.
 
+pub mod chaos;
 pub mod cluster;
 pub mod replay;

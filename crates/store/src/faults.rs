@@ -16,6 +16,7 @@ use crate::disk::{Disk, File};
 const FOLDER: &str = "faults";
 const FAIL_SYNC: &str = "fail-sync";
 const FULL: &str = "full";
+const CLOCK_OFFSET: &str = "clock-offset";
 const SLOW: &str = "slow";
 
 /// The fault switches of one store's directory.
@@ -50,6 +51,11 @@ impl Switches {
     /// Limits the rate of writes.
     pub fn set_rate(&self, bytes_per_s: Option<u64>) -> io::Result<()> {
         self.set(SLOW, bytes_per_s.map(|rate| rate.to_string()))
+    }
+
+    /// Shifts the wall clock of the daemon that has this store.
+    pub fn set_clock_offset(&self, offset_ms: i64) -> io::Result<()> {
+        self.set(CLOCK_OFFSET, Some(offset_ms.to_string()))
     }
 
     fn set(&self, name: &str, contents: Option<String>) -> io::Result<()> {

@@ -7,6 +7,8 @@ use anyhow::{Context, Result, ensure};
 use tagflow_fabric::model::{Faults, HostId, Racks};
 use tagflow_lab::cluster::{Options, Span};
 
+use crate::run_args::share;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
 pub struct ClusterArgs {
@@ -116,16 +118,6 @@ impl FaultArgs {
             ..faults
         }
     }
-}
-
-fn share(text: &str) -> Result<f64> {
-    let share = match text.strip_suffix('%') {
-        Some(percent) => percent.parse::<f64>()? / 100.0,
-        None => text.parse()?,
-    };
-    let fits = (0.0..=1.0).contains(&share);
-    ensure!(fits, "a share is from 0 to 1, or from 0% to 100%");
-    Ok(share)
 }
 
 fn nanos_of_ms(text: &str) -> Result<u64> {

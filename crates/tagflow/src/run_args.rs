@@ -114,11 +114,13 @@ pub fn positive(text: &str) -> Result<f64, String> {
 }
 
 pub fn share(text: &str) -> Result<f64, String> {
-    let number = text
-        .parse()
-        .ok()
+    let (digits, whole) = text
+        .strip_suffix('%')
+        .map_or((text, 1.0), |digits| (digits, 100.0));
+    let number = (digits.parse().ok())
+        .map(|number: f64| number / whole)
         .filter(|number| (0.0..=1.0).contains(number));
-    number.ok_or("must be a number from 0 to 1".into())
+    number.ok_or("must be a number from 0 to 1, or from 0% to 100%".into())
 }
 
 /// Catches a mistyped folder before a long run, not after it.

@@ -35,21 +35,19 @@ impl Layout {
     /// Makes the directory, and returns a lock that marks the cluster as running.
     pub fn claim(&self) -> Result<File> {
         self.remove_if_abandoned()?;
-        let made = DirBuilder::new().mode(0o700).create(&self.dir);
-        made.with_context(|| format!("cannot create {}", self.dir.display()))?;
+        create_private(&self.dir)?;
         let lock = File::open(&self.dir)?;
         lock.try_lock()?;
         Ok(lock)
     }
 
+    /// Its path follows from the cluster's name, so it is the same on every machine.
     pub fn create_data(&self, data_root: &Path) -> Result<()> {
-        let data = tempfile::Builder::new()
-            .prefix("tagflow-data-")
-            .permissions(self.dir.metadata()?.permissions())
-            .tempdir_in(data_root)
-            .with_context(|| format!("cannot create a directory in {}", data_root.display()))?;
-        symlink(data.path().canonicalize()?, self.dir.join("data"))?;
-        Ok(fs::create_dir(data.keep().join("sources"))?)
+        let name = self.dir.with_extension("data");
+        let data = std::path::absolute(data_root)?.join(name.file_name().unwrap_or_default());
+        create_private(&data)?;
+        symlink(data.canonicalize()?, self.dir.join("data"))?;
+        Ok(fs::create_dir(self.sources())?)
     }
 
     /// Clears up after a supervisor that was killed. Fails if the cluster is running.
@@ -118,4 +116,9 @@ impl Layout {
     pub fn fabric_log(&self) -> PathBuf {
         self.dir.join("fabric.log")
     }
+}
+
+fn create_private(dir: &Path) -> Result<()> {
+    let made = DirBuilder::new().mode(0o700).create(dir);
+    made.with_context(|| format!("cannot create {}", dir.display()))
 }

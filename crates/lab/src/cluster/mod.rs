@@ -21,6 +21,7 @@ use tagflow_api::Client;
 use tagflow_fabric::model::{Faults, HostId};
 use tagflow_fabric::{control, relay};
 
+pub use disk::Disk;
 use layout::Layout;
 pub use options::{Options, Span};
 pub use process::State;
@@ -128,6 +129,20 @@ impl Cluster {
         self.layout.disk(host)
     }
 
+    pub fn disk(&self, host: HostId) -> Disk {
+        Disk(self.disk_path(host))
+    }
+
+    /// Copies the host's disk aside, holding the host still meanwhile.
+    pub fn snapshot_disk(&self, host: HostId) -> Result<()> {
+        let running = matches!(self.act(host, Action::Look)?, State::Running { .. });
+        if running {
+            self.pause(host)?;
+        }
+        self.disk(host).snapshot()?;
+        if running { self.resume(host) } else { Ok(()) }
+    }
+
     pub fn pid(&self, host: HostId) -> Result<u32> {
         match self.act(host, Action::Look)? {
             State::Running { pid } | State::Paused { pid } => Ok(pid),
@@ -172,7 +187,7 @@ impl Cluster {
             .with_context(|| format!("host {host} did not start"))
     }
 
-    /// Sends SIGSTOP.
+    /// Sends SIGSTOP, and waits until every thread has stopped.
     pub fn pause(&self, host: HostId) -> Result<()> {
         self.act(host, Action::Pause).map(drop)
     }

@@ -28,7 +28,7 @@ pub struct Options {
     pub fabric_threads: Option<usize>,
     /// The network's faults at the start.
     pub faults: Faults,
-    /// Seeds the fabric's faults.
+    /// Seeds the faults.
     pub seed: u64,
     /// A cap on each host's write rate.
     pub disk_gbps: Option<f64>,

@@ -9,7 +9,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, kill_process, set_parent_process_death_signal, waitid,
+};
 use serde::{Deserialize, Serialize};
 
 /// Generous, since a small machine may be starting a thousand others.
@@ -98,7 +100,13 @@ impl Process {
             (true, pid) => (Signal::STOP, State::Paused { pid }),
             (false, pid) => (Signal::CONT, State::Running { pid }),
         };
-        kill_process(Pid::from_child(child), signal)?;
+        let pid = Pid::from_child(child);
+        kill_process(pid, signal)?;
+        if paused {
+            // The event is left in place, so that an exit can still be reaped.
+            let change = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            waitid(WaitId::Pid(pid), change)?;
+        }
         self.state = state;
         Ok(())
     }

@@ -19,7 +19,7 @@ use tagflow_fabric::model::HostId;
 
 use super::layout::Layout;
 use super::process::{Process, State, wait_for};
-use super::{Options, configure, disk};
+use super::{Disk, Options, configure};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Request {
@@ -140,7 +140,7 @@ impl Supervisor {
         let mut command = self.command("daemon")?;
         command.arg("--config").arg(self.layout.config(host));
         let mut children = self.children();
-        disk::prepare(&self.layout.disk(host), &self.options)?;
+        Disk(self.layout.disk(host)).prepare(&self.options)?;
         let process = Process::new(command, self.layout.log(host));
         children.hosts.entry(host).or_insert(process).restart()
     }

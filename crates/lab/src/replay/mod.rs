@@ -22,8 +22,10 @@ use tagflow_measure::report::{Conditions, Kind, Part, Report};
 use tagflow_measure::workload::{Scale, Workload};
 use tokio::time::Instant;
 
+use crate::chaos::{self, Chaos};
 use crate::cluster::{self, Cluster};
 use context::{Context, unix_ms};
+pub use faults::peak_ms;
 pub use fit::Machine;
 use pool::Pool;
 use run::Run;
@@ -57,19 +59,25 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         !spans || options.start_ms.is_some(),
         "a replay on several machines needs --start-at"
     );
-    ensure!(options.chaos_seed.is_none(), "--chaos is not supported yet");
     let check_at_end = options.check_at_end || spans;
     let local = options.cluster.local_hosts();
     let machine = Machine::this(&options.cluster.data_root)?;
     machine.admit(workload, local.len(), check_at_end)?;
 
     let seed = pool::mix(options.start_ms.unwrap_or_else(unix_ms));
-    let cluster = Cluster::start(cluster::Options {
+    let mut cluster = cluster::Options {
         // A manifest names paths on other machines, so all must choose the same.
-        name: spans.then(|| format!("replay-{:08x}", seed as u32)),
-        host_faults: options.chaos_seed.is_some(),
+        name: spans
+            .then(|| format!("replay-{:08x}", seed as u32))
+            .or(options.cluster.name.clone()),
         ..options.cluster.clone()
-    })?;
+    };
+    let draw = |seed| Chaos::draw(seed, cluster.hosts, workload.span_ms() as u64);
+    let chaos = options.chaos_seed.map(draw);
+    if let Some(chaos) = &chaos {
+        chaos.prepare(&mut cluster)?;
+    }
+    let cluster = Cluster::start(cluster)?;
     let sources = Sources {
         root: cluster.source_root(),
         pool: Pool { seed },
@@ -78,7 +86,9 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         .prepare(workload, local.clone())
         .context("cannot write the sources")?;
 
-    let plan = plan(workload, options);
+    let plan = chaos
+        .as_ref()
+        .map_or_else(|| plan(workload, options), |chaos| chaos.plan().clone());
     let now_ms = unix_ms();
     let start_ms = options.start_ms.unwrap_or(now_ms + HEAD_START_MS);
     ensure!(
@@ -91,7 +101,7 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         workload: workload.clone(),
         faulty: options.chaos_seed.is_some() || options.kill_share.is_some(),
         history: Mutex::new(History {
-            patience_ms: HOST_PATIENCE_MS,
+            patience_ms: chaos.as_ref().map_or(HOST_PATIENCE_MS, Chaos::patience_ms),
             ..History::default()
         }),
         complaints: Mutex::default(),
@@ -143,7 +153,7 @@ fn inject(
     let cluster = Cluster::open(cluster.options().name.as_deref().unwrap_or_default())?;
     Ok(std::thread::spawn(move || {
         let record = |fault| context.record([Event::Fault(fault)]);
-        faults::inject(&cluster, &plan, context.start.into_std(), record)
+        chaos::inject(&cluster, &plan, context.start.into_std(), record)
     }))
 }
 

@@ -15,6 +15,7 @@ use super::context::{Clients, Context};
 use super::observe::{self, LinkWatch};
 use super::rendezvous;
 use super::timed::{self, LEAD_MS, Timing};
+use crate::chaos;
 use crate::cluster::Cluster;
 
 /// In a run with faults, one stage in this many is kept, and read again after the last fault.
@@ -100,6 +101,12 @@ impl<'a> Run<'a> {
         report.timeline = link.map(|link| link.finish(&context.workload.stages, failed));
         report.stages = ended.iter().map(|ended| self.result(ended)).collect();
 
+        let admitted = ended
+            .iter()
+            .filter(|e| e.timing.outcome != Outcome::Refused);
+        let held: Vec<usize> = (admitted.map(|ended| ended.number))
+            .filter(|&number| self.check_at_end || self.is_kept(number))
+            .collect();
         let checked = self.checking.block_on(self.check_the_rest(ended))?;
         figures.extend([
             ("checked_bytes", checked.bytes as f64),
@@ -110,6 +117,9 @@ impl<'a> Run<'a> {
                 .into_iter()
                 .map(|(name, value)| (name.into(), value)),
         );
+        if context.faulty && self.machines() == 1 {
+            self.checking.block_on(self.release_the_rest(&held))?;
+        }
         self.meet(1)?;
         if self.machines() > 1 {
             std::thread::sleep(LINGER);
@@ -210,6 +220,15 @@ impl<'a> Run<'a> {
         }
         late = checks.join_all().await.into_iter().fold(late, Checked::add);
         Ok(if self.check_at_end { late } else { total })
+    }
+
+    /// Releases the stages that were kept, and records what hosts go on holding.
+    async fn release_the_rest(&self, held: &[usize]) -> Result<()> {
+        for &number in held {
+            self.checker.release(&self.context, number).await;
+        }
+        self.context.record(chaos::leftovers(self.cluster).await?);
+        Ok(())
     }
 
     /// Returns when a daemon or the fabric has ended unasked, which no later result could excuse.
