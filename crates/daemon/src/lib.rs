@@ -5,6 +5,21 @@
 pub mod config;
 pub mod engine;
 pub mod http;
+mod net;
+mod seal;
 pub mod service;
+mod source;
 
 pub use engine::Engine;
+pub use seal::WIRE_VERSION;
+
+/// Settings for a property test that runs the same cases every time.
+#[cfg(test)]
+fn seeded(cases: u32) -> proptest::test_runner::Config {
+    proptest::test_runner::Config {
+        cases,
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..Default::default()
+    }
+}

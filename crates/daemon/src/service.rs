@@ -3,12 +3,28 @@
 use std::path::Path;
 
 use anyhow::Result;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Engine;
 
 /// Runs the host that `config_path` describes, until the process is told to stop.
 pub fn run(config_path: &Path) -> Result<()> {
+    // Each client connection takes a descriptor.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    );
+    // A daemon that has lost a thread would answer probes and do no work.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
     // One thread serves the API: a thousand daemons may share a machine.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

@@ -1,72 +1,219 @@
-//! Runs one host: its protocol state, socket, store and sources.
-#![allow(unused_variables)]
+//! Runs one host: its protocol state, sockets, store and sources.
 
+pub(crate) mod clock;
+mod driver;
+mod limits;
+mod mail;
+mod node;
 mod snapshot;
+mod sources;
+mod waker;
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, RwLock, mpsc};
+use std::thread::{self, JoinHandle};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use tagflow_protocol::CoflowId;
-use tagflow_protocol::request::{Error, Request, Response};
+use tagflow_protocol::request::{Code, Error, Request, RequestId, Response};
+use tagflow_store::{ReadError, Reader, Span};
+use tokio::sync::oneshot;
 
-use crate::config::{Config, HostList};
+use crate::config::{Config, HostList, PrivateKey};
+use crate::source::Roots;
+use driver::Driver;
+pub(crate) use mail::{Mail, Mailer};
 pub use snapshot::{QueueEntry, SealingCounters, Snapshot, Traffic};
+pub(crate) use waker::Waker;
+
+const RETRY_MS: u64 = 100;
 
 /// A handle on a running host. Cheap to clone, and usable from any thread or async runtime.
 #[derive(Clone)]
-pub struct Engine {}
+pub struct Engine {
+    shared: Arc<Shared>,
+}
+
+/// What the handles and the engine's thread have in common.
+struct Shared {
+    config_path: PathBuf,
+    settings: RwLock<(Arc<Config>, HostList)>,
+    mailer: Mailer,
+    /// `None` while the disk is being recovered.
+    reader: RwLock<Option<Reader>>,
+    next_request: AtomicU64,
+    thread: Mutex<Option<JoinHandle<()>>>,
+}
 
 impl Engine {
     /// Loads the configuration, recovers the disk, binds the socket and starts the host's threads.
     pub fn start(config_path: &Path) -> Result<Self> {
-        todo!()
+        let (config, hosts, key) = load(config_path)?;
+        let listed = hosts.get(config.host).map(|entry| entry.address);
+        let address = config.link.bind.or(listed).with_context(|| {
+            let (host, list) = (config.host, config.hosts_file.display());
+            format!("host {host} is not in the host list {list}")
+        })?;
+        let data = &config.storage.dir;
+        std::fs::create_dir_all(data)
+            .with_context(|| format!("cannot create {}", data.display()))?;
+        let roots = Roots::new(&config.roots, &[config_path, &config.key_file, data])?;
+
+        let (sender, mailbox) = mpsc::channel();
+        let waker = Arc::new(Waker::new()?);
+        let shared = Arc::new(Shared {
+            config_path: config_path.to_owned(),
+            settings: RwLock::new((Arc::new(config), hosts)),
+            mailer: Mailer { sender, waker },
+            reader: RwLock::default(),
+            next_request: AtomicU64::new(0),
+            thread: Mutex::default(),
+        });
+        let run = Driver::start(shared.clone(), mailbox, key, address, Arc::new(roots))?;
+        let thread = thread::Builder::new().name("engine".into()).spawn(run)?;
+        *shared.thread.lock().unwrap() = Some(thread);
+        Ok(Self { shared })
     }
 
     /// The configuration in force, which [`Engine::reload`] may replace.
     pub fn config(&self) -> Arc<Config> {
-        todo!()
+        self.shared.settings.read().unwrap().0.clone()
     }
 
     pub fn hosts(&self) -> HostList {
-        todo!()
+        self.shared.settings.read().unwrap().1.clone()
     }
 
     /// Starts a call at once. Dropping the future abandons it. While the host is stopping or
     /// recovering its disk, the answer is `Unavailable`.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Send + use<> {
-        async { todo!() }
+        let id = self.shared.next_request.fetch_add(1, Ordering::Relaxed);
+        let (caller, answer) = oneshot::channel();
+        self.shared.mailer.send(Mail::Request(id, request, caller));
+        let call = Call(self.clone(), Some(id));
+        async move {
+            let answer = answer.await;
+            let engine = call.end();
+            answer.unwrap_or_else(|_| Response::Error(engine.resting()))
+        }
     }
 
     /// Returns the checked bytes of flows that `Locate` has found. It blocks on the disk.
     /// If they are damaged or gone, the answer is `Unavailable` and a refetch starts: call `Locate`
     /// again, then repeat the read.
-    pub fn read(&self, spans: &[tagflow_store::Span]) -> Result<Vec<bytes::Bytes>, Error> {
-        todo!()
+    pub fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, Error> {
+        let reader = self.shared.reader.read().unwrap().clone();
+        let reader = reader.ok_or_else(|| self.resting())?;
+        reader.read(spans).map_err(|error| {
+            if let ReadError::Damaged { key, .. } = error {
+                tracing::warn!(%error, "fetching a flow again");
+                self.shared.mailer.send(Mail::Damage(key));
+            }
+            self.unavailable(error.to_string())
+        })
     }
 
     /// Looks now for the late sources of a coflow.
     pub fn look_for_sources(&self, coflow: CoflowId) {
-        todo!()
+        self.shared.mailer.send(Mail::LookForSources(coflow));
     }
 
     /// Counters, and up to `limit` coflows of each queue. Fails while the disk is being recovered.
     pub async fn snapshot(&self, limit: usize) -> Result<Snapshot, Error> {
-        todo!()
+        let (caller, answer) = oneshot::channel();
+        self.shared.mailer.send(Mail::Snapshot(limit, caller));
+        answer.await.map_err(|_| self.resting())
     }
 
     /// Reads the configuration and host list again, and applies the hosts, limits and tenants. An
     /// error changes nothing. It blocks on the disk.
     pub fn reload(&self) -> Result<()> {
-        todo!()
+        let (new, hosts, _) = load(&self.shared.config_path)?;
+        let (old, old_hosts) = (self.config(), self.hosts());
+        let own_entry = hosts.get(old.host).zip(old_hosts.get(old.host));
+        for (name, same) in [
+            ("host", new.host == old.host),
+            ("key_file", new.key_file == old.key_file),
+            ("roots", new.roots == old.roots),
+            ("[link]", new.link == old.link),
+            ("[storage]", new.storage == old.storage),
+            ("[api]", new.api == old.api),
+            (
+                "this host's own line of the host list",
+                own_entry.is_none_or(|(a, b)| a == b),
+            ),
+        ] {
+            ensure!(same, "a change to {name} needs a restart");
+        }
+        let (caller, answer) = mpsc::channel();
+        self.shared
+            .mailer
+            .send(Mail::Reload(Arc::new(new), hosts, caller));
+        Ok(answer.recv().map_err(|_| self.resting())??)
     }
 
     pub fn set_draining(&self, draining: bool) {
-        todo!()
+        self.shared.mailer.send(Mail::Drain(draining));
     }
 
-    /// Stops the host, and blocks until its threads have ended.
+    /// Stops the host, and blocks until its disk and socket are free.
     pub fn shutdown(&self) {
-        todo!()
+        self.shared.mailer.send(Mail::Stop);
+        let thread = self.shared.thread.lock().unwrap().take();
+        thread.map(JoinHandle::join);
+        self.shared.reader.write().unwrap().take();
     }
+
+    fn resting(&self) -> Error {
+        self.unavailable("the host is stopping, or recovering its disk".into())
+    }
+
+    fn unavailable(&self, message: String) -> Error {
+        Error {
+            code: Code::Unavailable,
+            message,
+            host: Some(self.config().host),
+            retry_after_ms: Some(RETRY_MS),
+        }
+    }
+}
+
+/// A call in progress, which is abandoned if it is dropped before it ends.
+struct Call(Engine, Option<RequestId>);
+
+impl Call {
+    fn end(mut self) -> Engine {
+        self.1 = None;
+        self.0.clone()
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        if let Some(id) = self.1 {
+            self.0.shared.mailer.send(Mail::Abandon(id));
+        }
+    }
+}
+
+fn load(config_path: &Path) -> Result<(Config, HostList, PrivateKey)> {
+    let config = Config::load(config_path)?;
+    let hosts = HostList::load(&config.hosts_file)?;
+    let key = PrivateKey::load(&config.key_file)?;
+    let (host, list, public) = (config.host, config.hosts_file.display(), key.public());
+    ensure!(
+        hosts.get(host).is_none_or(|entry| entry.key == public),
+        "{list} has another key for host {host} than that of {}, which is {public}",
+        config.key_file.display()
+    );
+    Ok((config, hosts, key))
+}
+
+fn random() -> u64 {
+    let mut bytes = [0; 8];
+    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
+        .expect("the system has a random source");
+    u64::from_le_bytes(bytes)
 }

@@ -1,0 +1,43 @@
+//! The process's monotonic clock, and the wall clock.
+
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
+
+use tagflow_protocol::{MILLISECOND, Nanos};
+
+/// Time since the first call.
+pub fn now() -> Nanos {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    START.elapsed().as_nanos() as Nanos
+}
+
+/// The wall clock. In a fault test, which makes `faults/` in the data directory before the daemon
+/// starts, it is shifted by the milliseconds in `faults/clock-offset`.
+pub struct WallClock {
+    offset_file: Option<PathBuf>,
+    offset_ms: i64,
+    next_read: Nanos,
+}
+
+impl WallClock {
+    pub fn new(data_dir: &Path) -> Self {
+        let faults = data_dir.join("faults");
+        Self {
+            offset_file: faults.is_dir().then(|| faults.join("clock-offset")),
+            offset_ms: 0,
+            next_read: 0,
+        }
+    }
+
+    pub fn unix_nanos(&mut self, now: Nanos) -> u64 {
+        if let Some(file) = self.offset_file.as_ref().filter(|_| now >= self.next_read) {
+            let text = std::fs::read_to_string(file).unwrap_or_default();
+            self.offset_ms = text.trim().parse().unwrap_or(0);
+            self.next_read = now + 100 * MILLISECOND;
+        }
+        let real = SystemTime::now().duration_since(UNIX_EPOCH);
+        let offset = self.offset_ms.saturating_mul(MILLISECOND as i64);
+        (real.unwrap_or_default().as_nanos() as u64).saturating_add_signed(offset)
+    }
+}

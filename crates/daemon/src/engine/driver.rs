@@ -1,0 +1,377 @@
+//! The engine's thread. It alone touches the protocol's state, and it waits for no disk.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver as Mailbox, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tagflow_protocol::io::{Burst, Transmit};
+use tagflow_protocol::request::Error;
+use tagflow_protocol::transport::{self, Queued};
+use tagflow_protocol::{HostId, Nanos};
+
+use super::clock::{self, WallClock};
+use super::limits::Limits;
+use super::node::Node;
+use super::{Mail, QueueEntry, Shared, Snapshot, random};
+use crate::config::{Config, HostList, Link, PrivateKey};
+use crate::net::{Intake, Job, Lanes, Receiver, Route, Sockets};
+use crate::seal::{Inbound, Item, Peers, Ready, Settings};
+use crate::source::Roots;
+
+/// Up to this rate one lane sends, and the engine receives for itself.
+const GBPS_PER_LANE: f64 = 10.0;
+/// The most work of each kind in one turn, so that no kind starves the others.
+const MAIL_PER_TURN: usize = 256;
+const BATCHES_PER_TURN: usize = 16;
+/// The pauses between attempts to recover a failed disk.
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
+pub struct Driver {
+    shared: Arc<Shared>,
+    mailbox: Mailbox<Mail>,
+    host: HostId,
+    relay: Option<SocketAddr>,
+    transport: transport::Config,
+    wall: WallClock,
+    roots: Arc<Roots>,
+    sockets: Arc<Sockets>,
+    peers: Peers,
+    lanes: Lanes,
+    limits: Limits,
+    disk_failures: u64,
+}
+
+/// Why a boot ended.
+enum End {
+    Stopped,
+    DiskFailed(tagflow_store::Error),
+}
+
+fn lanes_for(link: &Link) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    match link.lanes {
+        0 => ((link.gbps / GBPS_PER_LANE).ceil() as usize).clamp(1, cores.div_ceil(2)),
+        lanes => lanes,
+    }
+}
+
+impl Driver {
+    /// Starts everything but the engine's own thread, and returns what that should run.
+    pub fn start(
+        shared: Arc<Shared>,
+        mailbox: Mailbox<Mail>,
+        key: PrivateKey,
+        address: SocketAddr,
+        roots: Arc<Roots>,
+    ) -> Result<impl FnOnce() + Send + 'static> {
+        let (config, hosts) = shared.settings.read().unwrap().clone();
+        let (link, rate) = (&config.link, config.link.bytes_per_s());
+        let sockets = Arc::new(Sockets::bind(address, link)?);
+        let mut transport = transport::Config::new(link.policy, rate, link.datagram_bytes);
+        transport.receive_buffer_bytes = sockets.receive_buffer_bytes() as u64;
+        if link.relay.is_none() {
+            transport.framing_bytes = Sockets::framing_bytes(address);
+        }
+        let mut wall = WallClock::new(&config.storage.dir);
+        let node = Node::boot(&shared, &roots, &transport, &mut wall)?;
+
+        let settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
+        let peers = Peers::new(settings, key, hosts, random() as u32);
+        let (lanes, receiver) = (
+            lanes_for(link),
+            Receiver::new(sockets.clone(), peers.unsealer()),
+        );
+        let intake = match lanes {
+            1 => Intake::inline(receiver),
+            _ => Intake::threaded(receiver, shared.mailer.waker.clone())?,
+        };
+        let driver = Self {
+            lanes: Lanes::start(lanes, &sockets, &roots, &shared.mailer)?,
+            limits: Limits::new(&config),
+            host: config.host,
+            relay: link.relay,
+            disk_failures: 0,
+            shared,
+            mailbox,
+            transport,
+            wall,
+            roots,
+            sockets,
+            peers,
+        };
+        for limit in driver.limits_met(&node) {
+            tracing::warn!("{limit}");
+        }
+        tracing::info!(host = config.host, %address, policy = %link.policy, gbps = link.gbps, lanes, "started");
+        Ok(move || driver.run(node, intake))
+    }
+
+    fn run(mut self, mut node: Node, mut intake: Intake) {
+        // By default the kernel may end each sleep 50 us late.
+        let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
+        while let End::DiskFailed(error) = self.serve(&mut node, &mut intake) {
+            tracing::error!(%error, "the disk failed; recovering it");
+            self.disk_failures += 1;
+            self.shared.reader.write().unwrap().take();
+            drop(node);
+            match self.reboot() {
+                Some(booted) => node = booted,
+                None => return,
+            }
+        }
+        node.perform_outputs();
+        node.store.commit();
+    }
+
+    /// Boots again as soon as the disk allows, refusing calls meanwhile. `None` is an order to stop.
+    fn reboot(&mut self) -> Option<Node> {
+        let (mut pause, mut draining) = (FIRST_PAUSE, None);
+        loop {
+            let until = Instant::now() + pause;
+            while let Some(left) = until.checked_duration_since(Instant::now()) {
+                match self.mailbox.recv_timeout(left) {
+                    Ok(Mail::Stop) | Err(RecvTimeoutError::Disconnected) => return None,
+                    Ok(Mail::Drain(wanted)) => draining = Some(wanted),
+                    Ok(_) | Err(RecvTimeoutError::Timeout) => {}
+                }
+            }
+            match Node::boot(&self.shared, &self.roots, &self.transport, &mut self.wall) {
+                Ok(mut node) => {
+                    draining.inspect(|&wanted| node.host.set_draining(wanted));
+                    return Some(node);
+                }
+                Err(error) => tracing::error!("cannot recover the disk: {error:#}"),
+            }
+            pause = (2 * pause).min(LONGEST_PAUSE);
+        }
+    }
+
+    fn serve(&mut self, node: &mut Node, intake: &mut Intake) -> End {
+        let mut readable = true;
+        loop {
+            let mut now = clock::now();
+            node.host.handle_wall_clock(now, self.wall.unix_nanos(now));
+            if let Err(error) = node.poll_store(now) {
+                return End::DiskFailed(error);
+            }
+            let mut mail = 0;
+            while mail < MAIL_PER_TURN
+                && let Ok(next) = self.mailbox.try_recv()
+            {
+                mail += 1;
+                if let Mail::Stop = next {
+                    return End::Stopped;
+                }
+                self.handle_mail(now, node, next);
+            }
+            // What has arrived is taken before timers fire, or a late wake-up would look like loss.
+            for _ in 0..BATCHES_PER_TURN {
+                if !readable {
+                    break;
+                }
+                now = clock::now();
+                readable = intake.take(|batch| self.handle_batch(now, node, batch));
+                if readable {
+                    self.flush(now, node);
+                }
+            }
+            self.peers.handle_timeout(now);
+            if node.host.next_deadline().is_some_and(|due| due <= now) {
+                node.host.handle_timeout(now);
+            }
+            self.flush(clock::now(), node);
+            node.store.commit();
+
+            let deadlines = [node.host.next_deadline(), self.peers.next_deadline()];
+            let deadline = deadlines.into_iter().flatten().min();
+            let timeout = deadline.map(|due| due.saturating_sub(clock::now()));
+            readable = readable
+                || mail == MAIL_PER_TURN
+                || timeout == Some(0)
+                || self
+                    .shared
+                    .mailer
+                    .waker
+                    .sleep(intake.watched(), timeout)
+                    .readable;
+        }
+    }
+
+    fn handle_mail(&mut self, now: Nanos, node: &mut Node, mail: Mail) {
+        match mail {
+            Mail::Request(id, request, caller) => {
+                node.calls.insert(id, caller);
+                node.host.handle_request(now, id, request);
+            }
+            Mail::Abandon(id) => {
+                if node.calls.remove(&id).is_some() {
+                    node.host.abandon_request(id);
+                }
+            }
+            Mail::Damage(key) => node.host.handle_damage(now, key),
+            Mail::LookForSources(coflow) => {
+                let host = &node.host;
+                node.sources
+                    .look(|ticket| host.coflow_of(ticket) == Some(coflow));
+            }
+            Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, node, limit))),
+            Mail::Reload(config, hosts, caller) => {
+                drop(caller.send(self.reload(now, node, config, hosts)))
+            }
+            Mail::Drain(draining) => node.host.set_draining(draining),
+            Mail::Source {
+                boot,
+                token,
+                result,
+            } if boot == node.boot => {
+                if let Some(mut result) = node.sources.settle(token, result) {
+                    if let Err(error) = &mut result {
+                        error.host = Some(self.host);
+                        tracing::info!(%error, "cannot use a source");
+                    }
+                    node.host.handle_source(now, token, result);
+                }
+            }
+            Mail::LocalData {
+                boot,
+                header,
+                bytes,
+            } if boot == node.boot => {
+                node.handle_data(now, self.host, header, &bytes);
+            }
+            Mail::Source { .. } | Mail::LocalData { .. } | Mail::Stop => {}
+        }
+    }
+
+    fn reload(
+        &mut self,
+        now: Nanos,
+        node: &mut Node,
+        config: Arc<Config>,
+        hosts: HostList,
+    ) -> Result<(), Error> {
+        if hosts.ids() != self.peers.hosts().ids() {
+            node.host.set_hosts(now, hosts.ids());
+        }
+        node.host.set_limits(config.control());
+        self.peers.set_hosts(hosts.clone());
+        tracing::info!(hosts = hosts.entries().len(), "reloaded");
+        *self.shared.settings.write().unwrap() = (config, hosts);
+        Ok(())
+    }
+
+    fn handle_batch(&mut self, now: Nanos, node: &mut Node, batch: &mut Inbound) {
+        for item in batch.items.drain(..) {
+            match item {
+                Item::Data {
+                    from,
+                    header,
+                    bytes,
+                } => {
+                    node.handle_data(now, from, header, &batch.plain[bytes]);
+                }
+                Item::Message { from, bytes } => {
+                    node.host.handle_datagram(now, from, &batch.plain[bytes]);
+                }
+                Item::Signal(signal) => self.peers.handle(now, signal),
+                Item::WrongVersion { from, version } => {
+                    self.limits.wrong_version(now, from, version)
+                }
+            }
+        }
+    }
+
+    /// Sends and does everything that the protocol has ready.
+    fn flush(&mut self, now: Nanos, node: &mut Node) {
+        loop {
+            while let Some(transmit) = node.host.poll_transmit(now) {
+                match transmit {
+                    Transmit::Datagram { to, bytes } if to == self.host => {
+                        node.host.handle_datagram(now, to, &bytes);
+                    }
+                    Transmit::Data(burst) if burst.to == self.host => {
+                        self.dispatch(node, burst, Route::Local);
+                    }
+                    Transmit::Datagram { to, .. } | Transmit::Data(Burst { to, .. }) => {
+                        self.peers.send(now, to, transmit);
+                        self.send_sealed(node);
+                    }
+                }
+            }
+            if !node.perform_outputs() {
+                break;
+            }
+        }
+        self.send_sealed(node);
+        self.lanes.flush();
+        node.sources.flush();
+    }
+
+    fn send_sealed(&mut self, node: &Node) {
+        while let Some(ready) = self.peers.poll() {
+            let address = |to| {
+                self.relay
+                    .or_else(|| Some(self.peers.hosts().get(to)?.address))
+            };
+            match ready {
+                Ready::Datagram(to, bytes) => {
+                    if let Some(address) = address(to) {
+                        self.sockets.send_message(address, &bytes);
+                    }
+                }
+                Ready::Burst(burst, session) => {
+                    if let Some(address) = address(burst.to) {
+                        self.dispatch(node, burst, Route::Peer(address, session));
+                    }
+                }
+            }
+        }
+    }
+
+    fn dispatch(&mut self, node: &Node, burst: Burst, route: Route) {
+        if let Some(source) = node.sources.get(burst.source.token) {
+            self.lanes.push(Job {
+                burst,
+                source: source.clone(),
+                route,
+                boot: node.boot,
+            });
+        }
+    }
+
+    fn limits_met(&self, node: &Node) -> Vec<String> {
+        let path = self.peers.narrowest_path();
+        self.limits.met(&self.sockets, &node.store.stats(), path)
+    }
+
+    fn snapshot(&self, now: Nanos, node: &Node, limit: usize) -> Snapshot {
+        let transport = node.host.transport();
+        let entry = |queued: Queued| QueueEntry {
+            coflow: node.host.coflow_of(queued.ticket),
+            waited: Duration::from_nanos(now.saturating_sub(queued.last_served)),
+            queued,
+        };
+        let (sent, received) = self.sockets.traffic();
+        let mut sealing = self.peers.counters();
+        sealing.wrong_version = self.limits.wrong_versions;
+        Snapshot {
+            uptime: Duration::from_nanos(now),
+            transport: transport.counters(),
+            control: node.host.stats(),
+            store: node.store.stats(),
+            uplink: transport.uplink(limit).into_iter().map(entry).collect(),
+            downlink: transport.downlink(limit).into_iter().map(entry).collect(),
+            disk_bound: transport.disk_bound(),
+            disk_free_bytes: node.store.free_bytes(),
+            disk_failures: self.disk_failures,
+            sent,
+            received,
+            sealing,
+            limits_met: self.limits_met(node),
+        }
+    }
+}

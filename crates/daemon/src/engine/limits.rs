@@ -1,0 +1,89 @@
+//! Says which limits of the machine, its network or its peers are costing speed or service.
+
+use tagflow_protocol::{HostId, Nanos, SECOND};
+
+use crate::WIRE_VERSION;
+use crate::config::Config;
+use crate::net::Sockets;
+
+/// Anyone can send a datagram, so what they cause is logged at most this often.
+const LOG_INTERVAL: Nanos = 10 * SECOND;
+
+pub struct Limits {
+    /// A receive buffer that holds a millisecond of the link.
+    buffer_needed: usize,
+    buffer_asked: usize,
+    wants_offload: bool,
+    wants_direct_io: bool,
+    pub wrong_versions: u64,
+    last_wrong_version: Option<(Nanos, String)>,
+}
+
+impl Limits {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            buffer_needed: config.link.bytes_per_s() as usize / 1_000,
+            buffer_asked: config.link.socket_buffer_bytes,
+            wants_offload: config.link.offload,
+            wants_direct_io: config.storage.direct_io,
+            wrong_versions: 0,
+            last_wrong_version: None,
+        }
+    }
+
+    pub fn wrong_version(&mut self, now: Nanos, from: HostId, version: u8) {
+        self.wrong_versions += 1;
+        let last = self.last_wrong_version.as_ref();
+        if last.is_none_or(|(at, _)| now >= at + LOG_INTERVAL) {
+            let message = format!(
+                "refused a datagram that names host {from} and wire version {version}: this \
+                 daemon speaks only version {WIRE_VERSION}"
+            );
+            tracing::warn!("{message}");
+            self.last_wrong_version = Some((now, message));
+        }
+    }
+
+    pub fn met(
+        &self,
+        sockets: &Sockets,
+        store: &tagflow_store::Stats,
+        narrowest_path: Option<(usize, HostId)>,
+    ) -> Vec<String> {
+        let mut met = Vec::new();
+        let (granted, needed) = (sockets.receive_buffer_bytes(), self.buffer_needed);
+        if granted < needed {
+            let setting = match granted < self.buffer_asked {
+                true => "net.core.rmem_max and net.core.wmem_max",
+                false => "link.socket_buffer_bytes",
+            };
+            met.push(format!(
+                "the socket's receive buffer of {granted} bytes limits credit: raise {setting} to \
+                 at least {needed}"
+            ));
+        }
+        if !sockets.has_offload() {
+            met.push(
+                match self.wants_offload {
+                    true => {
+                        "the kernel or the network device has no UDP segmentation offload (GSO), \
+                         so each datagram costs a system call"
+                    }
+                    false => "link.offload is off, so each datagram costs a system call",
+                }
+                .to_owned(),
+            );
+        }
+        if self.wants_direct_io && !store.direct_io {
+            met.push("saved bytes go through the page cache: storage.dir has no O_DIRECT".into());
+        }
+        met.extend(narrowest_path.map(|(bytes, host)| {
+            format!(
+                "the path to host {host} has a smaller MTU than link.datagram_bytes needs, so its \
+                 datagrams are cut to {bytes} bytes"
+            )
+        }));
+        met.extend(self.last_wrong_version.iter().map(|last| last.1.clone()));
+        met
+    }
+}

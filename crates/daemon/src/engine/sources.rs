@@ -1,0 +1,94 @@
+//! The sources that the protocol has asked for, by its tokens.
+
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use tagflow_protocol::Ticket;
+use tagflow_protocol::io::SourceInfo;
+use tagflow_protocol::request::Error;
+
+use crate::source::{Opened, Opener, Wanted};
+
+enum State {
+    Opening(Ticket),
+    Open(Arc<Opened>),
+}
+
+pub struct Sources {
+    opener: Opener,
+    states: FxHashMap<u64, State>,
+    /// The late sources that have not appeared.
+    awaited: FxHashMap<Ticket, FxHashSet<u64>>,
+}
+
+impl Sources {
+    pub fn new(opener: Opener) -> Self {
+        Self {
+            opener,
+            states: FxHashMap::default(),
+            awaited: FxHashMap::default(),
+        }
+    }
+
+    pub fn get(&self, token: u64) -> Option<&Arc<Opened>> {
+        match self.states.get(&token)? {
+            State::Open(opened) => Some(opened),
+            State::Opening(_) => None,
+        }
+    }
+
+    pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
+        self.close(wanted.token);
+        self.states.insert(wanted.token, State::Opening(ticket));
+        if wanted.late {
+            self.awaited.entry(ticket).or_default().insert(wanted.token);
+        }
+        self.opener.open(wanted);
+    }
+
+    pub fn close(&mut self, token: u64) {
+        if let Some(State::Opening(_)) = self.remove(token) {
+            self.opener.forget(token);
+        }
+        if self.states.is_empty() {
+            self.states.shrink_to(64);
+        }
+    }
+
+    fn remove(&mut self, token: u64) -> Option<State> {
+        let state = self.states.remove(&token)?;
+        if let State::Opening(ticket) = &state
+            && let Some(tokens) = self.awaited.get_mut(ticket)
+            && tokens.remove(&token)
+            && tokens.is_empty()
+        {
+            self.awaited.remove(ticket);
+        }
+        Some(state)
+    }
+
+    /// Takes a thread's report. Returns what to tell the protocol, if it still has the token.
+    pub fn settle(
+        &mut self,
+        token: u64,
+        result: Result<Opened, Error>,
+    ) -> Option<Result<SourceInfo, Error>> {
+        self.remove(token)?;
+        Some(result.map(|opened| {
+            let info = opened.info();
+            self.states.insert(token, State::Open(Arc::new(opened)));
+            info
+        }))
+    }
+
+    /// Looks now for the late sources of the coflows that `chosen` accepts.
+    pub fn look(&mut self, chosen: impl Fn(Ticket) -> bool) {
+        for (_, tokens) in self.awaited.iter().filter(|(ticket, _)| chosen(**ticket)) {
+            tokens.iter().for_each(|&token| self.opener.look(token));
+        }
+    }
+
+    pub fn flush(&mut self) {
+        self.opener.flush();
+    }
+}

@@ -1,0 +1,100 @@
+//! The cleartext header of every datagram.
+//!
+//! | Bytes | Field, little-endian |
+//! |---|---|
+//! | 0-1, 2-3 | source and destination host |
+//! | 4 | wire version |
+//! | 5 | [`Kind`] |
+//! | 6-9 | the destination's number for the session |
+//! | 10-15 | the datagram's number in the session, which is the nonce |
+//!
+//! The first five bytes keep their meaning in every version.
+
+use tagflow_protocol::HostId;
+use tagflow_protocol::io::ENVELOPE_BYTES;
+use tagflow_protocol::transport::DataHeader;
+
+pub const WIRE_VERSION: u8 = 1;
+pub const HEADER_BYTES: usize = 16;
+pub const TAG_BYTES: usize = 16;
+/// What a data datagram holds besides flow bytes.
+pub const DATA_OVERHEAD: usize = ENVELOPE_BYTES + DataHeader::BYTES;
+const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// The two messages of the handshake. All other kinds are sealed.
+    Hello = 1,
+    Welcome,
+    /// Flow bytes, then their `DataHeader`. With the header last, adjacent datagrams decrypt into
+    /// one run of flow bytes.
+    Data,
+    /// One of the protocol's datagrams.
+    Message,
+    /// Ignored. It confirms a session, or tries a datagram size.
+    Padding,
+    /// Asks for the size of the largest datagram received since the last `Ask`.
+    Ask,
+    Largest,
+}
+
+impl Kind {
+    const ALL: [Self; 7] = [
+        Self::Hello,
+        Self::Welcome,
+        Self::Data,
+        Self::Message,
+        Self::Padding,
+        Self::Ask,
+        Self::Largest,
+    ];
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub from: HostId,
+    pub to: HostId,
+    pub kind: Kind,
+    pub session: u32,
+    pub counter: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unreadable {
+    Malformed,
+    Version { from: HostId, version: u8 },
+}
+
+impl Header {
+    pub fn encode(&self) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        bytes[0..2].copy_from_slice(&self.from.to_le_bytes());
+        bytes[2..4].copy_from_slice(&self.to.to_le_bytes());
+        bytes[4] = WIRE_VERSION;
+        bytes[5] = self.kind as u8;
+        bytes[6..10].copy_from_slice(&self.session.to_le_bytes());
+        bytes[10..].copy_from_slice(&self.counter.to_le_bytes()[..6]);
+        bytes
+    }
+
+    pub fn decode(datagram: &[u8]) -> Result<Self, Unreadable> {
+        let &[a, b, c, d, version, ..] = datagram else {
+            return Err(Unreadable::Malformed);
+        };
+        let (from, to) = (u16::from_le_bytes([a, b]), u16::from_le_bytes([c, d]));
+        if version != WIRE_VERSION {
+            return Err(Unreadable::Version { from, version });
+        }
+        let head = datagram.first_chunk();
+        let head = head.filter(|_| datagram.len() >= ENVELOPE_BYTES);
+        let bits = u128::from_le_bytes(*head.ok_or(Unreadable::Malformed)?);
+        let kind = Kind::ALL.into_iter().find(|&k| k as u8 == datagram[5]);
+        Ok(Self {
+            from,
+            to,
+            kind: kind.ok_or(Unreadable::Malformed)?,
+            session: (bits >> 48) as u32,
+            counter: (bits >> 80) as u64,
+        })
+    }
+}

@@ -1,0 +1,17 @@
+//! Authenticates and encrypts datagrams between hosts. It opens no socket and reads no clock.
+//! `docs/security.md` describes the design.
+
+mod envelope;
+mod handshake;
+mod inbound;
+mod path;
+mod peers;
+mod replay;
+mod session;
+#[cfg(test)]
+mod tests;
+
+pub use envelope::{DATA_OVERHEAD, WIRE_VERSION};
+pub use inbound::{Inbound, Item, Unsealer};
+pub use peers::{Peers, Ready, Settings};
+pub use session::Session;

@@ -1,0 +1,74 @@
+//! Finds the datagram size that the path to a peer carries.
+//!
+//! A switch with a small MTU drops large datagrams in silence. Probing every peer up front would
+//! cost a full datagram for each, so the data is the probe: a sender only asks what arrived.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
+
+use super::Session;
+use crate::config::MIN_DATAGRAM_BYTES;
+
+/// The sizes to fall back on: those of MTUs of 9000 (IPv6), 1500 (IPv4, IPv6), a tunnel's 1400,
+/// and any path.
+const STEPS: [usize; 5] = [8_952, 1_472, 1_452, 1_352, MIN_DATAGRAM_BYTES as usize];
+const ASK_INTERVAL: Nanos = 10 * MILLISECOND;
+/// How long a good answer is trusted, since routes change.
+const TRUST: Nanos = 10 * SECOND;
+/// Large datagrams that must be lost in a row, while small ones pass, before the size is lowered.
+const STRIKES: u8 = 6;
+
+#[derive(Default)]
+pub struct PathCheck {
+    /// The size that was sent, and has not been seen to arrive. 0 if there is none.
+    unproven: usize,
+    next_ask: Nanos,
+    strikes: u8,
+}
+
+impl PathCheck {
+    /// Notes that a datagram of `size` is being sent. Returns whether to ask the peer now.
+    pub fn sending(&mut self, now: Nanos, size: usize) -> bool {
+        if size <= MIN_DATAGRAM_BYTES as usize || now < self.next_ask {
+            return false;
+        }
+        let ask = self.unproven > 0;
+        self.unproven = self.unproven.max(size);
+        self.next_ask = now + ASK_INTERVAL;
+        ask
+    }
+
+    /// Takes the peer's answer. Returns a size to try before asking again, if one is in doubt.
+    pub fn answered(&mut self, now: Nanos, session: &Session, largest: usize) -> Option<usize> {
+        if self.unproven == 0 {
+            return None;
+        }
+        self.unproven = self.unproven.min(session.datagram_bytes());
+        if largest >= self.unproven || self.unproven <= MIN_DATAGRAM_BYTES as usize {
+            let full = self.unproven == session.datagram_bytes();
+            *self = Self::default();
+            // A short burst proves nothing about a full datagram.
+            self.next_ask = now + if full { TRUST } else { TRUST / 20 };
+            return None;
+        }
+        self.strikes += 1;
+        if self.strikes > STRIKES {
+            self.strikes = 0;
+            session.shrink_below(self.unproven);
+            self.unproven = session.datagram_bytes();
+        }
+        // Answers now drive the check, so data need not start a second chain of questions.
+        self.next_ask = now + 10 * ASK_INTERVAL;
+        Some(self.unproven)
+    }
+}
+
+impl Session {
+    /// Stops using datagrams of `size` or more. Returns false if there is no smaller size.
+    pub fn shrink_below(&self, size: usize) -> bool {
+        let step = STEPS.into_iter().find(|&step| step < size);
+        step.map(|step| self.datagram_bytes.fetch_min(step, Relaxed))
+            .is_some()
+    }
+}

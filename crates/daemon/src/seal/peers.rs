@@ -1,0 +1,375 @@
+//! Which keys to use with each peer, and when to agree on new ones.
+//!
+//! A handshake has no timer. The protocol repeats whatever gets no answer, and each repeat also
+//! repeats the `Hello` that it waits behind.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rustc_hash::FxHashMap;
+use tagflow_protocol::io::{Burst, ENVELOPE_BYTES, Transmit};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
+
+use super::envelope::{DATA_OVERHEAD, Kind};
+use super::handshake::{Identity, Initiation, Message};
+use super::inbound::{Directory, Signal, Unsealer};
+use super::path::PathCheck;
+use super::session::Session;
+use crate::config::{HostList, PrivateKey};
+use crate::engine::SealingCounters;
+
+/// A key is replaced after this much use or time, and is never used twice as much.
+const ROTATE_BYTES: u64 = 1 << 37;
+const ROTATE_AGE: Nanos = 3_600 * SECOND;
+/// A peer that has been sent nothing for this long is forgotten.
+const IDLE: Nanos = 600 * SECOND;
+const HELLO_INTERVAL: Nanos = 5 * MILLISECOND;
+/// Datagrams under lost keys are still on their way for a while after new ones are agreed.
+const SETTLE: Nanos = 100 * MILLISECOND;
+/// Sessions kept for each peer: in use or just replaced, and offered but not confirmed.
+const MAX_SESSIONS: usize = 3;
+const MAX_OFFERS: usize = 2;
+/// What may wait for a handshake: for one peer, for all of them, and for how long.
+const MAX_HELD: usize = 256;
+const MAX_HELD_IN_ALL: usize = 32_768;
+const HOLD: Nanos = 2 * SECOND;
+/// The most handshakes a second that unauthenticated datagrams can make this host compute.
+const HANDSHAKES_PER_S: u32 = 4_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub host: HostId,
+    pub datagram_bytes: usize,
+    pub rotate_datagrams: u64,
+    /// How many datagrams may overtake one that is still accepted.
+    pub replay_span: usize,
+}
+
+impl Settings {
+    pub fn new(host: HostId, datagram_bytes: usize, link_bytes_per_s: u64) -> Self {
+        let datagrams_in_20_ms = link_bytes_per_s as usize / 50 / datagram_bytes;
+        Self {
+            host,
+            datagram_bytes,
+            rotate_datagrams: ROTATE_BYTES / datagram_bytes as u64,
+            replay_span: datagrams_in_20_ms.clamp(448, 8_128),
+        }
+    }
+}
+
+/// Something that can now be sent.
+pub enum Ready {
+    Datagram(HostId, Vec<u8>),
+    Burst(Burst, Arc<Session>),
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Oldest first. The last one seals, and all of them open.
+    sessions: Vec<Arc<Session>>,
+    agreed_at: Nanos,
+    offers: Vec<Offer>,
+    initiation: Option<Box<Initiation>>,
+    next_hello: Nanos,
+    held: VecDeque<(Nanos, Transmit)>,
+    used_at: Nanos,
+    path: PathCheck,
+}
+
+/// A session from a `Hello`, which may have been a replay.
+struct Offer {
+    session: Arc<Session>,
+    hello: Message,
+    welcome: Message,
+}
+
+pub struct Peers {
+    settings: Settings,
+    identity: Identity,
+    hosts: HostList,
+    peers: FxHashMap<HostId, Peer>,
+    directory: Directory,
+    next_id: u32,
+    ready: VecDeque<Ready>,
+    held: usize,
+    /// A second of the clock, and the handshakes that peers caused in it.
+    budget: (u64, u32),
+    next_sweep: Nanos,
+    counters: SealingCounters,
+}
+
+impl Peers {
+    /// `seed` is random, so that session numbers from before a restart are not reused.
+    pub fn new(settings: Settings, key: PrivateKey, hosts: HostList, seed: u32) -> Self {
+        let host = settings.host;
+        Self {
+            settings,
+            identity: Identity { host, key },
+            hosts,
+            peers: FxHashMap::default(),
+            directory: Directory::default(),
+            next_id: seed,
+            ready: VecDeque::new(),
+            held: 0,
+            budget: (0, 0),
+            next_sweep: 0,
+            counters: SealingCounters::default(),
+        }
+    }
+
+    pub fn unsealer(&self) -> Unsealer {
+        Unsealer {
+            host: self.settings.host,
+            directory: self.directory.clone(),
+        }
+    }
+
+    pub fn hosts(&self) -> &HostList {
+        &self.hosts
+    }
+
+    /// Takes up a new host list. A host that left it, or has a new key, loses its sessions.
+    pub fn set_hosts(&mut self, hosts: HostList) {
+        let old = std::mem::replace(&mut self.hosts, hosts.clone());
+        self.retain(|host, _| old.get(host) == hosts.get(host));
+    }
+
+    pub fn counters(&self) -> SealingCounters {
+        let known = self.peers.values().filter(|p| !p.sessions.is_empty());
+        SealingCounters {
+            peers: known.count() as u64,
+            ..self.counters
+        }
+    }
+
+    /// The peer with the smallest datagrams, and their size, if that is less than configured.
+    pub fn narrowest_path(&self) -> Option<(usize, HostId)> {
+        let sessions = self.peers.values().filter_map(|peer| peer.sessions.last());
+        let narrowest = sessions.map(|s| (s.datagram_bytes(), s.peer)).min();
+        narrowest.filter(|&(size, _)| size < self.settings.datagram_bytes)
+    }
+
+    pub fn poll(&mut self) -> Option<Ready> {
+        self.ready.pop_front()
+    }
+
+    pub fn next_deadline(&self) -> Option<Nanos> {
+        (!self.peers.is_empty()).then_some(self.next_sweep)
+    }
+
+    pub fn handle_timeout(&mut self, now: Nanos) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + IDLE / 10;
+            self.retain(|_, peer| {
+                let patience = if peer.sessions.is_empty() { HOLD } else { IDLE };
+                now < peer.used_at + patience
+            });
+        }
+    }
+
+    fn retain(&mut self, keep: impl Fn(HostId, &Peer) -> bool) {
+        self.peers.retain(|&host, peer| keep(host, peer));
+        self.held = self.peers.values().map(|peer| peer.held.len()).sum();
+        let mut directory = self.directory.write().unwrap();
+        directory.retain(|_, session| self.peers.contains_key(&session.peer));
+    }
+
+    /// Seals `transmit` for `to`, or holds it until there are keys.
+    pub fn send(&mut self, now: Nanos, to: HostId, transmit: Transmit) {
+        if !self.peers.contains_key(&to) && self.hosts.get(to).is_none() {
+            return;
+        }
+        let peer = self.peers.entry(to).or_default();
+        peer.used_at = now;
+        let Some(session) = peer.sessions.last().cloned() else {
+            let full = peer.held.len() >= MAX_HELD || self.held >= MAX_HELD_IN_ALL;
+            if !full || peer.held.pop_front().is_none() {
+                self.held += 1;
+            }
+            peer.held.push_back((now, transmit));
+            return self.greet(now, to);
+        };
+        let worn = session.datagrams_sealed() >= self.settings.rotate_datagrams
+            || now >= peer.agreed_at + ROTATE_AGE;
+        match transmit {
+            Transmit::Datagram { bytes, .. } => self.seal(&session, Kind::Message, &bytes),
+            Transmit::Data(burst) => {
+                let size = burst.length as usize + DATA_OVERHEAD;
+                if peer.path.sending(now, size.min(session.datagram_bytes())) {
+                    self.seal(&session, Kind::Ask, &[]);
+                }
+                self.ready.push_back(Ready::Burst(burst, session));
+            }
+        }
+        if worn {
+            self.greet(now, to);
+        }
+    }
+
+    fn seal(&mut self, session: &Session, kind: Kind, body: &[u8]) {
+        let sealed = session.seal(kind, body);
+        let ready = sealed.map(|bytes| Ready::Datagram(session.peer, bytes));
+        self.ready.extend(ready);
+    }
+
+    pub fn handle(&mut self, now: Nanos, signal: Signal) {
+        match signal {
+            Signal::Handshake(header, message) => {
+                let accepted = match header.kind {
+                    Kind::Hello => self.handle_hello(now, header.from, message),
+                    _ => self.handle_welcome(now, header.from, header.session, &message),
+                };
+                self.counters.rejected += u64::from(accepted.is_none());
+            }
+            Signal::Confirmed(session) => self.handle_confirmed(now, session),
+            Signal::UnknownSession(from) => {
+                self.counters.rejected += 1;
+                let calm = self.peers.get(&from).is_none_or(|peer| {
+                    let settled = peer.sessions.is_empty() || now >= peer.agreed_at + SETTLE;
+                    settled && now >= peer.next_hello
+                });
+                if calm && self.spend_budget(now) {
+                    self.greet(now, from);
+                }
+            }
+            Signal::Ask(session) => {
+                let largest = session.largest_received.swap(0, Relaxed) as u16;
+                self.seal(&session, Kind::Largest, &largest.to_le_bytes());
+            }
+            Signal::Largest(from, largest) => {
+                if let Some(peer) = self.peers.get_mut(&from)
+                    && let Some(session) = peer.sessions.last().cloned()
+                    && let Some(size) = peer.path.answered(now, &session, largest)
+                {
+                    self.seal(&session, Kind::Padding, &vec![0; size - ENVELOPE_BYTES]);
+                    self.seal(&session, Kind::Ask, &[]);
+                }
+            }
+            Signal::Refused { replayed: true } => self.counters.replayed += 1,
+            Signal::Refused { replayed: false } => self.counters.rejected += 1,
+        }
+    }
+
+    fn spend_budget(&mut self, now: Nanos) -> bool {
+        if self.budget.0 != now / SECOND {
+            self.budget = (now / SECOND, 0);
+        }
+        self.budget.1 = self.budget.1.saturating_add(1);
+        self.budget.1 <= HANDSHAKES_PER_S
+    }
+
+    fn fresh_id(&mut self) -> u32 {
+        let directory = self.directory.read().unwrap();
+        loop {
+            self.next_id = self.next_id.wrapping_add(1);
+            if !directory.contains_key(&self.next_id) {
+                return self.next_id;
+            }
+        }
+    }
+
+    /// Starts a handshake, or repeats its `Hello`.
+    fn greet(&mut self, now: Nanos, to: HostId) {
+        let Some(entry) = self.hosts.get(to).copied() else {
+            return;
+        };
+        let id = self.fresh_id();
+        let peer = self.peers.entry(to).or_default();
+        if now < peer.next_hello || to == self.settings.host {
+            return;
+        }
+        peer.next_hello = now + HELLO_INTERVAL;
+        peer.used_at = now;
+        if peer.initiation.is_none() {
+            peer.initiation = self.identity.initiate(&entry, id).map(Box::new);
+        }
+        if let Some(initiation) = &peer.initiation {
+            let hello = initiation.hello.to_vec();
+            self.ready.push_back(Ready::Datagram(to, hello));
+        }
+    }
+
+    fn handle_hello(&mut self, now: Nanos, from: HostId, hello: Message) -> Option<()> {
+        let entry = *self.hosts.get(from)?;
+        let offers = self.peers.get(&from).map_or(&[][..], |peer| &peer.offers);
+        let welcome = match offers.iter().find(|offer| offer.hello == hello) {
+            Some(offer) => offer.welcome,
+            None => {
+                self.spend_budget(now).then_some(())?;
+                let id = self.fresh_id();
+                let (agreed, welcome) = self.identity.respond(&entry, id, &hello)?;
+                let session = Arc::new(Session::new(&self.settings, from, id, agreed));
+                let mut directory = self.directory.write().unwrap();
+                directory.insert(id, session.clone());
+                let peer = self.peers.entry(from).or_default();
+                peer.used_at = now;
+                if peer.offers.len() == MAX_OFFERS {
+                    directory.remove(&peer.offers.remove(0).session.id);
+                }
+                peer.offers.reserve_exact(1);
+                peer.offers.push(Offer {
+                    session,
+                    hello,
+                    welcome,
+                });
+                welcome
+            }
+        };
+        self.ready.push_back(Ready::Datagram(from, welcome.into()));
+        Some(())
+    }
+
+    fn handle_welcome(
+        &mut self,
+        now: Nanos,
+        from: HostId,
+        id: u32,
+        welcome: &Message,
+    ) -> Option<()> {
+        let peer = self.peers.get_mut(&from)?;
+        let initiation = peer.initiation.as_mut().filter(|begun| begun.id == id)?;
+        let agreed = initiation.finish(welcome)?;
+        peer.initiation = None;
+        let session = Arc::new(Session::new(&self.settings, from, id, agreed));
+        session.confirmed.store(true, Relaxed);
+        self.directory.write().unwrap().insert(id, session.clone());
+        self.adopt(now, session.clone());
+        // The peer does not use the keys until something arrives under them.
+        if session.datagrams_sealed() == 0 {
+            self.seal(&session, Kind::Padding, &[]);
+        }
+        Some(())
+    }
+
+    fn handle_confirmed(&mut self, now: Nanos, session: Arc<Session>) {
+        if let Some(peer) = self.peers.get_mut(&session.peer)
+            && let Some(at) = peer.offers.iter().position(|o| o.session.id == session.id)
+        {
+            peer.offers.remove(at);
+            peer.offers.shrink_to_fit();
+            self.adopt(now, session);
+        }
+    }
+
+    /// Seals with `session` from now on, starting with what was held.
+    fn adopt(&mut self, now: Nanos, session: Arc<Session>) {
+        self.counters.handshakes += 1;
+        let to = session.peer;
+        let peer = self.peers.entry(to).or_default();
+        if let Some(last) = peer.sessions.last() {
+            session.datagram_bytes.store(last.datagram_bytes(), Relaxed);
+        }
+        if peer.sessions.len() == MAX_SESSIONS {
+            let oldest = peer.sessions.remove(0);
+            self.directory.write().unwrap().remove(&oldest.id);
+        }
+        peer.sessions.push(session);
+        (peer.agreed_at, peer.used_at) = (now, now);
+        let held = std::mem::take(&mut peer.held);
+        self.held -= held.len();
+        for (_, transmit) in held.into_iter().filter(|(since, _)| now < since + HOLD) {
+            self.send(now, to, transmit);
+        }
+    }
+}

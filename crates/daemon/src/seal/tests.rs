@@ -1,0 +1,330 @@
+//! Two hosts joined by a wire that the test controls.
+
+use std::net::SocketAddr;
+
+use proptest::prelude::*;
+use tagflow_protocol::io::{Burst, SourceRef, Transmit, kind};
+use tagflow_protocol::transport::DataHeader;
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
+
+use super::*;
+use crate::config::{HostEntry, HostList, PrivateKey};
+
+const DATAGRAM_BYTES: usize = 8_972;
+
+fn key(number: u16) -> PrivateKey {
+    PrivateKey::from([8 * (number as u8 + 1); 32])
+}
+
+fn hosts(keys: [u16; 2]) -> HostList {
+    let line = |host: HostId| HostEntry {
+        host,
+        address: SocketAddr::from(([127, 0, 0, 1], 1 + host)),
+        key: key(keys[host as usize]).public(),
+    };
+    format!("{}\n{}", line(0), line(1)).parse().unwrap()
+}
+
+fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
+    let settings = Settings {
+        rotate_datagrams,
+        ..Settings::new(host, DATAGRAM_BYTES, 1_000_000)
+    };
+    Peers::new(settings, key(host), hosts([0, 1]), seed)
+}
+
+fn data_header(offset: u64) -> DataHeader {
+    let mut bytes = [0; DataHeader::BYTES];
+    bytes[0] = kind::DATA;
+    let mut header = DataHeader::decode(&bytes).unwrap().0;
+    header.offset = offset;
+    header
+}
+
+struct Pair {
+    now: Nanos,
+    hosts: [Peers; 2],
+    /// The largest datagram that the wire carries.
+    mtu: usize,
+    /// Everything that was ever sent, with its destination.
+    recorded: Vec<(usize, Vec<u8>)>,
+    messages: [Vec<Vec<u8>>; 2],
+    /// The offset and length of each run of flow bytes that arrived.
+    runs: Vec<(u64, usize)>,
+    versions: Vec<u8>,
+}
+
+impl Pair {
+    fn new(rotate_datagrams: u64) -> Self {
+        Self {
+            now: 0,
+            hosts: [0, 1].map(|host| boot(host, 0, rotate_datagrams)),
+            mtu: usize::MAX,
+            recorded: Vec::new(),
+            messages: Default::default(),
+            runs: Vec::new(),
+            versions: Vec::new(),
+        }
+    }
+
+    fn queue(&mut self, from: usize, text: &[u8]) {
+        let (to, bytes) = (1 - from as HostId, text.to_vec());
+        self.hosts[from].send(self.now, to, Transmit::Datagram { to, bytes });
+    }
+
+    /// Sends a message after a pause, and says whether it arrived.
+    fn say(&mut self, from: usize, text: &[u8]) -> bool {
+        self.now += 200 * MILLISECOND;
+        self.messages = Default::default();
+        self.queue(from, text);
+        self.settle();
+        self.messages[1 - from] == [text]
+    }
+
+    fn burst(&mut self, offset: u64, length: u32) {
+        let burst = Burst {
+            to: 1,
+            header: data_header(offset),
+            source: SourceRef { token: 0, part: 0 },
+            length,
+        };
+        self.hosts[0].send(self.now, 1, Transmit::Data(burst));
+        self.settle();
+    }
+
+    /// Carries datagrams until there are no more.
+    fn settle(&mut self) {
+        while let Some(ready) = self.hosts.iter_mut().find_map(Peers::poll) {
+            let (to, datagrams) = match ready {
+                Ready::Datagram(to, bytes) => (to as usize, vec![bytes]),
+                Ready::Burst(burst, session) => {
+                    let (plain, size) = (vec![7; burst.length as usize], session.datagram_bytes());
+                    let mut out = vec![0; 2 * plain.len()];
+                    let sealed = session.seal_data(burst.header, &plain, size, &mut out);
+                    (1, sealed.unwrap().chunks(size).map(Vec::from).collect())
+                }
+            };
+            self.recorded
+                .extend(datagrams.iter().map(|d| (to, d.clone())));
+            self.deliver(to, &datagrams);
+        }
+    }
+
+    fn deliver(&mut self, to: usize, datagrams: &[Vec<u8>]) {
+        let mut batch = Inbound::new(1 << 16);
+        for datagram in datagrams.iter().filter(|d| d.len() <= self.mtu) {
+            self.hosts[to].unsealer().open(datagram, &mut batch);
+        }
+        for item in batch.items {
+            match item {
+                Item::Message { bytes, .. } => self.messages[to].push(batch.plain[bytes].to_vec()),
+                Item::Data { header, bytes, .. } => {
+                    self.runs.push((header.offset, bytes.len()));
+                    assert!(batch.plain[bytes].iter().all(|&byte| byte == 7));
+                }
+                Item::Signal(signal) => self.hosts[to].handle(self.now, signal),
+                Item::WrongVersion { version, .. } => self.versions.push(version),
+            }
+        }
+    }
+}
+
+#[test]
+fn the_first_message_waits_one_round_trip_and_is_unreadable_on_the_wire() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"secret text"));
+    assert!(pair.say(1, b"secret reply"));
+    assert_eq!(pair.recorded.len(), 4);
+    for (_, datagram) in &pair.recorded {
+        assert!(!datagram.windows(6).any(|window| window == b"secret"));
+    }
+}
+
+#[test]
+fn hosts_that_greet_each_other_at_once_both_get_through() {
+    let mut pair = Pair::new(1_000);
+    pair.queue(0, b"a");
+    pair.queue(1, b"b");
+    pair.settle();
+    assert_eq!(pair.messages, [[b"b"], [b"a"]]);
+    assert!(pair.say(0, b"c") && pair.say(1, b"d"));
+}
+
+#[test]
+fn adjacent_datagrams_open_as_one_run() {
+    let mut pair = Pair::new(1_000);
+    pair.burst(5, 30_000);
+    assert_eq!(pair.runs, [(5, 30_000)]);
+}
+
+#[test]
+fn a_restart_costs_the_peer_one_message() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"before"));
+    pair.hosts[1] = boot(1, 99, 1_000);
+    assert!(!pair.say(0, b"lost"));
+    assert!(pair.say(0, b"after"));
+}
+
+#[test]
+fn a_host_that_restarts_in_the_same_state_uses_other_keys() {
+    let sealed = || {
+        let mut pair = Pair::new(1_000);
+        assert!(pair.say(0, b"the same text"));
+        pair.recorded.pop().unwrap().1
+    };
+    let (first, second) = (sealed(), sealed());
+    assert_eq!(first[..16], second[..16]);
+    assert_ne!(first[16..29], second[16..29]);
+}
+
+#[test]
+fn keys_rotate_without_loss() {
+    let mut pair = Pair::new(10);
+    assert!((0..100).all(|n| pair.say(0, &[n])));
+    assert!(pair.hosts[1].counters().handshakes >= 9);
+
+    let before = pair.hosts[1].counters().handshakes;
+    pair.now += 3_600 * SECOND;
+    assert!(pair.say(1, b"old keys"));
+    assert_eq!(pair.hosts[1].counters().handshakes, before + 1);
+}
+
+#[test]
+fn a_worn_key_seals_nothing_more() {
+    let mut pair = Pair::new(10);
+    assert!(pair.say(0, b"first"));
+    pair.mtu = 50; // Too small for a handshake.
+    let arrived = (0..100).filter(|&n| pair.say(0, &[n])).count();
+    assert_eq!(arrived, 19);
+}
+
+#[test]
+fn replays_change_nothing_even_after_a_restart() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"a") && pair.say(1, b"b"));
+    let recorded = pair.recorded.clone();
+    for restart in [false, true] {
+        if restart {
+            pair.hosts[1] = boot(1, 0, 1_000);
+        }
+        pair.messages = Default::default();
+        for (to, datagram) in recorded.iter().cycle().take(20) {
+            pair.deliver(*to, std::slice::from_ref(datagram));
+            pair.settle();
+        }
+        assert!(pair.messages.iter().all(Vec::is_empty));
+        assert!(pair.say(1, b"c") && pair.say(0, b"d"));
+    }
+}
+
+#[test]
+fn a_host_without_the_listed_key_is_not_heard() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"listed"));
+    pair.hosts[1].set_hosts(hosts([2, 1]));
+    assert!(!pair.say(0, b"with the old session"));
+    assert!(!pair.say(1, b"to the old key"));
+    assert_eq!(pair.hosts[1].counters().peers, 0);
+}
+
+#[test]
+fn another_wire_version_is_named() {
+    let mut pair = Pair::new(1_000);
+    pair.deliver(1, &[vec![0, 0, 1, 0, 2]]);
+    assert_eq!(pair.versions, [2]);
+}
+
+#[test]
+fn idle_peers_are_forgotten_and_need_no_timer() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"a"));
+    pair.now += 601 * SECOND;
+    for host in &mut pair.hosts {
+        host.handle_timeout(pair.now);
+        assert_eq!(host.next_deadline(), None);
+    }
+    assert!(pair.say(1, b"b"));
+}
+
+#[test]
+fn datagrams_shrink_to_fit_a_path_that_drops_large_ones_in_silence() {
+    for (mtu, expected) in [
+        (9_000, None),
+        (1_472, Some((1_472, 1))),
+        (1_422, Some((1_352, 1))),
+    ] {
+        let mut pair = Pair::new(1_000);
+        pair.mtu = mtu;
+        for _ in 0..3 {
+            pair.now += 10 * MILLISECOND;
+            pair.runs.clear();
+            pair.burst(0, 20_000);
+        }
+        assert_eq!(pair.runs, [(0, 20_000)]);
+        assert_eq!(pair.hosts[0].narrowest_path(), expected);
+    }
+}
+
+proptest! {
+    #![proptest_config(crate::seeded(128))]
+
+    /// The originals are withheld, so that the replay window cannot be what refuses the copies.
+    #[test]
+    fn altered_datagrams_are_never_opened(
+        edits in prop::collection::vec((any::<prop::sample::Index>(), 0usize..80, 1u8.., any::<bool>()), 1..40),
+        noise in prop::collection::vec(any::<u8>(), 0..100),
+    ) {
+        let mut pair = Pair::new(1_000);
+        prop_assert!(pair.say(0, b"first"));
+        pair.mtu = 0;
+        pair.say(0, b"withheld");
+        pair.burst(0, 100);
+        pair.mtu = usize::MAX;
+        let recorded = pair.recorded.clone();
+        for (which, at, bits, cut) in edits {
+            let (to, mut datagram) = which.get(&recorded).clone();
+            let at = at % datagram.len();
+            match cut {
+                true => datagram.truncate(at),
+                false => datagram[at] ^= bits,
+            }
+            let noisy = [&datagram[..at.min(16)], &noise].concat();
+            pair.deliver(to, &[datagram, noisy]);
+            pair.settle();
+        }
+        prop_assert!(pair.messages.iter().all(Vec::is_empty) && pair.runs.is_empty());
+        prop_assert!(pair.say(0, b"still") && pair.say(1, b"working"));
+    }
+
+    #[test]
+    fn any_mix_of_loss_delay_and_restarts_heals(
+        steps in prop::collection::vec((0u8..5, 0usize..2, any::<prop::sample::Index>()), 0..40),
+    ) {
+        let mut pair = Pair::new(4);
+        for (n, (step, host, which)) in steps.into_iter().enumerate() {
+            pair.now += 6 * MILLISECOND;
+            match step {
+                0 => pair.hosts[host] = boot(host as HostId, 1_000 * (n as u32 + 1), 4),
+                1 => pair.queue(host, b"early"),
+                // A datagram leaves its host, and a later step may deliver it.
+                2 | 3 => if let Some(Ready::Datagram(to, bytes)) = pair.hosts[host].poll() {
+                    pair.recorded.push((to as usize, bytes.clone()));
+                    if step == 3 {
+                        pair.deliver(to as usize, &[bytes]);
+                    }
+                },
+                _ if pair.recorded.is_empty() => {}
+                _ => {
+                    let (to, datagram) = which.get(&pair.recorded).clone();
+                    pair.deliver(to, &[datagram]);
+                }
+            }
+        }
+        for from in [0, 1] {
+            pair.say(from, b"may be lost");
+            pair.say(from, b"may be lost");
+            prop_assert!(pair.say(from, b"arrives"));
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The files that flows are read from.
+
+mod cursor;
+mod opened;
+mod opener;
+mod roots;
+#[cfg(test)]
+mod tests;
+
+use tagflow_protocol::request::{Code, Error};
+
+pub use cursor::Cursor;
+pub use opened::Opened;
+pub use opener::{Opener, Wanted};
+pub use roots::Roots;
+
+/// Why a source cannot be used.
+#[derive(Debug)]
+enum Fault {
+    /// Nothing has the name, which a late source may yet mend.
+    Absent(Error),
+    /// The process is short of descriptors or memory. The source may be sound.
+    Busy,
+    Unusable(Error),
+}
+
+fn error(code: Code, path: &str, cause: impl std::fmt::Display) -> Error {
+    Error {
+        code,
+        message: format!("source {path:?} {cause}"),
+        host: None,
+        retry_after_ms: None,
+    }
+}
+
+fn unusable(code: Code, path: &str, cause: impl std::fmt::Display) -> Fault {
+    Fault::Unusable(error(code, path, cause))
+}
