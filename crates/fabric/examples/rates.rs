@@ -67,14 +67,28 @@ fn main() -> Result<(), Box<dyn Error>> {
         let counters = relay.status().counters;
         println!(
             "{count} x {gbps} Gbps, {size} B, {threads} threads, {links}: {:.2}% to {:.2}%, \
-             late {} us mean, {} us most",
+             late {} us mean, {} us most, {:.2} cores",
             low * 100.0,
             high * 100.0,
             counters.late_nanos / counters.sent.max(1) / 1000,
             counters.most_late_nanos / 1000,
+            relay_cpu()?.div_duration_f64(WARM_UP + RUN),
         );
     }
     Ok(())
+}
+
+/// The CPU time of the relay's threads.
+fn relay_cpu() -> Result<Duration, Box<dyn Error>> {
+    let mut nanos = 0;
+    for task in std::fs::read_dir("/proc/self/task")? {
+        let task = task?.path();
+        if std::fs::read_to_string(task.join("comm")).is_ok_and(|name| name.starts_with("relay")) {
+            let times = std::fs::read_to_string(task.join("schedstat"))?;
+            nanos += times.split(' ').next().unwrap_or_default().parse::<u64>()?;
+        }
+    }
+    Ok(Duration::from_nanos(nanos))
 }
 
 fn drive(hosts: &mut [Host], start: Instant, offered: f64, size: usize) {
