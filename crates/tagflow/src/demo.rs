@@ -11,12 +11,12 @@ use crate::run_args::OutputArgs;
 
 /// Light enough that two cores keep every link full.
 const SHAPE: Shape = Shape {
-    hosts: 12,
-    link_gbps: 0.04,
-    stages: 150,
-    seconds: 20.0,
-    load: 0.6,
-    width: 12,
+    hosts: 16,
+    link_gbps: 0.03,
+    stages: 300,
+    seconds: 25.0,
+    load: 0.7,
+    width: 16,
     undeclared: 0.0,
 };
 

@@ -81,9 +81,16 @@ impl Context {
             .into_uuid()
     }
 
-    /// The host that a stage's client calls first: any, as a job's driver can be anywhere.
+    /// The host that a stage's client calls first: one of the stage's own if this machine has any.
     pub fn home(&self, number: usize) -> HostId {
-        self.local.start + (self.sources.pool.draw(number) % self.local.len() as u64) as HostId
+        let stage = &self.workload.stages[number];
+        let senders = stage.senders.iter().map(|sender| sender.host);
+        let all = senders.chain(stage.receivers.iter().map(|receiver| receiver.host));
+        let mut hosts: Vec<HostId> = all.filter(|host| self.local.contains(host)).collect();
+        if hosts.is_empty() {
+            hosts.extend(self.local.clone());
+        }
+        hosts[self.sources.pool.draw(number) as usize % hosts.len()]
     }
 
     pub fn after(&self, host: HostId) -> HostId {

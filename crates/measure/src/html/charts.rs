@@ -16,7 +16,7 @@ const MOST_DOTS: usize = 600;
 const CURVE_POINTS: u32 = 400;
 
 /// The hue of the smallest stage on a timeline, and of the largest.
-pub const SIZE_HUES: [f64; 2] = [20.0, 235.0];
+pub const SIZE_HUES: [f64; 2] = [10.0, 250.0];
 
 pub fn colour(series: usize) -> &'static str {
     SERIES[series % SERIES.len()]
@@ -119,15 +119,19 @@ pub fn timeline(report: &Report, timeline: &Timeline, end_ms: f64) -> String {
             floor = ceiling;
         }
     }
-    let sizes = size_axis(report.stages.iter());
+    let bytes_up_to = |most: u64| {
+        let sizes = report.stages.iter().map(|stage| stage.bytes);
+        sizes.filter(|&bytes| bytes <= most).sum::<u64>() as f64
+    };
     for (number, corners) in boxes {
         let Some(stage) = report.stages.get(number) else {
             continue;
         };
-        let hue = SIZE_HUES[0]
-            + (SIZE_HUES[1] - SIZE_HUES[0]) * sizes.position(stage.bytes as f64).powi(2);
+        // By the share of all bytes that are in stages no larger, so each hue covers a like area.
+        let place = bytes_up_to(stage.bytes) / bytes_up_to(u64::MAX).max(1.0);
+        let hue = SIZE_HUES[0] + (SIZE_HUES[1] - SIZE_HUES[0]) * place;
         // Lightness tells apart stages of like size.
-        let lightness = 34 + number * 17 % 40;
+        let lightness = 36 + number * 17 % 36;
         plot.boxes(
             &corners,
             &format!("hsl({hue:.0} 62% {lightness}%)"),
