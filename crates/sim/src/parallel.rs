@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use tagflow_protocol::Nanos;
 
-use crate::world::{Event, NEVER, Scenario, Shard, WINDOW};
+use crate::world::{Event, NEVER, Scenario, Shard};
 
 /// The round that tells helpers to go home.
 const LAST_ROUND: u64 = u64::MAX;
@@ -34,6 +34,7 @@ struct Slot<S> {
 }
 
 struct Crew<S> {
+    span: Nanos,
     slots: Vec<Slot<S>>,
     /// One more than the window being run, and how many threads should work on it.
     round: Apart<(AtomicU64, AtomicU64)>,
@@ -51,6 +52,7 @@ pub fn run<S: Scenario + Send>(
         finished: Apart::default(),
     };
     let crew = Crew {
+        span: shards[0].world.window(),
         round: Apart((AtomicU64::new(0), AtomicU64::new(1))),
         slots: shards.into_iter().map(slot).collect(),
     };
@@ -80,7 +82,7 @@ impl<S: Scenario> Crew<S> {
         let (announced, working) = &self.round.0;
         let mut tuner = Tuner::new(self.slots.len());
         let mut window = 0;
-        while window != NEVER && go_on(window * WINDOW) {
+        while window != NEVER && go_on(window * self.span) {
             let (round, threads) = (window + 1, tuner.threads());
             working.store(threads as u64, Relaxed);
             announced.fetch_max(round, Release);
@@ -145,7 +147,7 @@ impl<S: Scenario> Crew<S> {
             for (to, event) in shard.world.drain_outbox() {
                 let (inbox, inbox_due) = &self.slots[to].inbox.0;
                 let mut inbox = inbox.lock().expect("no shard panicked");
-                inbox_due.store(inbox_due.load(Relaxed).min(event.window()), Relaxed);
+                inbox_due.store(inbox_due.load(Relaxed).min(event.at / self.span), Relaxed);
                 inbox.push(event);
             }
         }

@@ -14,6 +14,8 @@ use tagflow_sim::stages::{self, Grain, Options, Progress};
 
 use crate::run_args::{OutputArgs, WorkloadArgs, positive, share};
 
+/// More than this spend their time waiting for each other.
+const MOST_THREADS: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -24,7 +26,7 @@ pub struct Args {
     /// The same seed gives the same run
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The most threads for each policy, which changes no result [default: by hosts and cores]
+    /// The most threads for each policy, which changes no result [default: by cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
     /// Print progress even if the output is not a terminal
@@ -67,6 +69,9 @@ struct ConditionArgs {
         requires = "rack_hosts"
     )]
     oversubscription: f64,
+    /// The round trip between any two hosts. A longer one lets more threads work at once
+    #[arg(long, value_name = "US", default_value_t = 100, value_parser = value_parser!(u32).range(2..=1_000_000))]
+    round_trip_us: u32,
     /// The largest UDP payload: 1472 for an MTU of 1500
     #[arg(long, value_name = "BYTES", default_value_t = STANDARD_DATAGRAM_BYTES)]
     #[arg(value_parser = value_parser!(u32).range(1200..=65_000))]
@@ -79,7 +84,7 @@ struct ConditionArgs {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scale = args.workload.scale().unwrap_or_default();
     let workload = args.workload.load()?.scaled(scale);
-    let options = args.options(&workload);
+    let options = args.options();
     options.check(&workload).map_err(|cause| anyhow!(cause))?;
     let conditions = Conditions::new(&args.workload.name(), &workload, scale);
     let progress = args.progress || std::io::stderr().is_terminal();
@@ -129,9 +134,9 @@ fn simulate(
 }
 
 impl Args {
-    fn options(&self, workload: &Workload) -> Options {
+    fn options(&self) -> Options {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let threads = stages::useful_threads(workload).min(cores / self.policy.len());
+        let threads = (cores / self.policy.len()).min(MOST_THREADS);
         let conditions = &self.conditions;
         Options {
             policy: Policy::default(),
@@ -143,6 +148,7 @@ impl Args {
                 Some(kib) => Grain::Chunks(kib << 10),
             },
             datagram_bytes: conditions.datagram_bytes,
+            round_trip_us: conditions.round_trip_us,
             stale_ms: conditions.stale_ms.into(),
             clock_skew_ms: conditions.clock_skew_ms.into(),
             loss: conditions.loss,

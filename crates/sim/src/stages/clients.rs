@@ -89,7 +89,7 @@ impl<'a> Clients<'a> {
             timeline: world.has(timeline.host).then_some(timeline),
         };
         for (number, stage) in cast.workload.stages.iter().enumerate() {
-            let host = (number % cast.workload.hosts) as HostId;
+            let host = client_host(number, stage);
             if world.has(host) {
                 clients.set_alarm(world, host, nanos(stage.arrival_ms), Alarm::Arrival(number));
             }
@@ -234,9 +234,10 @@ impl<'a> Clients<'a> {
             self.violate(world, number, format!("had {piece:?} stored twice"));
         } else {
             let bytes = u64::from(piece.length);
+            let window_start = world.now - world.now % world.window();
             self.cast
                 .account(number)
-                .save(world.now, bytes, written.whole);
+                .save(window_start, bytes, written.whole);
             let watched = self
                 .timeline
                 .as_mut()
@@ -270,6 +271,11 @@ impl Scenario for Clients<'_> {
             Notice::Discarded(..) | Notice::Booted(_) | Notice::Crashed => {}
         }
     }
+}
+
+/// A stage is submitted on one of its receivers, as a job's driver or first task would do.
+fn client_host(number: usize, stage: &Stage) -> HostId {
+    stage.receivers[number % stage.receivers.len()].host
 }
 
 fn call(world: &mut World, host: HostId, stage: usize, coflow: CoflowId, call: Call) {

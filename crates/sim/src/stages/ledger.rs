@@ -3,7 +3,7 @@
 use tagflow_measure::workload::Stage;
 use tagflow_protocol::Nanos;
 
-use crate::world::{WINDOW, nanos};
+use crate::world::nanos;
 
 /// Shards write here in any order within a window. So waits are counted in whole windows, which
 /// gives the same result in every order.
@@ -41,8 +41,7 @@ impl Account {
         }
     }
 
-    pub fn save(&mut self, now: Nanos, bytes: u64, ends_flow: bool) {
-        let window_start = now - now % WINDOW;
+    pub fn save(&mut self, window_start: Nanos, bytes: u64, ends_flow: bool) {
         if window_start > self.latest_advance {
             self.longest_wait = self.longest_wait(window_start);
             self.latest_advance = window_start;

@@ -11,18 +11,18 @@ use tagflow_fabric::model::{Racks, Topology};
 use tagflow_measure::report::{Conditions, Report, STANDARD_DATAGRAM_BYTES};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::transport::{self, Policy};
-use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND, control};
+use tagflow_protocol::{HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, control};
 
 use crate::parallel;
-use crate::world::{DiskSpeed, Setup, Shard, WINDOW, Wire, World, millis, nanos};
+use crate::world::{DiskSpeed, Setup, Shard, Wire, World, millis, nanos};
 use clients::{Cast, Clients};
 
 /// Instants at which every host's queues are compared.
 const SAMPLES: usize = 40;
 /// A run is given up once nothing has been due or saved for this long.
 const STALL: Nanos = 150 * SECOND;
-/// A window has too few events to share out unless each shard has about this many hosts.
-const HOSTS_PER_SHARD: usize = 250;
+/// A window has too few events to share out unless each shard has this many data packets in it.
+const PACKETS_PER_SHARD: usize = 1;
 
 /// The size of the packets that carry flow bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,6 +43,7 @@ pub struct Options {
     pub threads: usize,
     pub grain: Grain,
     pub datagram_bytes: u32,
+    pub round_trip_us: u32,
     pub stale_ms: f64,
     /// The hosts' wall clocks are spread evenly over this span.
     pub clock_skew_ms: f64,
@@ -62,6 +63,7 @@ impl Default for Options {
             threads: 1,
             grain: Grain::Auto,
             datagram_bytes: STANDARD_DATAGRAM_BYTES,
+            round_trip_us: 100,
             stale_ms: 0.0,
             clock_skew_ms: 0.0,
             loss: 0.0,
@@ -104,7 +106,7 @@ pub fn simulate(
     echo(&mut conditions, &setup, options);
     let cast = Cast::new(
         workload,
-        (SAMPLES, (busy_span(workload) / SAMPLES as u64).max(WINDOW)),
+        (SAMPLES, (busy_span(workload) / SAMPLES as u64).max(1)),
     );
     let shard = |number| {
         let mut world = World::new(setup.clone(), number);
@@ -156,11 +158,15 @@ fn setup(workload: &Workload, options: &Options) -> Setup {
         Grain::Datagrams => None,
         Grain::Chunks(bytes) => Some(bytes),
     };
+    let wire = Wire::new(options.topology(workload), &mut transport, chunk_bytes);
+    let window = (u64::from(options.round_trip_us) * MICROSECOND / 2).max(1);
+    let threads = options.threads.min(useful_threads(workload, &wire, window));
     Setup {
         seed: options.seed,
         hosts: (0..workload.hosts).map(|host| host as HostId).collect(),
-        shards: options.threads.clamp(1, workload.hosts) as u16,
-        wire: Wire::new(options.topology(workload), &mut transport, chunk_bytes),
+        shards: threads.clamp(1, workload.hosts) as u16,
+        window,
+        wire,
         disk: DiskSpeed {
             bytes_per_s: ((link as f64 * options.disk_ratio) as u64).max(1),
             sync: nanos(options.sync_ms),
@@ -171,9 +177,10 @@ fn setup(workload: &Workload, options: &Options) -> Setup {
     }
 }
 
-/// The most threads that a workload can keep busy.
-pub fn useful_threads(workload: &Workload) -> usize {
-    (workload.hosts / HOSTS_PER_SHARD).clamp(1, 16)
+/// The most threads that a run can keep busy.
+fn useful_threads(workload: &Workload, wire: &Wire, window: Nanos) -> usize {
+    let packets = workload.nominal_bytes() / u64::from(wire.packet_bytes) + workload.flows();
+    (packets / (busy_span(workload) / window).max(1)) as usize / PACKETS_PER_SHARD
 }
 
 /// Real datagrams if they are few. Otherwise chunks of up to 1 MiB, or 8 MiB for the largest runs.
@@ -211,7 +218,7 @@ fn echo(conditions: &mut Conditions, setup: &Setup, options: &Options) {
     let topology = setup.wire.topology;
     let standard = tagflow_fabric::model::standard_queue_bytes(topology.bits_per_second);
     conditions.datagram_bytes = options.datagram_bytes;
-    conditions.round_trip_us = 2e3 * millis(WINDOW);
+    conditions.round_trip_us = 2e3 * millis(setup.window);
     conditions.queue_bytes = topology.queue_bytes.unwrap_or(standard);
     conditions.loss = options.loss;
     conditions.set("seed", options.seed);

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 
 use tagflow_protocol::Nanos;
 
-use super::{NEVER, WINDOW};
+use super::NEVER;
 
 /// Enough to hold a full queue of the coarsest chunks. Later events wait in a heap.
 const BUCKETS: usize = 2048;
@@ -14,10 +14,12 @@ const BUCKETS: usize = 2048;
 type Key = (Nanos, u64, u32);
 
 pub struct Calendar<T> {
+    /// The length of a window, and the number of the open one.
+    span: Nanos,
     window: u64,
     /// The open window's events, latest first.
     open: Vec<Key>,
-    /// Events that were added to the window after it opened, or that lie beyond the ring.
+    /// Events that were added to the window after it opened.
     heap: BinaryHeap<Reverse<Key>>,
     far: BinaryHeap<Reverse<Key>>,
     buckets: Vec<Vec<Key>>,
@@ -29,8 +31,9 @@ pub struct Calendar<T> {
 }
 
 impl<T> Calendar<T> {
-    pub fn new() -> Self {
+    pub fn new(span: Nanos) -> Self {
         Self {
+            span,
             window: 0,
             open: Vec::new(),
             heap: BinaryHeap::new(),
@@ -49,7 +52,7 @@ impl<T> Calendar<T> {
             self.events.len() as u32 - 1
         });
         self.events[slot as usize] = Some(event);
-        let (key, window) = ((at, order, slot), at / WINDOW);
+        let (key, window) = ((at, order, slot), at / self.span);
         if window <= self.window {
             self.heap.push(Reverse(key));
         } else if window - self.window < BUCKETS as u64 {
@@ -75,9 +78,14 @@ impl<T> Calendar<T> {
             let emptied = std::mem::replace(&mut self.open, bucket);
             self.spare_buckets.push(emptied);
         }
-        while let Some(&Reverse(key)) = self.far.peek().filter(|key| key.0.0 / WINDOW <= window) {
+        while let Some(&Reverse(key)) = self.far.peek().filter(|key| key.0.0 / self.span <= window)
+        {
             self.far.pop();
             self.open.push(key);
+        }
+        // Fetched together, the events cost one wait for memory instead of one each.
+        for key in &self.open {
+            std::hint::black_box(self.events[key.2 as usize].is_some());
         }
         self.open.sort_unstable_by(|a, b| b.cmp(a));
     }
@@ -95,7 +103,7 @@ impl<T> Calendar<T> {
 
     /// The next window with an event, once the open one is empty.
     pub fn next_window(&self) -> u64 {
-        let far = self.far.peek().map_or(NEVER, |key| key.0.0 / WINDOW);
+        let far = self.far.peek().map_or(NEVER, |key| key.0.0 / self.span);
         let mut window = self.window + 1;
         while window < far && window < self.window + BUCKETS as u64 {
             let index = window as usize % BUCKETS;
@@ -116,7 +124,7 @@ mod tests {
     #[test]
     fn events_come_out_in_order_however_far_ahead_they_were_put() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let (mut calendar, mut model) = (Calendar::new(), BinaryHeap::new());
+        let (mut calendar, mut model) = (Calendar::new(50_000), BinaryHeap::new());
         let (mut window, mut pushed) = (0, 1);
         calendar.push(0, 0, 0);
         model.push(Reverse((0, 0)));
@@ -124,7 +132,7 @@ mod tests {
             calendar.open(window);
             while let Some((now, order)) = calendar.pop() {
                 assert_eq!(model.pop(), Some(Reverse((now, order))));
-                assert_eq!(now / WINDOW, window);
+                assert_eq!(now / 50_000, window);
                 for _ in 0..(20_000 - pushed).min(2) {
                     let scale = rng.u32(..32);
                     let at = now + rng.u64(..1 << scale);

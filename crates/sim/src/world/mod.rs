@@ -15,7 +15,7 @@ use tagflow_fabric::model::{Faults, Hop};
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
-use tagflow_protocol::{CoflowId, FlowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
+use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 use tagflow_protocol::{control, transport};
 
 use calendar::Calendar;
@@ -25,8 +25,6 @@ pub use network::Wire;
 use network::{Packet, Port};
 pub use node::{Input, Node, Opened, Origin};
 
-/// The delay between any two hosts, and so the span that shards can run without each other.
-pub const WINDOW: Nanos = 50 * MICROSECOND;
 pub const NEVER: u64 = u64::MAX;
 /// The true wall clock's reading at time zero.
 const EPOCH_UNIX_NANOS: u64 = 1_800_000_000 * SECOND;
@@ -38,6 +36,8 @@ pub struct Setup {
     /// Numbered from 0, with no gap.
     pub hosts: Arc<[HostId]>,
     pub shards: u16,
+    /// The delay between any two hosts, and so the span that shards can run without each other.
+    pub window: Nanos,
     pub wire: Wire,
     pub disk: DiskSpeed,
     pub transport: transport::Config,
@@ -121,18 +121,12 @@ enum Action {
 
 #[derive(Debug)]
 pub struct Event {
-    at: Nanos,
+    pub at: Nanos,
     /// Who scheduled it, and as which of its events. Unlike the order in which events were added,
     /// this does not depend on how hosts are dealt to shards.
     order: u64,
     host: HostId,
     action: Action,
-}
-
-impl Event {
-    pub fn window(&self) -> u64 {
-        self.at / WINDOW
-    }
 }
 
 /// The hosts of one shard.
@@ -166,12 +160,16 @@ impl World {
             faults: Faults::default(),
             nodes,
             events_run: 0,
+            calendar: Calendar::new(setup.window),
             setup: Layout { setup, indices },
             shard,
-            calendar: Calendar::new(),
             outbox: Vec::new(),
             notices: VecDeque::new(),
         }
+    }
+
+    pub fn window(&self) -> Nanos {
+        self.setup.window
     }
 
     pub fn has(&self, host: HostId) -> bool {

@@ -11,7 +11,7 @@ use tagflow_protocol::transport::{self, DataHeader};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos};
 
 use super::meter::{Meter, Spent};
-use super::{Action, Input, Origin, WINDOW, World};
+use super::{Action, Input, Origin, World};
 
 /// How long a host takes to hand a packet to itself.
 const LOOPBACK: Nanos = MICROSECOND;
@@ -258,7 +258,7 @@ impl World {
         // A path's whole delay is put on the one step that may lead to another shard.
         let at = match hops {
             (_, Hop::RackUplink(_)) | (Hop::RackDownlink(_), _) => head,
-            _ => head + WINDOW,
+            _ => head + self.setup.window,
         };
         if hops.0 != Hop::Uplink(host) {
             return self.schedule(host, at, keeper, Action::Cross(hops.1, packet));
