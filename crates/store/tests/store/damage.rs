@@ -4,7 +4,7 @@ use tagflow_store::disk::{BLOCK, Disk};
 use tagflow_store::{Options, ReadError};
 
 use crate::memory::MemoryDisk;
-use crate::{Flow, Host};
+use crate::{Flow, Host, eventually};
 
 const SEGMENT: &str = "segment-00000000";
 
@@ -137,4 +137,43 @@ fn no_damage_anywhere_yields_wrong_bytes_or_stops_the_store() {
         let host = Host::on(&disk, options);
         flows.iter().for_each(|flow| host.assert_holds(*flow));
     }
+}
+
+#[test]
+fn a_frame_torn_in_the_middle_is_not_recovered() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let flow = Flow::new(1, 0, 50_000);
+    host.save(flow);
+    drop(host);
+    for journal in ["journal-0", "journal-1"] {
+        disk.edit(journal, |bytes| bytes.fill(0));
+    }
+    disk.edit(SEGMENT, |bytes| bytes[20_480..20_992].fill(0));
+    assert_eq!(Host::on(&disk, Options::default()).found.flows, []);
+}
+
+#[test]
+fn a_removed_segment_that_comes_back_brings_no_flow_back() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(
+        &disk,
+        Options {
+            segment_bytes: 1,
+            ..Options::default()
+        },
+    );
+    let flow = Flow::new(1, 0, 5_000);
+    host.save(flow);
+    let file = disk.state().names[SEGMENT];
+    host.store.discard(flow.key.ticket);
+    host.set("key", None);
+    // This is too large for the journal's file, so a snapshot without the segment replaces it.
+    host.set("key", Some(&[0; 200_000]));
+    eventually("the segment is removed", || {
+        !disk.state().names.contains_key(SEGMENT)
+    });
+    drop(host);
+    disk.state().names.insert(SEGMENT.into(), file);
+    assert_eq!(Host::on(&disk, Options::default()).found.flows, []);
 }

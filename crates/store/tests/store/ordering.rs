@@ -99,3 +99,15 @@ fn many_flows_are_read_in_one_call_and_recovered_without_reading_them() {
         .flat_map(|flow| flow.bytes(0..flow.meta.length));
     assert!(read.concat().into_iter().eq(expected));
 }
+
+#[test]
+fn a_discard_between_adjacent_pieces_takes_only_the_first() {
+    let mut host = Host::on(&MemoryDisk::default(), Options::default());
+    let flow = Flow::new(1, 0, 20);
+    host.append(flow, 0..10);
+    host.store.discard_flow(flow.key);
+    host.append(flow, 10..20);
+    host.wait_for_pieces();
+    assert!(host.read(flow, 0..10).is_err());
+    assert_eq!(host.read(flow, 10..20).unwrap(), flow.bytes(10..20));
+}
