@@ -1,5 +1,6 @@
 //! Local clusters, replay and benchmarks, as clients of the public API.
 
+pub mod bench;
 pub mod chaos;
 pub mod cluster;
 pub mod replay;

@@ -23,6 +23,7 @@ macro_rules! subcommands {
     };
 }
 
+mod bench;
 mod cluster;
 mod cluster_args;
 mod compare;
@@ -44,6 +45,8 @@ subcommands! {
     Demo => demo,
     /// Run a workload on real daemons, and check every byte
     Replay => replay,
+    /// Measure the speed of real daemons on this machine
+    Bench => bench,
     /// Print a seeded, uneven workload
     Generate => generate,
     /// Compare, plot or merge saved reports

@@ -6,7 +6,7 @@ mod context;
 mod faults;
 mod fit;
 mod observe;
-mod pool;
+pub(crate) mod pool;
 mod rendezvous;
 mod run;
 mod sources;

@@ -1,0 +1,160 @@
+//! A cluster with source bytes to send, and what the kernel knows of its daemons.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use procfs::process::Process;
+use tagflow_api::{Client, HostId};
+
+use super::{Figures, Options, cores};
+use crate::cluster::{self, Cluster};
+use crate::replay::pool::Pool;
+
+/// IPv4 and UDP headers.
+const HEADER_BYTES: u32 = 28;
+
+/// Enough that every coflow has its full number of keepers.
+pub const HOSTS: HostId = 6;
+
+/// The longest run of source bytes. With the pool's slack it is more than a processor caches.
+pub const LONGEST_FLOW: u64 = 256 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Bench<'a> {
+    pub options: &'a Options,
+    pub mtu: u32,
+}
+
+impl Bench<'_> {
+    /// The bytes of a bulk transfer: fewer on a small machine, or where `root` has little room.
+    pub fn bulk_bytes(self, root: &Path) -> Result<u64> {
+        let stats = rustix::fs::statvfs(root)?;
+        let room = stats.f_bavail * stats.f_frsize / 6;
+        Ok(self
+            .options
+            .scaled((cores() << 28).min(4 << 30))
+            .min(room)
+            .max(1 << 20))
+    }
+
+    /// Starts `hosts` hosts under `root`, to send runs of up to `longest` bytes.
+    pub fn start(self, hosts: HostId, root: &Path, longest: u64, settings: &[&str]) -> Result<Rig> {
+        let settings = settings.iter().map(ToString::to_string);
+        let cluster = Cluster::start(cluster::Options {
+            link_gbps: self.options.link_gbps,
+            datagram_bytes: self.mtu - HEADER_BYTES,
+            fabric: false,
+            data_root: root.into(),
+            settings: self
+                .options
+                .settings
+                .iter()
+                .cloned()
+                .chain(settings)
+                .collect(),
+            program: self.options.program.clone(),
+            ..cluster::Options::new(hosts)
+        })?;
+        let rig = Rig {
+            clients: (0..hosts).map(|host| cluster.client(host)).collect(),
+            pool: Pool {
+                seed: fastrand::u64(..),
+            },
+            cluster,
+        };
+        rig.pool.write(&rig.pool_path(), longest)?;
+        Ok(rig)
+    }
+}
+
+pub struct Rig {
+    pub cluster: Cluster,
+    pub clients: Vec<Client>,
+    pub pool: Pool,
+}
+
+impl Rig {
+    pub fn client(&self, host: HostId) -> &Client {
+        &self.clients[usize::from(host)]
+    }
+
+    pub fn pool_path(&self) -> PathBuf {
+        self.cluster.source_root().join("pool")
+    }
+
+    fn processes(&self) -> Result<Vec<Process>> {
+        let hosts = self.cluster.options().local_hosts();
+        hosts
+            .map(|host| Ok(Process::new(self.cluster.pid(host)? as i32)?))
+            .collect()
+    }
+
+    /// User and kernel time of all daemons so far.
+    pub fn cpu_seconds(&self) -> Result<f64> {
+        self.processes()?.iter().map(cpu_seconds).sum()
+    }
+
+    /// The largest daemon's resident memory in MiB: now, and at its peak.
+    pub fn memory_mib(&self) -> Result<(f64, f64)> {
+        let (mut now, mut peak) = (None, None);
+        for process in self.processes()? {
+            let status = process.status()?;
+            (now, peak) = (now.max(status.vmrss), peak.max(status.vmhwm));
+        }
+        let mib = |kib: Option<u64>| kib.map_or(f64::NAN, |kib| kib as f64 / 1024.0);
+        Ok((mib(now), mib(peak)))
+    }
+
+    /// How often each daemon's present threads have gone to sleep.
+    pub fn sleeps(&self) -> Result<Vec<u64>> {
+        let of_process = |process: &Process| {
+            let tasks = process.tasks()?.flatten();
+            Ok(tasks
+                .filter_map(|task| task.status().ok()?.voluntary_ctxt_switches)
+                .sum())
+        };
+        self.processes()?.iter().map(of_process).collect()
+    }
+
+    /// Waits until released bytes have left the disks, so that deleting them slows no later run.
+    pub async fn settle(&self) -> Result<()> {
+        let start = Instant::now();
+        for host in self.cluster.options().local_hosts() {
+            while segment_bytes(&self.cluster.disk_path(host))? > 1 << 20 {
+                ensure!(
+                    start.elapsed().as_secs() < 60,
+                    "host {host} keeps released bytes"
+                );
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the peak memory under `name`, and the limits that the daemons met.
+    pub async fn finish(self, name: &str, figures: &mut Figures) -> Result<()> {
+        self.cluster.check()?;
+        figures.add(format!("{name}_peak_mib"), self.memory_mib()?.1);
+        for client in &self.clients {
+            figures.warnings.extend(client.host().await?.warnings);
+        }
+        Ok(())
+    }
+}
+
+pub fn cpu_seconds(process: &Process) -> Result<f64> {
+    let stat = process.stat()?;
+    Ok((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
+}
+
+/// The space that a host's flow data takes.
+fn segment_bytes(directory: &Path) -> Result<u64> {
+    let segments = std::fs::read_dir(directory)?
+        .flatten()
+        .filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"segment"));
+    Ok(segments
+        .filter_map(|entry| Some(entry.metadata().ok()?.blocks() * 512))
+        .sum())
+}
