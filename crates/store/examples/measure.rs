@@ -1,0 +1,195 @@
+//! Measures the store alone, with no network or protocol in front of it.
+//!
+//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY`
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::mpsc::{Receiver, channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tagflow_protocol::io::Piece;
+use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
+use tagflow_store::{Event, Options, Reader, Span, Store};
+
+const BULK_BYTES: u64 = 2 << 30;
+/// What one receive call brings from the network.
+const PIECE_BYTES: u64 = 62_461;
+const READERS: usize = 4;
+const TICKET: Ticket = Ticket {
+    micros: 1,
+    host: 0,
+    salt: 0,
+};
+
+fn key(index: u64) -> FlowKey {
+    FlowKey {
+        ticket: TICKET,
+        flow: FlowId {
+            batch: 0,
+            index: index as u32,
+        },
+    }
+}
+
+struct Host {
+    store: Store,
+    wakes: Receiver<()>,
+    bytes: Vec<u8>,
+    unsaved: u64,
+    persisted: bool,
+}
+
+impl Host {
+    fn open(directory: &Path) -> Self {
+        let (wake, wakes) = channel();
+        let notify = move || wake.send(()).unwrap_or_default();
+        let (store, _) = Store::open(directory, Options::default(), notify).unwrap();
+        let mut bytes = vec![0; 1 << 16];
+        fastrand::Rng::with_seed(1).fill(&mut bytes);
+        Self {
+            store,
+            wakes,
+            bytes,
+            unsaved: 0,
+            persisted: false,
+        }
+    }
+
+    fn wait(&mut self, done: impl Fn(&Self) -> bool) {
+        self.store.commit();
+        while !done(self) {
+            self.wakes.recv().unwrap();
+            let mut events = Vec::new();
+            self.store.poll(&mut events);
+            for event in events {
+                match event {
+                    Event::Saved(piece) => self.unsaved -= u64::from(piece.length),
+                    Event::Persisted(_) => self.persisted = true,
+                    Event::FreeSpace(_) => {}
+                    Event::Failed(error) => panic!("{error}"),
+                }
+            }
+        }
+    }
+
+    /// Saves flows from `first` on, of which `senders` at a time take turns piece by piece.
+    fn save(&mut self, first: u64, flows: u64, length: u64, senders: u64) {
+        let meta = FlowMeta { length, stamp: 0 };
+        for group in (first..first + flows).step_by(senders as usize) {
+            for offset in (0..length).step_by(PIECE_BYTES as usize) {
+                for handle in group..group + senders {
+                    let length = PIECE_BYTES.min(length - offset) as u32;
+                    let piece = Piece {
+                        key: key(handle),
+                        meta,
+                        offset,
+                        length,
+                        handle,
+                    };
+                    self.store.append(piece, [&self.bytes[..length as usize]]);
+                    self.unsaved += u64::from(length);
+                    self.wait(|host| host.unsaved < 48 << 20);
+                }
+            }
+        }
+        self.wait(|host| host.unsaved == 0);
+    }
+
+    fn persist(&mut self) {
+        self.persisted = false;
+        self.store.persist(vec![1; 17], Some(vec![2; 200]), Some(0));
+        self.wait(|host| host.persisted);
+    }
+}
+
+/// Reads the flows in order, a batch at a time, on several threads.
+fn read(reader: &Reader, flows: u64, length: u64) {
+    let spans: Vec<Span> = (0..flows)
+        .flat_map(|flow| {
+            let span = move |offset| Span {
+                key: key(flow),
+                offset,
+                length: Reader::BATCH_BYTES.min(length - offset),
+            };
+            (0..length).step_by(Reader::BATCH_BYTES as usize).map(span)
+        })
+        .collect();
+    let batches = spans.chunks((Reader::BATCH_BYTES / length).max(1) as usize);
+    thread::scope(|scope| {
+        for first in 0..READERS {
+            let share = batches.clone().skip(first).step_by(READERS);
+            scope.spawn(|| share.for_each(|batch| drop(reader.read(batch).unwrap())));
+        }
+    });
+}
+
+/// Wall and processor seconds.
+fn time(work: impl FnOnce()) -> (f64, f64) {
+    let cpu = || {
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+        now.tv_sec as f64 + now.tv_nsec as f64 * 1e-9
+    };
+    let (start, before) = (Instant::now(), cpu());
+    work();
+    (start.elapsed().as_secs_f64(), cpu() - before)
+}
+
+fn throughput(directory: &Path, name: &str, flows: u64, length: u64, senders: u64) {
+    let mut host = Host::open(directory);
+    let gb = (flows * length) as f64 * 1e-9;
+    let rate =
+        |(wall, cpu): (f64, f64)| format!("{:5.1} Gbps {:.2} s/GB", gb * 8.0 / wall, cpu / gb);
+    let writing = rate(time(|| host.save(0, flows, length, senders)));
+    let reading = rate(time(|| read(&host.store.reader(), flows, length)));
+    drop(host);
+    let recovery = time(|| drop(Host::open(directory))).0 * 1e3;
+    println!("{name:<14} write {writing}, read {reading}, recovery {recovery:.0} ms");
+}
+
+/// Each of `stores` stores syncs a record and then a small flow, over and over.
+fn latency(directory: &Path, stores: usize) {
+    let run = |number: usize| {
+        let mut host = Host::open(&directory.join(number.to_string()));
+        let round = |flow| {
+            thread::sleep(Duration::from_millis(2));
+            [
+                time(|| host.persist()).0,
+                time(|| host.save(flow, 1, 50_000, 1)).0,
+            ]
+        };
+        (0..200).map(round).collect::<Vec<_>>()
+    };
+    let rounds: Vec<[f64; 2]> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..stores)
+            .map(|number| scope.spawn(move || run(number)))
+            .collect();
+        threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap())
+            .collect()
+    });
+    let [record, flow] = [0, 1].map(|kind| {
+        let mut times: Vec<f64> = rounds.iter().map(|round| round[kind] * 1e3).collect();
+        times.sort_by(f64::total_cmp);
+        format!(
+            "p50 {:.2} p99 {:.2} ms",
+            times[times.len() / 2],
+            times[times.len() * 99 / 100]
+        )
+    });
+    println!("{stores:>3} stores     record {record}, 50 kB flow {flow}");
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let root = std::env::args_os()
+        .nth(1)
+        .ok_or("name a directory to measure in")?;
+    let fresh = || tempfile::tempdir_in(&root);
+    throughput(fresh()?.path(), "1 sender", 8, BULK_BYTES / 8, 1);
+    throughput(fresh()?.path(), "32 senders", 32, BULK_BYTES / 32, 32);
+    throughput(fresh()?.path(), "100,000 flows", 100_000, 16 << 10, 4);
+    latency(fresh()?.path(), 1);
+    latency(fresh()?.path(), 48);
+    Ok(())
+}
