@@ -6,6 +6,7 @@ pub mod config;
 pub mod engine;
 pub mod http;
 mod net;
+pub mod ops;
 mod seal;
 pub mod service;
 mod source;

@@ -24,6 +24,7 @@ macro_rules! subcommands {
 }
 
 mod bench;
+mod client;
 mod cluster;
 mod cluster_args;
 mod compare;
@@ -31,14 +32,44 @@ mod daemon;
 mod demo;
 mod fabric;
 mod generate;
-mod new_id;
+mod operator;
 mod replay;
 mod run_args;
 mod sim;
 
 subcommands! {
+    /// Send files between hosts as one coflow, and print its ID
+    Submit => client::submit,
+    /// Add a batch of flows to an open coflow
+    Add => client::add,
+    /// Say that an open coflow has all of its batches
+    Seal => client::simple::seal,
+    /// Wait for a coflow's verdict, and fail if it did
+    Wait => client::wait,
+    /// Show a coflow's progress or verdict
+    Status => client::simple::status,
+    /// Say what a coflow is waiting behind
+    Why => client::why,
+    /// Copy saved flows out of their receivers
+    Read => client::read,
+    /// Fail a coflow, unless it already has a verdict
+    Cancel => client::simple::cancel,
+    /// Free a coflow's bytes on every host
+    Release => client::simple::release,
+    /// Print a new coflow ID
+    NewId => client::new_id,
+    /// Write configurations and keys for a list of hosts
+    Init => operator::init,
+    /// Check this machine and its peers, and say what to change
+    Check => operator::check,
     /// Run one host
     Daemon => daemon,
+    /// Watch a host's links and queues
+    Top => operator::top,
+    /// Have a host take no new coflows, so that it can be removed
+    Drain => operator::drain,
+    /// Have a host read its configuration and host list again
+    Reload => operator::reload,
     /// Run a workload on simulated hosts
     Sim => sim,
     /// Compare fair sharing with the default policy on a small local cluster
@@ -55,8 +86,6 @@ subcommands! {
     Cluster => cluster,
     /// Run a relay that enforces link rates between hosts
     Fabric => fabric,
-    /// Print a new coflow ID
-    NewId => new_id,
 }
 
 /// Moves shuffle stages between hosts, in an order that makes them finish sooner.
@@ -67,11 +96,20 @@ struct Cli {
     command: Command,
 }
 
+/// Text that may hold a user's file names, with nothing in it that a terminal would act on.
+fn plain(text: &str) -> String {
+    let escape = |c: char| match c.is_control() && c != '\n' {
+        true => c.escape_default().collect(),
+        false => c.to_string(),
+    };
+    text.chars().map(escape).collect()
+}
+
 fn main() -> ExitCode {
     match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            eprintln!("error: {}", plain(&format!("{error:#}")));
             ExitCode::FAILURE
         }
     }

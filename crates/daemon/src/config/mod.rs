@@ -17,6 +17,7 @@ use tagflow_protocol::{HostId, MILLISECOND};
 
 pub use hosts::{HostEntry, HostList};
 pub use keys::{PrivateKey, PublicKey};
+pub(crate) use provision::write_host_list;
 pub use provision::{HOSTS_FILE, config_path, provision, provision_with_keys};
 use range::within;
 
@@ -282,7 +283,7 @@ impl Config {
 }
 
 /// A UTF-8 file, without the byte-order mark that some editors add.
-fn read_text(path: &Path) -> Result<String> {
+pub(crate) fn read_text(path: &Path) -> Result<String> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read {} as UTF-8 text", path.display()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())

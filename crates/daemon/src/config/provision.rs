@@ -62,11 +62,16 @@ pub fn provision_with_keys(
         // A configuration may hold tokens.
         write_private(path, text)?;
     }
-    // Running hosts may reload the list at any time, so they must never see half of it.
-    let staged = list_path.with_extension("new");
-    fs::write(&staged, list)?;
-    fs::rename(staged, list_path)?;
+    write_host_list(dir, &list)?;
     Ok(files.into_iter().map(|(path, ..)| path).collect())
+}
+
+/// Running hosts may reload the list at any time, so they must never see half of it.
+pub(crate) fn write_host_list(dir: &Path, list: &str) -> Result<()> {
+    let path = dir.join(HOSTS_FILE);
+    let staged = path.with_extension("new");
+    fs::write(&staged, list)?;
+    Ok(fs::rename(staged, path)?)
 }
 
 #[cfg(test)]

@@ -47,10 +47,7 @@ pub async fn host(
         pid: std::process::id(),
         uptime_ms: snapshot.uptime.as_millis() as u64,
         clock_micros: clock.as_micros() as u64,
-        policy: toml::Value::try_from(config.link.policy)
-            .ok()
-            .and_then(|v| v.as_str().map(String::from))
-            .unwrap_or_default(),
+        policy: config.link.policy.to_string(),
         link_bytes_per_s: config.link.bytes_per_s(),
         datagram_bytes: config.link.datagram_bytes,
         roots: config

@@ -4,6 +4,6 @@
 pub struct Args {}
 
 pub fn run(_: Args) -> anyhow::Result<()> {
-    println!("{}", uuid::Uuid::now_v7());
+    println!("{}", tagflow_api::new_id());
     Ok(())
 }

@@ -1,0 +1,119 @@
+//! Checks a machine against a host's configuration. It changes nothing.
+
+mod disk;
+mod machine;
+mod peers;
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+use crate::config::{Config, HostEntry, HostList, PrivateKey};
+pub(super) use machine::header_bytes;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    Ok,
+    /// The host will work, but more slowly or less safely than it could.
+    Warning,
+    Failure,
+}
+
+#[derive(Debug)]
+pub struct Finding {
+    pub level: Level,
+    pub subject: &'static str,
+    pub found: String,
+    /// What to change.
+    pub advice: Option<String>,
+}
+
+impl Finding {
+    fn ok(subject: &'static str, found: impl Into<String>) -> Self {
+        Self {
+            level: Level::Ok,
+            subject,
+            found: found.into(),
+            advice: None,
+        }
+    }
+
+    fn warn_if(self, condition: bool, advice: impl Into<String>) -> Self {
+        self.mark(condition, Level::Warning, advice.into())
+    }
+
+    fn fail_if(self, condition: bool, advice: impl Into<String>) -> Self {
+        self.mark(condition, Level::Failure, advice.into())
+    }
+
+    fn warning(subject: &'static str, found: impl Into<String>, advice: impl Into<String>) -> Self {
+        Self::ok(subject, found).warn_if(true, advice)
+    }
+
+    fn failure(subject: &'static str, found: impl Into<String>, advice: impl Into<String>) -> Self {
+        Self::ok(subject, found).fail_if(true, advice)
+    }
+
+    /// The first condition that holds stands.
+    fn mark(self, condition: bool, level: Level, advice: String) -> Self {
+        match condition && self.level == Level::Ok {
+            true => Self {
+                level,
+                advice: Some(advice),
+                ..self
+            },
+            false => self,
+        }
+    }
+}
+
+/// Passes each finding to `report` as it is made. Fails only if the files cannot be loaded.
+pub fn check(config_path: &Path, mut report: impl FnMut(Finding)) -> Result<()> {
+    let config = Config::load(config_path)?;
+    let hosts = HostList::load(&config.hosts_file)?;
+    let own = hosts.get(config.host);
+    let own = own.with_context(|| {
+        format!(
+            "host {} is not in {}",
+            config.host,
+            config.hosts_file.display()
+        )
+    })?;
+    report(identity(&config, own, hosts.entries().len())?);
+    config
+        .roots
+        .iter()
+        .map(|path| root(path))
+        .for_each(&mut report);
+    report(machine::address(config.link.bind.unwrap_or(own.address)));
+    report(machine::clock());
+    report(machine::buffers(&config.link));
+    report(machine::mtu(&config, &hosts));
+    report(disk::check(&config));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(peers::check(&config, &hosts, &mut report));
+    Ok(())
+}
+
+fn identity(config: &Config, own: &HostEntry, hosts: usize) -> Result<Finding> {
+    let key = PrivateKey::load(&config.key_file)?.public();
+    let found = format!("host {}, one of {hosts}, at {}", own.host, own.address);
+    let advice = format!(
+        "{} is not this host's key in the host list. Copy both again.",
+        config.key_file.display()
+    );
+    Ok(Finding::ok("config", found).fail_if(key != own.key, advice))
+}
+
+fn root(path: &Path) -> Finding {
+    match path.read_dir() {
+        Ok(_) => Finding::ok("root", path.display().to_string()),
+        Err(error) => Finding::failure(
+            "root",
+            format!("{}: {error}", path.display()),
+            "Create it, and let the daemon's user read it.",
+        ),
+    }
+}

@@ -1,0 +1,239 @@
+//! Turns a list of addresses into a directory of configurations and keys.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use tagflow_protocol::HostId;
+
+use super::check::header_bytes;
+use crate::config::{self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, config_path};
+
+const DEFAULT_PORT: u16 = 7_400;
+
+/// What the new hosts have in common.
+pub struct Plan {
+    pub roots: Vec<PathBuf>,
+    pub gbps: f64,
+    pub mtu: u32,
+    /// Leaves the paths relative to each host's directory, in place of the package's.
+    pub in_place: bool,
+    /// A host that gets a new key, and perhaps a new address.
+    pub replace: Option<HostId>,
+}
+
+type Addresses = Vec<(HostId, SocketAddr)>;
+
+/// Provisions the hosts of the `addresses` file that `dir` lacks, and returns them.
+pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
+    let wanted =
+        parse(&config::read_text(addresses)?).with_context(|| addresses.display().to_string())?;
+    let list_path = dir.join(HOSTS_FILE);
+    let list = list_path
+        .exists()
+        .then(|| HostList::load(&list_path))
+        .transpose()?;
+    let known = list.as_ref().map_or(&[][..], HostList::entries);
+
+    let mut new = Addresses::new();
+    for &(host, address) in &wanted {
+        match known.iter().find(|entry| entry.host == host) {
+            Some(entry) if entry.address == address || plan.replace == Some(host) => {}
+            Some(entry) => bail!(
+                "host {host} is at {}, not {address}: keep each host's number, or pass --replace {host}",
+                entry.address
+            ),
+            None => new.push((host, address)),
+        }
+    }
+    if let Some(host) = plan.replace {
+        ensure!(
+            new.is_empty(),
+            "replace a host or add hosts, but not both at once"
+        );
+        let line = wanted.iter().find(|(listed, _)| *listed == host);
+        let &(_, address) =
+            line.with_context(|| format!("{} has no host {host}", addresses.display()))?;
+        replace(dir, known, host, address)?;
+        return Ok(vec![(host, address)]);
+    }
+    if !new.is_empty() {
+        let headers = wanted
+            .iter()
+            .map(|(_, address)| header_bytes(address))
+            .max();
+        let datagram_bytes = plan.mtu - headers.unwrap_or_default();
+        config::provision(dir, &new, |config| adjust(config, plan, datagram_bytes))?;
+    }
+    Ok(new)
+}
+
+fn adjust(config: &mut Config, plan: &Plan, datagram_bytes: u32) {
+    config.roots.clone_from(&plan.roots);
+    config.link.gbps = plan.gbps;
+    config.link.datagram_bytes = datagram_bytes;
+    if !plan.in_place {
+        config.hosts_file = HOSTS_FILE.into();
+        config.storage.dir = "/var/lib/tagflow".into();
+        config.api.socket = tagflow_api::DEFAULT_SOCKET.into();
+    }
+}
+
+/// The old machine's key is dropped from the list, so that it cannot come back as this host.
+fn replace(dir: &Path, known: &[HostEntry], host: HostId, address: SocketAddr) -> Result<()> {
+    let private = PrivateKey::generate();
+    let new = HostEntry {
+        host,
+        address,
+        key: private.public(),
+    };
+    let lines = known
+        .iter()
+        .map(|entry| format!("{}\n", if entry.host == host { &new } else { entry }));
+    let list: String = lines.collect();
+    list.parse::<HostList>().context("the new host list")?;
+    let key_path = config_path(dir, host).with_file_name("host.key");
+    let staged = key_path.with_extension("new");
+    let _ = fs::remove_file(&staged);
+    private.save(&staged)?;
+    fs::rename(staged, key_path)?;
+    config::write_host_list(dir, &list)
+}
+
+/// A line is an address, after the host's number if that is not one more than the last.
+fn parse(text: &str) -> Result<Addresses> {
+    let (mut hosts, mut seen) = (BTreeMap::new(), BTreeSet::new());
+    let mut next = Some(0);
+    let mut add = |words: &[&str]| {
+        let (host, address) = match *words {
+            [] => return Ok(()),
+            [address] => (next.context("host numbers end at 65535")?, address),
+            [host, address] => (
+                host.parse()
+                    .ok()
+                    .with_context(|| format!("{host:?} is not a host number from 0 to 65535"))?,
+                address,
+            ),
+            _ => bail!("expected an address, or a host number and an address"),
+        };
+        let address = resolve(address)?;
+        ensure!(
+            hosts.insert(host, address).is_none(),
+            "host {host} is listed twice"
+        );
+        ensure!(seen.insert(address), "{address} is listed twice");
+        next = HostId::checked_add(host, 1);
+        Ok(())
+    };
+    for (at, line) in text.lines().enumerate() {
+        let words: Vec<_> = line
+            .split('#')
+            .next()
+            .unwrap_or_default()
+            .split_whitespace()
+            .collect();
+        add(&words).with_context(|| format!("line {}", at + 1))?;
+    }
+    ensure!(!hosts.is_empty(), "no host is listed");
+    Ok(hosts.into_iter().collect())
+}
+
+fn resolve(text: &str) -> Result<SocketAddr> {
+    let address = match (text.parse::<SocketAddr>(), text.parse::<IpAddr>()) {
+        (Ok(address), _) => address,
+        (_, Ok(ip)) => (ip, DEFAULT_PORT).into(),
+        _ => {
+            // The resolver would read "7" as 0.0.0.7, and "10.0.0.010" as 10.0.0.8.
+            ensure!(
+                text.contains(char::is_alphabetic),
+                "{text:?} is not an IP address or a host name"
+            );
+            let found = match text.contains(':') {
+                true => text.to_socket_addrs(),
+                false => (text, DEFAULT_PORT).to_socket_addrs(),
+            };
+            let found = found.with_context(|| format!("cannot find the address of {text:?}"))?;
+            found
+                .min()
+                .with_context(|| format!("{text:?} has no address"))?
+        }
+    };
+    ensure!(
+        address.port() != 0 && !address.ip().is_unspecified(),
+        "peers cannot send to {address}"
+    );
+    Ok(address)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(dir: &Path, text: &str, replace: Option<HostId>) -> Result<Vec<HostId>, String> {
+        let plan = Plan {
+            roots: vec![dir.into()],
+            gbps: 1.0,
+            mtu: 1_500,
+            in_place: true,
+            replace,
+        };
+        fs::write(dir.join("addresses"), text).unwrap();
+        let written =
+            init(&dir.join("addresses"), dir, &plan).map_err(|error| format!("{error:#}"))?;
+        Ok(written.into_iter().map(|(host, _)| host).collect())
+    }
+
+    #[test]
+    fn a_second_run_adds_only_new_hosts_and_moves_none_unasked() {
+        let temp = tempfile::tempdir().unwrap();
+        let dir = temp.path();
+        let list = || HostList::load(&dir.join(HOSTS_FILE)).unwrap();
+        assert_eq!(
+            run(dir, "\u{feff}127.0.0.1\r\n\r\n127.0.0.2:9 # b\r\n", None),
+            Ok(vec![0, 1])
+        );
+        let first = list();
+        assert_eq!(
+            run(dir, "127.0.0.1\n127.0.0.2:9\n7 127.0.0.3\n127.0.0.4", None),
+            Ok(vec![7, 8])
+        );
+        assert_eq!(list().entries()[..2], *first.entries());
+        assert_eq!(
+            Config::load(&config_path(dir, 8))
+                .unwrap()
+                .link
+                .datagram_bytes,
+            1_472
+        );
+
+        let moved = "127.0.0.1\n127.0.0.5";
+        assert!(run(dir, moved, None).unwrap_err().contains("--replace 1"));
+        assert_eq!(run(dir, moved, Some(1)), Ok(vec![1]));
+        let key = PrivateKey::load(&dir.join("host-1/host.key"))
+            .unwrap()
+            .public();
+        assert_ne!(key, first.get(1).unwrap().key);
+        assert_eq!(
+            (list().get(1).unwrap().key, list().entries().len()),
+            (key, 4)
+        );
+    }
+
+    #[test]
+    fn mistakes_get_their_line_and_cause() {
+        for (line, cause) in [
+            ("127.0.0.1:7400", "127.0.0.1:7400 is listed twice"),
+            ("0 127.0.0.2", "host 0 is listed twice"),
+            ("127.0.0.010", "\"127.0.0.010\" is not an IP address"),
+            ("127.0.0.2 127.0.0.3", "\"127.0.0.2\" is not a host number"),
+        ] {
+            let message = format!("{:#}", parse(&format!("127.0.0.1\n{line}")).unwrap_err());
+            assert!(
+                message.starts_with(&format!("line 2: {cause}")),
+                "{message}"
+            );
+        }
+    }
+}

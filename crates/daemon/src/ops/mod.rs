@@ -1,0 +1,4 @@
+//! What an operator does around a daemon: setting up a cluster's files, and checking a host.
+
+pub mod check;
+pub mod init;

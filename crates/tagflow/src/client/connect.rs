@@ -1,0 +1,124 @@
+//! Which daemon a command talks to, and as whom.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tagflow_api::{Client, DEFAULT_SOCKET, Endpoint, HostId};
+use tagflow_lab::cluster::Cluster;
+
+/// Long enough for a daemon to be restarted under a waiting command.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Connect {
+    /// The daemon's socket, or http://HOST:PORT [default: /run/tagflow/api.sock, or else the local cluster]
+    #[arg(long, env = "TAGFLOW_SOCKET", value_name = "PATH")]
+    socket: Option<Endpoint>,
+    /// Talk to this host of the local cluster
+    #[arg(long, value_name = "N")]
+    host: Option<HostId>,
+    /// The local cluster's name
+    #[arg(long, env = "TAGFLOW_CLUSTER", value_name = "NAME")]
+    cluster: Option<String>,
+    /// The application's secret
+    #[arg(long, env = "TAGFLOW_KEY", hide_env_values = true)]
+    key: Option<String>,
+    /// A tenant's token, which TCP needs
+    #[arg(long, env = "TAGFLOW_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+}
+
+/// A daemon that has answered.
+pub struct Session {
+    pub client: Client,
+    cluster: Option<Cluster>,
+    connect: Connect,
+}
+
+impl Connect {
+    /// Runs `work` with a client of the chosen daemon.
+    pub fn run(self, work: impl AsyncFnOnce(Session) -> Result<()>) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build()?;
+        runtime.block_on(async { work(self.open().await?).await })
+    }
+
+    async fn open(self) -> Result<Session> {
+        let installed = self.cluster.is_none() && Path::new(DEFAULT_SOCKET).exists();
+        let (endpoint, cluster) = match (self.host, &self.socket) {
+            (None, Some(socket)) => (socket.clone(), None),
+            (None, None) if installed => (Endpoint::Unix(DEFAULT_SOCKET.into()), None),
+            _ => {
+                let name = self.cluster.as_deref().unwrap_or("local");
+                let cluster = Cluster::open(name).ok().with_context(|| {
+                    format!(
+                        "no local cluster named {name:?} is running: start one with \
+                         `tagflow cluster start`, or name a daemon with --socket"
+                    )
+                })?;
+                (
+                    Endpoint::Unix(cluster.socket(self.pick(&cluster)?)),
+                    Some(cluster),
+                )
+            }
+        };
+        // A wrong address should fail at once. Only a daemon that has answered is waited for.
+        let client = self.client(endpoint);
+        match client.health().await {
+            Ok(()) | Err(tagflow_api::Error::Refused(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Session {
+            client: client.with_patience(PATIENCE),
+            cluster,
+            connect: self,
+        })
+    }
+
+    /// The host that was asked for, or else the first that is running.
+    fn pick(&self, cluster: &Cluster) -> Result<HostId> {
+        let hosts = cluster.options().local_hosts();
+        let Some(host) = self.host else {
+            let states = cluster.states()?.hosts.into_iter();
+            let mut running = states
+                .filter(|(_, state)| matches!(state, tagflow_lab::cluster::State::Running { .. }));
+            return Ok(running
+                .next()
+                .context("no host of the local cluster is running")?
+                .0);
+        };
+        let (first, last) = (hosts.start, hosts.end - 1);
+        ensure!(
+            hosts.contains(&host),
+            "the local cluster has no host {host}, only {first} to {last}"
+        );
+        Ok(host)
+    }
+
+    fn client(&self, endpoint: Endpoint) -> Client {
+        let mut client = Client::new(endpoint);
+        if let Some(key) = &self.key {
+            client = client.with_key(key);
+        }
+        if let Some(token) = &self.token {
+            client = client.with_token(token);
+        }
+        client
+    }
+}
+
+impl Session {
+    /// A client of another host, if that is in the same local cluster.
+    pub fn neighbour(&self, host: HostId) -> Option<Client> {
+        let cluster = self.cluster.as_ref()?;
+        let client = self.connect.client(Endpoint::Unix(cluster.socket(host)));
+        cluster
+            .options()
+            .local_hosts()
+            .contains(&host)
+            .then(|| client.with_patience(PATIENCE))
+    }
+}

@@ -1,0 +1,44 @@
+//! A coflow's status, in words.
+
+use tagflow_api::{Cause, Holdup, State, Status};
+use tagflow_measure::report::bytes;
+
+use crate::plain;
+
+pub fn status(status: &Status) -> String {
+    let state = match (status.state, &status.failure) {
+        (_, Some(failure)) => format!("failed ({}): {}", failure.code, plain(&failure.message)),
+        (State::Open, _) => format!("open: {}", progress(status)),
+        (State::Running, _) => format!("running: {}", progress(status)),
+        (State::Complete, _) => format!("complete: {}", progress(status)),
+        (State::Failed, _) => "failed".into(),
+    };
+    let released = if status.released { " (released)" } else { "" };
+    format!("{state}{released}")
+}
+
+pub fn progress(status: &Status) -> String {
+    let Status {
+        flows, flows_saved, ..
+    } = status;
+    let total = status
+        .bytes
+        .map(|total| format!(" of {}", bytes(total)))
+        .unwrap_or_default();
+    format!(
+        "{flows_saved} of {flows} flows saved, {}{total}",
+        bytes(status.bytes_saved)
+    )
+}
+
+/// What follows a host's name.
+pub fn holdup(holdup: &Holdup) -> String {
+    match (holdup.cause, holdup.coflow) {
+        (Cause::Silent, _) => "not answering".into(),
+        (Cause::LateSource, _) => "waiting for a late source file".into(),
+        (Cause::SlowDisk, _) => "held back by a slow disk".into(),
+        (Cause::Behind, Some(other)) => format!("serving coflow {other} first"),
+        (Cause::Behind, None) => "serving another coflow first".into(),
+        (Cause::Transferring, _) => "transferring".into(),
+    }
+}

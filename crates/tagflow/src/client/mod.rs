@@ -1,0 +1,13 @@
+//! The commands that submit coflows and follow them, as clients of the public API.
+
+pub mod add;
+pub mod connect;
+mod describe;
+mod manifest;
+pub mod new_id;
+pub mod read;
+pub mod simple;
+mod sizes;
+pub mod submit;
+pub mod wait;
+pub mod why;

@@ -1,0 +1,61 @@
+//! `tagflow submit`: admits a coflow, whole or open.
+
+use anyhow::{Result, ensure};
+use tagflow_api::CoflowId;
+
+use super::connect::Connect;
+use super::manifest::ManifestArgs;
+use super::{sizes, wait};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    manifest: ManifestArgs,
+    /// Admit it with no flows yet, to `add` batches and then `seal` it
+    #[arg(long)]
+    open: bool,
+    /// The coflow's ID, from `new-id`. With it, the command is safe to repeat
+    #[arg(long)]
+    id: Option<CoflowId>,
+    /// Free the coflow once nobody has asked about it for this long [default: the daemon's]
+    #[arg(long, value_name = "SECONDS")]
+    lease: Option<u32>,
+    /// Wait for the verdict
+    #[arg(long, conflicts_with = "open")]
+    wait: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let mut manifest = args.manifest.load()?;
+    manifest.open |= args.open;
+    manifest.lease_ms = args
+        .lease
+        .map(|seconds| u64::from(seconds) * 1_000)
+        .or(manifest.lease_ms);
+    let empty = manifest.flows.is_empty() && manifest.shuffles.is_empty();
+    ensure!(
+        manifest.open || !empty,
+        "there are no flows: give a manifest, --flow FROM:TO:PATH, or --open"
+    );
+    let id = args.id.unwrap_or_else(tagflow_api::new_id);
+    args.connect.run(async |session| {
+        sizes::declare(&session.client, &mut manifest).await?;
+        let status = session
+            .client
+            .submit(id, &manifest)
+            .await
+            .map_err(|error| match error.is_transient() {
+                true => anyhow::Error::new(error).context(format!(
+                    "it may have been admitted, so repeat with --id {id}"
+                )),
+                false => error.into(),
+            })?;
+        println!("{id}");
+        match args.wait || status.failure.is_some() {
+            true => wait::follow(&session.client, id, None).await,
+            false => Ok(()),
+        }
+    })
+}

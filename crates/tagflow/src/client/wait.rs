@@ -1,0 +1,76 @@
+//! `tagflow wait`: follows a coflow to its verdict, with a progress bar on a terminal.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use tagflow_api::{Cause, Client, CoflowId, State, Status};
+
+use super::connect::Connect;
+use super::describe;
+
+const REDRAW: Duration = Duration::from_millis(250);
+/// With no bar to draw, a poll only renews the lease.
+const QUIET_POLL: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Args {
+    id: CoflowId,
+    /// Give up after this long. The coflow goes on
+    #[arg(long, value_name = "SECONDS")]
+    timeout: Option<u32>,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let timeout = args
+        .timeout
+        .map(|seconds| Duration::from_secs(seconds.into()));
+    args.connect
+        .run(async |session| follow(&session.client, args.id, timeout).await)
+}
+
+/// Succeeds only if the coflow completes.
+pub async fn follow(client: &Client, id: CoflowId, timeout: Option<Duration>) -> Result<()> {
+    let style = ProgressStyle::with_template("{elapsed:>3} {bar:24} {wide_msg}")?;
+    let bar = ProgressBar::no_length()
+        .with_style(style)
+        .with_finish(indicatif::ProgressFinish::AndClear);
+    let period = if bar.is_hidden() { QUIET_POLL } else { REDRAW };
+    let start = Instant::now();
+    let status = loop {
+        let left = timeout.map_or(Duration::MAX, |timeout| {
+            timeout.saturating_sub(start.elapsed())
+        });
+        let status = client.poll(id, period.min(left)).await?;
+        if status.state.is_verdict() || left <= period {
+            break status;
+        }
+        draw(&bar, &status);
+    };
+    drop(bar);
+    let text = describe::status(&status);
+    match status.state {
+        State::Complete => eprintln!("{text}"),
+        State::Failed => bail!("{text}"),
+        State::Open | State::Running => bail!("no verdict yet; {text}"),
+    }
+    Ok(())
+}
+
+fn draw(bar: &ProgressBar, status: &Status) {
+    let (done, total) = match status.bytes {
+        Some(total) => (status.bytes_saved, total),
+        None => (status.flows_saved, status.flows),
+    };
+    bar.set_length(total.max(1));
+    bar.set_position(done);
+    let worst = status.holdups.iter().min_by_key(|holdup| holdup.cause);
+    let note = match worst.filter(|holdup| holdup.cause != Cause::Transferring) {
+        Some(holdup) => format!("; host {} is {}", holdup.host, describe::holdup(holdup)),
+        None if status.state == State::Open => "; not sealed yet".into(),
+        None => String::new(),
+    };
+    bar.set_message(describe::progress(status) + &note);
+}

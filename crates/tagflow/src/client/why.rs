@@ -1,0 +1,62 @@
+//! `tagflow why`: says what a coflow is waiting behind.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use tagflow_api::{Cause, Client, CoflowId, Holdup, State};
+
+use super::connect::Connect;
+use super::describe;
+
+#[derive(clap::Args)]
+pub struct Args {
+    id: CoflowId,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.connect.run(async |session| {
+        let status = session.client.status(args.id).await?;
+        println!("{}", describe::status(&status));
+        if status.state == State::Open {
+            println!("It cannot complete until it is sealed.");
+        }
+        let mut alike = BTreeMap::<_, Vec<&Holdup>>::new();
+        for holdup in &status.holdups {
+            alike
+                .entry((holdup.cause, holdup.coflow))
+                .or_default()
+                .push(holdup);
+        }
+        for holdups in alike.into_values() {
+            let hosts: Vec<_> = holdups
+                .iter()
+                .map(|holdup| holdup.host.to_string())
+                .collect();
+            let subject = match &hosts[..] {
+                [host] => format!("Host {host} is"),
+                hosts => format!("Hosts {} are", hosts.join(", ")),
+            };
+            println!("{subject} {}.", describe::holdup(holdups[0]));
+            if let Some(detail) = detail(&session.client, holdups[0]).await {
+                println!("  {detail}");
+            }
+        }
+        Ok(())
+    })
+}
+
+async fn detail(client: &Client, holdup: &Holdup) -> Option<String> {
+    match holdup.cause {
+        // Another application's coflow is closed to all but operators.
+        Cause::Behind => {
+            let other = client.status(holdup.coflow?).await.ok()?;
+            Some(format!("That one is {}.", describe::status(&other)))
+        }
+        Cause::Silent => {
+            Some("The coflow resumes if the host returns within limits.host_timeout_ms.".into())
+        }
+        Cause::LateSource | Cause::SlowDisk | Cause::Transferring => None,
+    }
+}

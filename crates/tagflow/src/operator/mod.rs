@@ -1,0 +1,7 @@
+//! The commands that set up, watch and maintain hosts.
+
+pub mod check;
+pub mod drain;
+pub mod init;
+pub mod reload;
+pub mod top;
