@@ -6,10 +6,10 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::progress::{Progress, Report, Side};
-use super::queue::{Queue, Slot};
+use super::queue::{Place, Queue, Slot};
 use super::rank::{self, Rank};
 use super::wire::Handle;
-use super::{Config, Load, Policy, Profile};
+use super::{Config, Load, Profile};
 use crate::{FlowId, HostId, Nanos, Ticket};
 
 /// Reports held back by `Config::progress_delay`; more are dropped.
@@ -60,7 +60,7 @@ impl Coflows {
     }
 
     pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
-        let progress = Progress::new(&profile, load, self.config.policy == Policy::FifoTiers);
+        let progress = Progress::new(&profile, load, self.config.policy);
         let weight = rank::weight(&profile);
         let rank = rank::rank(&self.config, &profile, weight, &progress);
         let slot = self.all.insert(Coflow {
@@ -92,10 +92,16 @@ impl Coflows {
     }
 
     /// Counts bytes of a flow to or from `peer` as moved. A flow within one host uses no link.
-    pub fn advance(&mut self, slot: Slot, side: Side, peer: HostId, bytes: u64) {
+    pub fn advance(&mut self, place: &Place, side: Side, peer: HostId, bytes: u64) {
         let bytes = if peer == self.host { 0 } else { bytes };
         let host = self.host;
-        self.update(slot, |progress| progress.advance(host, side, bytes));
+        self.update(place.slot, |progress| {
+            progress.advance(host, side, bytes, place.pilot)
+        });
+    }
+
+    pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId) -> Place {
+        Place::new(slot, handle, self.all[slot].progress.is_pilot(flow))
     }
 
     /// Takes in the report of a peer on `side`.
@@ -122,7 +128,7 @@ impl Coflows {
 
     fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) {
         let coflow = &mut self.all[slot];
-        let inputs = |p: &Progress| (p.bottleneck_left(), p.bottleneck_moved(), p.total_moved());
+        let inputs = |p: &Progress| (p.bottleneck_left(), p.bottleneck_moved(), p.projected());
         let before = inputs(&coflow.progress);
         change(&mut coflow.progress);
         if inputs(&coflow.progress) == before {

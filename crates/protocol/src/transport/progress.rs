@@ -9,8 +9,8 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Load, Profile};
-use crate::HostId;
+use super::{Load, Policy, Profile};
+use crate::{FlowId, HostId};
 
 /// A size rounded up to a quarter of an octave, in one byte.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub(super) enum Side {
 
 /// Progress as it rides on data and credit. For a coflow within its declared size: what this host
 /// has left, then the bounds for senders and for receivers. Otherwise: `UNSIZED`, the most that
-/// one host has moved, and an estimate of the total moved.
+/// one host has moved, and the projection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Report(pub [u8; 3]);
 
@@ -59,6 +59,9 @@ struct Group {
     /// This host's declared bytes, and those that it has moved.
     declared: u64,
     moved: u64,
+    /// The bytes moved that count towards the projection, and how many each stands for.
+    sampled: u64,
+    scale: u64,
     /// The most declared for any host.
     most_declared: u64,
     /// No host on this side has more left.
@@ -69,12 +72,14 @@ struct Group {
 }
 
 impl Group {
-    fn new(hosts: u32, declared: u64, most_declared: u64) -> Self {
+    fn new(hosts: u32, declared: u64, most_declared: u64, scale: u32) -> Self {
         let (bound, latest) = (Level::of(most_declared), FxHashMap::default());
         Self {
             hosts,
             declared,
             moved: 0,
+            sampled: 0,
+            scale: scale.max(1).into(),
             most_declared,
             bound,
             latest,
@@ -112,25 +117,52 @@ pub(super) struct Progress {
     mesh: bool,
     /// The coflow declared a size, and has not outgrown it.
     sized: bool,
+    /// One flow in this many is a pilot, or none if it is 1.
+    stride: u32,
     most_moved: Level,
-    total_moved: Level,
+    projected: Level,
 }
 
 impl Progress {
-    /// With `use_sizes` off, a declared size is ignored.
-    pub fn new(profile: &Profile, load: Load, use_sizes: bool) -> Self {
-        let size = profile.size.filter(|_| use_sizes);
+    pub fn new(profile: &Profile, load: Load, policy: Policy) -> Self {
+        let tiers = policy == Policy::FifoTiers;
+        let size = profile.size.filter(|_| tiers);
         let most = size.map_or((0, 0), |size| (size.most_sent, size.most_received));
+        let piloted =
+            tiers && profile.mesh && size.is_none() && super::config::k!("PILOT", 1.0) > 0.0;
+        let stride = if piloted {
+            profile.senders.min(profile.receivers).max(1)
+        } else {
+            1
+        };
+        let scale = |hosts| if tiers { stride } else { hosts };
         Self {
             groups: [
-                Group::new(profile.senders, load.sends, most.0),
-                Group::new(profile.receivers, load.receives, most.1),
+                Group::new(profile.senders, load.sends, most.0, scale(profile.senders)),
+                Group::new(
+                    profile.receivers,
+                    load.receives,
+                    most.1,
+                    scale(profile.receivers),
+                ),
             ],
             mesh: profile.mesh,
             sized: size.is_some(),
+            stride,
             most_moved: Level::default(),
-            total_moved: Level::default(),
+            projected: Level::default(),
         }
+    }
+
+    /// In a mesh of unknown size, the flows on the diagonals run first. Every host has some, and
+    /// both ends can tell which without a word.
+    pub fn is_pilot(&self, flow: FlowId) -> bool {
+        let receivers = self.groups[1].hosts.max(1);
+        flow.index / receivers % self.stride == flow.index % receivers % self.stride
+    }
+
+    pub fn stride(&self) -> u32 {
+        self.stride
     }
 
     /// An upper bound on what the busiest host has left, if the size is known.
@@ -144,9 +176,10 @@ impl Progress {
         self.most_moved
     }
 
-    /// Bytes moved by all hosts, supposing that the others keep up with the one furthest ahead.
-    pub fn total_moved(&self) -> Level {
-        self.total_moved
+    /// Under `fifo-tiers`, the whole bottleneck if all flows are like the pilots. Otherwise the bytes
+    /// moved by all hosts, if they keep up with the one furthest ahead.
+    pub fn projected(&self) -> Level {
+        self.projected
     }
 
     pub fn report(&self, side: Side) -> Report {
@@ -157,18 +190,20 @@ impl Progress {
                 self.groups[1].bound.0,
             ]
         } else {
-            [UNSIZED, self.most_moved.0, self.total_moved.0]
+            [UNSIZED, self.most_moved.0, self.projected.0]
         })
     }
 
     /// Counts bytes that `host`, which is this one, has moved over its link.
-    pub fn advance(&mut self, host: HostId, side: Side, bytes: u64) {
+    pub fn advance(&mut self, host: HostId, side: Side, bytes: u64, pilot: bool) {
         let group = &mut self.groups[side as usize];
         let before = (group.moved > 0).then(|| group.left());
         group.moved += bytes;
         self.most_moved = self.most_moved.max(Level::of(group.moved));
-        let total = group.moved.saturating_mul(group.hosts.max(1).into());
-        self.total_moved = self.total_moved.max(Level::of(total));
+        group.sampled += if pilot { bytes } else { 0 };
+        self.projected = self
+            .projected
+            .max(Level::of(group.sampled.saturating_mul(group.scale)));
         // The margin spares an honest estimate that is a little low.
         self.sized &= group.moved <= group.most_declared.saturating_add(group.most_declared / 4);
         let left = group.left();
@@ -189,7 +224,7 @@ impl Progress {
         if first == UNSIZED {
             self.sized = false;
             self.most_moved = self.most_moved.max(Level(second));
-            self.total_moved = self.total_moved.max(Level(third));
+            self.projected = self.projected.max(Level(third));
         } else {
             self.hear_left(host, side, Level(first));
             self.groups[0].bound = self.groups[0].bound.min(Level(second));

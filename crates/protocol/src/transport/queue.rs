@@ -24,6 +24,8 @@ const UNSEATED: u64 = 1 << 62;
 pub(super) struct Place {
     pub slot: Slot,
     pub handle: Handle,
+    /// It runs ahead of its coflow's other flows, as a sample of their sizes.
+    pub pilot: bool,
     /// Virtual time under `fair`.
     clock: u64,
     /// The flow's key while it waits.
@@ -31,10 +33,11 @@ pub(super) struct Place {
 }
 
 impl Place {
-    pub fn new(slot: Slot, handle: Handle) -> Self {
+    pub fn new(slot: Slot, handle: Handle, pilot: bool) -> Self {
         Self {
             slot,
             handle,
+            pilot,
             clock: 0,
             listed: None,
         }
@@ -182,7 +185,7 @@ impl Queue {
             .iter()
             .take_while(|&entry| first_light.is_none_or(|light| entry < light));
         let seated: Vec<Slot> = older
-            .take(k!("SEATS", 16.0) as usize - 1)
+            .take(k!("SEATS", 64.0) as usize - 1)
             .chain(first_light)
             .map(|entry| entry.1)
             .collect();
@@ -223,25 +226,12 @@ impl Queue {
             // Equal flows are shuffled, or every host would start on the same peer.
             _ => {
                 let shuffle = place.handle.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 54;
-                if k!("COARSE", 0.0) > 0.0 {
-                    let l = |b: u64| {
-                        super::Level::of(b.max(k!("COARSE", 0.0) as u64 * self.head_start / 4))
-                            .bytes()
-                    };
-                    (if lane.declared {
-                        !l(length - offset)
-                    } else {
-                        l(offset)
-                    }) << 10
-                        | shuffle
+                let progress = if lane.declared {
+                    !(length - offset)
                 } else {
-                    (if lane.declared {
-                        !(length - offset)
-                    } else {
-                        offset
-                    }) << 10
-                        | shuffle
-                }
+                    u64::from(!place.pilot) << 48 | offset
+                };
+                progress << 10 | shuffle
             }
         };
         (
@@ -291,10 +281,9 @@ impl Queue {
     }
 
     /// The flow to serve next.
-    pub fn peek(&self) -> Option<(Key, Handle)> {
-        let &(key, salt, slot) = self.order.first()?;
-        let &(flow_key, handle) = self.lane(slot).waiting.first()?;
-        Some(((key, salt, flow_key), handle))
+    pub fn peek(&self) -> Option<Handle> {
+        let &(.., slot) = self.order.first()?;
+        self.lane(slot).waiting.first().map(|&(_, handle)| handle)
     }
 
     /// Charges a flow for link time, which moves it back under the policies that share.

@@ -39,7 +39,7 @@ pub(super) fn rank(config: &Config, profile: &Profile, weight: f64, progress: &P
             heavy: false,
         },
         Policy::FifoLm => {
-            let heavy = config.time_of(progress.total_moved().bytes())
+            let heavy = config.time_of(progress.projected().bytes())
                 > (k!("HEAVY", 10.0) * MILLISECOND as f64) as u64;
             Rank {
                 time: arrival,
@@ -47,14 +47,23 @@ pub(super) fn rank(config: &Config, profile: &Profile, weight: f64, progress: &P
             }
         }
         Policy::FifoTiers => {
-            let bytes = progress.bottleneck_left().map_or_else(
-                || {
-                    (progress.bottleneck_moved().bytes()
-                        + config.bytes_in((k!("PRIOR", 1.0) * 1e6) as u64))
-                    .next_power_of_two()
-                },
-                Level::bytes,
-            );
+            let guess = || {
+                let moved = progress.bottleneck_moved().bytes();
+                let floor =
+                    (moved as f64 / f64::from(progress.stride()).min(k!("BETA", 8.0))) as u64;
+                let left = progress
+                    .projected()
+                    .bytes()
+                    .saturating_sub((moved as f64 * k!("GAMMA", 1.0)) as u64)
+                    .max(floor);
+                let left = left + config.bytes_in((k!("PRIOR", 1.0) * 1e6) as u64);
+                if k!("BPOW2", 0.0) > 0.0 {
+                    left.next_power_of_two()
+                } else {
+                    left
+                }
+            };
+            let bytes = progress.bottleneck_left().map_or_else(guess, Level::bytes);
             let bytes = if k!("POW2", 0.0) > 0.0 {
                 bytes.next_power_of_two()
             } else {

@@ -86,7 +86,10 @@ impl Receiver {
         let StoredFlow { key, meta, durable } = stored;
         let handle = shared.new_handle();
         shared.coflows.all[slot].incoming.insert(key.flow, handle);
-        let (place, bytes_left) = (Place::new(slot, handle), meta.length - durable);
+        let (place, bytes_left) = (
+            shared.coflows.place(slot, handle, key.flow),
+            meta.length - durable,
+        );
         shared.coflows.downlink.join(&place, bytes_left);
         let flow = Flow {
             key,
@@ -221,7 +224,7 @@ impl Receiver {
         if flow.sender.replace((from, sender)).is_none() {
             shared
                 .coflows
-                .advance(slot, Side::Receives, from, flow.received.prefix());
+                .advance(&flow.place, Side::Receives, from, flow.received.prefix());
         }
         if !std::mem::replace(&mut flow.owes_answer, true) {
             self.answers.push(handle);
@@ -232,7 +235,7 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, shared: &mut Shared) {
         while self.window.has_room(now)
-            && let Some((_, handle)) = shared.coflows.downlink.peek()
+            && let Some(handle) = shared.coflows.downlink.peek()
         {
             self.grant(now, shared, handle, false);
         }
@@ -419,7 +422,7 @@ impl Receiver {
         shared.coflows.hear(now, slot, from, Side::Sends, report);
         shared
             .coflows
-            .advance(slot, Side::Receives, from, new_bytes);
+            .advance(&flow.place, Side::Receives, from, new_bytes);
         shared.coflows.downlink.served(now, slot, new_bytes);
         flow.relist(now, shared);
         let piece = Piece {

@@ -100,7 +100,7 @@ impl Sender {
         shared.coflows.all[slot]
             .outgoing
             .insert(spec.key.flow, handle);
-        let place = Place::new(slot, handle);
+        let place = shared.coflows.place(slot, handle, spec.key.flow);
         shared.coflows.uplink.join(&place, spec.meta.length - sent);
         let demand = Demand::default();
         self.flows.insert(
@@ -187,6 +187,28 @@ impl Sender {
             .push((key, handle, now + self.timeout.get()));
     }
 
+    /// Where a flow's next credit goes among the credit in hand.
+    fn key_for(&self, shared: &Shared, handle: Handle, offset: u64, turn: bool) -> Key {
+        let flow = &self.flows[&handle];
+        // A flow's grants are spent in the order they came, or the receiver would see a loss.
+        let (mut pending, mut after) = ((0, 0), Key::default());
+        for held in self.held.iter().filter(|held| held.slot == flow.place.slot) {
+            pending.1 += u64::from(held.grant.length);
+            if held.grant.sender == handle {
+                pending.0 += u64::from(held.grant.length);
+                after = held.key;
+            }
+        }
+        if turn {
+            return after;
+        }
+        shared
+            .coflows
+            .uplink
+            .key(&flow.place, offset, flow.spec.meta.length, pending)
+            .max(after)
+    }
+
     /// Credit in hand that goes before `key`.
     fn ahead_of(&self, config: &Config, key: Key) -> u64 {
         let ahead = self.held.iter().take_while(|credit| credit.key <= key);
@@ -201,8 +223,9 @@ impl Sender {
             self.offer(now, shared, (u64::MAX, 0, 0), handle, true);
         }
         while self.unanswered.len() < MOST_UNANSWERED
-            && let Some((key, handle)) = shared.coflows.uplink.peek()
+            && let Some(handle) = shared.coflows.uplink.peek()
         {
+            let key = self.key_for(shared, handle, self.flows[&handle].sent, false);
             // Most offers meet a busy receiver, so each counts as a fraction of a grant.
             let quantum = shared.config.quantum();
             let hoped = self
@@ -211,7 +234,7 @@ impl Sender {
                 .filter(|offer| offer.0 <= key)
                 .count() as u64;
             if self.ahead_of(&shared.config, key)
-                + (hoped as f64 * k!("HOPE", 0.25) * quantum as f64) as u64
+                + (hoped as f64 * k!("HOPE", 0.5) * quantum as f64) as u64
                 >= (k!("LOW", 3.0) * quantum as f64) as u64
             {
                 break;
@@ -291,7 +314,7 @@ impl Sender {
                 .remove(&spec.key.flow);
             shared
                 .coflows
-                .advance(place.slot, Side::Sends, from, spec.meta.length - sent);
+                .advance(&place, Side::Sends, from, spec.meta.length - sent);
             shared
                 .coflows
                 .hear(now, place.slot, from, Side::Receives, report);
@@ -331,25 +354,7 @@ impl Sender {
         if from == shared.host {
             return self.local.push_back(credit);
         }
-        // A flow's grants are spent in the order they came, or the receiver would see a loss.
-        let (mut pending, mut after) = ((0, 0), Key::default());
-        for held in self.held.iter().filter(|held| held.slot == slot) {
-            pending.1 += u64::from(held.grant.length);
-            if held.grant.sender == grant.sender {
-                pending.0 += u64::from(held.grant.length);
-                after = held.key;
-            }
-        }
-        let flow = &self.flows[&grant.sender];
-        if !grant.turn {
-            credit.key = shared.coflows.uplink.key(
-                &flow.place,
-                grant.offset,
-                flow.spec.meta.length,
-                pending,
-            );
-        }
-        credit.key = credit.key.max(after);
+        credit.key = self.key_for(shared, grant.sender, grant.offset, grant.turn);
         self.held.insert(
             self.held.partition_point(|held| held.key <= credit.key),
             credit,
@@ -360,7 +365,7 @@ impl Sender {
     /// Returns the credit that other flows would keep waiting too long, so that its receiver can
     /// give it to a sender that is free.
     fn hand_back(&mut self, now: Nanos, shared: &mut Shared) {
-        let most = (k!("HOLD", 5.0) * shared.config.quantum() as f64) as u64;
+        let most = (k!("HOLD", 10.0) * shared.config.quantum() as f64) as u64;
         let (mut at, mut ahead) = (0, 0);
         while let Some(&Credit { grant, passed, .. }) = self.held.get(at) {
             let cost = |credit: &Credit| shared.config.cost_of(credit.grant.length);
@@ -446,7 +451,9 @@ impl Sender {
             to, source, meta, ..
         } = flow.spec;
         shared.coflows.uplink.served(now, slot, new_bytes);
-        shared.coflows.advance(slot, Side::Sends, to, new_bytes);
+        shared
+            .coflows
+            .advance(&flow.place, Side::Sends, to, new_bytes);
         shared.counters.bytes_sent += u64::from(grant.length);
         if to != shared.host {
             shared

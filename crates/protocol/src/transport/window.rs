@@ -18,9 +18,12 @@ pub(super) struct Window {
 impl Window {
     pub fn new(config: &Config) -> Self {
         let quantum = config.quantum();
-        let most = (k!("W", 12.0) as u64 * quantum)
-            .min(config.receive_buffer_bytes)
-            .max(quantum);
+        let most = (k!("W", 8.0) as u64 * quantum
+            + config
+                .bytes_in(6 * MILLISECOND)
+                .min(k!("W2", 8.0) as u64 * quantum))
+        .min(config.receive_buffer_bytes)
+        .max(quantum);
         // Enough to ride out a slow sync. More would only queue, first in first out, at the disk.
         let disk_buffer = config
             .bytes_in(50 * MILLISECOND)
