@@ -179,6 +179,18 @@ impl Transport {
         }
     }
 
+    /// While the driver's send path is backed up, no data is handed to it, so that the order is
+    /// still chosen as late as possible. Credit keeps flowing.
+    pub fn set_backlogged(&mut self, backlogged: bool) {
+        self.sender.backlogged = backlogged;
+    }
+
+    /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
+    pub fn set_quantum(&mut self, bytes: u32) {
+        self.shared.config.quantum_bytes = bytes;
+        self.receiver.window.resize(&self.shared.config);
+    }
+
     /// Charges the uplink for a control datagram of this unsealed size.
     pub fn charge(&mut self, now: Nanos, datagram_bytes: usize) {
         self.sender

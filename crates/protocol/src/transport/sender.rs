@@ -64,6 +64,7 @@ pub(super) struct Sender {
     next_refresh: Option<Nanos>,
     timeout: Timeout,
     pacer: Pacer,
+    pub backlogged: bool,
     pub last_served: Slot,
 }
 
@@ -78,6 +79,7 @@ impl Sender {
             next_refresh: None,
             timeout: Timeout::new(config),
             pacer: Pacer::new(config),
+            backlogged: false,
             last_served: 0,
         }
     }
@@ -405,6 +407,9 @@ impl Sender {
 
     /// Spends the best credit, if the uplink can take it.
     pub fn poll_burst(&mut self, now: Nanos, shared: &mut Shared) -> Option<Burst> {
+        if self.backlogged {
+            return None;
+        }
         while let Some(credit) = self.local.pop_front() {
             if self.has(credit.grant.sender) {
                 return Some(self.spend(now, shared, credit));
@@ -564,7 +569,7 @@ impl Sender {
 
     pub fn deadlines(&self) -> [Option<Nanos>; 4] {
         [
-            (!self.held.is_empty()).then(|| self.pacer.deadline()),
+            (!self.held.is_empty() && !self.backlogged).then(|| self.pacer.deadline()),
             self.unanswered.iter().map(|offer| offer.2).min(),
             self.retries.peek().map(|retry| retry.0.0),
             self.next_refresh,

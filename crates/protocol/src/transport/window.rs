@@ -39,6 +39,14 @@ impl Window {
         }
     }
 
+    pub fn resize(&mut self, config: &Config) {
+        *self = Self {
+            granted: self.granted,
+            unsynced: self.unsynced,
+            ..Self::new(config)
+        };
+    }
+
     pub fn has_room(&self, _now: Nanos) -> bool {
         self.granted + self.quantum <= self.size && !self.is_disk_bound()
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::progress::Report;
-use crate::io::kind;
+use crate::io::{ENVELOPE_BYTES, kind};
 use crate::{FlowKey, FlowMeta, HostId};
 
 /// One end's name for a flow: 48 bits, counted up from a random start at each boot, so that a
@@ -185,7 +185,7 @@ impl Outbox {
         // Staying below any likely path MTU keeps credit flowing where data must shrink.
         Self {
             datagrams: VecDeque::new(),
-            room: room.min(1200),
+            room: room.min(1200 - ENVELOPE_BYTES),
         }
     }
 
