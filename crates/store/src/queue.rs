@@ -20,11 +20,12 @@ pub const LANES: usize = 4;
 /// With a backlog, this many frames share a sync.
 const FRAMES_PER_SYNC: usize = 4;
 
-/// Nobody waits for the middle of a flow, so it lingers for a few syncs' time to share a sync.
-/// The limits matter when a flow's last piece was not the last to arrive.
-const LINGER_SYNCS: u32 = 4;
-const LEAST_LINGER: Duration = Duration::from_millis(2);
-const MOST_LINGER: Duration = Duration::from_millis(40);
+/// Nobody waits for the middle of a flow, so on a slow link it lingers to share a sync.
+const LINGER: Duration = Duration::from_millis(20);
+
+/// About this many flows whose last byte has come are remembered. What else comes of them fills a
+/// gap, and may complete them. Forgetting one costs it [`LINGER`].
+const ENDED_FLOWS: usize = 509;
 
 /// How long a record or discard that nobody waits for may stay unsynced.
 const RECORD_LINGER: Duration = Duration::from_millis(100);
@@ -55,9 +56,11 @@ pub struct Queue {
     open: Option<Batch>,
     full: VecDeque<Batch>,
     next_piece: u64,
+    batch_bytes: usize,
     /// The last batch filled up, so the next one probably will.
     streaming: bool,
-    pub linger: Duration,
+    /// Their handles, each in the slot that it hashes to.
+    ended: Vec<Option<u64>>,
     /// Memory held by batches and changes until they are on disk.
     pub buffered_bytes: usize,
 
@@ -79,13 +82,14 @@ pub struct Queue {
 }
 
 impl Queue {
-    pub fn new(journal: Journal, next_piece: u64) -> Self {
+    pub fn new(journal: Journal, next_piece: u64, batch_bytes: usize) -> Self {
         Self {
             open: None,
             full: VecDeque::new(),
             next_piece,
+            batch_bytes,
             streaming: false,
-            linger: LEAST_LINGER,
+            ended: vec![None; ENDED_FLOWS],
             buffered_bytes: 0,
             changes: Changes::default(),
             changes_queued: 0,
@@ -108,13 +112,17 @@ impl Queue {
             let before = self.open.as_ref().map_or(0, Batch::bytes);
             let batch = self.open.get_or_insert_with(|| {
                 let buffer = pool.take(BUFFER_BYTES, self.streaming);
-                Batch::new(buffer, self.next_piece, Instant::now() + self.linger)
+                Batch::new(buffer, self.next_piece, Instant::now() + LINGER)
             });
             let count = batch.push(piece, bytes);
             bytes = &bytes[count..];
             piece.offset += count as u64;
             batch.changes_before = self.changes_queued;
+            let ended = &mut self.ended[(piece.handle % ENDED_FLOWS as u64) as usize];
             if piece.offset == piece.meta.length {
+                *ended = Some(piece.handle);
+            }
+            if *ended == Some(piece.handle) || batch.data_bytes >= self.batch_bytes {
                 batch.due = batch.due.min(Instant::now());
             }
             self.next_piece = batch.next_piece();
@@ -167,10 +175,6 @@ impl Queue {
         (self.open, self.journal) = (None, None);
         self.full.clear();
         self.lanes.clear();
-    }
-
-    pub fn note_sync_time(&mut self, took: Duration) {
-        self.linger = (took * LINGER_SYNCS).clamp(LEAST_LINGER, MOST_LINGER);
     }
 
     /// A batch that is not full waits for the writes before it, which is what groups commits.

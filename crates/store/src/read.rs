@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use tagflow_protocol::FlowKey;
 
-use crate::buffer::{BUFFER_BYTES, Buffer};
+use crate::buffer::{BUFFER_BYTES, Buffer, Pool};
 use crate::disk::{BLOCK, File};
 use crate::index::{Extent, Index, SegmentId};
 use crate::shared::Shared;
@@ -16,6 +16,10 @@ use crate::{frame, segment, worker};
 
 /// Reading through a gap of this size is quicker than a second read.
 const MOST_GAP: usize = 64 << 10;
+
+/// A read that brings this many wanted bytes is handed over as it is. Less is copied out, so that
+/// scattered extents do not each hold a buffer.
+const LEAST_UNCOPIED: usize = BUFFER_BYTES / 4;
 
 /// A run of one flow's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,6 +57,19 @@ impl Need {
     fn blocks(&self) -> Range<usize> {
         let Range { start, end } = self.extent.place();
         start as usize / BLOCK * BLOCK..(end as usize).next_multiple_of(BLOCK)
+    }
+
+    /// Checks the extent in `window`, which holds its segment from `start` on, and returns where
+    /// the wanted bytes are in it.
+    fn check(&self, window: &[u8], start: usize) -> Result<Range<usize>, ReadError> {
+        let at = self.extent.position as usize - start;
+        let bytes = window.get(at..at + self.extent.length as usize);
+        if frame::checksum(bytes.ok_or_else(|| self.damaged("is cut short"))?)
+            != self.extent.checksum
+        {
+            return Err(self.damaged("fails its checksum"));
+        }
+        Ok(at + self.wanted.start..at + self.wanted.end)
     }
 
     fn damaged(&self, what: impl std::fmt::Display) -> ReadError {
@@ -96,62 +113,41 @@ impl Reader {
         chunks
     }
 
-    /// Reads in the order of the disk, with neighbours joined and packed into few buffers.
+    /// Reads in the order of the disk, with neighbours joined.
     fn fetch(&self, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
         let mut order: Vec<usize> = (0..needs.len()).collect();
         order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
-        let total: usize = needs.iter().map(|need| need.extent.length as usize).sum();
-        let mut buffers: Vec<Buffer> = Vec::new();
-        let mut used = BUFFER_BYTES;
-        let mut places = vec![(0, 0..0); needs.len()];
-        let mut open = None;
-
+        let mut answer = Answer::new(&self.shared.pool, needs);
+        let (mut open, mut spare) = (None, None);
         let mut rest = &order[..];
         while let Some(&first) = rest.first() {
             let (count, blocks) = neighbours(rest.iter().map(|&i| &needs[i]));
-            if used + blocks.len() > BUFFER_BYTES {
-                buffers.push(self.shared.pool.take(BUFFER_BYTES, total >= BUFFER_BYTES));
-                used = 0;
-            }
-            let number = buffers.len() - 1;
-            let window = &mut buffers[number][used..used + blocks.len()];
+            let run;
+            (run, rest) = rest.split_at(count);
+            let wanted: usize = run.iter().map(|&i| needs[i].wanted.len()).sum();
+            let dense = wanted >= LEAST_UNCOPIED;
+            let take = || self.shared.pool.take(BUFFER_BYTES, dense);
+            let mut buffer = spare.take().unwrap_or_else(take);
             let file = self.segment(&mut open, needs[first].extent.segment);
+            let window = &mut buffer[..blocks.len()];
             let filled = file.and_then(|file| file.read_at(window, blocks.start as u64));
-            let window = &window[..filled.map_err(|error| needs[first].unreadable(error))?];
-            for &i in &rest[..count] {
-                let Need { extent, wanted, .. } = &needs[i];
-                let start = extent.position as usize - blocks.start;
-                let bytes = window.get(start..start + extent.length as usize);
-                let bytes = bytes.ok_or_else(|| needs[i].damaged("is cut short"))?;
-                if frame::checksum(bytes) != extent.checksum {
-                    return Err(needs[i].damaged("fails its checksum"));
-                }
-                places[i] = (
-                    number,
-                    used + start + wanted.start..used + start + wanted.end,
-                );
+            let filled = filled.map_err(|error| needs[first].unreadable(error))?;
+            self.shared
+                .meters
+                .bytes_read
+                .fetch_add(filled as u64, Relaxed);
+            let check = |&i: &usize| Ok((i, needs[i].check(&buffer[..filled], blocks.start)?));
+            let places = run.iter().map(check).collect::<Result<Vec<_>, _>>()?;
+            if dense {
+                answer.keep(buffer, places);
+            } else {
+                places
+                    .into_iter()
+                    .for_each(|(i, place)| answer.copy(i, &buffer[place]));
+                spare = Some(buffer);
             }
-            used += blocks.len();
-            rest = &rest[count..];
         }
-        self.shared
-            .meters
-            .bytes_read
-            .fetch_add(total as u64, Relaxed);
-
-        // Fewer chunks mean fewer writes to the client's socket.
-        places.dedup_by(|next, last| {
-            let adjacent = last.0 == next.0 && last.1.end == next.1.start;
-            if adjacent {
-                last.1.end = next.1.end;
-            }
-            adjacent
-        });
-        let buffers: Vec<Bytes> = buffers.into_iter().map(Bytes::from_owner).collect();
-        Ok(places
-            .into_iter()
-            .map(|(number, range)| buffers[number].slice(range))
-            .collect())
+        Ok(answer.into_chunks())
     }
 
     /// Opens a segment, unless `open` has it already.
@@ -165,6 +161,65 @@ impl Reader {
             _ => self.shared.disk.open(&segment::name(id), false)?,
         };
         Ok(&*open.insert((id, file)).1)
+    }
+}
+
+/// The wanted bytes, gathered in any order.
+struct Answer<'a> {
+    pool: &'a Pool,
+    /// First those that copies go to, each taken when it is first needed, then those kept whole.
+    buffers: Vec<Option<Buffer>>,
+    /// For each need, its buffer and its place there. Copies lie in the order of the answer.
+    places: Vec<(usize, Range<usize>)>,
+}
+
+impl<'a> Answer<'a> {
+    fn new(pool: &'a Pool, needs: &[Need]) -> Self {
+        let (mut number, mut used) = (0, 0);
+        let place = |need: &Need| {
+            if used + need.wanted.len() > BUFFER_BYTES {
+                (number, used) = (number + 1, 0);
+            }
+            used += need.wanted.len();
+            (number, used - need.wanted.len()..used)
+        };
+        let places = needs.iter().map(place).collect();
+        Self {
+            pool,
+            buffers: (0..=number).map(|_| None).collect(),
+            places,
+        }
+    }
+
+    fn copy(&mut self, need: usize, bytes: &[u8]) {
+        let (number, place) = self.places[need].clone();
+        let buffer =
+            self.buffers[number].get_or_insert_with(|| self.pool.take(BUFFER_BYTES, false));
+        buffer[place].copy_from_slice(bytes);
+    }
+
+    fn keep(&mut self, buffer: Buffer, places: Vec<(usize, Range<usize>)>) {
+        for (need, place) in places {
+            self.places[need] = (self.buffers.len(), place);
+        }
+        self.buffers.push(Some(buffer));
+    }
+
+    fn into_chunks(mut self) -> Vec<Bytes> {
+        // Fewer chunks mean fewer writes to the client's socket.
+        self.places.dedup_by(|next, last| {
+            let adjacent = last.0 == next.0 && last.1.end == next.1.start;
+            if adjacent {
+                last.1.end = next.1.end;
+            }
+            adjacent
+        });
+        let share = |buffer: Option<Buffer>| buffer.map(Bytes::from_owner).unwrap_or_default();
+        let buffers: Vec<Bytes> = self.buffers.into_iter().map(share).collect();
+        self.places
+            .into_iter()
+            .map(|(number, place)| buffers[number].slice(place))
+            .collect()
     }
 }
 

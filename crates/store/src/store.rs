@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use tagflow_protocol::io::Piece;
 use tagflow_protocol::{FlowKey, Ticket};
 
-use crate::buffer::Pool;
+use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
 use crate::disk::{Directory, Disk, Lock};
 use crate::index::Target;
@@ -24,6 +24,9 @@ pub struct Options {
     pub capacity_bytes: Option<u64>,
     /// The most memory for bytes that are not yet synced. See [`Store::has_room`].
     pub buffer_bytes: usize,
+    /// A write starts once this much has gathered. Keep it well under what the protocol lets be
+    /// unsynced, or transfers will wait for a timer.
+    pub batch_bytes: usize,
     /// Bypass the page cache where the file system can.
     pub direct_io: bool,
     /// The size at which a segment ends and the next begins. At most 1 GiB is used.
@@ -35,6 +38,7 @@ impl Default for Options {
         Self {
             capacity_bytes: None,
             buffer_bytes: 96 << 20,
+            batch_bytes: BUFFER_BYTES,
             direct_io: true,
             segment_bytes: 128 << 20,
         }
@@ -107,7 +111,7 @@ impl Store {
         let (journal, ledger, recovered) = recover::recover(&*disk, &pool)?;
         let meters = Meters::default();
         meters.update(&ledger.catalog);
-        let mut queue = Queue::new(journal, ledger.catalog.next_piece);
+        let mut queue = Queue::new(journal, ledger.catalog.next_piece, options.batch_bytes);
         // This journals what recovery found, and resumes any reclaiming that a crash cut short.
         queue.commit_within(Duration::ZERO);
         let shared = Arc::new(Shared {

@@ -42,6 +42,10 @@ pub fn schedule(shared: &Arc<Shared>, queue: &mut MutexGuard<Queue>) {
     if queue.alarm.is_some_and(|alarm| alarm <= due.max(now)) || shared.stopped.load(Relaxed) {
         return;
     }
+    // Waking a thread only to set its timer would double the wake-ups. A busy one soon looks.
+    if due > now && queue.workers > queue.sleepers {
+        return;
+    }
     if queue.sleepers > 0 {
         queue.alarm = Some(now);
         shared.wake.notify_one();
@@ -133,7 +137,7 @@ impl Worker {
                 ends_segment: false,
             });
         }
-        let took = self.timed(|| lane.iter_mut().try_for_each(|w| w.sync(&*shared.disk)))?;
+        self.timed(|| lane.iter_mut().try_for_each(|w| w.sync(&*shared.disk)))?;
         if lane
             .take_if(|writer| writer.end >= shared.options.segment_bytes)
             .is_some()
@@ -149,7 +153,6 @@ impl Worker {
         let mut queue = self.publish(ledger, Vec::new());
         queue.lanes.push(lane);
         queue.buffered_bytes -= buffered_bytes;
-        queue.note_sync_time(took);
         Ok(())
     }
 
@@ -173,7 +176,7 @@ impl Worker {
         if matches!(outcome, Ok(None)) {
             shared.meters.stalled_writes.fetch_add(1, Relaxed);
             while matches!(outcome, Ok(None)) && !shared.stopped.load(Relaxed) {
-                shared.report(Vec::new());
+                self.look_up();
                 thread::sleep(FULL_RETRY);
                 outcome = attempt();
             }
@@ -263,7 +266,13 @@ impl Worker {
         queue
     }
 
-    fn timed(&self, sync: impl FnOnce() -> Result<(), Error>) -> Result<Duration, Error> {
+    /// In the middle of a long job, reports the free space and starts what has fallen due.
+    fn look_up(&self) {
+        self.0.report(Vec::new());
+        schedule(&self.0, &mut self.0.queue.lock());
+    }
+
+    fn timed(&self, sync: impl FnOnce() -> Result<(), Error>) -> Result<(), Error> {
         let start = Instant::now();
         sync()?;
         let took = start.elapsed();
@@ -272,7 +281,7 @@ impl Worker {
             .meters
             .sync_nanos
             .fetch_add(took.as_nanos() as u64, Relaxed);
-        Ok(took)
+        Ok(())
     }
 
     fn reclaim(&self, reclaims: &[Reclaim]) {
@@ -283,7 +292,7 @@ impl Worker {
         {
             // A file system without holes frees a segment only when all of it is unused.
             let _ = segment::reclaim(&*shared.disk, reclaim);
-            shared.report(Vec::new());
+            self.look_up();
         }
         shared.queue.lock().reclaiming = false;
     }

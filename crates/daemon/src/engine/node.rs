@@ -36,6 +36,8 @@ impl Node {
     ) -> Result<Self> {
         let (config, hosts) = shared.settings.read().unwrap().clone();
         let options = tagflow_store::Options {
+            // 16 ms of the link, which is a third of what the transport lets be unsynced.
+            batch_bytes: (config.link.gbps * 2e6) as usize,
             capacity_bytes: config.storage.max_bytes,
             direct_io: config.storage.direct_io,
             ..Default::default()
