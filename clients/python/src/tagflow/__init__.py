@@ -1,0 +1,35 @@
+"""A client for the Tagflow shuffle daemon."""
+
+from ._client import Client, new_id
+from ._errors import CoflowFailedError, RefusedError, TagflowError, UnreachableError
+from ._types import (
+    Estimate,
+    Extent,
+    Flow,
+    FlowRange,
+    Holdup,
+    Problem,
+    Receiver,
+    Sender,
+    Shuffle,
+    Status,
+)
+
+__all__ = [
+    "Client",
+    "CoflowFailedError",
+    "Estimate",
+    "Extent",
+    "Flow",
+    "FlowRange",
+    "Holdup",
+    "Problem",
+    "Receiver",
+    "RefusedError",
+    "Sender",
+    "Shuffle",
+    "Status",
+    "TagflowError",
+    "UnreachableError",
+    "new_id",
+]

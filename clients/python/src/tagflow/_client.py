@@ -1,0 +1,237 @@
+"""The client."""
+
+import json
+import os
+import secrets
+import struct
+import time
+import uuid
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager
+from http.client import HTTPResponse
+from typing import Any
+
+from . import _http
+from ._errors import CoflowFailedError, RefusedError, TagflowError, UnreachableError
+from ._types import (
+    Estimate,
+    Flow,
+    FlowRange,
+    Path,
+    Shuffle,
+    Status,
+    status_from_json,
+    to_json,
+)
+
+_DEFAULT_SOCKET = "/run/tagflow/api.sock"
+_CHUNK_BYTES = 1 << 20
+_FRAME = struct.Struct(">IIQ")
+_FAILED_FRAME = 2**64 - 1
+# Each poll renews the coflow's lease.
+_POLL_SECONDS = 5.0
+
+
+def new_id() -> str:
+    """Makes the ID for a new coflow: a version 7 UUID."""
+    bits = time.time_ns() // 1_000_000 << 80 | 7 << 76 | secrets.randbits(12) << 64
+    return str(uuid.UUID(int=bits | 2 << 62 | secrets.randbits(62)))
+
+
+class Client:
+    """A client of one daemon. Threads may share it.
+
+    `socket` is a path or `http://host:port`. It, `key` and `token` default to
+    `TAGFLOW_SOCKET`, `TAGFLOW_KEY` and `TAGFLOW_TOKEN`. A call whose outcome is unknown
+    is repeated for `patience` seconds, which rides out a restart of the daemon.
+    """
+
+    def __init__(
+        self,
+        socket: Path | None = None,
+        *,
+        key: str | None = None,
+        token: str | None = None,
+        patience: float = 30.0,
+    ) -> None:
+        default = os.environ.get("TAGFLOW_SOCKET", _DEFAULT_SOCKET)
+        self._endpoint = os.fspath(socket or default)
+        self._patience = patience
+        self._headers = {"Content-Type": "application/json"}
+        if key := key or os.environ.get("TAGFLOW_KEY"):
+            self._headers["Tagflow-Key"] = key
+        if token := token or os.environ.get("TAGFLOW_TOKEN"):
+            self._headers["Authorization"] = f"Bearer {token}"
+
+    def submit(
+        self,
+        coflow: str,
+        flows: Sequence[Flow] = (),
+        shuffles: Sequence[Shuffle] = (),
+        *,
+        estimate: Estimate | None = None,
+        lease_ms: int | None = None,
+    ) -> Status:
+        """Admits a whole coflow, as batch 0."""
+        body = {"estimate": estimate, "lease_ms": lease_ms}
+        return self._status("PUT", coflow, "", body | _batch(flows, shuffles))
+
+    def open(
+        self,
+        coflow: str,
+        *,
+        estimate: Estimate | None = None,
+        lease_ms: int | None = None,
+    ) -> Status:
+        """Admits a coflow whose flows come later, through `add` and then `seal`."""
+        body = {"open": True, "estimate": estimate, "lease_ms": lease_ms}
+        return self._status("PUT", coflow, "", body)
+
+    def add(
+        self,
+        coflow: str,
+        batch: int,
+        flows: Sequence[Flow] = (),
+        shuffles: Sequence[Shuffle] = (),
+    ) -> Status:
+        """Adds flows to an open coflow, under a batch number of your choice."""
+        return self._status("PUT", coflow, f"/batches/{batch}", _batch(flows, shuffles))
+
+    def seal(self, coflow: str) -> Status:
+        return self._status("POST", coflow, "/seal")
+
+    def status(self, coflow: str, *, wait: float = 0.0) -> Status:
+        """The verdict as soon as there is one, or the progress after `wait` seconds."""
+        return self._status("GET", coflow, f"?wait_ms={round(wait * 1000)}")
+
+    def wait(self, coflow: str, *, timeout: float = float("inf")) -> Status:
+        """Returns once the coflow is complete, or raises `CoflowFailedError`."""
+        deadline = time.monotonic() + timeout
+        while True:
+            left = max(deadline - time.monotonic(), 0.0)
+            status = self.status(coflow, wait=min(left, _POLL_SECONDS))
+            if status.state == "complete":
+                return status
+            if status.state == "failed":
+                raise CoflowFailedError(status)
+            if left <= _POLL_SECONDS:
+                raise TimeoutError(f"coflow {coflow} has no verdict after {timeout} s")
+
+    def cancel(self, coflow: str) -> Status:
+        """Fails the coflow, unless it has a verdict. Returns the one that stands."""
+        return self._status("POST", coflow, "/cancel")
+
+    def release(self, coflow: str) -> Status:
+        """Cancels the coflow if it is undecided, and frees its bytes on every host."""
+        return self._status("DELETE", coflow, "")
+
+    def ready(self, coflow: str) -> None:
+        """Has this host, a sender, look for the coflow's late sources now."""
+        self._call("POST", _path(coflow, "/ready"))
+
+    def host(self) -> dict[str, Any]:
+        """The host's number, roots and counters."""
+        return dict(json.loads(self._call("GET", "/v1/host")))
+
+    def read(self, coflow: str, index: int, *, batch: int = 0) -> bytes:
+        """A flow that this host receives, once it is saved."""
+        return b"".join(self.stream(coflow, index, batch=batch))
+
+    def stream(self, coflow: str, index: int, *, batch: int = 0) -> Iterator[bytes]:
+        """The same in chunks. If the connection breaks, it resumes where it was."""
+        offset, retry = 0, _Retry(self._patience)
+        while True:
+            path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}")
+            try:
+                with self._exchange("GET", path) as response:
+                    end = offset + int(response.headers["Content-Length"])
+                    while offset < end:
+                        size = min(end - offset, _CHUNK_BYTES)
+                        yield _http.read_exactly(response, size)
+                        offset += size
+                        retry.reset()
+                return
+            except TagflowError as error:
+                retry.pause_or_raise(error)
+
+    def read_many(self, coflow: str, *ranges: FlowRange) -> Iterator[bytes]:
+        """Many flows that this host receives, each whole, in order and in one call."""
+        done, retry = 0, _Retry(self._patience)
+        total = sum(flows.count for flows in ranges)
+        while done < total:
+            body = _encode({"flows": list(_after(ranges, done))})
+            try:
+                with self._exchange("POST", _path(coflow, "/read"), body) as response:
+                    while done < total:
+                        yield _frame(response)
+                        done += 1
+                        retry.reset()
+            except TagflowError as error:
+                retry.pause_or_raise(error)
+
+    def _status(
+        self, method: str, coflow: str, rest: str, body: object = None
+    ) -> Status:
+        answer = self._call(method, _path(coflow, rest), _encode(body))
+        return status_from_json(json.loads(answer))
+
+    def _call(self, method: str, path: str, body: bytes | None = None) -> bytes:
+        retry = _Retry(self._patience)
+        while True:
+            try:
+                with self._exchange(method, path, body) as response:
+                    return response.read()
+            except TagflowError as error:
+                retry.pause_or_raise(error)
+
+    def _exchange(
+        self, method: str, path: str, body: bytes | None = None
+    ) -> AbstractContextManager[HTTPResponse]:
+        return _http.exchange(self._endpoint, self._headers, method, path, body)
+
+
+class _Retry:
+    def __init__(self, patience: float) -> None:
+        self._patience = patience
+        self._first_failure: float | None = None
+
+    def reset(self) -> None:
+        self._first_failure = None
+
+    def pause_or_raise(self, error: TagflowError) -> None:
+        unknown = isinstance(error, UnreachableError) or (
+            isinstance(error, RefusedError) and error.problem.code == "unavailable"
+        )
+        self._first_failure = self._first_failure or time.monotonic()
+        waited = time.monotonic() - self._first_failure
+        if not unknown or waited >= self._patience:
+            raise error
+        time.sleep(min(max(waited, 0.005), 0.2))
+
+
+def _path(coflow: str, rest: str) -> str:
+    return f"/v1/coflows/{uuid.UUID(coflow)}{rest}"
+
+
+def _batch(flows: Sequence[Flow], shuffles: Sequence[Shuffle]) -> dict[str, Any]:
+    return {"flows": list(flows), "shuffles": list(shuffles)}
+
+
+def _encode(body: object) -> bytes | None:
+    return None if body is None else json.dumps(body, default=to_json).encode()
+
+
+def _after(ranges: Sequence[FlowRange], skip: int) -> Iterator[FlowRange]:
+    """The ranges without their first `skip` flows."""
+    for flows in ranges:
+        if skip < flows.count:
+            index = flows.index + skip * flows.stride
+            yield FlowRange(index, flows.count - skip, flows.stride, flows.batch)
+        skip = max(skip - flows.count, 0)
+
+
+def _frame(response: HTTPResponse) -> bytes:
+    *_, length = _FRAME.unpack(_http.read_exactly(response, _FRAME.size))
+    if length == _FAILED_FRAME:
+        raise _http.refusal(response.read())
+    return _http.read_exactly(response, length)

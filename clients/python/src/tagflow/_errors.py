@@ -1,0 +1,30 @@
+"""What a call can raise."""
+
+from ._types import Problem, Status
+
+
+class TagflowError(Exception):
+    """The base of this package's errors."""
+
+
+class RefusedError(TagflowError):
+    """The daemon answered, and said no."""
+
+    def __init__(self, problem: Problem) -> None:
+        super().__init__(problem)
+        self.problem = problem
+
+
+class UnreachableError(TagflowError):
+    """No whole answer came. The call may or may not have taken effect."""
+
+
+class CoflowFailedError(TagflowError):
+    """The coflow's verdict is `failed`."""
+
+    def __init__(self, status: Status) -> None:
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        return f"coflow {self.status.id} failed: {self.status.failure}"

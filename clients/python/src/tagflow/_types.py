@@ -1,0 +1,144 @@
+"""The API's JSON objects. `docs/api.md` describes each field."""
+
+from __future__ import annotations
+
+import dataclasses
+import os
+from collections.abc import Sequence
+from dataclasses import KW_ONLY, dataclass
+from typing import Any, Literal, TypeVar
+
+Path = str | os.PathLike[str]
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Extent:
+    """Part of a file. Without a length, it runs to the file's end."""
+
+    path: Path
+    offset: int = 0
+    length: int | None = None
+
+
+@dataclass(frozen=True)
+class Flow:
+    """A whole file, or extents, to move from one host to another."""
+
+    sender: int = dataclasses.field(metadata={"json": "from"})
+    receiver: int = dataclasses.field(metadata={"json": "to"})
+    path: Path | None = None
+    _: KW_ONLY
+    extents: Sequence[Extent] | None = None
+    bytes: int | None = None
+    late: bool = False
+    crc32c: int | None = None
+
+
+@dataclass(frozen=True)
+class Sender:
+    """With an index of big-endian 64-bit offsets, each receiver gets its own part."""
+
+    host: int
+    path: Path | None = None
+    _: KW_ONLY
+    index: Path | None = None
+    extents: Sequence[Extent] | None = None
+    bytes: int | None = None
+    late: bool = False
+    crc32c: int | None = None
+
+
+@dataclass(frozen=True)
+class Receiver:
+    host: int
+    bytes: int | None = None
+
+
+@dataclass(frozen=True)
+class FlowRange:
+    """`count` flows of one batch, from `index` in steps of `stride`."""
+
+    index: int
+    count: int = 1
+    stride: int = 1
+    batch: int = 0
+
+
+@dataclass(frozen=True)
+class Shuffle:
+    """One flow from each sender to each receiver."""
+
+    senders: Sequence[Sender]
+    receivers: Sequence[Receiver]
+
+    def flows_to(self, receiver: int, *, batch: int = 0, first: int = 0) -> FlowRange:
+        """The flows of `receivers[receiver]`, if `first` is this shuffle's first."""
+        stride = len(self.receivers)
+        if not 0 <= receiver < stride:
+            raise IndexError(f"the shuffle has {stride} receivers")
+        return FlowRange(first + receiver, len(self.senders), stride, batch)
+
+
+@dataclass(frozen=True)
+class Estimate:
+    total_bytes: int
+    bottleneck_bytes: int
+
+
+@dataclass(frozen=True)
+class Problem:
+    code: str
+    message: str
+    host: int | None = None
+    retry_after_ms: int | None = None
+
+    def __str__(self) -> str:
+        return f"{self.message} ({self.code})"
+
+
+@dataclass(frozen=True)
+class Holdup:
+    host: int
+    cause: Literal["silent", "late_source", "slow_disk", "behind", "transferring"]
+    coflow: str | None = None
+
+
+@dataclass(frozen=True)
+class Status:
+    id: str
+    state: Literal["open", "running", "complete", "failed"]
+    released: bool
+    flows: int
+    flows_saved: int
+    bytes: int | None
+    bytes_saved: int
+    holdups: Sequence[Holdup]
+    failure: Problem | None = None
+
+
+def to_json(value: object) -> object:
+    """The `default` hook for `json.dumps`."""
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if not dataclasses.is_dataclass(value):
+        raise TypeError(f"{value!r} cannot go in a manifest")
+    return {
+        field.metadata.get("json", field.name): item
+        for field in dataclasses.fields(value)
+        if (item := getattr(value, field.name)) is not None
+    }
+
+
+def from_json(kind: type[T], fields: dict[str, Any]) -> T:
+    """Leaves out the fields that a later version of the daemon adds."""
+    return kind(**{k: v for k, v in fields.items() if k in kind.__annotations__})
+
+
+def status_from_json(fields: dict[str, Any]) -> Status:
+    failure = fields.get("failure")
+    nested = {
+        "holdups": [from_json(Holdup, holdup) for holdup in fields["holdups"]],
+        "failure": failure and from_json(Problem, failure),
+    }
+    return from_json(Status, fields | nested)

@@ -1,0 +1,115 @@
+import os
+import random
+import socket
+import struct
+import subprocess
+import sys
+import threading
+from collections import Counter
+from pathlib import Path
+
+import pytest
+from conftest import Cluster
+from tagflow import (
+    Client,
+    CoflowFailedError,
+    Extent,
+    Flow,
+    FlowRange,
+    RefusedError,
+    UnreachableError,
+    new_id,
+)
+
+PACKAGE = Path(__file__).parent.parent
+
+
+def source(cluster: Cluster, size: int) -> tuple[Path, bytes]:
+    path, data = cluster.root / new_id(), random.Random(size).randbytes(size)
+    path.write_bytes(data)
+    return path, data
+
+
+def test_open_add_seal_read_and_release(cluster: Cluster) -> None:
+    (path, data), coflow = source(cluster, 100_000), new_id()
+    sender, receiver = cluster.client(0), cluster.client(1)
+    assert sender.open(coflow).state == "open"
+    flows = [Flow(0, 1, path), Flow(2, 1, extents=[Extent(path, 7, 3)])]
+    sender.add(coflow, 5, flows)
+    with pytest.raises(TimeoutError):
+        sender.wait(coflow, timeout=0.05)
+    sender.seal(coflow)
+    assert sender.wait(coflow).bytes_saved == 100_003
+    assert receiver.read(coflow, 0, batch=5) == data
+    both = receiver.read_many(coflow, FlowRange(0, 2, batch=5))
+    assert list(both) == [data, data[7:10]]
+    assert sender.release(coflow).released
+
+
+def test_a_missing_source_fails_the_coflow_by_name(cluster: Cluster) -> None:
+    client, coflow = cluster.client(0), new_id()
+    client.submit(coflow, [Flow(0, 1, cluster.root / "absent")])
+    with pytest.raises(CoflowFailedError, match="absent.*source_missing"):
+        client.wait(coflow)
+
+
+def test_another_key_is_refused(cluster: Cluster) -> None:
+    coflow = new_id()
+    cluster.client(0, key="a").open(coflow)
+    with pytest.raises(RefusedError) as refused:
+        cluster.client(1, key="b").cancel(coflow)
+    assert refused.value.problem.code == "forbidden"
+
+
+def test_reads_resume_after_the_daemon_is_killed(cluster: Cluster) -> None:
+    (path, data), coflow = source(cluster, 12_000_000), new_id()
+    client = cluster.client(1)
+    client.submit(coflow, [Flow(0, 1, extents=[Extent(path, n)]) for n in range(3)])
+    client.wait(coflow)
+    chunks, flows = client.stream(coflow, 0), client.read_many(coflow, FlowRange(0, 3))
+    first_chunk, first_flow = next(chunks), next(flows)
+    cluster.run("restart", 1)
+    assert first_chunk + b"".join(chunks) == data
+    assert [first_flow, *flows] == [data, data[1:], data[2:]]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [b"", struct.pack(">IIQ", 0, 0, 9)[:7], struct.pack(">IIQ", 0, 0, 9) + b"abc"],
+)
+def test_a_short_answer_is_never_a_success(tmp_path: Path, body: bytes) -> None:
+    def answer() -> None:
+        for _ in range(2):
+            with server.accept()[0] as connection:
+                connection.recv(1)
+                connection.sendall(
+                    b"HTTP/1.1 200 OK\r\nContent-Length: 25\r\n\r\n" + body
+                )
+                connection.shutdown(socket.SHUT_WR)
+                while connection.recv(4096):
+                    pass
+
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind(str(tmp_path / "s"))
+        server.listen()
+        threading.Thread(target=answer, daemon=True).start()
+        client = Client(tmp_path / "s", patience=0)
+        with pytest.raises(UnreachableError, match="IncompleteRead"):
+            client.read(new_id(), 0)
+        with pytest.raises(UnreachableError, match="IncompleteRead"):
+            list(client.read_many(new_id(), FlowRange(0)))
+
+
+def test_the_example_counts_words(cluster: Cluster) -> None:
+    files = sorted(PACKAGE.glob("src/tagflow/*.py"))
+    sockets = [f"--socket={cluster.run('socket', host)}" for host in range(3)]
+    output = subprocess.check_output(
+        [sys.executable, PACKAGE / "examples/word_count.py", *sockets, *files],
+        env=os.environ | {"PYTHONPATH": str(PACKAGE / "src")},
+        text=True,
+    )
+    words = Counter(word for f in files for word in f.read_text().lower().split())
+    top = sorted(words.items(), key=lambda item: (-item[1], item[0]))[:10]
+    assert [line.split() for line in output.splitlines()] == [
+        [str(n), w] for w, n in top
+    ]
