@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
@@ -18,6 +18,12 @@ use crate::model::{HostId, Nanos};
 
 /// How late the kernel may wake a thread. Datagrams due within it share a wake-up and a batch.
 const TIMER_SLACK_NANOS: u64 = 20_000;
+
+/// A thread runs at most once in the time that a link takes for these bytes, half a jumbo datagram.
+/// Waking for every datagram costs more than moving it, and since datagrams carry their own times,
+/// a rest adds a little delay but changes no rate.
+const TURN_BYTES: f64 = 4_500.0;
+const LONGEST_TURN: Duration = Duration::from_millis(1);
 
 /// An older receive time means that the wall clock was set, and is not believed.
 const MAX_AGE: Duration = Duration::from_secs(1);
@@ -65,12 +71,15 @@ impl Worker {
         let shared = Arc::clone(&self.shared);
         let inbox = &shared.inboxes[self.thread];
         let mut events = Vec::with_capacity(self.ports.len() + 1);
+        let turn_s = TURN_BYTES * 8.0 / shared.config.topology.bits_per_second;
+        let turn = Duration::from_secs_f64(turn_s).min(LONGEST_TURN);
         let mut deadline = None;
         while !shared.stopping.load(Ordering::SeqCst) {
             match self.sleep(inbox.plan_sleep(deadline), &mut events) {
                 Ok(()) | Err(Errno::INTR) => {}
                 Err(error) => panic!("the relay cannot wait for its sockets: {error}"),
             }
+            let woke = Instant::now();
             let mut switch = shared.switch(self.thread);
             self.read_ports(&events, &mut switch);
             for packet in inbox.take() {
@@ -82,6 +91,8 @@ impl Worker {
             }
             self.send_leaving(&mut switch);
             deadline = switch.next_deadline();
+            drop(switch);
+            std::thread::sleep(turn.saturating_sub(woke.elapsed()));
         }
     }
 
