@@ -329,6 +329,10 @@ impl Transport {
                 .filter(|_| self.receiver.window.has_room_for_turn()),
             coflows.uplink.turn_deadline(),
             silence.deadline(),
+            self.receiver
+                .window
+                .paced_until()
+                .filter(|_| coflows.downlink.peek().is_some()),
         ];
         self.sender
             .deadlines()

@@ -167,8 +167,22 @@ impl Progress {
 
     /// An upper bound on what the busiest host has left, if the size is known.
     pub fn bottleneck_left(&self) -> Option<Level> {
-        self.sized
-            .then(|| self.groups[0].bound.max(self.groups[1].bound))
+        if super::config::k!("LOCAL", 0.0) > 0.0 {
+            return self
+                .sized
+                .then(|| self.groups[0].left().max(self.groups[1].left()));
+        }
+        self.sized.then(|| {
+            if super::config::k!("FROZEN", 0.0) > 0.0 {
+                Level::of(
+                    self.groups[0]
+                        .most_declared
+                        .max(self.groups[1].most_declared),
+                )
+            } else {
+                self.groups[0].bound.max(self.groups[1].bound)
+            }
+        })
     }
 
     /// The most that one host has moved.

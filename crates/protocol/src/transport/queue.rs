@@ -250,7 +250,7 @@ impl Queue {
         }
         lane.waiting.insert((flow_key, place.handle));
         if lane.watch.is_none() {
-            let due = now.max(lane.last_served + PATIENCE);
+            let due = now.max(lane.last_served + (k!("PATIENCE", 250.0) * 1e6) as Nanos);
             lane.watch = Some((now, due));
             self.watches.push(Reverse((due, place.slot)));
         }
@@ -305,7 +305,7 @@ impl Queue {
         self.relist(place.slot);
     }
 
-    /// Notes that the link carried data of a coflow, `new_bytes` of it for the first time.
+    /// Ends a coflow's wait for this link, which carried `new_bytes` of it for the first time.
     pub fn served(&mut self, now: Nanos, slot: Slot, new_bytes: u64) {
         let wait = self.lane(slot).wait(now);
         self.longest_wait = self.longest_wait.max(wait);
@@ -330,7 +330,7 @@ impl Queue {
                 lane.watch = None;
                 continue;
             };
-            let starves_at = lane.last_served + PATIENCE;
+            let starves_at = lane.last_served + (k!("PATIENCE", 250.0) * 1e6) as Nanos;
             let next = if starves_at > now {
                 starves_at
             } else {

@@ -277,6 +277,10 @@ impl Sender {
     ) {
         if let Some(flow) = self.answered(now, from, handle, epoch) {
             flow.refusals = 0;
+            if flow.turn {
+                // The receiver now watches the coflow for starvation.
+                shared.coflows.uplink.served(now, flow.place.slot, 0);
+            }
             shared
                 .coflows
                 .hear(now, flow.place.slot, from, Side::Receives, report);
@@ -483,7 +487,10 @@ impl Sender {
             if ahead < (k!("PROMPT", 2.0) * quantum) as u64 && grants > 0 {
                 flow.demand.grants = (grants + 1).min(MOST_GRANTS);
             } else if ahead >= (k!("PARK", 4.0) * quantum) as u64 {
-                flow.demand.grants = grants.saturating_sub(1).max(finished.into()).min(grants);
+                flow.demand.grants = grants
+                    .saturating_sub(1)
+                    .max((finished || k!("KEEP", 0.0) > 0.0).into())
+                    .min(grants);
             }
             if flow.demand.grants == 0 {
                 self.withdraw(now, shared, grant.sender);

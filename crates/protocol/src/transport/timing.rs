@@ -45,7 +45,7 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(config: &Config) -> Self {
         let lead = config
-            .time_of(2 * config.quantum())
+            .time_of((k!("LEAD", 2.0) * config.quantum() as f64) as u64)
             .clamp(300 * MICROSECOND, 1500 * MICROSECOND);
         Self { idle_at: 0, lead }
     }

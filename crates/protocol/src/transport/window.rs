@@ -13,6 +13,9 @@ pub(super) struct Window {
     /// Bytes received and not yet synced, and the most that may be.
     unsynced: u64,
     disk_buffer: u64,
+    /// Paced credit: when the link will have carried all that was granted.
+    idle_at: Nanos,
+    nanos_per_byte: f64,
 }
 
 impl Window {
@@ -35,6 +38,12 @@ impl Window {
             size: most,
             granted: 0,
             unsynced: 0,
+            idle_at: 0,
+            nanos_per_byte: k!("SLOW", 1.005)
+                * 1e9
+                * f64::from(config.datagram_bytes + config.framing_bytes)
+                / f64::from(config.payload_bytes())
+                / config.link_bytes_per_s as f64,
             disk_buffer,
         }
     }
@@ -47,8 +56,18 @@ impl Window {
         };
     }
 
-    pub fn has_room(&self, _now: Nanos) -> bool {
-        self.granted + self.quantum <= self.size && !self.is_disk_bound()
+    pub fn paced_until(&self) -> Option<Nanos> {
+        let lead = (k!("PACE", 4.0)
+            * (self.quantum as f64 * self.nanos_per_byte).max(k!("PLEAD", 125.0) * 1e3))
+            as Nanos;
+        (lead > 0 && self.granted + self.quantum <= self.size && !self.is_disk_bound())
+            .then(|| self.idle_at.saturating_sub(lead))
+    }
+
+    pub fn has_room(&self, now: Nanos) -> bool {
+        self.paced_until().is_none_or(|at| at <= now)
+            && self.granted + self.quantum <= self.size
+            && !self.is_disk_bound()
     }
 
     /// Turns have a little room of their own, so that they never wait for the window.
@@ -60,7 +79,8 @@ impl Window {
         self.granted + self.unsynced >= self.disk_buffer
     }
 
-    pub fn take(&mut self, _now: Nanos, bytes: u64) {
+    pub fn take(&mut self, now: Nanos, bytes: u64) {
+        self.idle_at = self.idle_at.max(now) + (bytes as f64 * self.nanos_per_byte) as Nanos;
         self.granted += bytes;
     }
 
@@ -69,6 +89,9 @@ impl Window {
     }
 
     pub fn refund(&mut self, bytes: u64) {
+        self.idle_at = self
+            .idle_at
+            .saturating_sub((bytes as f64 * self.nanos_per_byte) as Nanos);
         self.granted -= bytes;
     }
 
@@ -80,7 +103,7 @@ impl Window {
 
     /// Shrinks it in proportion to loss: a lossy cable costs little, an overloaded core a lot.
     pub fn lost(&mut self, bytes: u64) {
-        let cut = (k!("CUT", 4.0) as u64 * bytes).min(self.size / 2);
+        let cut = (k!("CUT", 2.0) as u64 * bytes).min(self.size / 2);
         self.size = (self.size - cut).max(self.quantum);
     }
 
