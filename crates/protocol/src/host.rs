@@ -1,12 +1,12 @@
 //! One host: the transport and the control plane behind a single interface.
-#![allow(unused_variables)]
 
 use std::sync::Arc;
 
-use crate::io::{Boot, Output, Piece, SourceInfo, Transmit};
+use crate::control::{self, Control};
+use crate::io::{Boot, Output, Piece, SourceInfo, Transmit, kind};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{self, DataHeader, Transport};
-use crate::{FlowKey, HostId, Nanos, control};
+use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -21,16 +21,31 @@ pub struct Config {
 /// [`Host::poll_transmit`], then sleep until [`Host::next_deadline`].
 pub struct Host {
     transport: Transport,
+    control: Control,
 }
 
 impl Host {
     pub fn new(config: Config, boot: Boot) -> Self {
-        todo!()
+        let mut transport = Transport::new(config.host, config.transport.clone(), boot.seed);
+        let mut control = Control::new(config, boot);
+        control.settle(&mut transport);
+        Self { transport, control }
     }
+
     /// Any unsealed datagram that is not of kind `DATA`.
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
-        todo!()
+        match bytes.first() {
+            Some(&kind::CREDIT) => {
+                self.transport.handle_datagram(now, from, bytes);
+                self.take_events(now);
+            }
+            Some(&kind::CONTROL) => {
+                self.control(now, |control, _| control.handle_datagram(from, bytes))
+            }
+            _ => {}
+        }
     }
+
     /// `length` bytes of one flow, from one datagram or several adjacent ones. Returns the part
     /// to store, if any is new.
     pub fn handle_data(
@@ -40,72 +55,140 @@ impl Host {
         header: DataHeader,
         length: u32,
     ) -> Option<Piece> {
-        todo!()
+        self.transport.handle_data(now, from, header, length)
     }
+
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
-        todo!()
+        self.transport.handle_saved(now, piece);
+        self.take_events(now);
     }
+
     pub fn handle_persisted(&mut self, now: Nanos, token: u64) {
-        todo!()
+        self.control(now, |control, _| control.handle_persisted(token));
     }
+
     /// Answers `OpenSource`. Also reports a source that later fails to read, or changes.
     pub fn handle_source(&mut self, now: Nanos, token: u64, result: Result<SourceInfo, Error>) {
-        todo!()
+        self.control(now, |control, net| {
+            control.handle_source(net, token, result)
+        });
     }
+
     /// A stored flow failed its checksum, or is gone.
     pub fn handle_damage(&mut self, now: Nanos, key: FlowKey) {
-        todo!()
+        self.control(now, |control, net| control.handle_damage(net, key));
     }
+
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
     pub fn handle_free_space(&mut self, now: Nanos, bytes: u64) {
-        todo!()
+        self.control(now, |control, net| control.handle_free_space(net, bytes));
     }
+
     /// The wall clock's reading, given before each request and timeout.
     pub fn handle_wall_clock(&mut self, now: Nanos, unix_nanos: u64) {
-        todo!()
+        self.control.at(now).handle_wall_clock(unix_nanos);
     }
+
     pub fn handle_request(&mut self, now: Nanos, id: RequestId, request: Request) {
-        todo!()
+        self.control(now, |control, net| control.handle_request(net, id, request));
     }
+
     /// The client has gone, so the request needs no reply.
     pub fn abandon_request(&mut self, id: RequestId) {
-        todo!()
+        self.control.abandon_request(id);
     }
+
     pub fn handle_timeout(&mut self, now: Nanos) {
-        todo!()
+        self.transport.handle_timeout(now);
+        self.take_events(now);
+        if self.control.next_deadline().is_some_and(|at| at <= now) {
+            self.control(now, Control::handle_timeout);
+        }
     }
+
     pub fn poll_output(&mut self) -> Option<Output> {
-        todo!()
+        self.control.poll_output()
     }
+
     pub fn poll_transmit(&mut self, now: Nanos) -> Option<Transmit> {
-        todo!()
+        loop {
+            if let Some((to, bytes)) = self.control.poll_transmit(now) {
+                self.transport.charge(now, bytes.len());
+                return Some(Transmit::Datagram { to, bytes });
+            }
+            let transmit = self.transport.poll_transmit(now);
+            if !self.take_events(now) || transmit.is_some() {
+                return transmit;
+            }
+        }
     }
+
     pub fn next_deadline(&self) -> Option<Nanos> {
-        todo!()
+        let deadline =
+            control::earlier(self.transport.next_deadline(), self.control.next_deadline());
+        // A poll can leave outputs behind, and a driver that drained those first must come back.
+        control::earlier(deadline, self.control.outputs_since())
     }
+
     /// Takes up a new host list, in ascending order. Change it on every host, and wait until
     /// `handovers_left` is 0 on all of them before the next change.
-    pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) {
-        todo!()
+    pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) -> Result<(), Error> {
+        self.control(now, |control, _| control.set_hosts(hosts))
     }
+
     /// Takes up new limits, deadlines and quotas.
     pub fn set_limits(&mut self, config: control::Config) {
-        todo!()
+        self.control.set_limits(config);
     }
+
     /// A draining host refuses to send or receive for new coflows. This survives a restart. The
     /// host can leave the list once `coflows_joined` is 0.
     pub fn set_draining(&mut self, draining: bool) {
-        todo!()
+        self.control.set_draining(draining);
     }
+
     pub fn stats(&self) -> control::Stats {
-        todo!()
+        self.control.stats()
     }
+
     /// The ID of a coflow that this host sends or receives for.
-    pub fn coflow_of(&self, ticket: crate::Ticket) -> Option<crate::CoflowId> {
-        todo!()
+    pub fn coflow_of(&self, ticket: Ticket) -> Option<CoflowId> {
+        self.control.coflow_of(ticket)
     }
+
     /// Counters and queues, for metrics.
     pub fn transport(&self) -> &Transport {
         &self.transport
+    }
+
+    /// For the settings that a driver may change as it runs.
+    pub fn transport_mut(&mut self) -> &mut Transport {
+        &mut self.transport
+    }
+
+    /// Runs an event on the control plane, and all that follows from it.
+    fn control<T>(
+        &mut self,
+        now: Nanos,
+        event: impl FnOnce(&mut Control, &mut Transport) -> T,
+    ) -> T {
+        let result = event(self.control.at(now), &mut self.transport);
+        self.control.settle(&mut self.transport);
+        self.take_events(now);
+        result
+    }
+
+    /// Passes the transport's events to the control plane. Returns whether there were any.
+    #[inline]
+    fn take_events(&mut self, now: Nanos) -> bool {
+        let mut any = false;
+        while let Some(event) = self.transport.poll_event() {
+            self.control
+                .at(now)
+                .handle_event(&mut self.transport, event);
+            self.control.settle(&mut self.transport);
+            any = true;
+        }
+        any
     }
 }

@@ -107,6 +107,29 @@ pub struct Error {
     pub retry_after_ms: Option<u64>,
 }
 
+impl Error {
+    pub fn new(code: Code, message: impl Into<String>) -> Self {
+        Self {
+            code,
+            message: message.into(),
+            host: None,
+            retry_after_ms: None,
+        }
+    }
+
+    /// Names the host at fault.
+    pub fn at(mut self, host: HostId) -> Self {
+        self.host = Some(host);
+        self
+    }
+
+    /// Marks a refusal that may not hold for long.
+    pub fn retry_after(mut self, ms: u64) -> Self {
+        self.retry_after_ms = Some(ms);
+        self
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Code {
     BadManifest,

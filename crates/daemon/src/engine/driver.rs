@@ -255,7 +255,7 @@ impl Driver {
         hosts: HostList,
     ) -> Result<(), Error> {
         if hosts.ids() != self.peers.hosts().ids() {
-            node.host.set_hosts(now, hosts.ids());
+            node.host.set_hosts(now, hosts.ids())?;
         }
         node.host.set_limits(config.control());
         self.peers.set_hosts(hosts.clone());

@@ -4,6 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::{Nanos, SECOND};
 
+/// The most flows in one coflow.
+pub const MAX_FLOWS: u64 = 4_000_000;
+/// The most bytes that one batch may encode to.
+pub const MAX_BATCH_BYTES: usize = 64 << 20;
+/// The most bytes that a coflow's batches may compress to.
+pub const MAX_MANIFEST_BYTES: usize = 64 << 20;
+
 /// Limits and deadlines. Every host of a cluster should have the same deadlines.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Config {
@@ -18,7 +25,8 @@ pub struct Config {
     /// How long after its ID was made a released coflow's verdict can still be asked for. Older
     /// IDs cannot be submitted.
     pub retention: Nanos,
-    /// The most unreleased coflows that a host takes part in, and the most that it keeps.
+    /// The most unreleased coflows that a host takes part in, keeps, or is steward of. A host that
+    /// keeps more released ones than this expires them early, though not within a minute.
     pub max_coflows: usize,
     /// The most flows of unreleased coflows that a host sends or receives.
     pub max_host_flows: u64,
@@ -43,6 +51,12 @@ impl Default for Config {
             default_quota: Quota::default(),
             quotas: BTreeMap::new(),
         }
+    }
+}
+
+impl Config {
+    pub fn quota(&self, tenant: &str) -> Quota {
+        *self.quotas.get(tenant).unwrap_or(&self.default_quota)
     }
 }
 

@@ -1,5 +1,273 @@
-//! Admission, verdicts, liveness and recovery.
+//! Admission, verdicts, liveness and recovery. `docs/verdicts.md` describes the protocol.
+//!
+//! A host plays up to four roles for a coflow, which speak only through messages:
+//!
+//! - the *front* takes a client's call and carries it to the steward;
+//! - the *steward* admits the coflow, hands out shares, gathers reports and decides;
+//! - a *keeper* holds a copy of the register that makes those decisions stick;
+//! - a *member* sends or receives its share through the transport.
 
+mod clock;
 mod config;
+mod context;
+mod disk;
+mod dispatch;
+mod front;
+mod keeper;
+mod link;
+mod member;
+mod message;
+mod placement;
+mod record;
+mod register;
+mod shares;
+mod steward;
+mod timers;
 
-pub use config::{Config, Quota, Stats};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use self::clock::Clock;
+pub use self::config::{Config, MAX_BATCH_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, Quota, Stats};
+use self::context::Context;
+use self::disk::Key;
+use self::front::Front;
+use self::keeper::Keeper;
+use self::link::Link;
+use self::member::Members;
+use self::placement::Placement;
+use self::steward::{End, Steward};
+use self::timers::Timers;
+use crate::io::{Boot, ENVELOPE_BYTES, Output, SourceInfo};
+use crate::request::{Code, Error, Request, RequestId};
+use crate::transport::{Event, Transport};
+use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
+
+/// The most hosts that may leave the list at once: as many keepers as a coflow can do without.
+const MAX_REMOVED: usize = 2;
+
+/// One host's control plane. After any `handle_*` call, call [`Control::settle`].
+pub(crate) struct Control {
+    cx: Context,
+    front: Front,
+    stewards: BTreeMap<CoflowId, Box<Steward>>,
+    keeper: Keeper,
+    members: Members,
+}
+
+impl Control {
+    pub fn new(config: crate::Config, boot: Boot) -> Self {
+        let decode = |(key, value): (Vec<u8>, Vec<u8>)| Some((disk::decode(&key)?, value));
+        let records: Vec<(Key, Vec<u8>)> = boot.records.into_iter().filter_map(decode).collect();
+        let find = |wanted| records.iter().find(|(key, _)| *key == wanted);
+        type Lists = (Arc<[HostId]>, Option<Arc<[HostId]>>);
+        let stored: Option<Lists> = find(Key::Hosts).and_then(|(_, bytes)| disk::decode(bytes));
+        let (empty_disk, hosts) = (stored.is_none(), config.hosts);
+        let changed = stored.as_ref().is_some_and(|lists| lists.0 != hosts);
+        let previous = stored.and_then(|(list, before)| if changed { Some(list) } else { before });
+        let mut rng = fastrand::Rng::with_seed(boot.seed);
+        let (net, timeout) = (&config.transport, config.control.host_timeout);
+        let mut cx = Context {
+            host: config.host,
+            now: boot.now,
+            placement: Placement::new(hosts, previous),
+            draining: find(Key::Draining).is_some(),
+            clock: Clock::new(boot.now, boot.unix_nanos),
+            link: Link::new(
+                rng.u32(..),
+                net.link_bytes_per_s,
+                net.datagram_bytes,
+                timeout,
+            ),
+            rng,
+            config: config.control,
+            timers: Timers::default(),
+            local: VecDeque::new(),
+            outputs: VecDeque::new(),
+            requests: BTreeSet::new(),
+            stats: Stats::default(),
+        };
+        Keeper::store_lists(&mut cx);
+        let members = Members::boot(&mut cx, &records, boot.flows);
+        let mut keeper = Keeper::boot(&mut cx, records);
+        keeper.greet(&mut cx, empty_disk);
+        if changed {
+            keeper.hand_over(&mut cx);
+        }
+        Self {
+            front: Front::new(cx.rng.u32(..)),
+            cx,
+            stewards: BTreeMap::new(),
+            keeper,
+            members,
+        }
+    }
+
+    /// Sets the time for the calls that follow.
+    #[inline]
+    pub fn at(&mut self, now: Nanos) -> &mut Self {
+        self.cx.now = self.cx.now.max(now);
+        self
+    }
+
+    pub fn handle_datagram(&mut self, from: HostId, bytes: &[u8]) {
+        let cx = &mut self.cx;
+        cx.stats.bytes_received += (bytes.len() + ENVELOPE_BYTES) as u64;
+        if let Some(reading) = cx.link.receive(cx.now, from, bytes) {
+            cx.clock.observe(cx.now, reading);
+        }
+    }
+
+    pub fn handle_event(&mut self, net: &mut Transport, event: Event) {
+        self.members.on_event(&mut self.cx, net, event);
+    }
+
+    pub fn handle_persisted(&mut self, token: u64) {
+        self.keeper.on_persisted(&mut self.cx, token);
+    }
+
+    pub fn handle_source(
+        &mut self,
+        net: &mut Transport,
+        token: u64,
+        result: Result<SourceInfo, Error>,
+    ) {
+        self.members.on_source(&mut self.cx, net, token, result);
+    }
+
+    pub fn handle_damage(&mut self, net: &mut Transport, key: FlowKey) {
+        self.members.on_damage(&mut self.cx, net, key);
+    }
+
+    pub fn handle_free_space(&mut self, net: &mut Transport, bytes: u64) {
+        self.members.on_free_space(&mut self.cx, net, bytes);
+    }
+
+    pub fn handle_wall_clock(&mut self, unix_nanos: u64) {
+        self.cx.clock.set_wall(self.cx.now, unix_nanos);
+    }
+
+    pub fn handle_request(&mut self, net: &mut Transport, id: RequestId, request: Request) {
+        self.take_request(net, id, request);
+    }
+
+    pub fn abandon_request(&mut self, id: RequestId) {
+        self.cx.requests.remove(&id);
+        self.members.abandon(id);
+    }
+
+    pub fn handle_timeout(&mut self, net: &mut Transport) {
+        self.cx.link.handle_timeout(self.cx.now);
+        while let Some(timer) = self.cx.timers.pop_due(self.cx.now) {
+            self.on_timer(net, timer);
+        }
+    }
+
+    /// Delivers every message that has come, and those that they cause within this host.
+    pub fn settle(&mut self, net: &mut Transport) {
+        loop {
+            if let Some(message) = self.cx.local.pop_front() {
+                self.on_message(net, self.cx.host, message);
+            } else if let Some(event) = self.cx.link.poll_event() {
+                self.on_link_event(net, event);
+            } else {
+                return;
+            }
+        }
+    }
+
+    #[inline]
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    /// A time already past, if there are outputs to take.
+    #[inline]
+    pub fn outputs_since(&self) -> Option<Nanos> {
+        (!self.cx.outputs.is_empty()).then_some(self.cx.now)
+    }
+
+    #[inline]
+    pub fn poll_transmit(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
+        while self.cx.link.can_transmit(now) {
+            let cx = &mut self.at(now).cx;
+            let (to, bytes) = cx.link.poll_transmit(cx.now, &cx.clock)?;
+            // A host that has left the list is as good as dead.
+            if cx.placement.contains(to) {
+                cx.stats.bytes_sent += (bytes.len() + ENVELOPE_BYTES) as u64;
+                return Some((to, bytes));
+            }
+        }
+        None
+    }
+
+    #[inline]
+    pub fn next_deadline(&self) -> Option<Nanos> {
+        earlier(self.cx.timers.earliest(), self.cx.link.next_deadline())
+    }
+
+    pub fn set_hosts(&mut self, hosts: Arc<[HostId]>) -> Result<(), Error> {
+        let current = self.cx.placement.current();
+        let removed = current
+            .iter()
+            .filter(|h| hosts.binary_search(h).is_err())
+            .count();
+        let most = MAX_REMOVED.min(current.len() / 3).max(1);
+        if hosts == *current {
+            return Ok(());
+        } else if removed > most {
+            let message = format!(
+                "the new host list removes {removed} hosts; remove at most {most} at a time"
+            );
+            return Err(Error::new(Code::Conflict, message));
+        }
+        self.keeper.change_list(&mut self.cx, hosts);
+        for id in self.stewards.keys().copied().collect::<Vec<_>>() {
+            if self.cx.placement.sets(id).len() > 1 {
+                let round = self.stewards[&id].ballot().round;
+                self.with_steward(id, |steward, _| steward.stop(End::Resigned));
+                self.take_over(id, round);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn set_limits(&mut self, config: Config) {
+        self.cx.link.set_host_timeout(config.host_timeout);
+        self.cx.config = config;
+    }
+
+    pub fn set_draining(&mut self, draining: bool) {
+        self.cx.draining = draining;
+        self.cx
+            .persist(Key::Draining, draining.then(Vec::new), None);
+    }
+
+    pub fn coflow_of(&self, ticket: Ticket) -> Option<CoflowId> {
+        self.members.id_of(ticket)
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            coflows_joined: self.members.len() as u64,
+            coflows_kept: self.keeper.kept() as u64,
+            coflows_stewarded: self.stewards.len() as u64,
+            handovers_left: self.keeper.handovers() as u64,
+            calls_in_progress: self.cx.requests.len() as u64,
+            bytes_reserved: self.members.reserved(),
+            peers_silent: self.cx.link.suspects() as u64,
+            draining: self.cx.draining,
+            retransmits: self.cx.link.retransmits,
+            ..self.cx.stats
+        }
+    }
+}
+
+/// The earlier of two deadlines.
+#[inline]
+pub(crate) fn earlier(a: Option<Nanos>, b: Option<Nanos>) -> Option<Nanos> {
+    match (a, b) {
+        (Some(a), Some(b)) => Some(a.min(b)),
+        _ => a.or(b),
+    }
+}

@@ -1,0 +1,190 @@
+//! Hands each message, timer and link event to the roles that it concerns.
+
+use super::context::{Context, Timer};
+use super::keeper::Keeper;
+use super::message::{Answer, Ask, Message, Op, Route};
+use super::steward::{End, Steward};
+use super::{Control, disk, link};
+use crate::request::{Code, Error};
+use crate::transport::Transport;
+use crate::{CoflowId, HostId};
+
+impl Control {
+    pub(super) fn on_message(&mut self, net: &mut Transport, from: HostId, message: Message) {
+        let cx = &mut self.cx;
+        match message {
+            Message::Ask(id, ask) => self.on_ask(from, id, ask),
+            Message::Answer(call, answer) => self.on_answer(net, from, call, answer),
+            Message::Keeper(id, message) => self.keeper.handle(cx, from, id, message),
+            Message::Member(ticket, message) => self.members.handle(cx, net, from, ticket, message),
+            Message::Steward(id, message) => {
+                self.with_steward(id, |steward, cx| steward.handle(cx, from, message));
+            }
+            Message::Check(id, term) => {
+                if self
+                    .stewards
+                    .get(&id)
+                    .is_none_or(|steward| steward.ballot() != term)
+                {
+                    cx.send(from, Message::Vacant(id, term));
+                }
+            }
+            Message::Vacant(id, term) => {
+                self.keeper.on_vacant(cx, id, term);
+                self.members.on_vacant(cx, net, id, term);
+            }
+            Message::Final(id, last) => {
+                self.keeper.on_final(cx, id, &last);
+                self.members.leave(cx, net, last.record.ticket);
+                self.with_steward(id, |steward, _| steward.stop(End::Released(last)));
+            }
+            Message::Hello { list, catch_up } => self.keeper.on_hello(cx, from, list, catch_up),
+            Message::Welcome {
+                list,
+                mark,
+                caught_up,
+            } => {
+                self.keeper.on_welcome(cx, from, list, mark, caught_up);
+            }
+        }
+    }
+
+    fn on_ask(&mut self, from: HostId, id: CoflowId, ask: Ask) {
+        if !self.stewards.contains_key(&id) {
+            if let Some(answer) = self.answer_without_steward(id, &ask) {
+                return self.cx.answer(from, ask.call, answer);
+            }
+            let steward = Steward::start(&mut self.cx, id, self.keeper.known(id));
+            self.stewards.insert(id, Box::new(steward));
+        }
+        self.with_steward(id, |steward, cx| steward.on_ask(cx, from, ask));
+    }
+
+    /// `None` means that this host should become the steward.
+    fn answer_without_steward(&self, id: CoflowId, ask: &Ask) -> Option<Answer> {
+        let cx = &self.cx;
+        if let Some(last) = self.keeper.last(id) {
+            let permitted = last.record.permit(&ask.caller, &ask.op);
+            return Some(
+                permitted.map_or_else(Answer::Error, |()| Answer::Status(last.record.status())),
+            );
+        }
+        let Route::Keeper { avoid } = ask.route else {
+            return Some(Answer::NotSteward);
+        };
+        let other = self.keeper.promised(id).filter(|&term| {
+            Some(term) != avoid && term.host != cx.host && !cx.link.is_suspect(term.host)
+        });
+        let full = self.stewards.len() >= cx.config.max_coflows;
+        if other.is_none() && full && matches!(ask.op, Op::Submit { .. }) {
+            let message = format!(
+                "host {} is steward of as many coflows as it may be",
+                cx.host
+            );
+            let error = Error::new(Code::Overloaded, message)
+                .at(cx.host)
+                .retry_after(1_000);
+            return Some(Answer::Error(error));
+        }
+        other.map(Answer::Redirect)
+    }
+
+    /// Starts a term above `round`, unless this host has one running.
+    pub(super) fn take_over(&mut self, id: CoflowId, round: u32) {
+        if !self.stewards.contains_key(&id) {
+            let (known, log) = self.keeper.known(id);
+            let steward = Steward::start(&mut self.cx, id, (known.max(round), log));
+            self.stewards.insert(id, Box::new(steward));
+            self.with_steward(id, |_, _| {});
+        }
+    }
+
+    /// Runs an event on a steward, if this host is one, and ends the stewardship if it is over.
+    pub(super) fn with_steward(
+        &mut self,
+        id: CoflowId,
+        event: impl FnOnce(&mut Steward, &mut Context),
+    ) {
+        let cx = &mut self.cx;
+        let Some(steward) = self.stewards.get_mut(&id) else {
+            return;
+        };
+        event(steward, cx);
+        let end = steward.advance(cx);
+        if steward.has_passed_over(cx.host) {
+            self.keeper.forget(cx, id);
+        }
+        if let Some(end) = end
+            && let Some(steward) = self.stewards.remove(&id)
+        {
+            steward.close(cx, &end);
+            if let End::Expired = end {
+                self.keeper.on_expired(cx, id);
+            }
+        }
+    }
+
+    fn with_stewards(
+        &mut self,
+        wanted: impl Fn(&Steward, &Context) -> bool,
+        event: impl Fn(&mut Steward, &mut Context),
+    ) {
+        let stewards = self
+            .stewards
+            .iter()
+            .filter(|(_, steward)| wanted(steward, &self.cx));
+        for id in stewards.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.with_steward(id, &event);
+        }
+    }
+
+    /// Restarts and silences are rare, so they scan every coflow instead of keeping indexes.
+    pub(super) fn on_link_event(&mut self, net: &mut Transport, event: link::Event) {
+        match event {
+            link::Event::Message(from, bytes) => {
+                if let Some(message) = disk::decode(&bytes) {
+                    self.on_message(net, from, message);
+                }
+            }
+            link::Event::Reset(peer) => {
+                self.keeper.greet_again(&mut self.cx, peer);
+                self.keeper
+                    .check_stewards(&mut self.cx, |host| host == peer);
+                self.members
+                    .lose_stewards(&mut self.cx, net, |_, term| term.host == peer);
+                self.with_stewards(|_, _| true, |steward, cx| steward.on_reset(cx, peer));
+                self.retry_calls(|_, host| host == peer);
+            }
+            link::Event::Silence => {
+                self.keeper.on_silence(&mut self.cx);
+                self.members
+                    .lose_stewards(&mut self.cx, net, |cx, term| cx.link.is_suspect(term.host));
+                self.with_stewards(Steward::awaits_suspect, |steward, cx| {
+                    steward.on_silence(cx)
+                });
+                self.retry_calls(|this, host| this.cx.link.is_suspect(host));
+            }
+        }
+    }
+
+    pub(super) fn on_timer(&mut self, net: &mut Transport, timer: Timer) {
+        let cx = &mut self.cx;
+        match timer {
+            Timer::Call(number) => self.on_call_timer(net, number),
+            Timer::Steward(id) => self.with_steward(id, Steward::on_timer),
+            Timer::Keeper(id) => {
+                if self.keeper.on_timer(cx, id) {
+                    self.take_over(id, 0);
+                }
+            }
+            Timer::Member(ticket) => {
+                if let Some(id) = self.members.on_timer(cx, net, ticket) {
+                    self.rejoin(id, ticket);
+                }
+            }
+            Timer::Expiry => self.keeper.expire(cx),
+            Timer::PreviousList => Keeper::forget_previous_list(cx),
+            Timer::Orphans => self.members.discard_orphans(cx),
+        }
+    }
+}

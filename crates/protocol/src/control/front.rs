@@ -1,0 +1,398 @@
+//! Calls at the host that takes them: checked, carried to the coflow's steward, and answered.
+
+use std::collections::BTreeMap;
+
+use super::context::Timer;
+use super::link::Watch;
+use super::member::Lookup;
+use super::message::{Answer, Ask, Message, Op, Route};
+use super::record::Entry;
+use super::register::Ballot;
+use super::{Control, shares};
+use crate::manifest::Batch;
+use crate::request::{Call, Caller, Code, Error, Request, RequestId, Response};
+use crate::transport::Transport;
+use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
+
+/// New work is refused while this much waits to be sent to peers.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// An ID from further in the future would hold memory until then.
+const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
+const MIN_LEASE_MS: u64 = 100;
+/// Hops after which a call pauses between tries, as stewards may be duelling.
+const EAGER_HOPS: u32 = 4;
+
+#[derive(Clone, Copy, Debug)]
+enum Origin {
+    Client(RequestId),
+    /// A reader, and those parked behind it.
+    Reader(RequestId),
+    Member(Ticket),
+    Lease,
+}
+
+struct Pending {
+    id: CoflowId,
+    caller: Caller,
+    op: Op,
+    origin: Origin,
+    /// The host that has the call now.
+    target: Option<HostId>,
+    /// The term to try next, and one that was tried in vain.
+    via: Option<Ballot>,
+    avoid: Option<Ballot>,
+    hops: u32,
+    deadline: Nanos,
+}
+
+#[derive(Default)]
+pub struct Front {
+    calls: BTreeMap<u64, Box<Pending>>,
+    pub last_call: u64,
+    /// Readers of a coflow that another reader is already asking the steward about.
+    parked: BTreeMap<CoflowId, Vec<(RequestId, Caller, FlowId)>>,
+}
+
+impl Front {
+    /// Numbers calls from `first`, so that an answer meant for an earlier boot matches none.
+    pub fn new(first: u32) -> Self {
+        Self {
+            last_call: first.into(),
+            ..Self::default()
+        }
+    }
+}
+
+impl Control {
+    pub(super) fn take_request(&mut self, net: &mut Transport, request: RequestId, call: Request) {
+        let Request {
+            coflow: id,
+            caller,
+            call,
+        } = call;
+        self.cx.requests.insert(request);
+        let checked = self.check_load(&call).and_then(|()| self.op_for(id, call));
+        match checked {
+            Ok(Op::Locate { flow, .. }) => self.read(net, request, id, caller, flow),
+            Ok(op) => self.start_call(id, caller, op, Origin::Client(request)),
+            Err(error) => self.cx.reply(request, Response::Error(error)),
+        }
+    }
+
+    /// A release is what relieves a full host, so it has room of its own.
+    fn check_load(&self, call: &Call) -> Result<(), Error> {
+        let cx = &self.cx;
+        let most = cx
+            .config
+            .max_calls
+            .saturating_mul(if matches!(call, Call::Release) { 2 } else { 1 });
+        let adds_work = matches!(call, Call::Submit { .. } | Call::Add { .. });
+        let reason = if cx.requests.len() > most || self.front.calls.len() / 2 > most {
+            "has too many calls in progress"
+        } else if adds_work && cx.link.backlog() > MAX_BACKLOG_BYTES {
+            "has too many manifests waiting to be sent"
+        } else {
+            return Ok(());
+        };
+        let message = format!("host {} {reason}", cx.host);
+        Err(Error::new(Code::Overloaded, message)
+            .at(cx.host)
+            .retry_after(200))
+    }
+
+    fn op_for(&self, id: CoflowId, call: Call) -> Result<Op, Error> {
+        let cx = &self.cx;
+        let pack = |number, batch: Batch| {
+            shares::check(&batch, &cx.placement)?;
+            Entry::pack(number, &batch)
+        };
+        if id.created_ms() > cx.clock.wall_ms(cx.now) + MAX_ID_LEAD_MS {
+            let message = format!(
+                "the time in this ID is over a day ahead of host {}'s clock",
+                cx.host
+            );
+            return Err(Error::new(Code::BadManifest, message));
+        }
+        Ok(match call {
+            Call::Submit {
+                whole,
+                estimate,
+                lease_ms,
+            } => {
+                let allowed = MIN_LEASE_MS..=cx.config.max_lease / MILLISECOND;
+                if let Some(asked) = lease_ms.filter(|asked| !allowed.contains(asked)) {
+                    let (least, most) = allowed.into_inner();
+                    let message =
+                        format!("a lease of {asked} ms is not between {least} and {most}");
+                    return Err(Error::new(Code::BadManifest, message));
+                }
+                Op::Submit {
+                    whole: whole.map(|batch| pack(0, batch)).transpose()?,
+                    estimate,
+                    lease_ms: lease_ms.unwrap_or(cx.config.lease / MILLISECOND),
+                }
+            }
+            Call::Add { number, batch } => Op::Add(pack(number, batch)?),
+            Call::Seal => Op::Seal,
+            Call::Status => Op::Status,
+            Call::Wait => Op::Wait,
+            Call::Cancel => Op::Cancel,
+            Call::Release => Op::Release,
+            Call::Locate { flow } => Op::Locate {
+                flow,
+                joined: false,
+            },
+        })
+    }
+
+    fn read(
+        &mut self,
+        net: &mut Transport,
+        request: RequestId,
+        id: CoflowId,
+        caller: Caller,
+        flow: FlowId,
+    ) {
+        let Some(joined) = self.try_read(net, request, id, &caller, flow) else {
+            return;
+        };
+        if let Some(parked) = self.front.parked.get_mut(&id) {
+            parked.push((request, caller, flow));
+        } else {
+            self.front.parked.insert(id, Vec::new());
+            self.start_call(
+                id,
+                caller,
+                Op::Locate { flow, joined },
+                Origin::Reader(request),
+            );
+        }
+    }
+
+    /// Serves a reader from what this host knows. If it cannot, returns whether it has its share.
+    fn try_read(
+        &mut self,
+        net: &mut Transport,
+        request: RequestId,
+        id: CoflowId,
+        caller: &Caller,
+        flow: FlowId,
+    ) -> Option<bool> {
+        if !self.cx.requests.contains(&request) {
+            return None;
+        }
+        match self
+            .members
+            .locate(&mut self.cx, net, (request, caller), id, flow)
+        {
+            Lookup::Unknown { joined } => return Some(joined),
+            Lookup::Taken { renew: true } => {
+                self.start_call(id, caller.clone(), Op::Renew, Origin::Lease)
+            }
+            Lookup::Taken { renew: false } => {}
+        }
+        None
+    }
+
+    pub(super) fn rejoin(&mut self, id: CoflowId, ticket: Ticket) {
+        let caller = Caller {
+            operator: true,
+            ..Caller::default()
+        };
+        self.start_call(id, caller, Op::Rejoin(ticket), Origin::Member(ticket));
+    }
+
+    fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
+        self.front.last_call += 1;
+        let pending = Pending {
+            id,
+            caller,
+            op,
+            origin,
+            target: None,
+            via: self.members.steward_of(id),
+            avoid: None,
+            hops: 0,
+            deadline: self.cx.now + self.cx.config.call_timeout,
+        };
+        self.front
+            .calls
+            .insert(self.front.last_call, Box::new(pending));
+        self.send_call(self.front.last_call);
+    }
+
+    /// Picks the host that is most likely to be the steward, or to know who is.
+    fn route(&self, call: &Pending) -> (HostId, Route) {
+        let (cx, id) = (&self.cx, call.id);
+        let usable = |host| cx.placement.contains(host) && !cx.link.is_suspect(host);
+        let promised = self.keeper.promised(id);
+        let via = call.via.filter(|term| usable(term.host));
+        let avoid = call.via.or(call.avoid);
+        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && !cx.draining;
+        if self.stewards.contains_key(&id) || self.keeper.last(id).is_some() {
+            (cx.host, Route::Steward)
+        } else if let Some(term) = via {
+            (term.host, Route::Steward)
+        } else if submits || promised.is_some() {
+            (cx.host, Route::Keeper { avoid })
+        } else {
+            let keepers = cx.placement.keepers(id).hosts;
+            let keeper = keepers.into_iter().find(|&host| usable(host));
+            (keeper.unwrap_or(cx.host), Route::Keeper { avoid })
+        }
+    }
+
+    fn send_call(&mut self, number: u64) {
+        let Some((target, route)) = self.front.calls.get(&number).map(|call| self.route(call))
+        else {
+            return;
+        };
+        let Some(call) = self.front.calls.get_mut(&number) else {
+            return;
+        };
+        self.cx
+            .rewatch(call.target.replace(target), Some(target), Watch::Close);
+        self.cx.timers.set(Timer::Call(number), call.deadline);
+        call.hops += 1;
+        let ask = Ask {
+            call: number,
+            route,
+            caller: call.caller.clone(),
+            op: call.op.clone(),
+        };
+        self.cx.send(target, Message::Ask(call.id, ask));
+    }
+
+    fn retry_call(&mut self, number: u64) {
+        let Some(call) = self.front.calls.get_mut(&number) else {
+            return;
+        };
+        if call.hops < EAGER_HOPS {
+            return self.send_call(number);
+        }
+        let cx = &mut self.cx;
+        cx.rewatch(call.target.take(), None, Watch::Close);
+        let most = (MILLISECOND << call.hops.min(20)).min(cx.link.patience());
+        let at = cx.now + cx.rng.u64(most / 4..most);
+        cx.timers.set(Timer::Call(number), at.min(call.deadline));
+    }
+
+    /// Sends again the calls that are with these hosts.
+    pub(super) fn retry_calls(&mut self, at: impl Fn(&Self, HostId) -> bool) {
+        let calls = self.front.calls.iter();
+        let stuck = calls.filter(|(_, call)| call.target.is_some_and(|host| at(self, host)));
+        for number in stuck.map(|(number, _)| *number).collect::<Vec<_>>() {
+            self.retry_call(number);
+        }
+    }
+
+    pub(super) fn on_call_timer(&mut self, net: &mut Transport, number: u64) {
+        if self
+            .front
+            .calls
+            .get(&number)
+            .is_some_and(|call| self.cx.now < call.deadline)
+        {
+            return self.send_call(number);
+        }
+        let seconds = self.cx.config.call_timeout as f64 / SECOND as f64;
+        let message = format!("too few of the coflow's keepers answered in {seconds} s");
+        let error = Error::new(Code::Unavailable, message).retry_after(1_000);
+        self.end_call(net, number, Response::Error(error));
+    }
+
+    pub(super) fn on_answer(
+        &mut self,
+        net: &mut Transport,
+        from: HostId,
+        number: u64,
+        answer: Answer,
+    ) {
+        let Some(call) = self.front.calls.get_mut(&number) else {
+            return;
+        };
+        let current = call.target == Some(from);
+        match answer {
+            Answer::Status(status) => self.end_call(net, number, Response::Status(status)),
+            Answer::Error(error) if current => self.end_call(net, number, Response::Error(error)),
+            Answer::Waiting if current => {
+                (call.hops, call.deadline) = (0, self.cx.now + self.cx.config.call_timeout);
+                if matches!(call.origin, Origin::Client(id) if self.cx.requests.contains(&id)) {
+                    self.send_call(number);
+                } else {
+                    self.take_call(number);
+                }
+            }
+            Answer::Redirect(term) if current => {
+                call.via = Some(term);
+                self.retry_call(number);
+            }
+            Answer::NotSteward if current => {
+                call.avoid = call.via.take().or(call.avoid);
+                self.retry_call(number);
+            }
+            _ => {}
+        }
+    }
+
+    fn take_call(&mut self, number: u64) -> Option<Box<Pending>> {
+        let call = self.front.calls.remove(&number)?;
+        self.cx.rewatch(call.target, None, Watch::Close);
+        self.cx.timers.set(Timer::Call(number), None);
+        Some(call)
+    }
+
+    fn end_call(&mut self, net: &mut Transport, number: u64, response: Response) {
+        let Some(call) = self.take_call(number) else {
+            return;
+        };
+        match (call.origin, response) {
+            (Origin::Client(request), response) => self.cx.reply(request, response),
+            (Origin::Reader(request), response) => {
+                self.end_read(net, (number, call), request, response)
+            }
+            (Origin::Member(ticket), Response::Error(error)) => {
+                if matches!(error.code, Code::NotFound | Code::Released | Code::Expired) {
+                    self.members.leave(&mut self.cx, net, ticket);
+                }
+            }
+            (Origin::Member(_) | Origin::Lease, _) => {}
+        }
+    }
+
+    fn end_read(
+        &mut self,
+        net: &mut Transport,
+        (number, mut call): (u64, Box<Pending>),
+        request: RequestId,
+        response: Response,
+    ) {
+        let id = call.id;
+        let unavailable = matches!(&response, Response::Error(e) if e.code == Code::Unavailable);
+        if let Response::Error(_) = response {
+            self.cx.reply(request, response.clone());
+        } else if let Op::Locate { flow, .. } = call.op
+            && self
+                .try_read(net, request, id, &call.caller, flow)
+                .is_some()
+        {
+            // The steward's word did not reach the member, which follows another term.
+            (call.op, call.target) = (
+                Op::Locate {
+                    flow,
+                    joined: false,
+                },
+                None,
+            );
+            self.front.calls.insert(number, call);
+            return self.retry_call(number);
+        }
+        for (request, caller, flow) in self.front.parked.remove(&id).unwrap_or_default() {
+            if unavailable {
+                self.cx.reply(request, response.clone());
+            } else {
+                self.read(net, request, id, caller, flow);
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! A keeper's copy of one unreleased register, and how it lies on disk.
+//!
+//! Batches are stored under the hash of the log that ends with them. New ones are written before
+//! the slot that names them and old ones deleted after it, so any prefix of the writes is whole.
+
+use std::collections::BTreeMap;
+
+use crate::CoflowId;
+use crate::control::context::Context;
+use crate::control::disk::{self, Key};
+use crate::control::record::{Entry, Log, Tip, Value};
+use crate::control::register::{Ballot, Slot};
+
+/// Stored batches by ID and hash, each with the hash before it.
+pub type StoredBatches = BTreeMap<(CoflowId, u64), (u64, Entry)>;
+
+pub struct RegisterCopy {
+    pub slot: Slot<Value>,
+    pub log: Log,
+    /// The term whose host is being watched.
+    pub watched: Option<Ballot>,
+    /// That term is over, and this keeper will take over unless another does first.
+    pub vacant: bool,
+}
+
+impl RegisterCopy {
+    pub fn new(slot: Slot<Value>, log: Log) -> Self {
+        Self {
+            slot,
+            log,
+            watched: None,
+            vacant: false,
+        }
+    }
+
+    /// Reads a copy back, taking its batches out of `batches`. One with a batch missing is lost.
+    pub fn load(id: CoflowId, slot: Slot<Value>, batches: &mut StoredBatches) -> Option<Self> {
+        let tip = slot.accepted.as_ref().map(|held| Tip::of(&held.1));
+        let Tip { len, mut chain } = tip.unwrap_or_default();
+        let mut entries = Vec::new();
+        for _ in 0..len {
+            let (before, entry) = batches.remove(&(id, chain))?;
+            entries.push(entry);
+            chain = before;
+        }
+        Some(Self::new(slot, entries.into_iter().rev().collect()))
+    }
+
+    pub fn value(&self) -> Value {
+        self.slot.accepted.as_ref().and_then(|held| held.1.clone())
+    }
+
+    /// Makes the log its first `keep` entries and then `entries`, and stores it with the slot.
+    pub fn store(
+        &mut self,
+        cx: &mut Context,
+        id: CoflowId,
+        (keep, entries): (u32, Vec<Entry>),
+        token: Option<u64>,
+    ) {
+        let mut stale = Vec::new();
+        let mut tip = self.log.tip_at(keep);
+        for entry in entries {
+            let before = tip;
+            tip = before.after(&entry);
+            if !self.log.starts_with(tip) {
+                self.cut_to(before.len, &mut stale);
+                cx.store(Key::Batch(id, tip.chain), &(before.chain, &entry));
+                self.log.push(entry);
+            }
+        }
+        self.cut_to(tip.len, &mut stale);
+        cx.persist(Key::Slot(id), Some(disk::encode(&self.slot)), token);
+        for tip in stale {
+            cx.erase(Key::Batch(id, tip.chain));
+        }
+    }
+
+    pub fn erase(&mut self, cx: &mut Context, id: CoflowId) {
+        cx.erase(Key::Slot(id));
+        while let Some(tip) = self.log.pop() {
+            cx.erase(Key::Batch(id, tip.chain));
+        }
+    }
+
+    fn cut_to(&mut self, len: u32, removed: &mut Vec<Tip>) {
+        while self.log.len() > len {
+            removed.extend(self.log.pop());
+        }
+    }
+}

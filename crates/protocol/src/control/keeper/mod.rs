@@ -1,0 +1,331 @@
+//! The keeper's role: vote on registers, and take over a coflow whose steward has gone.
+
+mod archive;
+mod copy;
+mod membership;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use self::archive::Archive;
+use self::copy::{RegisterCopy, StoredBatches};
+use super::context::{Context, Timer};
+use super::disk::{self, Key};
+use super::link::Watch;
+use super::message::{Final, Message, Promise, ToKeeper, ToSteward};
+use super::record::{Entry, Log, Tip, Value};
+use super::register::{Ballot, Slot, Version};
+use crate::{CoflowId, HostId, Nanos};
+
+#[derive(Default)]
+pub struct Keeper {
+    copies: BTreeMap<CoflowId, Box<RegisterCopy>>,
+    archive: Archive,
+    /// Votes that wait for a sync, each with the token of the last write before it.
+    unsynced: VecDeque<(u64, HostId, Message)>,
+    last_token: u64,
+    synced_token: u64,
+    /// In a cluster of three, the peers that have yet to send their copies since this boot.
+    behind: Option<Vec<HostId>>,
+    /// Unreleased coflows whose keepers have changed, and that no term has written since.
+    handovers: BTreeSet<CoflowId>,
+}
+
+impl Keeper {
+    pub fn boot(cx: &mut Context, records: Vec<(Key, Vec<u8>)>) -> Self {
+        let mut keeper = Self::default();
+        let (mut slots, mut batches) = (Vec::new(), StoredBatches::new());
+        for (key, bytes) in records {
+            match key {
+                Key::Mark => keeper
+                    .archive
+                    .restore_mark(disk::decode(&bytes).unwrap_or_default()),
+                Key::Final(id) => keeper.archive.restore(cx, id, bytes),
+                Key::Slot(id) => slots.push((id, disk::decode(&bytes))),
+                Key::Batch(id, chain) => {
+                    batches.extend(disk::decode(&bytes).map(|b| ((id, chain), b)))
+                }
+                _ => {}
+            }
+        }
+        for (id, slot) in slots {
+            let slot = slot.filter(|_| keeper.archive.get(id).is_none());
+            match slot.and_then(|slot| RegisterCopy::load(id, slot, &mut batches)) {
+                Some(copy) => _ = keeper.copies.insert(id, Box::new(copy)),
+                None => cx.erase(Key::Slot(id)),
+            }
+            keeper.follow(cx, id);
+        }
+        for (id, chain) in batches.into_keys() {
+            cx.erase(Key::Batch(id, chain));
+        }
+        keeper.check_stewards(cx, |_| true);
+        keeper
+    }
+
+    pub fn kept(&self) -> usize {
+        self.copies.len() + self.archive.len()
+    }
+
+    pub fn handovers(&self) -> usize {
+        self.handovers.len()
+    }
+
+    pub fn last(&self, id: CoflowId) -> Option<Final> {
+        self.archive.get(id)
+    }
+
+    /// The latest term that this keeper knows of.
+    pub fn promised(&self, id: CoflowId) -> Option<Ballot> {
+        let copy = self.copies.get(&id)?;
+        Some(copy.slot.promised).filter(|ballot| ballot.host != HostId::MAX)
+    }
+
+    /// What a new term on this host starts from: a round to beat, and the log at hand.
+    pub fn known(&self, id: CoflowId) -> (u32, Log) {
+        match self.copies.get(&id) {
+            Some(copy) => (copy.slot.promised.round, copy.log.clone()),
+            None => (0, Log::default()),
+        }
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, from: HostId, id: CoflowId, message: ToKeeper) {
+        if let Some(last) = self.last(id) {
+            return cx.send(from, Message::Final(id, last));
+        }
+        let mark = self.archive.mark();
+        let floor = (id.created_ms() < mark.before_ms).then_some(mark.floor);
+        let fresh = || Box::new(RegisterCopy::new(Slot::new(floor), Log::default()));
+        let mut copy = self.copies.remove(&id).unwrap_or_else(fresh);
+        let vote = match message {
+            ToKeeper::Prepare {
+                ballot,
+                have,
+                lists,
+            } => Some(self.prepare(cx, id, &mut copy, ballot, (have, lists))),
+            ToKeeper::Accept {
+                version,
+                value,
+                base,
+                entries,
+            } => Some(self.accept(cx, id, &mut copy, (version, value), (base, entries))),
+            ToKeeper::Copy(slot, entries) => {
+                let newer = slot
+                    .accepted
+                    .as_ref()
+                    .is_some_and(|held| copy.slot.is_behind(held.0));
+                let log = if newer {
+                    (0, entries)
+                } else {
+                    (copy.log.len(), Vec::new())
+                };
+                copy.slot.merge(slot);
+                copy.store(cx, id, log, Some(self.next_token()));
+                None
+            }
+        };
+        self.copies.insert(id, copy);
+        self.follow(cx, id);
+        // Even a vote that wrote nothing may speak of an earlier write that is not yet synced.
+        match vote.map(|vote| Message::Steward(id, vote)) {
+            Some(vote) if self.synced_token == self.last_token => cx.send(from, vote),
+            Some(vote) => self.unsynced.push_back((self.last_token, from, vote)),
+            None => {}
+        }
+    }
+
+    fn prepare(
+        &mut self,
+        cx: &mut Context,
+        id: CoflowId,
+        copy: &mut RegisterCopy,
+        ballot: Ballot,
+        (have, lists): (Tip, (u32, u32)),
+    ) -> ToSteward {
+        if let Err(promised) = copy.slot.promise(ballot) {
+            return ToSteward::Refused { ballot, promised };
+        }
+        copy.store(
+            cx,
+            id,
+            (copy.log.len(), Vec::new()),
+            Some(self.next_token()),
+        );
+        let same_lists = lists == cx.placement.digests();
+        let most = cx.config.max_coflows;
+        let promise = Promise {
+            slot: copy.slot.clone(),
+            entries: (copy.log.tip() != have).then(|| copy.log.since(0)),
+            sets: if same_lists {
+                Vec::new()
+            } else {
+                cx.placement.sets(id)
+            },
+            sure: self.is_sure(),
+            full: self.copies.len() >= most || self.archive.len() >= most.saturating_mul(4),
+        };
+        ToSteward::Promise(ballot, promise)
+    }
+
+    fn accept(
+        &mut self,
+        cx: &mut Context,
+        id: CoflowId,
+        copy: &mut RegisterCopy,
+        (version, value): (Version, Value),
+        (base, entries): (Tip, Vec<Entry>),
+    ) -> ToSteward {
+        let ballot = version.ballot;
+        let newer = ballot >= copy.slot.promised && copy.slot.is_behind(version);
+        let tip = entries.iter().fold(base, Tip::after);
+        if newer && !(copy.log.starts_with(base) && tip == Tip::of(&value)) {
+            let have = copy.log.tip();
+            return ToSteward::Behind { version, have };
+        }
+        // A term repeats its value to learn whether it still leads. That needs no sync.
+        let held = copy.slot.accepted.as_ref();
+        let same_term = held.is_some_and(|held| held.0.ballot == ballot);
+        let repeat = same_term && held.is_some_and(|held| held.1 == value);
+        if let Err(promised) = copy.slot.accept(version, value) {
+            return ToSteward::Refused { ballot, promised };
+        }
+        if !same_term {
+            self.handovers.remove(&id);
+        }
+        if !repeat {
+            let log = if newer {
+                (base.len, entries)
+            } else {
+                (copy.log.len(), Vec::new())
+            };
+            copy.store(cx, id, log, Some(self.next_token()));
+        }
+        let sure = self.is_sure();
+        ToSteward::Accepted { version, sure }
+    }
+
+    fn next_token(&mut self) -> u64 {
+        self.last_token += 1;
+        self.last_token
+    }
+
+    pub fn on_persisted(&mut self, cx: &mut Context, token: u64) {
+        self.synced_token = self.synced_token.max(token);
+        while let Some((_, to, vote)) = self.unsynced.pop_front_if(|held| held.0 <= token) {
+            cx.send(to, vote);
+        }
+    }
+
+    pub fn on_final(&mut self, cx: &mut Context, id: CoflowId, last: &Final) {
+        self.archive.add(cx, id, last);
+        self.forget(cx, id);
+    }
+
+    /// Drops the copy of a register that is final, has expired, or is now kept by others.
+    pub fn forget(&mut self, cx: &mut Context, id: CoflowId) {
+        if let Some(mut copy) = self.copies.remove(&id) {
+            copy.erase(cx, id);
+            cx.rewatch(copy.watched.map(|term| term.host), None, Watch::Close);
+            cx.timers.set(Timer::Keeper(id), None);
+            self.handovers.remove(&id);
+        }
+    }
+
+    /// A term on this host found that the other keepers have let the register expire.
+    pub fn on_expired(&mut self, cx: &mut Context, id: CoflowId) {
+        let floor = self.copies.get(&id).map(|copy| copy.slot.promised.round);
+        if floor.is_some_and(|floor| self.archive.retire(cx, id, floor, 0)) {
+            self.forget(cx, id);
+        }
+    }
+
+    /// Watches the steward of an admitted coflow, and restarts the copy's timer if that changed.
+    fn follow(&mut self, cx: &mut Context, id: CoflowId) {
+        let Some(copy) = self.copies.get_mut(&id) else {
+            return;
+        };
+        let term = copy.value().map(|_| copy.slot.promised);
+        if term.is_none() || term != copy.watched {
+            let old = std::mem::replace(&mut copy.watched, term);
+            cx.rewatch(old.map(|t| t.host), term.map(|t| t.host), Watch::Close);
+            copy.vacant = false;
+            let wait = term.map_or(Archive::least_retention(cx), |_| check_interval(cx));
+            cx.timers.set(Timer::Keeper(id), cx.now + wait);
+            if let Some((ballot, promised)) = old.zip(term) {
+                cx.tell_steward(ballot.host, id, ToSteward::Refused { ballot, promised });
+            }
+        }
+    }
+
+    /// Asks the stewards on these hosts whether their terms still run.
+    pub fn check_stewards(&self, cx: &mut Context, on: impl Fn(HostId) -> bool) {
+        for (&id, copy) in &self.copies {
+            if let Some(term) = copy.watched.filter(|term| on(term.host)) {
+                cx.send(term.host, Message::Check(id, term));
+            }
+        }
+    }
+
+    pub fn on_vacant(&mut self, cx: &mut Context, id: CoflowId, term: Ballot) {
+        if let Some(copy) = self.copies.get_mut(&id)
+            && copy.watched == Some(term)
+        {
+            copy.vacant = true;
+            let at = cx.now + turn(cx, id);
+            cx.timers.hasten(Timer::Keeper(id), at);
+        }
+    }
+
+    pub fn on_silence(&mut self, cx: &mut Context) {
+        for (&id, copy) in &self.copies {
+            if copy
+                .watched
+                .is_some_and(|term| cx.link.is_suspect(term.host))
+            {
+                let at = cx.now + cx.link.patience() / 2 + turn(cx, id);
+                cx.timers.hasten(Timer::Keeper(id), at);
+            }
+        }
+    }
+
+    /// Returns whether this host should take the coflow over.
+    pub fn on_timer(&mut self, cx: &mut Context, id: CoflowId) -> bool {
+        let Some(copy) = self.copies.get(&id) else {
+            return false;
+        };
+        let at = cx.now + check_interval(cx);
+        cx.timers.set(Timer::Keeper(id), at);
+        match copy.watched {
+            Some(term) if copy.vacant || cx.link.is_suspect(term.host) => return true,
+            Some(term) => cx.send(term.host, Message::Check(id, term)),
+            None => {
+                let (floor, age) = (copy.slot.promised.round, cx.config.retention);
+                let crowded = self.copies.len() > cx.config.max_coflows / 2;
+                let age = if crowded {
+                    Archive::least_retention(cx)
+                } else {
+                    age
+                };
+                if self.archive.retire(cx, id, floor, age) {
+                    self.forget(cx, id);
+                }
+            }
+        }
+        false
+    }
+
+    pub fn expire(&mut self, cx: &mut Context) {
+        self.archive.expire(cx);
+    }
+}
+
+/// Restarts and silence are noticed per peer. This slow check catches whatever else ends a term.
+fn check_interval(cx: &Context) -> Nanos {
+    2 * cx.config.host_timeout
+}
+
+/// How long this keeper leaves to those before it, so that they do not all take over at once.
+fn turn(cx: &Context, id: CoflowId) -> Nanos {
+    let keepers = cx.placement.keepers(id).hosts;
+    let ahead = keepers.iter().take_while(|&&host| host != cx.host);
+    ahead.filter(|&&host| !cx.link.is_suspect(host)).count() as u64 * cx.link.patience()
+}

@@ -1,0 +1,408 @@
+//! Reliable, ordered messages between two hosts, and whether a peer is alive.
+//!
+//! A link needs no handshake, and is forgotten when idle. Liveness is per peer, however many
+//! coflows depend on it. Silence is counted in this host's own ticks, so a host that was paused
+//! does not wake to find everyone else dead.
+
+mod pace;
+mod stream;
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::pace::Pace;
+use self::stream::{Inbound, Outbound, WINDOW_BYTES};
+use super::clock::Clock;
+use super::timers::Timers;
+use crate::io::{ENVELOPE_BYTES, kind};
+use crate::{HostId, MILLISECOND, Nanos};
+
+const WIRE_VERSION: u8 = 1;
+/// The most that is queued for one peer, and for one that has stopped answering.
+const MAX_BACKLOG_BYTES: usize = 256 << 20;
+const MAX_SILENT_BACKLOG_BYTES: usize = 1 << 20;
+/// Frames of the link's own, which no message encodes to.
+const PROBE: &[u8] = &[];
+const GAP: &[u8] = &[0xff];
+/// Ticks between probes for each kind of [`Watch`].
+const PROBE_TICKS: [u32; 2] = [2, 10];
+const LINGER_TICKS: u32 = 12;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    Message(HostId, Vec<u8>),
+    /// The peer restarted, or messages to or from it were dropped.
+    Reset(HostId),
+    /// A tick has passed, and some peer is suspect.
+    Silence,
+}
+
+/// How soon a peer's death must be noticed.
+#[derive(Clone, Copy, Debug)]
+pub enum Watch {
+    Close,
+    Loose,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    kind: u8,
+    version: u8,
+    boot: [u8; 4],
+    clock: [u8; 4],
+    /// The peer's boot, and how much of its stream has come.
+    ack: Option<([u8; 4], u64)>,
+    /// The stream's base, and how far past it the rest of this datagram starts.
+    segment: Option<(u64, u32)>,
+}
+
+#[derive(Default)]
+struct Peer {
+    boot: Option<[u8; 4]>,
+    former_boot: Option<[u8; 4]>,
+    outbound: Outbound,
+    inbound: Inbound,
+    /// Bytes received since the last acknowledgement, and when that must leave.
+    owed: u64,
+    ack_at: Option<Nanos>,
+    retry_at: Option<Nanos>,
+    retries: u32,
+    /// An offset whose round trip is being timed, and when it was first sent.
+    timed: Option<(u64, Nanos)>,
+    /// Ticks since bytes in flight were last acknowledged, since the peer was last heard, and
+    /// since it last acknowledged anything.
+    silent: u32,
+    idle: u32,
+    unconfirmed: u32,
+    watchers: [u32; 2],
+    /// The backlog was dropped, and nothing more is taken until the peer answers.
+    overflowed: bool,
+    listed: bool,
+}
+
+impl Peer {
+    /// After a timeout, one datagram goes alone until it is acknowledged.
+    fn sendable(&self, segment_bytes: u64) -> u64 {
+        let window = if self.retries > 0 {
+            segment_bytes
+        } else {
+            WINDOW_BYTES
+        };
+        self.outbound.sendable(window).min(segment_bytes)
+    }
+}
+
+pub struct Link {
+    boot: [u8; 4],
+    peers: FxHashMap<HostId, Peer>,
+    /// Peers with something to send, served in turn.
+    ready: VecDeque<HostId>,
+    timers: Timers<HostId>,
+    events: VecDeque<Event>,
+    pace: Pace,
+    segment_bytes: u64,
+    /// Past every offset of a forgotten link, so that a peer which remembers one moves on.
+    fresh_offset: u64,
+    tick: Nanos,
+    tick_at: Option<Nanos>,
+    forget_ticks: u32,
+    backlog: usize,
+    pub retransmits: u64,
+}
+
+impl Link {
+    pub fn new(boot: u32, bytes_per_s: u64, datagram_bytes: u32, host_timeout: Nanos) -> Self {
+        const MAX_HEADER_BYTES: u64 = 40;
+        // Small enough for any path, whatever the configured size.
+        let room = u64::from(datagram_bytes.min(1200)) - ENVELOPE_BYTES as u64;
+        let mut link = Self {
+            boot: boot.to_le_bytes(),
+            peers: FxHashMap::default(),
+            ready: VecDeque::new(),
+            timers: Timers::default(),
+            events: VecDeque::new(),
+            pace: Pace::new(bytes_per_s),
+            segment_bytes: room - MAX_HEADER_BYTES,
+            fresh_offset: 0,
+            tick: 0,
+            tick_at: None,
+            forget_ticks: 0,
+            backlog: 0,
+            retransmits: 0,
+        };
+        link.set_host_timeout(host_timeout);
+        link
+    }
+
+    pub fn set_host_timeout(&mut self, host_timeout: Nanos) {
+        self.tick = (host_timeout / 30).clamp(10 * MILLISECOND, 500 * MILLISECOND);
+        self.forget_ticks = (2 * host_timeout / self.tick) as u32;
+    }
+
+    pub fn pace(&self) -> &Pace {
+        &self.pace
+    }
+
+    /// How long a live peer can take to answer, through full queues.
+    pub fn patience(&self) -> Nanos {
+        2 * self.tick + self.pace.queue_time()
+    }
+
+    /// For how long the peer has left something unacknowledged, to within a tick.
+    pub fn silence(&self, host: HostId) -> Nanos {
+        let ticks = self.peers.get(&host).map_or(0, |peer| peer.silent);
+        u64::from(ticks.saturating_sub(1)) * self.tick
+    }
+
+    pub fn is_suspect(&self, host: HostId) -> bool {
+        self.silence(host) >= self.patience()
+    }
+
+    pub fn suspects(&self) -> usize {
+        self.peers.keys().filter(|&&h| self.is_suspect(h)).count()
+    }
+
+    /// Bytes queued for all peers.
+    pub fn backlog(&self) -> usize {
+        self.backlog
+    }
+
+    /// Probes the peer whenever it is quiet, until as many calls to [`Self::unwatch`].
+    pub fn watch(&mut self, now: Nanos, host: HostId, watch: Watch) {
+        self.peer(now, host).watchers[watch as usize] += 1;
+    }
+
+    pub fn unwatch(&mut self, host: HostId, watch: Watch) {
+        if let Some(peer) = self.peers.get_mut(&host) {
+            peer.watchers[watch as usize] -= 1;
+        }
+    }
+
+    pub fn probe(&mut self, now: Nanos, host: HostId) {
+        if self.peer(now, host).outbound.len() == 0 {
+            self.send(now, host, PROBE);
+        }
+    }
+
+    pub fn send(&mut self, now: Nanos, host: HostId, message: &[u8]) {
+        let suspect = self.is_suspect(host);
+        let cap = if suspect {
+            MAX_SILENT_BACKLOG_BYTES
+        } else {
+            MAX_BACKLOG_BYTES
+        };
+        let peer = self.peer(now, host);
+        let before = peer.outbound.len();
+        if peer.overflowed {
+            return;
+        } else if before + message.len() <= cap {
+            peer.outbound.push(message);
+        } else {
+            peer.overflowed = true;
+            peer.outbound = Outbound::starting_at(peer.outbound.end());
+            peer.outbound.push(GAP);
+        }
+        let after = peer.outbound.len();
+        self.backlog = self.backlog + after - before;
+        self.schedule(now, host);
+    }
+
+    /// Takes a datagram. Returns the sender's clock reading, unless it is malformed.
+    pub fn receive(&mut self, now: Nanos, from: HostId, datagram: &[u8]) -> Option<u32> {
+        let (header, bytes) = postcard::take_from_bytes::<Header>(datagram).ok()?;
+        if header.version != WIRE_VERSION {
+            return None;
+        }
+        let (ack_delay, boot) = (self.pace.ack_delay(), Some(header.boot));
+        self.peer(now, from);
+        let peer = self.peers.get_mut(&from)?;
+        // A late datagram from before a restart looks like another restart. Heed it only if the
+        // boot that we took for the newer one has gone quiet.
+        if boot == peer.former_boot && peer.idle < 2 {
+            return None;
+        }
+        peer.idle = 0;
+        if boot != peer.boot {
+            peer.former_boot = std::mem::replace(&mut peer.boot, boot);
+            if peer.former_boot.is_some() {
+                peer.inbound = Inbound::default();
+                peer.outbound.retreat(peer.outbound.base);
+                self.events.push_back(Event::Reset(from));
+            }
+        }
+        if let Some((base, skip)) = header.segment.filter(|segment| segment.0 < 1 << 62) {
+            let offset = base + u64::from(skip);
+            let in_order = peer
+                .inbound
+                .receive(base, offset, bytes, |frame| match frame {
+                    PROBE => {}
+                    GAP => self.events.push_back(Event::Reset(from)),
+                    _ => self.events.push_back(Event::Message(from, frame.to_vec())),
+                });
+            peer.owed += bytes.len() as u64;
+            let urgent = !in_order || peer.owed >= WINDOW_BYTES / 4;
+            let at = if urgent { now } else { now + ack_delay };
+            peer.ack_at = Some(peer.ack_at.map_or(at, |old| old.min(at)));
+        }
+        if let Some((_, offset)) = header.ack.filter(|ack| ack.0 == self.boot) {
+            self.acknowledge(now, from, offset);
+        }
+        self.schedule(now, from);
+        Some(u32::from_le_bytes(header.clock))
+    }
+
+    fn acknowledge(&mut self, now: Nanos, from: HostId, offset: u64) {
+        let Some(peer) = self.peers.get_mut(&from) else {
+            return;
+        };
+        let before = peer.outbound.len();
+        if !peer.outbound.acknowledge(offset) {
+            if peer.retries > 0 {
+                peer.outbound.retreat(offset);
+            }
+            return;
+        }
+        self.backlog -= before - peer.outbound.len();
+        if let Some((_, sent_at)) = peer.timed.take_if(|timed| timed.0 <= offset) {
+            self.pace.sample(now - sent_at);
+        }
+        (peer.retries, peer.silent, peer.unconfirmed) = (0, 0, 0);
+        peer.retry_at = peer.outbound.in_flight().then(|| now + self.pace.timeout());
+        if std::mem::take(&mut peer.overflowed) {
+            self.events.push_back(Event::Reset(from));
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    #[inline]
+    pub fn can_transmit(&self, now: Nanos) -> bool {
+        !self.ready.is_empty() && self.pace.ready_at() <= now
+    }
+
+    pub fn poll_transmit(&mut self, now: Nanos, clock: &Clock) -> Option<(HostId, Vec<u8>)> {
+        while self.can_transmit(now) {
+            let host = self.ready.pop_front()?;
+            let datagram = self.cut(now, host, clock.reading(now));
+            self.schedule(now, host);
+            if let Some(datagram) = datagram {
+                self.pace.charge(now, datagram.len() + ENVELOPE_BYTES);
+                return Some((host, datagram));
+            }
+        }
+        None
+    }
+
+    fn cut(&mut self, now: Nanos, host: HostId, clock: u32) -> Option<Vec<u8>> {
+        let longest_timeout = self.tick + self.pace.queue_time();
+        let peer = self.peers.get_mut(&host)?;
+        peer.listed = false;
+        let count = peer.sendable(self.segment_bytes);
+        if count == 0 && peer.ack_at.is_none() {
+            return None;
+        }
+        let out = &mut peer.outbound;
+        let mut datagram = super::disk::encode(&Header {
+            kind: kind::CONTROL,
+            version: WIRE_VERSION,
+            boot: self.boot,
+            clock: clock.to_le_bytes(),
+            ack: peer
+                .ack_at
+                .take()
+                .and(peer.boot)
+                .zip(Some(peer.inbound.expected)),
+            segment: (count > 0).then(|| (out.base, (out.offset() - out.base) as u32)),
+        });
+        peer.owed = 0;
+        if count > 0 {
+            if out.cut(count, &mut datagram) {
+                self.retransmits += 1;
+            } else {
+                peer.timed.get_or_insert((out.offset(), now));
+            }
+            let timeout = (self.pace.timeout() << peer.retries.min(12)).min(longest_timeout);
+            peer.retry_at.get_or_insert(now + timeout);
+        }
+        Some(datagram)
+    }
+
+    #[inline]
+    pub fn next_deadline(&self) -> Option<Nanos> {
+        let paced = (!self.ready.is_empty()).then(|| self.pace.ready_at());
+        super::earlier(super::earlier(self.timers.earliest(), self.tick_at), paced)
+    }
+
+    pub fn handle_timeout(&mut self, now: Nanos) {
+        while let Some(host) = self.timers.pop_due(now) {
+            let peer = self.peer(now, host);
+            if peer.retry_at.take_if(|at| *at <= now).is_some() {
+                peer.retries += 1;
+                peer.outbound.rewind();
+            }
+            self.schedule(now, host);
+        }
+        if self.tick_at.is_some_and(|at| at <= now) {
+            self.on_tick(now);
+        }
+    }
+
+    fn on_tick(&mut self, now: Nanos) {
+        let (mut quiet, mut longest_silence) = (Vec::new(), (0, 0));
+        self.peers.retain(|&host, peer| {
+            peer.idle = peer.idle.saturating_add(1);
+            peer.unconfirmed = peer.unconfirmed.saturating_add(1);
+            peer.silent = peer.silent.saturating_add(peer.outbound.in_flight().into());
+            if let Some(kind) = peer.watchers.iter().position(|&count| count > 0) {
+                // Hearing a peer does not show that it hears us, so it only defers the probe.
+                if peer.idle >= PROBE_TICKS[kind] || peer.unconfirmed >= 2 * PROBE_TICKS[kind] {
+                    quiet.push(host);
+                }
+                longest_silence = longest_silence.max((peer.silent, host));
+                return true;
+            }
+            let done = peer.outbound.len() == 0 && peer.idle > LINGER_TICKS;
+            let keep = !done && peer.silent <= self.forget_ticks;
+            if !keep {
+                self.fresh_offset = self.fresh_offset.max(peer.outbound.end());
+                self.backlog -= peer.outbound.len();
+                self.timers.set(host, None);
+            }
+            keep
+        });
+        if self.peers.len() < self.peers.capacity() / 4 {
+            self.peers.shrink_to_fit();
+        }
+        quiet.into_iter().for_each(|host| self.probe(now, host));
+        if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {
+            self.events.push_back(Event::Silence);
+        }
+        self.tick_at = (!self.peers.is_empty()).then_some(now + self.tick);
+    }
+
+    fn peer(&mut self, now: Nanos, host: HostId) -> &mut Peer {
+        self.tick_at.get_or_insert(now + self.tick);
+        self.peers.entry(host).or_insert_with(|| Peer {
+            outbound: Outbound::starting_at(self.fresh_offset),
+            ..Peer::default()
+        })
+    }
+
+    /// Lists the peer if it has something to send, and sets its timer.
+    fn schedule(&mut self, now: Nanos, host: HostId) {
+        let Some(peer) = self.peers.get_mut(&host) else {
+            return;
+        };
+        let ack_due = peer.ack_at.is_some_and(|at| at <= now);
+        if !peer.listed && (ack_due || peer.sendable(self.segment_bytes) > 0) {
+            peer.listed = true;
+            self.ready.push_back(host);
+        }
+        let ack_at = peer.ack_at.filter(|_| !peer.listed);
+        self.timers.set(host, super::earlier(ack_at, peer.retry_at));
+    }
+}

@@ -1,0 +1,64 @@
+//! How fast control datagrams leave, and how long they are waited for.
+
+use crate::{MILLISECOND, Nanos, SECOND};
+
+/// What may leave at once before pacing starts.
+const BURST_BYTES: u64 = 32 << 10;
+/// The queue that a datagram may wait in at each link.
+const QUEUE_BYTES: u64 = 256 << 10;
+
+/// One estimate serves all peers, because most are spoken to only a few times.
+pub struct Pace {
+    bytes_per_s: u64,
+    /// When the link will have carried all that was sent.
+    drained_at: Nanos,
+    round_trip: Nanos,
+    deviation: Nanos,
+}
+
+impl Pace {
+    pub fn new(bytes_per_s: u64) -> Self {
+        let mut pace = Self {
+            bytes_per_s: bytes_per_s.max(1),
+            drained_at: 0,
+            round_trip: 0,
+            deviation: 0,
+        };
+        pace.round_trip = pace.ack_delay();
+        pace.deviation = pace.round_trip;
+        pace
+    }
+
+    pub fn time_of(&self, bytes: u64) -> Nanos {
+        (u128::from(bytes) * u128::from(SECOND) / u128::from(self.bytes_per_s)) as Nanos
+    }
+
+    pub fn queue_time(&self) -> Nanos {
+        self.time_of(QUEUE_BYTES)
+    }
+
+    /// How long an acknowledgement waits for a reply to ride on. It outlasts a quick sync.
+    pub fn ack_delay(&self) -> Nanos {
+        self.time_of(16 << 10).max(4 * MILLISECOND)
+    }
+
+    pub fn timeout(&self) -> Nanos {
+        self.round_trip + 4 * self.deviation + 2 * self.ack_delay()
+    }
+
+    /// A sample may span a retransmission or a pause, so one can raise the estimate only so far.
+    pub fn sample(&mut self, round_trip: Nanos) {
+        let sample = round_trip.min(2 * self.timeout());
+        self.deviation = (7 * self.deviation + self.round_trip.abs_diff(sample)) / 8;
+        self.round_trip = (15 * self.round_trip + sample) / 16;
+    }
+
+    pub fn ready_at(&self) -> Nanos {
+        let burst = self.time_of(BURST_BYTES).max(MILLISECOND / 4);
+        self.drained_at.saturating_sub(burst)
+    }
+
+    pub fn charge(&mut self, now: Nanos, bytes: usize) {
+        self.drained_at = self.drained_at.max(now) + self.time_of(bytes as u64);
+    }
+}

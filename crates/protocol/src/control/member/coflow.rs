@@ -1,0 +1,407 @@
+//! This host's part in one coflow.
+
+use std::collections::BTreeMap;
+
+use super::Shared;
+use super::ledger::{self, Charge};
+use super::sources::Sources;
+use crate::control::context::{Context, Timer};
+use crate::control::disk::Key;
+use crate::control::link::Watch;
+use crate::control::message::{Brief, Message, Order, Report, Share, ToSteward};
+use crate::control::register::Ballot;
+use crate::control::shares::Part;
+use crate::control::steward::host_lost;
+use crate::io::Output;
+use crate::request::{Error, Holdup, Verdict};
+use crate::transport::Transport;
+use crate::{CoflowId, FlowId, FlowKey, Nanos, Ticket};
+
+pub struct Member {
+    pub id: CoflowId,
+    pub ticket: Ticket,
+    /// The steward's term. After a restart there is none, and the member does nothing until a
+    /// steward sends its share again.
+    pub term: Option<Ballot>,
+    /// When to look for another steward.
+    pub rejoin_at: Option<Nanos>,
+    pub tenant: String,
+    /// The owner's key, once the ticket is known to be admitted.
+    pub key: Option<[u8; 16]>,
+    pub lease_ms: u64,
+    pub renewed_at: Nanos,
+    pub verdict: Option<Box<Verdict>>,
+    /// The flows that this host receives, with the lengths of those that it has saved.
+    pub incoming: BTreeMap<FlowId, Option<u64>>,
+    missing: usize,
+    pub sources: Sources,
+    charge: Charge,
+    fault: Option<Box<Error>>,
+    serial: u32,
+    upto: u32,
+    /// What the last report said of `checked`, unless one is owed.
+    reported: Option<u32>,
+    report_at: Option<Nanos>,
+    fetch_at: Option<Nanos>,
+    check_at: Nanos,
+    /// Whether a flow was delivered since the last check, and the bytes stored by then.
+    delivered: bool,
+    stored_bytes: u64,
+}
+
+impl Member {
+    pub fn new(id: CoflowId, ticket: Ticket) -> Self {
+        Self {
+            id,
+            ticket,
+            term: None,
+            rejoin_at: None,
+            tenant: String::new(),
+            key: None,
+            lease_ms: 0,
+            renewed_at: 0,
+            verdict: None,
+            incoming: BTreeMap::new(),
+            missing: 0,
+            sources: Sources::new(ticket),
+            charge: Charge::default(),
+            fault: None,
+            serial: 0,
+            upto: 0,
+            reported: None,
+            report_at: None,
+            fetch_at: None,
+            check_at: Nanos::MAX,
+            delivered: false,
+            stored_bytes: 0,
+        }
+    }
+
+    pub fn failure(&self) -> Option<&Error> {
+        match self.verdict.as_deref() {
+            Some(Verdict::Failed(error)) => Some(error),
+            _ => None,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.verdict.as_deref() == Some(&Verdict::Complete)
+    }
+
+    pub fn join(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        brief: Brief,
+        share: Share,
+    ) {
+        if self.term.is_none() {
+            self.tenant = brief.tenant;
+            all.ledger.update(&self.tenant, None, Some(self.charge));
+            net.open(cx.now, brief.profile, brief.load);
+            all.stored
+                .remove(&self.ticket)
+                .into_iter()
+                .flatten()
+                .for_each(|flow| net.restore(flow));
+            self.renewed_at = cx.now;
+        }
+        let old = self.term.replace(brief.ballot);
+        cx.rewatch(
+            old.map(|term| term.host),
+            Some(brief.ballot.host),
+            Watch::Loose,
+        );
+        (self.rejoin_at, self.reported, self.upto) = (None, None, 0);
+        (self.serial, self.lease_ms) = (brief.serial, brief.lease_ms);
+        self.key = self.key.or(brief.key);
+        self.check_at = cx.now + cx.config.host_timeout / 2;
+        let undecided = brief.verdict.is_none() && self.verdict.is_none();
+        self.take_on(cx, all, net, share, undecided);
+        if let Some(verdict) = brief.verdict {
+            self.learn(cx, all, net, verdict);
+        }
+        if brief.again {
+            self.fetch_missing(cx);
+        }
+    }
+
+    pub fn obey(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        serial: u32,
+        order: Order,
+    ) {
+        self.serial = serial;
+        match order {
+            Order::Add(share) => {
+                let more = share.parts.iter().filter(|part| !self.has(part));
+                match all.ledger.admit(cx, &self.tenant, false, more) {
+                    Ok(()) => self.take_on(cx, all, net, share, self.verdict.is_none()),
+                    Err(error) => self.fail(error),
+                }
+            }
+            Order::Resend(flows) if self.failure().is_none() => {
+                for flow in flows {
+                    self.sources.resend(cx, (net, &mut all.tokens), flow);
+                }
+            }
+            Order::Resend(_) => {}
+            Order::Confirm(key) => self.key = Some(key),
+            Order::Decided(verdict) => self.learn(cx, all, net, verdict),
+            Order::Poll => self.report_at = Some(cx.now),
+        }
+    }
+
+    fn has(&self, part: &Part) -> bool {
+        let batch = part.batch;
+        let known = |index| self.incoming.contains_key(&FlowId { batch, index });
+        part.incoming().next().is_some_and(known) || self.sources.has(part)
+    }
+
+    fn take_on(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        share: Share,
+        send: bool,
+    ) {
+        let mut charge = self.charge;
+        for part in share.parts {
+            if self.has(&part) {
+                continue;
+            }
+            charge.add(&part);
+            for index in part.incoming() {
+                let flow = FlowId {
+                    batch: part.batch,
+                    index,
+                };
+                let length = net.saved_length(self.key_of(flow));
+                self.missing += usize::from(length.is_none());
+                charge.saved += length.unwrap_or(0);
+                self.incoming.insert(flow, length);
+            }
+            self.sources
+                .add(cx, &mut all.tokens, part, send.then_some(self.upto));
+        }
+        self.upto = self.upto.max(share.upto);
+        self.recharge(all, charge);
+    }
+
+    fn learn(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport, verdict: Verdict) {
+        if let Verdict::Failed(error) = &verdict {
+            // What was saved can still be read, but nothing more moves.
+            net.close(self.ticket);
+            self.sources.close_all(cx, &mut all.tokens);
+            all.readers.refuse_all(cx, self.ticket, error);
+        } else {
+            self.sources.all_exist = true;
+            if self.missing > 0 && self.fetch_at.is_none() {
+                self.fetch_at = Some(cx.now + refetch_interval(cx));
+            }
+        }
+        self.verdict = Some(Box::new(verdict));
+        self.recharge(all, self.charge);
+    }
+
+    fn recharge(&mut self, all: &mut Shared, mut charge: Charge) {
+        // Space that will not be used goes back: a declared size is only a bound on the reserve.
+        if self.missing == 0 || self.failure().is_some() {
+            charge.declared = charge.saved;
+        }
+        let old = std::mem::replace(&mut self.charge, charge);
+        all.ledger.update(&self.tenant, Some(old), Some(charge));
+    }
+
+    /// Tells the steward that the coflow cannot complete.
+    pub fn fail(&mut self, error: Error) {
+        if self.fault.is_none() {
+            self.fault = Some(Box::new(error));
+            self.report_at = Some(0);
+        }
+    }
+
+    pub fn on_saved(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId, length: u64) {
+        // A flow can arrive before the order that names it. It is counted when that comes.
+        let Some(saved @ None) = self.incoming.get_mut(&flow) else {
+            return;
+        };
+        *saved = Some(length);
+        self.missing -= 1;
+        let (unreserved, saved) = (length > self.charge.reserved(), self.charge.saved + length);
+        self.recharge(
+            all,
+            Charge {
+                saved,
+                ..self.charge
+            },
+        );
+        all.readers.serve(cx, self.key_of(flow), length);
+        if unreserved && let Err(error) = all.ledger.check_bytes(cx, &self.tenant, 0) {
+            self.fail(error);
+        } else if self.missing == 0 {
+            self.report_at = Some(cx.now);
+        }
+    }
+
+    pub fn on_delivered(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId) {
+        self.sources.on_delivered(cx, &mut all.tokens, flow);
+        self.delivered = true;
+        if !self.sources.is_busy() {
+            // This only matters if the host dies, so it waits: most coflows are released first.
+            self.report_at.get_or_insert(cx.now + cx.link.patience());
+        }
+    }
+
+    pub fn on_damage(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId) {
+        if let Some(length) = self.incoming.get_mut(&flow).and_then(Option::take) {
+            self.missing += 1;
+            let saved = self.charge.saved - length;
+            self.recharge(
+                all,
+                Charge {
+                    saved,
+                    ..self.charge
+                },
+            );
+        }
+        self.fetch(cx, vec![flow]);
+    }
+
+    pub fn on_little_space(&mut self, cx: &Context, full: bool) {
+        if self.missing > 0 && self.verdict.is_none() && (full || self.charge.reserved() == 0) {
+            self.fail(ledger::no_space(cx, "is full".into()));
+        }
+    }
+
+    fn fetch_missing(&mut self, cx: &mut Context) {
+        if self.missing > 0 {
+            let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
+            self.fetch(cx, missing.map(|(flow, _)| *flow).collect());
+        }
+    }
+
+    fn fetch(&mut self, cx: &mut Context, flows: Vec<FlowId>) {
+        if let Some(term) = self.term.filter(|_| self.failure().is_none()) {
+            cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
+            self.fetch_at = self.is_complete().then(|| cx.now + refetch_interval(cx));
+            self.report_at = Some(cx.now);
+        }
+    }
+
+    /// A reader wants a flow that was lost after the verdict, so ask for it soon.
+    pub fn hurry(&mut self, cx: &Context) {
+        self.fetch_at = self
+            .fetch_at
+            .map(|at| at.min(cx.now + cx.link.patience() / 10));
+    }
+
+    /// The steward seems to be gone. A keeper that takes over will call; if none does, ask.
+    pub fn lose_steward(&mut self, cx: &Context) {
+        self.rejoin_at
+            .get_or_insert(cx.now + 3 * cx.link.patience());
+    }
+
+    /// Returns whether it is time to ask for a steward.
+    pub fn on_timer(&mut self, cx: &mut Context, net: &Transport) -> bool {
+        if self.fetch_at.take_if(|at| *at <= cx.now).is_some() {
+            self.fetch_missing(cx);
+        }
+        if self.check_at <= cx.now {
+            self.check_at = cx.now + cx.config.host_timeout / 2;
+            self.check(cx, net);
+        }
+        let rejoin = self.rejoin_at.is_some_and(|at| at <= cx.now);
+        if rejoin {
+            self.rejoin_at = Some(cx.now + cx.config.call_timeout + cx.link.patience());
+        }
+        rejoin
+    }
+
+    /// Catches what no watch on one peer can: a lost offer, or a cut between two live members.
+    fn check(&mut self, cx: &mut Context, net: &Transport) {
+        if let Some(term) = self.term {
+            cx.send(term.host, Message::Check(self.id, term));
+        }
+        let stored = net.saved(self.ticket).1;
+        let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
+        if stalled && net.ahead_of(self.ticket).is_none() {
+            self.fetch_missing(cx);
+        }
+        if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
+            for receiver in self.sources.awaited() {
+                if cx.is_lost(receiver) {
+                    self.fail(host_lost(cx, receiver));
+                } else if receiver != cx.host {
+                    cx.link.probe(cx.now, receiver);
+                }
+            }
+        }
+    }
+
+    pub fn is_report_due(&self, now: Nanos) -> bool {
+        let checked = self.sources.checked(self.upto);
+        let news = self
+            .reported
+            .map_or(checked == self.upto, |before| checked > before);
+        self.term.is_some() && (news || self.report_at.is_some_and(|at| at <= now))
+    }
+
+    pub fn report(&mut self, cx: &mut Context, net: &Transport, ahead: Option<CoflowId>) {
+        let holdup = if self.sources.awaits_late() {
+            Some(Holdup::LateSource)
+        } else if self.missing > 0 && net.disk_bound() {
+            Some(Holdup::SlowDisk)
+        } else {
+            ahead.map(Holdup::Behind)
+        };
+        let report = Report {
+            serial: self.serial,
+            checked: self.sources.checked(self.upto),
+            flows_saved: (self.incoming.len() - self.missing) as u64,
+            bytes_saved: self.charge.saved.max(net.saved(self.ticket).1),
+            sending: self.sources.is_busy(),
+            holdup,
+            fault: self.fault.clone(),
+        };
+        (self.reported, self.report_at) = (Some(report.checked), None);
+        if let Some(term) = self.term {
+            cx.tell_steward(term.host, self.id, ToSteward::Report(self.ticket, report));
+        }
+    }
+
+    pub fn deadline(&self) -> Nanos {
+        let report_at = self.term.and(self.report_at);
+        let times = [report_at, self.fetch_at, self.rejoin_at];
+        times.into_iter().flatten().fold(self.check_at, Nanos::min)
+    }
+
+    /// Frees everything that the coflow has on this host.
+    pub fn leave(mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) {
+        net.close(self.ticket);
+        self.sources.close_all(cx, &mut all.tokens);
+        self.sources.erase(cx);
+        all.stored.remove(&self.ticket);
+        cx.outputs.push_back(Output::Discard(self.ticket));
+        cx.erase(Key::Member(self.ticket));
+        if let Some(term) = self.term {
+            all.ledger.update(&self.tenant, Some(self.charge), None);
+            cx.rewatch(Some(term.host), None, Watch::Loose);
+        }
+        cx.timers.set(Timer::Member(self.ticket), None);
+    }
+
+    fn key_of(&self, flow: FlowId) -> FlowKey {
+        let ticket = self.ticket;
+        FlowKey { ticket, flow }
+    }
+}
+
+fn refetch_interval(cx: &Context) -> Nanos {
+    4 * cx.link.patience()
+}

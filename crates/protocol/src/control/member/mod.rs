@@ -1,0 +1,402 @@
+//! The member's role: send and receive this host's share of each coflow, and report on it.
+//!
+//! A member stores only which coflows it is in and what its sources looked like. After a restart
+//! it asks each steward for its share again, so an old disk and a current one take the same path.
+
+mod coflow;
+mod ledger;
+mod readers;
+mod sources;
+
+use std::collections::BTreeMap;
+
+use self::coflow::Member;
+use self::ledger::Ledger;
+use self::readers::Readers;
+use self::sources::{Tokens, source_changed};
+use super::context::{Context, Timer};
+use super::disk::{self, Key};
+use super::message::{Brief, Report, Share, ToMember, ToSteward};
+use super::record;
+use super::register::Ballot;
+use crate::io::{Output, SourceInfo, StoredFlow};
+use crate::request::{Caller, Code, Error, RequestId, Response};
+use crate::transport::{Event, Transport};
+use crate::{CoflowId, FlowId, FlowKey, HostId, MILLISECOND, Ticket};
+
+/// What all of a host's coflows draw on.
+#[derive(Default)]
+struct Shared {
+    ledger: Ledger,
+    tokens: Tokens,
+    readers: Readers,
+    /// Flows found on disk, until their coflow's share comes.
+    stored: BTreeMap<Ticket, Vec<StoredFlow>>,
+}
+
+/// What became of a reader's request.
+pub enum Lookup {
+    /// It is answered, or will be. With `renew`, the coflow's lease needs renewing.
+    Taken { renew: bool },
+    /// The steward must be asked first. `joined` is whether this host has its share.
+    Unknown { joined: bool },
+}
+
+#[derive(Default)]
+pub struct Members {
+    members: BTreeMap<Ticket, Box<Member>>,
+    /// An ID has several tickets while admissions race.
+    tickets: BTreeMap<CoflowId, Vec<Ticket>>,
+    all: Shared,
+}
+
+impl Members {
+    pub fn boot(cx: &mut Context, records: &[(Key, Vec<u8>)], flows: Vec<StoredFlow>) -> Self {
+        let mut this = Self::default();
+        for (key, bytes) in records {
+            if let (Key::Member(ticket), Some(id)) = (*key, disk::decode(bytes)) {
+                this.enrol(id, ticket).rejoin_at = Some(cx.now);
+                cx.timers.set(Timer::Member(ticket), cx.now);
+            }
+        }
+        for (key, bytes) in records {
+            if let Key::Stamp(ticket, first) = *key {
+                match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
+                    Some((member, fingerprint)) => member.sources.restore(first, fingerprint),
+                    None => cx.erase(*key),
+                }
+            }
+        }
+        for flow in flows {
+            this.all
+                .stored
+                .entry(flow.key.ticket)
+                .or_default()
+                .push(flow);
+        }
+        if this
+            .all
+            .stored
+            .keys()
+            .any(|ticket| !this.members.contains_key(ticket))
+        {
+            // A steward that still wants them notices the restart well before then.
+            cx.timers
+                .set(Timer::Orphans, cx.now + cx.config.host_timeout);
+        }
+        this
+    }
+
+    fn enrol(&mut self, id: CoflowId, ticket: Ticket) -> &mut Member {
+        self.members.entry(ticket).or_insert_with(|| {
+            let tickets = self.tickets.entry(id).or_default();
+            tickets.reserve_exact(1);
+            tickets.push(ticket);
+            Box::new(Member::new(id, ticket))
+        })
+    }
+
+    pub fn discard_orphans(&mut self, cx: &mut Context) {
+        self.all.stored.retain(|&ticket, _| {
+            let claimed = self.members.contains_key(&ticket);
+            cx.outputs
+                .extend((!claimed).then_some(Output::Discard(ticket)));
+            claimed
+        });
+    }
+
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn reserved(&self) -> u64 {
+        self.all.ledger.reserved()
+    }
+
+    pub fn id_of(&self, ticket: Ticket) -> Option<CoflowId> {
+        self.members.get(&ticket).map(|member| member.id)
+    }
+
+    fn of(&self, id: CoflowId) -> impl Iterator<Item = &Member> {
+        let tickets = self.tickets.get(&id).into_iter().flatten();
+        tickets.filter_map(|ticket| self.members.get(ticket).map(|member| &**member))
+    }
+
+    /// The term that this host last took orders from, unless it is known to be over.
+    pub fn steward_of(&self, id: CoflowId) -> Option<Ballot> {
+        self.of(id)
+            .filter(|m| m.rejoin_at.is_none())
+            .filter_map(|m| m.term)
+            .max()
+    }
+
+    /// Runs an event on one coflow, then sends the report and sets the timer that it calls for.
+    fn with<T>(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        ticket: Ticket,
+        event: impl FnOnce(&mut Member, &mut Context, &mut Shared, &mut Transport) -> T,
+    ) -> Option<T> {
+        let member = self.members.get_mut(&ticket)?;
+        let before = member.deadline();
+        let result = event(member, cx, &mut self.all, net);
+        let mut after = member.deadline();
+        if member.is_report_due(cx.now) {
+            let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
+            let member = self.members.get_mut(&ticket)?;
+            member.report(cx, net, ahead);
+            after = member.deadline();
+        }
+        if after != before || before <= cx.now {
+            cx.timers.set(Timer::Member(ticket), after);
+        }
+        Some(result)
+    }
+
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        from: HostId,
+        ticket: Ticket,
+        message: ToMember,
+    ) {
+        match message {
+            ToMember::Join(brief, share) => self.join(cx, net, ticket, *brief, share),
+            ToMember::Leave => self.leave(cx, net, ticket),
+            ToMember::Order(serial, order) => {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    if member.term.is_some_and(|term| term.host == from) {
+                        member.obey(cx, all, net, serial, order);
+                    }
+                });
+            }
+            ToMember::Lost(flows, cause) => {
+                for flow in flows {
+                    self.on_lost(cx, FlowKey { ticket, flow }, &cause);
+                }
+            }
+        }
+    }
+
+    fn join(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        ticket: Ticket,
+        brief: Brief,
+        share: Share,
+    ) {
+        match self.members.get(&ticket) {
+            Some(member) if member.rejoin_at.is_none() && member.term > Some(brief.ballot) => {
+                return;
+            }
+            Some(_) => {}
+            None => {
+                let admitted = self
+                    .all
+                    .ledger
+                    .admit(cx, &brief.tenant, true, share.parts.iter());
+                if let (Err(error), false) = (admitted, brief.again) {
+                    let fault = Some(Box::new(error));
+                    let refusal = ToSteward::Report(
+                        ticket,
+                        Report {
+                            fault,
+                            ..Report::default()
+                        },
+                    );
+                    return cx.tell_steward(brief.ballot.host, brief.id, refusal);
+                }
+                cx.store(Key::Member(ticket), &brief.id);
+                self.enrol(brief.id, ticket);
+            }
+        }
+        self.with(cx, net, ticket, |member, cx, all, net| {
+            member.join(cx, all, net, brief, share)
+        });
+    }
+
+    pub fn leave(&mut self, cx: &mut Context, net: &mut Transport, ticket: Ticket) {
+        let Some(member) = self.members.remove(&ticket) else {
+            return;
+        };
+        if let Some(tickets) = self.tickets.get_mut(&member.id) {
+            tickets.retain(|&other| other != ticket);
+            if tickets.is_empty() {
+                self.tickets.remove(&member.id);
+            }
+        }
+        self.all.readers.refuse_all(cx, ticket, &record::released());
+        member.leave(cx, &mut self.all, net);
+    }
+
+    /// Before the verdict the cause fails the coflow, and readers hear of it that way.
+    fn on_lost(&mut self, cx: &mut Context, key: FlowKey, cause: &Error) {
+        if self
+            .members
+            .get(&key.ticket)
+            .is_some_and(|member| member.is_complete())
+        {
+            let message = format!("host {} lost its copy of the flow, and {cause}", cx.host);
+            let mut error = Error::new(Code::DataLost, message);
+            error.host = cause.host;
+            self.all.readers.refuse(cx, key, &error);
+        }
+    }
+
+    pub fn on_event(&mut self, cx: &mut Context, net: &mut Transport, event: Event) {
+        match event {
+            Event::AppendEmpty(piece) => cx.outputs.push_back(Output::AppendEmpty(piece)),
+            Event::Saved { key, length } => {
+                self.with(cx, net, key.ticket, |member, cx, all, _| {
+                    member.on_saved(cx, all, key.flow, length)
+                });
+            }
+            Event::Delivered { key } => {
+                self.with(cx, net, key.ticket, |member, cx, all, _| {
+                    member.on_delivered(cx, all, key.flow)
+                });
+            }
+            Event::Changed { key, sender } => {
+                let error = source_changed(key.flow, sender);
+                self.on_lost(cx, key, &error);
+                self.with(cx, net, key.ticket, |member, _, _, _| member.fail(error));
+            }
+        }
+    }
+
+    pub fn on_source(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        token: u64,
+        result: Result<SourceInfo, Error>,
+    ) {
+        if let Some(first) = self.all.tokens.get(token) {
+            self.with(cx, net, first.ticket, |member, cx, all, net| {
+                if let Err(error) =
+                    member
+                        .sources
+                        .on_opened(cx, (net, &mut all.tokens), first.flow, result)
+                {
+                    member.fail(error);
+                }
+            });
+        }
+    }
+
+    pub fn on_damage(&mut self, cx: &mut Context, net: &mut Transport, key: FlowKey) {
+        self.with(cx, net, key.ticket, |member, cx, all, net| {
+            // Several readers may report one damaged copy, and the next must not be thrown away.
+            if member.incoming.get(&key.flow).is_some_and(Option::is_some) {
+                net.forget(key);
+                cx.outputs.push_back(Output::DiscardFlow(key));
+                member.on_damage(cx, all, key.flow);
+            }
+        });
+    }
+
+    pub fn on_free_space(&mut self, cx: &mut Context, net: &mut Transport, bytes: u64) {
+        self.all.ledger.set_free(bytes);
+        if self.all.ledger.is_tight() {
+            let full = self.all.ledger.is_full();
+            self.each(
+                cx,
+                net,
+                |_, _| true,
+                |member, cx| member.on_little_space(cx, full),
+            );
+        }
+    }
+
+    /// Starts looking for a new steward for the coflows whose term is `over`.
+    pub fn lose_stewards(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        over: impl Fn(&Context, Ballot) -> bool,
+    ) {
+        let adrift = |cx: &Context, member: &Member| member.term.is_some_and(|term| over(cx, term));
+        self.each(cx, net, adrift, |member, cx| member.lose_steward(cx));
+    }
+
+    pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Transport, id: CoflowId, term: Ballot) {
+        let served = self.of(id).filter(|member| member.term == Some(term));
+        for ticket in served.map(|member| member.ticket).collect::<Vec<_>>() {
+            self.with(cx, net, ticket, |member, cx, _, _| member.lose_steward(cx));
+        }
+    }
+
+    fn each(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        wanted: impl Fn(&Context, &Member) -> bool,
+        event: impl Fn(&mut Member, &Context),
+    ) {
+        let members = self.members.values().filter(|member| wanted(cx, member));
+        for ticket in members.map(|member| member.ticket).collect::<Vec<_>>() {
+            self.with(cx, net, ticket, |member, cx, _, _| event(member, cx));
+        }
+    }
+
+    /// Returns the coflow's ID if this host should ask for its share again.
+    pub fn on_timer(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        ticket: Ticket,
+    ) -> Option<CoflowId> {
+        self.with(cx, net, ticket, |member, cx, _, net| {
+            member.on_timer(cx, net).then_some(member.id)
+        })?
+    }
+
+    pub fn locate(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Transport,
+        (request, caller): (RequestId, &Caller),
+        id: CoflowId,
+        flow: FlowId,
+    ) -> Lookup {
+        let receives = |member: &&Member| member.incoming.contains_key(&flow);
+        let ready = self
+            .of(id)
+            .filter(receives)
+            .find_map(|m| Some((m.ticket, m.key?)));
+        let Some((ticket, owner_key)) = ready else {
+            let joined = self.of(id).any(|member| member.term.is_some());
+            return Lookup::Unknown { joined };
+        };
+        let key = FlowKey { ticket, flow };
+        let renew = self.with(cx, net, ticket, |member, cx, all, _| {
+            let permitted = record::permit_owner(caller, &member.tenant, &owner_key);
+            match (&permitted, member.incoming[&flow], member.failure()) {
+                (Err(error), ..) | (_, None, Some(error)) => {
+                    cx.reply(request, Response::Error(error.clone()))
+                }
+                (_, Some(length), _) => cx.reply(request, Response::Located { key, length }),
+                (_, None, None) => {
+                    all.readers.wait(request, key);
+                    member.hurry(cx);
+                }
+            }
+            let due = member.renewed_at + member.lease_ms * MILLISECOND / 8 <= cx.now;
+            let renew = due && caller.key == owner_key && permitted.is_ok();
+            if renew {
+                member.renewed_at = cx.now;
+            }
+            renew
+        });
+        Lookup::Taken {
+            renew: renew == Some(true),
+        }
+    }
+
+    pub fn abandon(&mut self, request: RequestId) {
+        self.all.readers.abandon(request);
+    }
+}

@@ -1,0 +1,58 @@
+//! Clients that wait for a flow to be saved on this host.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use crate::control::context::Context;
+use crate::request::{Error, RequestId, Response};
+use crate::{FlowId, FlowKey, Ticket};
+
+#[derive(Default)]
+pub struct Readers {
+    by_flow: BTreeSet<(FlowKey, RequestId)>,
+    by_request: BTreeMap<RequestId, FlowKey>,
+}
+
+impl Readers {
+    pub fn wait(&mut self, request: RequestId, key: FlowKey) {
+        self.by_flow.insert((key, request));
+        self.by_request.insert(request, key);
+    }
+
+    pub fn abandon(&mut self, request: RequestId) {
+        if let Some(key) = self.by_request.remove(&request) {
+            self.by_flow.remove(&(key, request));
+        }
+    }
+
+    pub fn serve(&mut self, cx: &mut Context, key: FlowKey, length: u64) {
+        self.answer(cx, key..=key, || Response::Located { key, length });
+    }
+
+    pub fn refuse(&mut self, cx: &mut Context, key: FlowKey, error: &Error) {
+        self.answer(cx, key..=key, || Response::Error(error.clone()));
+    }
+
+    pub fn refuse_all(&mut self, cx: &mut Context, ticket: Ticket, error: &Error) {
+        let key = |n| FlowKey {
+            ticket,
+            flow: FlowId { batch: n, index: n },
+        };
+        self.answer(cx, key(0)..=key(u32::MAX), || {
+            Response::Error(error.clone())
+        });
+    }
+
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        keys: RangeInclusive<FlowKey>,
+        with: impl Fn() -> Response,
+    ) {
+        let range = (*keys.start(), 0)..=(*keys.end(), RequestId::MAX);
+        while let Some(&(_, request)) = self.by_flow.range(range.clone()).next() {
+            self.abandon(request);
+            cx.reply(request, with());
+        }
+    }
+}

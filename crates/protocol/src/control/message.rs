@@ -1,0 +1,222 @@
+//! What the control planes of two hosts say to each other.
+//!
+//! Messages to one peer arrive in order. They may be repeated, and if any may have been lost both
+//! ends are told (see [`super::link`]), so every handler can run twice.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::record::{Entry, Record, Tip, Value};
+use super::register::{Ballot, Keepers, Slot, Version};
+use super::shares::Part;
+use crate::request::{Caller, Error, Estimate, Holdup, Status, Verdict};
+use crate::transport::{Load, Profile};
+use crate::{CoflowId, FlowId, HostId, Ticket};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// A call, from the host that took it.
+    Ask(CoflowId, Ask),
+    Answer(u64, Answer),
+    Keeper(CoflowId, ToKeeper),
+    Steward(CoflowId, ToSteward),
+    Member(Ticket, ToMember),
+    /// Asks a steward whether this term still runs. Only `Vacant` answers it.
+    Check(CoflowId, Ballot),
+    Vacant(CoflowId, Ballot),
+    /// The coflow is released, and this record will never change.
+    Final(CoflowId, Final),
+    /// From a host that has just started, with the digest of its host list.
+    Hello {
+        list: u32,
+        catch_up: bool,
+    },
+    /// Ends the answer to `Hello`. `list` is a host list that differs from the asker's.
+    Welcome {
+        list: Option<Arc<[HostId]>>,
+        mark: Mark,
+        caught_up: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Final {
+    pub record: Arc<Record>,
+    /// The round in which it was chosen.
+    pub round: u32,
+}
+
+/// A keeper's low-water mark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Only IDs made before this time may have expired.
+    pub before_ms: u64,
+    /// The highest round that an expired copy had promised.
+    pub floor: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub call: u64,
+    pub route: Route,
+    pub caller: Caller,
+    pub op: Op,
+}
+
+/// What the asked host should do if it is not the coflow's steward.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Route {
+    /// Say so.
+    Steward,
+    /// Name the steward, or take over if there is none but the one to `avoid`.
+    Keeper { avoid: Option<Ballot> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Op {
+    Submit {
+        whole: Option<Entry>,
+        estimate: Option<Estimate>,
+        lease_ms: u64,
+    },
+    Add(Entry),
+    Seal,
+    Status,
+    Wait,
+    Cancel,
+    Release,
+    /// Checks that the asking host receives this flow, and lets it serve readers. `joined` is
+    /// whether it has its share.
+    Locate {
+        flow: FlowId,
+        joined: bool,
+    },
+    /// Asks for this ticket's share again.
+    Rejoin(Ticket),
+    Renew,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Status(Status),
+    Error(Error),
+    /// There is no verdict yet: ask again.
+    Waiting,
+    /// Ask the host of this ballot.
+    Redirect(Ballot),
+    NotSteward,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToKeeper {
+    Prepare {
+        ballot: Ballot,
+        /// The log that the steward already has.
+        have: Tip,
+        /// Digests of the steward's host lists.
+        lists: (u32, u32),
+    },
+    /// A write. Its log is the one that ends at `base`, followed by `entries`.
+    Accept {
+        version: Version,
+        value: Value,
+        base: Tip,
+        entries: Vec<Entry>,
+    },
+    /// Another keeper's copy, to catch up from.
+    Copy(Slot<Value>, Vec<Entry>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToSteward {
+    Promise(Ballot, Promise),
+    Accepted {
+        version: Version,
+        sure: bool,
+    },
+    /// The keeper's log ends at `have`, which is not the write's base.
+    Behind {
+        version: Version,
+        have: Tip,
+    },
+    Refused {
+        ballot: Ballot,
+        promised: Ballot,
+    },
+    Report(Ticket, Report),
+    /// A receiver lacks these flows, and their senders may think otherwise.
+    Fetch(Ticket, Vec<FlowId>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Promise {
+    pub slot: Slot<Value>,
+    /// The slot's log, unless the steward has it.
+    pub entries: Option<Vec<Entry>>,
+    /// The coflow's keepers as this one sees them, if its host lists are not the steward's.
+    pub sets: Vec<Keepers>,
+    pub sure: bool,
+    /// The keeper has no room for another coflow.
+    pub full: bool,
+}
+
+/// Where a member stands. Each report replaces the one before.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The latest order that it has had.
+    pub serial: u32,
+    /// It has opened its sources, late ones aside, in the log's first `checked` batches.
+    pub checked: u32,
+    pub flows_saved: u64,
+    pub bytes_saved: u64,
+    /// It has flows left to send.
+    pub sending: bool,
+    pub holdup: Option<Holdup>,
+    pub fault: Option<Box<Error>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToMember {
+    /// The member's whole share so far.
+    Join(Box<Brief>, Share),
+    /// An order from the steward that it last joined.
+    Order(u32, Order),
+    /// The coflow is released, or this ticket was never admitted.
+    Leave,
+    /// These flows cannot be fetched again.
+    Lost(Vec<FlowId>, Error),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Add(Share),
+    Resend(Vec<FlowId>),
+    /// The ticket is admitted, and this is its owner's key.
+    Confirm([u8; 16]),
+    Decided(Verdict),
+    Poll,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Brief {
+    pub id: CoflowId,
+    pub ballot: Ballot,
+    pub serial: u32,
+    pub profile: Profile,
+    pub load: Load,
+    pub tenant: String,
+    /// The owner's key, once the ticket is admitted.
+    pub key: Option<[u8; 16]>,
+    pub lease_ms: u64,
+    pub verdict: Option<Verdict>,
+    /// The member may have had this share before, so it may not refuse it.
+    pub again: bool,
+}
+
+/// A member's parts of the log's batches before `upto`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub upto: u32,
+    pub parts: Vec<Part>,
+}

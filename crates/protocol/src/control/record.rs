@@ -1,0 +1,225 @@
+//! What a coflow's register holds: a small record, and a log of batches that it names by hash.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::config::{MAX_BATCH_BYTES, MAX_MANIFEST_BYTES};
+use super::disk;
+use super::message::Op;
+use crate::Ticket;
+use crate::manifest::Batch;
+use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
+
+/// A register's value. `None` says that the ID has not been admitted.
+pub type Value = Option<Arc<Record>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub ticket: Ticket,
+    pub tenant: String,
+    pub key: [u8; 16],
+    pub lease_ms: u64,
+    pub estimate: Option<Estimate>,
+    /// The digest of batch 0, if the coflow was submitted whole.
+    pub whole: Option<u64>,
+    pub tip: Tip,
+    pub flows: u64,
+    pub bytes: Option<u64>,
+    pub sealed: bool,
+    pub verdict: Option<Verdict>,
+    /// Flows and bytes known to be saved when the verdict was reached.
+    pub saved: (u64, u64),
+    pub released: bool,
+}
+
+impl Record {
+    /// Refuses a call that can never succeed on this coflow.
+    pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
+        permit_owner(caller, &self.tenant, &self.key)?;
+        match op {
+            Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
+                Error::new(Code::Conflict, "this ID is in use with another manifest"),
+            ),
+            Op::Add(_) | Op::Locate { .. } | Op::Rejoin(_) if self.released => Err(released()),
+            Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Records a verdict, unless there is one. This is the only place that sets it.
+    pub fn decide(&mut self, verdict: Verdict, saved: (u64, u64)) {
+        if self.verdict.is_none() {
+            self.verdict = Some(verdict);
+            self.saved = saved;
+        }
+    }
+
+    pub fn failure(&self) -> Option<&Error> {
+        match &self.verdict {
+            Some(Verdict::Failed(error)) => Some(error),
+            _ => None,
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        Status {
+            ticket: self.ticket,
+            sealed: self.sealed,
+            verdict: self.verdict.clone(),
+            released: self.released,
+            flows: self.flows,
+            flows_saved: self.saved.0,
+            bytes: self.bytes,
+            bytes_saved: self.saved.1,
+            holdups: Vec::new(),
+        }
+    }
+}
+
+pub fn permit_owner(caller: &Caller, tenant: &str, key: &[u8; 16]) -> Result<(), Error> {
+    if caller.operator || (caller.tenant == tenant && caller.key == *key) {
+        return Ok(());
+    }
+    let message = "this coflow belongs to another application";
+    Err(Error::new(Code::Forbidden, message))
+}
+
+pub fn not_found() -> Error {
+    Error::new(Code::NotFound, "no coflow has this ID")
+}
+
+pub fn released() -> Error {
+    Error::new(Code::Released, "the coflow was released")
+}
+
+/// Names a log by its length and a hash of all its entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    pub len: u32,
+    pub chain: u64,
+}
+
+impl Tip {
+    pub fn of(value: &Value) -> Self {
+        value.as_ref().map(|record| record.tip).unwrap_or_default()
+    }
+
+    pub fn after(self, entry: &Entry) -> Self {
+        let seed = self.chain ^ u64::from(entry.number);
+        Self {
+            len: self.len.saturating_add(1),
+            chain: xxh3_64_with_seed(&entry.digest.to_le_bytes(), seed),
+        }
+    }
+}
+
+/// A batch as it is stored and sent: encoded and compressed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub number: u32,
+    pub digest: u64,
+    body: Arc<ByteBuf>,
+}
+
+impl Entry {
+    pub fn pack(number: u32, batch: &Batch) -> Result<Self, Error> {
+        let plain = disk::encode(batch);
+        if plain.len() > MAX_BATCH_BYTES {
+            let message = format!(
+                "the batch encodes to {} bytes, and the limit is {MAX_BATCH_BYTES}",
+                plain.len()
+            );
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        let mut body = lz4_flex::block::compress_prepend_size(&plain);
+        body.shrink_to_fit();
+        Ok(Self {
+            number,
+            digest: xxh3_64(&plain),
+            body: Arc::new(ByteBuf::from(body)),
+        })
+    }
+
+    pub fn unpack(&self) -> Option<Batch> {
+        let (size, packed) = lz4_flex::block::uncompressed_size(&self.body).ok()?;
+        let plain = lz4_flex::block::decompress(packed, size.min(MAX_BATCH_BYTES)).ok()?;
+        disk::decode(&plain)
+    }
+}
+
+/// A coflow's batches, in the order that they were added.
+#[derive(Clone, Debug, Default)]
+pub struct Log {
+    entries: Vec<(Tip, Entry)>,
+    /// Positions by batch number. Most logs have one entry, so the first is left out.
+    later: BTreeMap<u32, u32>,
+    bytes: usize,
+}
+
+impl Log {
+    pub fn len(&self) -> u32 {
+        self.entries.len() as u32
+    }
+
+    pub fn tip(&self) -> Tip {
+        self.tip_at(self.len())
+    }
+
+    /// The tip of the first `len` entries.
+    pub fn tip_at(&self, len: u32) -> Tip {
+        let last = len.min(self.len()).checked_sub(1);
+        last.map_or_else(Tip::default, |last| self.entries[last as usize].0)
+    }
+
+    pub fn starts_with(&self, tip: Tip) -> bool {
+        self.tip_at(tip.len) == tip
+    }
+
+    pub fn get(&self, position: u32) -> &Entry {
+        &self.entries[position as usize].1
+    }
+
+    pub fn position_of(&self, number: u32) -> Option<u32> {
+        match self.entries.first() {
+            Some((_, first)) if first.number == number => Some(0),
+            _ => self.later.get(&number).copied(),
+        }
+    }
+
+    pub fn since(&self, len: u32) -> Vec<Entry> {
+        (len..self.len()).map(|at| self.get(at).clone()).collect()
+    }
+
+    pub fn has_room_for(&self, entry: &Entry) -> bool {
+        self.bytes + entry.body.len() <= MAX_MANIFEST_BYTES
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        match self.len() {
+            0 => self.entries.reserve_exact(1),
+            position => _ = self.later.insert(entry.number, position),
+        }
+        self.bytes += entry.body.len();
+        self.entries.push((self.tip().after(&entry), entry));
+    }
+
+    /// Removes the last entry, and returns the tip that it had.
+    pub fn pop(&mut self) -> Option<Tip> {
+        let (tip, entry) = self.entries.pop()?;
+        self.later.remove(&entry.number);
+        self.bytes -= entry.body.len();
+        Some(tip)
+    }
+}
+
+impl FromIterator<Entry> for Log {
+    fn from_iter<I: IntoIterator<Item = Entry>>(entries: I) -> Self {
+        let mut log = Self::default();
+        entries.into_iter().for_each(|entry| log.push(entry));
+        log
+    }
+}

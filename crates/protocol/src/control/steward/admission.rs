@@ -1,0 +1,120 @@
+//! Admits a coflow. Its shares go out while the keepers are still being asked about its ID, and
+//! it is recorded only once its members have had the chance to refuse it.
+
+use std::sync::Arc;
+
+use super::Steward;
+use super::calls::Hold;
+use super::crew::Crew;
+use crate::control::context::Context;
+use crate::control::message::{Ask, Op};
+use crate::control::record::{Log, Record, Tip};
+use crate::control::shares;
+use crate::request::{Code, Error};
+use crate::{HostId, MILLISECOND, Nanos, Ticket};
+
+/// A coflow whose bytes may be moving, but that no keeper has been told of.
+pub struct Draft {
+    from: HostId,
+    ask: Ask,
+    pub record: Record,
+    pub log: Log,
+    /// Members that have not answered by then cannot hold up admission.
+    pub until: Nanos,
+}
+
+impl Steward {
+    pub(super) fn draft(&mut self, cx: &mut Context, from: HostId, ask: Ask) {
+        let Op::Submit {
+            whole,
+            estimate,
+            lease_ms,
+        } = &ask.op
+        else {
+            return;
+        };
+        let batch = whole.as_ref().and_then(|entry| entry.unpack());
+        let log: Log = whole.iter().cloned().collect();
+        let record = Record {
+            ticket: Ticket {
+                micros: cx.clock.issue(cx.now),
+                host: cx.host,
+                salt: cx.rng.u32(..),
+            },
+            tenant: ask.caller.tenant.clone(),
+            key: ask.caller.key,
+            lease_ms: *lease_ms,
+            estimate: *estimate,
+            whole: whole.as_ref().map(|entry| entry.digest),
+            tip: log.tip(),
+            flows: batch.as_ref().map_or(0, shares::flows),
+            bytes: batch.as_ref().map_or(Some(0), shares::bytes),
+            sealed: whole.is_some(),
+            verdict: None,
+            saved: (0, 0),
+            released: false,
+        };
+        let mut crew = Crew::new(self.id, self.term.ballot(), &record, batch.as_ref());
+        match (batch, whole) {
+            (Some(batch), _) => crew.share(cx, &record, false, (0, batch)),
+            (None, Some(entry)) => _ = crew.unpack(entry),
+            (None, None) => {}
+        }
+        self.crew = Some(crew);
+        let until = cx.now + cx.link.patience();
+        self.draft = Some(Box::new(Draft {
+            from,
+            ask,
+            record,
+            log,
+            until,
+        }));
+    }
+
+    /// Gives up the draft's ticket, and puts its call back to be handled afresh.
+    pub(super) fn scrap_draft(&mut self, cx: &mut Context) {
+        if let Some(draft) = self.draft.take() {
+            self.parked.push_front((draft.from, draft.ask));
+            if let Some(crew) = self.crew.take() {
+                crew.dismiss(cx, true);
+            }
+        }
+    }
+
+    /// Admits or refuses the draft, if it is time. The keepers have found the ID unused.
+    pub(super) fn settle_draft(&mut self, cx: &mut Context) {
+        let (Some(draft), Some(crew)) = (&self.draft, &self.crew) else {
+            return;
+        };
+        let refusal = if self.term.is_too_old() {
+            Some(expired())
+        } else if self.term.crowded {
+            let message = "a keeper of this ID holds as many coflows as it may";
+            Some(Error::new(Code::Overloaded, message).retry_after(1_000))
+        } else {
+            crew.fault.as_deref().cloned()
+        };
+        let (from, call) = (draft.from, draft.ask.call);
+        if let Some(error) = refusal {
+            self.scrap_draft(cx);
+            self.parked.pop_front();
+            self.hold(from, call, Hold::Error(error));
+        } else if (draft.until <= cx.now || crew.checked(cx) == crew.shared)
+            && let Some(draft) = self.draft.take()
+        {
+            debug_assert_eq!(Tip::of(&self.term.value), Tip::default());
+            cx.stats.admitted += 1;
+            self.lease_at = cx.now + draft.record.lease_ms * MILLISECOND;
+            self.term.log = draft.log;
+            self.term.value = Some(Arc::new(draft.record));
+            self.hold(from, call, Hold::Status);
+        }
+    }
+}
+
+pub fn expired() -> Error {
+    Error::new(
+        Code::Expired,
+        "this ID is older than any record that is still kept",
+    )
+}

@@ -1,0 +1,278 @@
+//! Clients' calls at the steward. Each changes the record at once, and is answered only when the
+//! keepers have chosen that change.
+
+use std::sync::Arc;
+
+use super::Steward;
+use super::admission::expired;
+use crate::control::config::{MAX_FLOWS, MAX_MANIFEST_BYTES};
+use crate::control::context::Context;
+use crate::control::message::{Answer, Ask, Op};
+use crate::control::record::{self, Entry, Record};
+use crate::control::shares;
+use crate::request::{Code, Error, Status, Verdict};
+use crate::{FlowId, HostId, MILLISECOND, Nanos};
+
+/// A call that waits for a write to be chosen, and perhaps for more.
+pub struct Held {
+    pub from: HostId,
+    pub call: u64,
+    write: u32,
+    hold: Hold,
+}
+
+pub enum Hold {
+    Error(Error),
+    Status,
+    /// For members to say how far they are.
+    Progress {
+        until: Nanos,
+    },
+    /// For members to check the batch at this position in the log.
+    Added {
+        position: u32,
+        until: Nanos,
+    },
+    Verdict {
+        until: Nanos,
+    },
+    Locate {
+        flow: FlowId,
+        joined: bool,
+    },
+    Rejoin,
+}
+
+impl Held {
+    /// When it is answered with what is known, once its write is chosen.
+    pub fn deadline(&self, chosen: u32) -> Option<Nanos> {
+        match self.hold {
+            Hold::Progress { until } | Hold::Added { until, .. } | Hold::Verdict { until } => {
+                (self.write <= chosen).then_some(until)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Steward {
+    /// Holds a call. Unless there is a verdict, a new write must show that this term still leads.
+    pub(super) fn hold(&mut self, from: HostId, call: u64, hold: Hold) {
+        let decided = self
+            .term
+            .chosen
+            .1
+            .as_ref()
+            .is_some_and(|r| r.verdict.is_some());
+        let write = match hold {
+            Hold::Verdict { .. } => self.term.latest_write(),
+            _ if decided => self.term.latest_write(),
+            _ => self.term.touch(),
+        };
+        self.held.push(Held {
+            from,
+            call,
+            write,
+            hold,
+        });
+    }
+
+    pub(super) fn apply(&mut self, cx: &mut Context, from: HostId, ask: Ask) {
+        let call = ask.call;
+        let outcome = match self.term.value.clone() {
+            Some(record) => self.apply_to(cx, &record, ask),
+            None if self.term.is_too_old() => Err(expired()),
+            None if matches!(ask.op, Op::Submit { .. }) => return self.draft(cx, from, ask),
+            None => Err(record::not_found()),
+        };
+        self.hold(from, call, outcome.unwrap_or_else(Hold::Error));
+    }
+
+    fn apply_to(&mut self, cx: &mut Context, record: &Record, ask: Ask) -> Result<Hold, Error> {
+        record.permit(&ask.caller, &ask.op)?;
+        let lease = record.lease_ms * MILLISECOND;
+        let owner = ask.caller.key == record.key && ask.caller.tenant == record.tenant;
+        if owner && !matches!(ask.op, Op::Rejoin(_)) {
+            self.lease_at = cx.now + lease;
+        }
+        match ask.op {
+            Op::Add(entry) => {
+                let position = self.add(record, entry)?;
+                let until = cx.now + cx.link.patience();
+                return Ok(Hold::Added { position, until });
+            }
+            Op::Wait => {
+                let until = cx.now + lease.min(cx.config.call_timeout) / 2;
+                return Ok(Hold::Verdict { until });
+            }
+            Op::Status if record.verdict.is_none() => {
+                self.crew.iter_mut().for_each(|crew| crew.poll(cx));
+                let until = cx.now + cx.link.pace().timeout().max(50 * MILLISECOND);
+                return Ok(Hold::Progress { until });
+            }
+            Op::Locate { flow, joined } => return Ok(Hold::Locate { flow, joined }),
+            Op::Rejoin(_) => return Ok(Hold::Rejoin),
+            Op::Seal if record.verdict.is_none() => self.change(|record| record.sealed = true),
+            Op::Cancel => self.fail(cx, Error::new(Code::Cancelled, "the coflow was cancelled")),
+            Op::Release => self.release(cx, record::released()),
+            Op::Submit { .. } | Op::Seal | Op::Status | Op::Renew => {}
+        }
+        Ok(Hold::Status)
+    }
+
+    /// Appends a batch to the log, unless it is there, and returns its position.
+    fn add(&mut self, record: &Record, entry: Entry) -> Result<u32, Error> {
+        let (log, number) = (&self.term.log, entry.number);
+        if let Some(position) = log.position_of(number) {
+            let message = format!("batch {number} was added with other flows");
+            let same = log.get(position).digest == entry.digest;
+            return same
+                .then_some(position)
+                .ok_or(Error::new(Code::Conflict, message));
+        } else if record.sealed {
+            return Err(Error::new(Code::Sealed, "the coflow is sealed"));
+        } else if let Some(error) = record.failure() {
+            return Err(error.clone());
+        }
+        let unreadable = || Error::new(Code::BadManifest, "the batch cannot be decoded");
+        let batch = entry.unpack().ok_or_else(unreadable)?;
+        let flows = record.flows + shares::flows(&batch);
+        if flows > MAX_FLOWS || !log.has_room_for(&entry) {
+            let message = format!(
+                "a coflow may have {MAX_FLOWS} flows and {MAX_MANIFEST_BYTES} bytes of manifest"
+            );
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        self.term.log.push(entry);
+        let tip = self.term.log.tip();
+        let bytes = record.bytes.zip(shares::bytes(&batch));
+        self.change(|record| {
+            (record.tip, record.flows) = (tip, flows);
+            record.bytes = bytes.map(|(before, added)| before.saturating_add(added));
+        });
+        Ok(tip.len - 1)
+    }
+
+    pub(super) fn change(&mut self, change: impl FnOnce(&mut Record)) {
+        if let Some(record) = &mut self.term.value {
+            change(Arc::make_mut(record));
+            self.term.touch();
+        }
+    }
+
+    pub(super) fn decide(&mut self, cx: &mut Context, verdict: Verdict) {
+        if self
+            .term
+            .value
+            .as_ref()
+            .is_some_and(|r| r.verdict.is_none())
+        {
+            match verdict {
+                Verdict::Complete => cx.stats.completed += 1,
+                Verdict::Failed(_) => cx.stats.failed += 1,
+            }
+            let saved = self.crew.as_ref().map_or((0, 0), |crew| crew.saved());
+            self.change(|record| record.decide(verdict, saved));
+        }
+    }
+
+    pub(super) fn fail(&mut self, cx: &mut Context, error: Error) {
+        self.decide(cx, Verdict::Failed(error));
+    }
+
+    pub(super) fn release(&mut self, cx: &mut Context, if_undecided: Error) {
+        self.fail(cx, if_undecided);
+        self.change(|record| record.released = true);
+    }
+
+    /// Answers the held calls that can be.
+    pub(super) fn answer_held(&mut self, cx: &mut Context) {
+        let mut checked = None;
+        let mut calls = std::mem::take(&mut self.held);
+        calls.retain(|held| {
+            let chosen = held.write <= self.term.chosen.0;
+            let answer = chosen
+                .then(|| self.answer(cx, held, &mut checked))
+                .flatten();
+            answer
+                .map(|answer| cx.answer(held.from, held.call, answer))
+                .is_none()
+        });
+        if !calls.is_empty() {
+            self.held = calls;
+        }
+    }
+
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        held: &Held,
+        checked: &mut Option<u32>,
+    ) -> Option<Answer> {
+        if let Hold::Error(error) = &held.hold {
+            return Some(Answer::Error(error.clone()));
+        }
+        let record = self.term.chosen.1.clone()?;
+        let decided = record.verdict.is_some();
+        let outcome = match (&held.hold, &mut self.crew) {
+            (Hold::Verdict { until }, _) if !decided => {
+                return (*until <= cx.now).then_some(Answer::Waiting);
+            }
+            (Hold::Progress { until }, Some(crew)) if !decided => {
+                (*until <= cx.now || crew.has_answered(cx)).then_some(Ok(()))?
+            }
+            (Hold::Added { position, until }, Some(crew)) if !decided => {
+                let checked = *checked.get_or_insert_with(|| crew.checked(cx));
+                let settled = *until <= cx.now || checked > *position;
+                (settled && crew.fault.is_none()).then_some(Ok(()))?
+            }
+            (Hold::Added { .. }, _) => record.failure().cloned().map_or(Ok(()), Err),
+            (Hold::Locate { .. } | Hold::Rejoin, _) if record.released => Err(record::released()),
+            (Hold::Locate { flow, joined }, _) => {
+                self.locate(cx, &record, held.from, *flow, *joined)
+            }
+            (Hold::Rejoin, Some(crew)) => {
+                crew.share_again(cx, &self.term.log, &record, true, |host| host == held.from);
+                Ok(())
+            }
+            _ => Ok(()),
+        };
+        Some(outcome.map_or_else(Answer::Error, |()| Answer::Status(self.status(cx, &record))))
+    }
+
+    fn status(&self, cx: &Context, record: &Record) -> Status {
+        let mut status = record.status();
+        if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
+            (status.flows_saved, status.bytes_saved) = crew.saved();
+            status.holdups = crew.holdups(cx);
+        }
+        status
+    }
+
+    fn locate(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        reader: HostId,
+        flow: FlowId,
+        joined: bool,
+    ) -> Result<(), Error> {
+        let (log, FlowId { batch, index }) = (&self.term.log, flow);
+        let position = log.position_of(batch).filter(|&at| at < record.tip.len);
+        let found = position.and_then(|at| log.get(at).unpack());
+        let ends = found.and_then(|found| shares::ends(&found, [index].into_iter()).next());
+        match (ends, &mut self.crew) {
+            (Some((_, _, receiver)), _) if receiver != reader => {
+                let message = format!("flow {index} of batch {batch} goes to host {receiver}");
+                return Err(Error::new(Code::WrongHost, message).at(receiver));
+            }
+            (Some(_), Some(crew)) if joined => crew.confirm(cx, record, reader),
+            (Some(_), Some(crew)) => crew.share_again(cx, log, record, true, |host| host == reader),
+            _ => {
+                let message = format!("the coflow has no flow {index} in batch {batch}");
+                return Err(Error::new(Code::NotFound, message));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,395 @@
+//! A steward's view of the hosts that send and receive for its coflow.
+
+use std::collections::BTreeMap;
+
+use super::term::Term;
+use crate::control::context::Context;
+use crate::control::link::Watch;
+use crate::control::message::{Brief, Message, Order, Report, Share, ToMember};
+use crate::control::record::{Entry, Log, Record};
+use crate::control::register::Ballot;
+use crate::control::shares::{self, Part, Survey};
+use crate::manifest::Batch;
+use crate::request::{Code, Error, Holdup, Verdict};
+use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
+
+const MAX_HOLDUPS: usize = 16;
+
+#[derive(Default)]
+struct Seat {
+    host: HostId,
+    /// Serials: of the last order sent, the last that gave it work, and the last it reported on.
+    serial: u32,
+    busy_serial: u32,
+    heard_serial: u32,
+    /// It has parts in the log's first `shared` batches, and has checked the first `checked`.
+    shared: u32,
+    checked: u32,
+    expects: u64,
+    saved: (u64, u64),
+    sending: bool,
+    holdup: Option<Holdup>,
+}
+
+impl Seat {
+    fn is_saved(&self) -> bool {
+        self.saved.0 == self.expects
+    }
+
+    fn is_done(&self) -> bool {
+        self.is_saved() && !self.sending
+    }
+
+    fn order(&mut self, cx: &mut Context, ticket: Ticket, order: Order) {
+        self.serial += 1;
+        cx.tell_member(self.host, ticket, ToMember::Order(self.serial, order));
+    }
+
+    fn take_on(&mut self, parts: &[Part], upto: u32) {
+        self.expects += parts.iter().map(Part::flows_in).sum::<u64>();
+        self.sending |= parts.iter().any(|part| !part.sends.is_empty());
+        self.busy_serial = self.serial + 1;
+        self.shared = upto;
+    }
+}
+
+pub struct Crew {
+    id: CoflowId,
+    ballot: Ballot,
+    survey: Survey,
+    /// In order of host.
+    seats: Vec<Seat>,
+    /// How much of the log has been shared out.
+    pub shared: u32,
+    /// The first reason that a member gave why the coflow cannot complete.
+    pub fault: Option<Box<Error>>,
+    announced: bool,
+    polled_at: Option<Nanos>,
+}
+
+impl Crew {
+    pub fn new(id: CoflowId, ballot: Ballot, record: &Record, whole: Option<&Batch>) -> Self {
+        Self {
+            id,
+            ballot,
+            survey: Survey::new(record.ticket, whole, record.estimate),
+            seats: Vec::new(),
+            shared: 0,
+            fault: None,
+            announced: false,
+            polled_at: None,
+        }
+    }
+
+    /// Gathers the crew of a coflow that an earlier term admitted.
+    pub fn resume(cx: &mut Context, id: CoflowId, term: &Term, record: &Record) -> Self {
+        let first = (record.whole.is_some() && term.log.len() > 0).then(|| term.log.get(0));
+        let whole = first.and_then(Entry::unpack);
+        let mut crew = Self::new(id, term.ballot(), record, whole.as_ref());
+        crew.shared = record.tip.len;
+        crew.announced = record.verdict.is_some();
+        crew.share_again(cx, &term.log, record, true, |_| true);
+        crew
+    }
+
+    fn ticket(&self) -> Ticket {
+        self.survey.profile.ticket
+    }
+
+    fn find(&self, host: HostId) -> Option<usize> {
+        self.seats
+            .binary_search_by_key(&host, |seat| seat.host)
+            .ok()
+    }
+
+    pub fn has(&self, host: HostId) -> bool {
+        self.find(host).is_some()
+    }
+
+    /// Shares out the log's next batch. Until the ticket is `admitted`, members serve no reader.
+    pub fn share(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        admitted: bool,
+        (number, batch): (u32, Batch),
+    ) {
+        let (position, ticket) = (self.shared, self.ticket());
+        self.shared += 1;
+        let parts = self.survey.split(number, batch, |_| true);
+        self.seats
+            .reserve_exact(parts.len().saturating_sub(self.seats.len()));
+        for (host, part) in parts {
+            let Some(at) = self.find(host) else {
+                self.join(cx, record, (admitted, false), host, vec![part]);
+                continue;
+            };
+            let (seat, parts) = (&mut self.seats[at], vec![part]);
+            if seat.checked >= seat.shared {
+                seat.checked = position;
+            }
+            seat.take_on(&parts, self.shared);
+            let upto = self.shared;
+            seat.order(cx, ticket, Order::Add(Share { upto, parts }));
+        }
+    }
+
+    /// Sends these hosts their whole shares, and forgets what they had reported.
+    pub fn share_again(
+        &mut self,
+        cx: &mut Context,
+        log: &Log,
+        record: &Record,
+        admitted: bool,
+        wanted: impl Fn(HostId) -> bool,
+    ) {
+        let mut shares: BTreeMap<HostId, Vec<Part>> = BTreeMap::new();
+        for entry in (0..self.shared).map(|position| log.get(position)) {
+            let Some(batch) = self.unpack(entry) else {
+                continue;
+            };
+            for (host, part) in self.survey.split(entry.number, batch, &wanted) {
+                shares.entry(host).or_default().push(part);
+            }
+        }
+        for (host, parts) in shares {
+            self.join(cx, record, (admitted, true), host, parts);
+        }
+    }
+
+    /// A batch that cannot be read fails the coflow, which must never complete without it.
+    pub fn unpack(&mut self, entry: &Entry) -> Option<Batch> {
+        let batch = entry.unpack();
+        if batch.is_none() {
+            let message = format!("batch {} cannot be decoded", entry.number);
+            self.fault = Some(Box::new(Error::new(Code::BadManifest, message)));
+        }
+        batch
+    }
+
+    fn join(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        (admitted, again): (bool, bool),
+        host: HostId,
+        parts: Vec<Part>,
+    ) {
+        let at = self.seats.partition_point(|seat| seat.host < host);
+        if !self.has(host) {
+            cx.rewatch(None, Some(host), Watch::Loose);
+            self.seats.insert(at, Seat::default());
+        }
+        let seat = &mut self.seats[at];
+        *seat = Seat {
+            host,
+            serial: seat.serial,
+            checked: if again { 0 } else { self.shared - 1 },
+            ..Seat::default()
+        };
+        seat.take_on(&parts, self.shared);
+        seat.serial += 1;
+        let brief = Brief {
+            id: self.id,
+            ballot: self.ballot,
+            serial: seat.serial,
+            profile: self.survey.profile,
+            load: self.survey.load(host).unwrap_or_default(),
+            tenant: record.tenant.clone(),
+            key: admitted.then_some(record.key),
+            lease_ms: record.lease_ms,
+            verdict: record.verdict.clone(),
+            again,
+        };
+        let upto = self.shared;
+        cx.tell_member(
+            host,
+            record.ticket,
+            ToMember::Join(Box::new(brief), Share { upto, parts }),
+        );
+    }
+
+    pub fn confirm(&mut self, cx: &mut Context, record: &Record, host: HostId) {
+        if let Some(at) = self.find(host) {
+            self.seats[at].order(cx, record.ticket, Order::Confirm(record.key));
+        }
+    }
+
+    pub fn on_report(&mut self, from: HostId, ticket: Ticket, report: Report) {
+        let Some(at) = self.find(from).filter(|_| ticket == self.ticket()) else {
+            return;
+        };
+        let seat = &mut self.seats[at];
+        seat.heard_serial = report.serial;
+        seat.checked = seat.checked.max(report.checked);
+        seat.saved = (report.flows_saved, report.bytes_saved);
+        seat.holdup = report.holdup;
+        if report.serial >= seat.busy_serial {
+            seat.sending = report.sending;
+        }
+        self.fault = self.fault.take().or(report.fault);
+    }
+
+    /// Has senders offer flows again to a receiver that lacks them.
+    pub fn on_fetch(
+        &mut self,
+        cx: &mut Context,
+        (log, verdict): (&Log, Option<&Verdict>),
+        receiver: HostId,
+        (ticket, mut flows): (Ticket, Vec<FlowId>),
+    ) {
+        let Some(at) = self.find(receiver).filter(|_| ticket == self.ticket()) else {
+            return;
+        };
+        if let Some(verdict) = verdict {
+            self.seats[at].order(cx, ticket, Order::Decided(verdict.clone()));
+        }
+        flows.sort_unstable();
+        let mut by_sender: BTreeMap<HostId, Vec<FlowId>> = BTreeMap::new();
+        for run in flows.chunk_by(|a, b| a.batch == b.batch) {
+            let position = log.position_of(run[0].batch);
+            let Some(batch) = position.and_then(|at| log.get(at).unpack()) else {
+                continue;
+            };
+            for (index, sender, _) in shares::ends(&batch, run.iter().map(|flow| flow.index)) {
+                let batch = run[0].batch;
+                by_sender
+                    .entry(sender)
+                    .or_default()
+                    .push(FlowId { batch, index });
+            }
+        }
+        for (sender, flows) in by_sender {
+            let Some(seat) = self.find(sender).map(|at| &mut self.seats[at]) else {
+                continue;
+            };
+            seat.sending = true;
+            if cx.is_lost(sender) {
+                cx.tell_member(
+                    receiver,
+                    ticket,
+                    ToMember::Lost(flows, host_lost(cx, sender)),
+                );
+                continue;
+            }
+            if let Some(verdict) = verdict {
+                seat.order(cx, ticket, Order::Decided(verdict.clone()));
+            }
+            seat.order(cx, ticket, Order::Resend(flows));
+            seat.busy_serial = seat.serial;
+        }
+    }
+
+    pub fn awaits_suspect(&self, cx: &Context) -> bool {
+        self.seats
+            .iter()
+            .any(|seat| !seat.is_done() && cx.link.is_suspect(seat.host))
+    }
+
+    /// Fails the coflow if it is waiting for a host that has been silent too long.
+    pub fn on_silence(&mut self, cx: &Context) {
+        if let Some(seat) = self
+            .seats
+            .iter()
+            .find(|s| !s.is_done() && cx.is_lost(s.host))
+        {
+            self.fault
+                .get_or_insert_with(|| Box::new(host_lost(cx, seat.host)));
+        }
+    }
+
+    /// Tells the verdict to the members that must act on it. Most of a complete coflow's need not.
+    pub fn announce(&mut self, cx: &mut Context, verdict: &Verdict) {
+        let ticket = self.ticket();
+        if !std::mem::replace(&mut self.announced, true) {
+            for seat in &mut self.seats {
+                if *verdict != Verdict::Complete || !seat.is_saved() {
+                    seat.order(cx, ticket, Order::Decided(verdict.clone()));
+                }
+            }
+        }
+    }
+
+    /// Whether every receiver has saved every flow shared out so far.
+    pub fn is_saved(&self) -> bool {
+        self.seats.iter().all(Seat::is_saved)
+    }
+
+    /// How many of the log's batches every member that answers has checked.
+    pub fn checked(&self, cx: &Context) -> u32 {
+        let lagging = self.seats.iter().filter(|seat| seat.checked < seat.shared);
+        lagging.fold(self.shared, |least, seat| {
+            let lower = seat.checked < least && !cx.link.is_suspect(seat.host);
+            if lower { seat.checked } else { least }
+        })
+    }
+
+    pub fn saved(&self) -> (u64, u64) {
+        self.seats.iter().fold((0, 0), |sum: (u64, u64), seat| {
+            (
+                sum.0.saturating_add(seat.saved.0),
+                sum.1.saturating_add(seat.saved.1),
+            )
+        })
+    }
+
+    /// Asks the busy members how they stand, unless that would take 1% of the link.
+    pub fn poll(&mut self, cx: &mut Context) {
+        let (ticket, bytes) = (self.ticket(), 100 * self.seats.len() as u64);
+        let interval = cx.link.pace().time_of(200 * bytes).max(50 * MILLISECOND);
+        if self.polled_at.is_none_or(|at| at + interval <= cx.now) {
+            self.polled_at = Some(cx.now);
+            for seat in self.seats.iter_mut().filter(|seat| !seat.is_done()) {
+                if !cx.link.is_suspect(seat.host) {
+                    seat.order(cx, ticket, Order::Poll);
+                }
+            }
+        }
+    }
+
+    pub fn has_answered(&self, cx: &Context) -> bool {
+        self.seats.iter().all(|seat| {
+            seat.heard_serial >= seat.serial || seat.is_done() || cx.link.is_suspect(seat.host)
+        })
+    }
+
+    /// Whom the coflow is waiting for, with the more telling reasons first.
+    pub fn holdups(&self, cx: &Context) -> Vec<(HostId, Holdup)> {
+        let reason = |seat: &Seat| match cx.link.is_suspect(seat.host) {
+            true => (seat.host, Holdup::Silent),
+            false => (seat.host, seat.holdup.unwrap_or(Holdup::Transferring)),
+        };
+        let busy = self.seats.iter().filter(|seat| !seat.is_done());
+        let mut holdups: Vec<_> = busy.map(reason).collect();
+        holdups.sort_by_key(|(_, holdup)| match holdup {
+            Holdup::Silent => 0,
+            Holdup::LateSource => 1,
+            Holdup::SlowDisk => 2,
+            Holdup::Behind(_) => 3,
+            Holdup::Transferring => 4,
+        });
+        holdups.truncate(MAX_HOLDUPS);
+        holdups
+    }
+
+    /// Lets the crew go: for good if the ticket is `dead`, or else to find the next steward.
+    pub fn dismiss(self, cx: &mut Context, dead: bool) {
+        let farewell = match dead {
+            true => Message::Member(self.ticket(), ToMember::Leave),
+            false => Message::Vacant(self.id, self.ballot),
+        };
+        for seat in self.seats {
+            cx.send(seat.host, farewell.clone());
+            cx.rewatch(Some(seat.host), None, Watch::Loose);
+        }
+    }
+}
+
+pub fn host_lost(cx: &Context, host: HostId) -> Error {
+    let seconds = cx.config.host_timeout as f64 / crate::SECOND as f64;
+    let message = format!(
+        "host {host} has not answered host {} for {seconds} s",
+        cx.host
+    );
+    Error::new(Code::HostLost, message).at(host)
+}

@@ -1,0 +1,293 @@
+//! The steward's role: admit one coflow, hand out its shares, gather reports and decide.
+//!
+//! The host that takes a submission is its first steward, and a keeper takes over if that one
+//! goes. A steward stores nothing and has no say in order. Two at once cost time, never a second
+//! verdict, because nothing is reported before the keepers have chosen it.
+
+mod admission;
+mod calls;
+mod crew;
+mod term;
+
+use std::collections::VecDeque;
+
+use self::admission::Draft;
+use self::calls::Held;
+use self::crew::Crew;
+pub use self::crew::host_lost;
+use self::term::{Term, Turn};
+use super::context::{Context, Timer};
+use super::earlier;
+use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
+use super::record::Log;
+use super::register::Ballot;
+use crate::request::{Code, Error, Verdict};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+
+/// Why a stewardship ends.
+#[derive(Clone, Debug)]
+pub enum End {
+    /// There is nothing to do, or no quorum to do it with.
+    Resigned,
+    Deposed(Ballot),
+    Expired,
+    Released(Final),
+}
+
+pub struct Steward {
+    id: CoflowId,
+    term: Term,
+    /// A refused first ballot may only have been too low, so it is raised once.
+    raised: bool,
+    draft: Option<Box<Draft>>,
+    crew: Option<Crew>,
+    /// Calls that must wait for the term to be prepared, or for the draft.
+    parked: VecDeque<(HostId, Ask)>,
+    held: Vec<Held>,
+    lease_at: Nanos,
+    end: Option<End>,
+}
+
+impl Steward {
+    /// Starts a term above `round`. `log` is a copy at hand, which may save fetching one.
+    pub fn start(cx: &mut Context, id: CoflowId, (round, log): (u32, Log)) -> Self {
+        Self {
+            id,
+            term: Term::start(cx, id, round, log),
+            raised: false,
+            draft: None,
+            crew: None,
+            parked: VecDeque::new(),
+            held: Vec::new(),
+            lease_at: Nanos::MAX,
+            end: None,
+        }
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.term.ballot()
+    }
+
+    /// Whether this term has written to the keepers, and `host` is not one of them.
+    pub fn has_passed_over(&self, host: HostId) -> bool {
+        self.term.chosen.0 > 0 && !self.term.has_keeper(host)
+    }
+
+    pub fn on_ask(&mut self, cx: &mut Context, from: HostId, ask: Ask) {
+        let untouched = self.ballot().round == 1 && !self.term.is_prepared();
+        if untouched && self.draft.is_none() && matches!(ask.op, Op::Submit { .. }) {
+            self.draft(cx, from, ask);
+        } else {
+            self.parked.push_back((from, ask));
+        }
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, from: HostId, message: ToSteward) {
+        match (message, &mut self.crew) {
+            (ToSteward::Report(ticket, report), Some(crew)) => crew.on_report(from, ticket, report),
+            (ToSteward::Fetch(ticket, flows), Some(crew)) => {
+                let log = self
+                    .draft
+                    .as_ref()
+                    .map_or(&self.term.log, |draft| &draft.log);
+                let verdict = self.term.chosen.1.as_ref().and_then(|r| r.verdict.as_ref());
+                crew.on_fetch(cx, (log, verdict), from, (ticket, flows));
+            }
+            (vote, _) => {
+                if let Some(turn) = self.term.on_vote(cx, from, vote) {
+                    self.on_turn(cx, turn);
+                }
+            }
+        }
+    }
+
+    fn on_turn(&mut self, cx: &mut Context, turn: Turn) {
+        match turn {
+            // An earlier term may have told the draft's members that its ticket was dead.
+            Turn::Prepared { used: true } => {
+                self.scrap_draft(cx);
+                if let Some(record) = &self.term.value {
+                    self.lease_at = cx.now + record.lease_ms * MILLISECOND;
+                }
+            }
+            Turn::Prepared { used: false } => {}
+            Turn::Deposed(by) if !self.raised && !self.term.is_prepared() => {
+                self.raised = true;
+                self.scrap_draft(cx);
+                self.term.end(cx, None);
+                let log = std::mem::take(&mut self.term.log);
+                self.term = Term::start(cx, self.id, by.round, log);
+            }
+            Turn::Deposed(by) => self.stop(End::Deposed(by)),
+            Turn::Expired => self.stop(End::Expired),
+        }
+    }
+
+    /// The peer restarted, or messages to or from it were lost.
+    pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
+        if self.term.has_keeper(peer) {
+            self.term.repeat_to(cx, peer);
+        }
+        let Some(crew) = self.crew.as_mut().filter(|crew| crew.has(peer)) else {
+            return;
+        };
+        let wanted = |host| host == peer;
+        match (&self.draft, &self.term.chosen.1, &self.term.value) {
+            (Some(draft), ..) => crew.share_again(cx, &draft.log, &draft.record, false, wanted),
+            (_, Some(record), _) => crew.share_again(cx, &self.term.log, record, true, wanted),
+            (_, _, Some(record)) => {
+                let mut undecided = record.as_ref().clone();
+                undecided.verdict = None;
+                crew.share_again(cx, &self.term.log, &undecided, false, wanted);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn awaits_suspect(&self, cx: &Context) -> bool {
+        self.crew
+            .as_ref()
+            .is_some_and(|crew| crew.awaits_suspect(cx))
+    }
+
+    pub fn on_silence(&mut self, cx: &Context) {
+        if let Some(crew) = self.crew.as_mut().filter(|_| self.draft.is_none()) {
+            crew.on_silence(cx);
+        }
+    }
+
+    pub fn on_timer(&mut self, cx: &mut Context) {
+        if !self.term.keep_trying(cx) {
+            self.stop(End::Resigned);
+        }
+    }
+
+    pub fn stop(&mut self, end: End) {
+        self.end = Some(end);
+    }
+
+    /// Does all that the last event made possible. Returns the end, if the stewardship is over.
+    pub fn advance(&mut self, cx: &mut Context) -> Option<End> {
+        if self.end.is_none() && self.term.is_prepared() {
+            self.settle_draft(cx);
+            while self.draft.is_none()
+                && let Some((from, ask)) = self.parked.pop_front()
+            {
+                self.apply(cx, from, ask);
+                self.settle_draft(cx);
+            }
+            self.parked.shrink_to(2 * self.parked.len());
+            self.direct_crew(cx);
+            self.judge(cx);
+            self.term.flush(cx);
+            self.conclude(cx);
+        }
+        if self.end.is_none() {
+            cx.timers.set(Timer::Steward(self.id), self.deadline(cx));
+        }
+        self.end.clone()
+    }
+
+    /// Passes on to the members what the keepers have chosen.
+    fn direct_crew(&mut self, cx: &mut Context) {
+        let Some(record) = self
+            .term
+            .chosen
+            .1
+            .as_ref()
+            .filter(|record| !record.released)
+        else {
+            return;
+        };
+        let resume = || Crew::resume(cx, self.id, &self.term, record);
+        let crew = self.crew.get_or_insert_with(resume);
+        // Two clients may race for one batch number, so a batch moves only once it is chosen.
+        while crew.shared < record.tip.len {
+            let entry = self.term.log.get(crew.shared);
+            match crew.unpack(entry) {
+                Some(batch) => crew.share(cx, record, true, (entry.number, batch)),
+                None => crew.shared += 1,
+            }
+        }
+        if let Some(verdict) = &record.verdict {
+            crew.announce(cx, verdict);
+        }
+    }
+
+    fn judge(&mut self, cx: &mut Context) {
+        let Some(record) = self.term.value.as_ref().filter(|record| !record.released) else {
+            return;
+        };
+        if self.lease_at <= cx.now {
+            let message = format!("its owner made no call for {} ms", record.lease_ms);
+            self.release(cx, Error::new(Code::LeaseExpired, message));
+        } else if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
+            if let Some(fault) = crew.fault.as_deref() {
+                self.fail(cx, fault.clone());
+            } else if record.sealed && crew.shared == record.tip.len && crew.is_saved() {
+                self.decide(cx, Verdict::Complete);
+            }
+        }
+    }
+
+    fn conclude(&mut self, cx: &mut Context) {
+        if let Some(record) = self.term.chosen.1.clone().filter(|record| record.released) {
+            let round = self.ballot().round;
+            self.stop(End::Released(Final { record, round }));
+            // Members hear first, so that a reader is likely to be refused once this is answered.
+            self.crew
+                .take()
+                .into_iter()
+                .for_each(|crew| crew.dismiss(cx, true));
+        }
+        self.answer_held(cx);
+        if self.term.value.is_none() && self.draft.is_none() && self.held.is_empty() {
+            self.stop(End::Resigned);
+        }
+    }
+
+    fn deadline(&self, cx: &Context) -> Option<Nanos> {
+        let leased = self
+            .term
+            .value
+            .as_ref()
+            .is_some_and(|record| !record.released);
+        let own = [
+            self.draft.as_ref().map(|draft| draft.until),
+            leased.then_some(self.lease_at),
+        ];
+        let held = self
+            .held
+            .iter()
+            .map(|held| held.deadline(self.term.chosen.0));
+        let ahead = own
+            .into_iter()
+            .chain(held)
+            .flatten()
+            .filter(|&at| at > cx.now);
+        earlier(ahead.min(), self.term.deadline(cx))
+    }
+
+    /// Tells the keepers, the members and every caller that the stewardship is over.
+    pub fn close(mut self, cx: &mut Context, end: &End) {
+        cx.timers.set(Timer::Steward(self.id), None);
+        self.scrap_draft(cx);
+        if let Some(crew) = self.crew.take() {
+            crew.dismiss(cx, matches!(end, End::Released(_) | End::Expired));
+        }
+        let farewell = match end {
+            End::Released(last) => Message::Final(self.id, last.clone()),
+            _ => Message::Vacant(self.id, self.ballot()),
+        };
+        self.term.end(cx, Some(farewell));
+        let answer = match end {
+            End::Deposed(by) => Answer::Redirect(*by),
+            End::Expired => Answer::Error(admission::expired()),
+            End::Resigned | End::Released(_) => Answer::NotSteward,
+        };
+        let parked = self.parked.iter().map(|(from, ask)| (*from, ask.call));
+        for (from, call) in parked.chain(self.held.iter().map(|held| (held.from, held.call))) {
+            cx.answer(from, call, answer.clone());
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! One steward's term at a register: it prepares once, then writes as often as it likes.
+
+use std::collections::VecDeque;
+
+use crate::control::context::Context;
+use crate::control::link::Watch;
+use crate::control::message::{Message, Promise, ToKeeper, ToSteward};
+use crate::control::record::{Entry, Log, Tip, Value};
+use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
+use crate::{CoflowId, HostId, Nanos};
+
+/// News from the keepers.
+pub enum Turn {
+    /// The term may write. `used` is whether any earlier term wrote.
+    Prepared {
+        used: bool,
+    },
+    Deposed(Ballot),
+    Expired,
+}
+
+pub struct Term {
+    id: CoflowId,
+    proposer: Proposer<(Value, Option<Vec<Entry>>)>,
+    prepared: bool,
+    /// A keeper has no room for another coflow.
+    pub crowded: bool,
+    /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
+    pub value: Value,
+    pub log: Log,
+    dirty: bool,
+    last_write: u32,
+    /// How much of the log was sent with it.
+    sent: u32,
+    unchosen: VecDeque<(u32, Value)>,
+    /// The latest write that is chosen, and its value.
+    pub chosen: (u32, Value),
+    /// Since when the term has waited for its keepers, and when it last repeated itself.
+    waiting: Option<(Nanos, Nanos)>,
+    /// Keepers that were sent the log again, and with which write.
+    repaired: Vec<(HostId, u32)>,
+}
+
+impl Term {
+    pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log) -> Self {
+        let ballot = Ballot {
+            round: above_round.saturating_add(1),
+            host: cx.host,
+            nonce: cx.rng.u32(..),
+        };
+        let mut term = Self {
+            id,
+            proposer: Proposer::new(ballot),
+            prepared: false,
+            crowded: false,
+            value: None,
+            log,
+            dirty: false,
+            last_write: 0,
+            sent: 0,
+            unchosen: VecDeque::new(),
+            chosen: (0, None),
+            waiting: Some((cx.now, cx.now)),
+            repaired: Vec::new(),
+        };
+        for set in cx.placement.sets(id) {
+            term.require(cx, set);
+        }
+        term
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        self.proposer.ballot
+    }
+
+    pub fn is_prepared(&self) -> bool {
+        self.prepared
+    }
+
+    /// Whether the ID is below some keeper's low-water mark.
+    pub fn is_too_old(&self) -> bool {
+        self.proposer.saw_blank()
+    }
+
+    pub fn has_keeper(&self, host: HostId) -> bool {
+        self.proposer.keepers().any(|keeper| keeper == host)
+    }
+
+    fn require(&mut self, cx: &mut Context, set: Keepers) {
+        for keeper in self.proposer.require(set) {
+            cx.rewatch(None, Some(keeper), Watch::Loose);
+            self.repeat_to(cx, keeper);
+        }
+    }
+
+    /// Asks for a write, even of the same value, and returns its number.
+    pub fn touch(&mut self) -> u32 {
+        self.dirty = true;
+        self.latest_write()
+    }
+
+    /// The write that will hold the value as it now stands.
+    pub fn latest_write(&self) -> u32 {
+        self.last_write + u32::from(self.dirty)
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        if !std::mem::take(&mut self.dirty) {
+            return;
+        }
+        self.last_write += 1;
+        self.unchosen
+            .push_back((self.last_write, self.value.clone()));
+        self.waiting.get_or_insert((cx.now, cx.now));
+        let from = std::mem::replace(&mut self.sent, self.log.len());
+        for keeper in self.proposer.keepers() {
+            self.send_write(cx, keeper, from);
+        }
+    }
+
+    fn send_write(&self, cx: &mut Context, keeper: HostId, from: u32) {
+        let accept = ToKeeper::Accept {
+            version: Version {
+                ballot: self.ballot(),
+                write: self.last_write,
+            },
+            value: self.value.clone(),
+            base: self.log.tip_at(from),
+            entries: self.log.since(from),
+        };
+        cx.tell_keeper(keeper, self.id, accept);
+    }
+
+    /// Sends a keeper the term's last word again. This also repairs one that lost its disk.
+    pub fn repeat_to(&mut self, cx: &mut Context, keeper: HostId) {
+        self.repaired.retain(|repair| repair.0 != keeper);
+        if !self.prepared {
+            let prepare = ToKeeper::Prepare {
+                ballot: self.ballot(),
+                have: self.log.tip(),
+                lists: cx.placement.digests(),
+            };
+            cx.tell_keeper(keeper, self.id, prepare);
+        } else if self.last_write > 0 {
+            self.send_write(cx, keeper, self.sent);
+        }
+    }
+
+    pub fn on_vote(&mut self, cx: &mut Context, from: HostId, vote: ToSteward) -> Option<Turn> {
+        let ours = self.ballot();
+        match vote {
+            ToSteward::Promise(ballot, promise) if ballot == ours && !self.prepared => {
+                return self.on_promise(cx, from, promise);
+            }
+            ToSteward::Refused { ballot, promised } if ballot == ours => {
+                return Some(Turn::Deposed(promised));
+            }
+            ToSteward::Accepted { version, sure } if version.ballot == ours => {
+                self.proposer.on_accepted(from, version.write, sure);
+                let proposer = &self.proposer;
+                while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.0)) {
+                    self.chosen = write;
+                    self.waiting = self.unchosen.front().map(|_| (cx.now, cx.now));
+                }
+            }
+            ToSteward::Behind { version, have } if version.ballot == ours => {
+                // Writes that were already on their way are refused too, and one repair serves all.
+                let covered =
+                    |&(host, write): &(HostId, u32)| host == from && write >= version.write;
+                if !self.repaired.iter().any(covered) {
+                    self.repaired.retain(|repair| repair.0 != from);
+                    self.repaired.push((from, self.last_write));
+                    let kept = if self.log.starts_with(have) {
+                        have.len
+                    } else {
+                        0
+                    };
+                    self.send_write(cx, from, kept);
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Turn> {
+        self.crowded |= promise.full;
+        for set in promise.sets {
+            self.require(cx, set);
+        }
+        let Slot {
+            promised,
+            accepted,
+            blank,
+        } = promise.slot;
+        let accepted = accepted.map(|(version, value)| (version, (value, promise.entries)));
+        let slot = Slot {
+            promised,
+            accepted,
+            blank,
+        };
+        self.proposer.on_promise(from, slot, promise.sure);
+        if self.proposer.is_expired() {
+            return Some(Turn::Expired);
+        } else if !self.proposer.is_prepared() {
+            return None;
+        }
+        let latest = self.proposer.take_latest();
+        let used = latest.is_some();
+        let (value, entries) = latest.unwrap_or((None, Some(Vec::new())));
+        if let Some(entries) = entries {
+            self.log = entries.into_iter().collect();
+        }
+        if self.log.tip() != Tip::of(&value) {
+            return Some(Turn::Deposed(self.ballot()));
+        }
+        (self.prepared, self.waiting, self.sent) = (true, None, self.log.len());
+        // What was found may not be chosen yet, so it is written again before anyone hears of it.
+        self.dirty = value.is_some();
+        self.value = value;
+        Some(Turn::Prepared { used })
+    }
+
+    /// When to call [`Self::keep_trying`].
+    pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
+        self.waiting
+            .map(|(_, repeated)| repeated + 2 * cx.link.patience())
+    }
+
+    /// Returns false once the keepers have had long enough.
+    pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
+        let due = self.deadline(cx).is_some_and(|at| at <= cx.now);
+        let Some((since, _)) = self.waiting.filter(|_| due) else {
+            return true;
+        };
+        self.waiting = Some((since, cx.now));
+        for keeper in self.proposer.keepers().collect::<Vec<_>>() {
+            if !cx.link.is_suspect(keeper) {
+                self.repeat_to(cx, keeper);
+            }
+        }
+        cx.now < since + cx.config.call_timeout + cx.link.patience()
+    }
+
+    /// Ends the term, perhaps with a last word to its keepers.
+    pub fn end(&self, cx: &mut Context, farewell: Option<Message>) {
+        for keeper in self.proposer.keepers() {
+            farewell
+                .iter()
+                .for_each(|word| cx.send(keeper, word.clone()));
+            cx.rewatch(Some(keeper), None, Watch::Loose);
+        }
+    }
+}
