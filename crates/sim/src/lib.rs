@@ -2,10 +2,16 @@
 //!
 //! The `world` runs the same [`Host`](tagflow_protocol::Host) as the daemon. Bytes are never made:
 //! a packet says which range of which source it stands for. A scenario plays the clients and their
-//! files. [`stages`] replays a workload and measures it.
+//! files. [`stages`] replays a workload and measures it, and [`chaos`] runs one under faults.
 //!
 //! One seed gives one run, whatever the number of threads.
 
+mod alarms;
+pub mod chaos;
+mod options;
 mod parallel;
+mod shuffle;
 pub mod stages;
-pub mod world;
+mod world;
+
+pub use options::{Grain, Options};

@@ -36,6 +36,7 @@ mod operator;
 mod replay;
 mod run_args;
 mod sim;
+mod soak;
 
 subcommands! {
     /// Send files between hosts as one coflow, and print its ID
@@ -72,6 +73,8 @@ subcommands! {
     Reload => operator::reload,
     /// Run a workload on simulated hosts
     Sim => sim,
+    /// Check the promises on many small simulated clusters, under seeded faults
+    Soak => soak,
     /// Compare fair sharing with the default policy on a small local cluster
     Demo => demo,
     /// Run a workload on real daemons, and check every byte

@@ -10,7 +10,8 @@ use tagflow_fabric::model::Racks;
 use tagflow_measure::report::{self, Conditions, Report, STANDARD_DATAGRAM_BYTES};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::transport::Policy;
-use tagflow_sim::stages::{self, Grain, Options, Progress};
+use tagflow_sim::stages::{self, Progress};
+use tagflow_sim::{Grain, Options, chaos};
 
 use crate::run_args::{OutputArgs, WorkloadArgs, positive, share};
 
@@ -26,6 +27,9 @@ pub struct Args {
     /// The same seed gives the same run
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Inject the faults of this seed, and check the history against the promises
+    #[arg(long, value_name = "SEED", conflicts_with = "seed")]
+    chaos: Option<u64>,
     /// The most threads for each policy, which changes no result [default: by cores]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
@@ -93,7 +97,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             policy,
             ..options.clone()
         };
-        let report = simulate(&workload, conditions.clone(), &options, progress);
+        let conditions = conditions.clone();
+        let report = match args.chaos {
+            Some(_) => {
+                chaos::run(&workload, &options, false).report(&workload, conditions, &options)
+            }
+            None => simulate(&workload, conditions, &options, progress),
+        };
         println!("{report}");
         report
     };
@@ -140,7 +150,7 @@ impl Args {
         let conditions = &self.conditions;
         Options {
             policy: Policy::default(),
-            seed: self.seed,
+            seed: self.chaos.unwrap_or(self.seed),
             threads: self.threads.map_or(threads, usize::from),
             grain: match conditions.chunk_kib {
                 None => Grain::Auto,

@@ -195,6 +195,7 @@ fn resumes(history: &History) -> Breaches {
         .collect();
     let mut receivers = BTreeMap::new();
     let mut complete = BTreeSet::new();
+    let (mut vouched, mut dropped) = (BTreeSet::new(), BTreeSet::new());
     let mut excuses = Excuses::new(history);
     for (at, event) in history.events() {
         excuses.note(at, event);
@@ -205,6 +206,18 @@ fn resumes(history: &History) -> Breaches {
                 outcome: Outcome::Complete,
                 ..
             } => _ = complete.insert(*coflow),
+            Event::Discarded { flow } if vouched.remove(flow) => _ = dropped.insert(*flow),
+            Event::Stored {
+                flow, acknowledged, ..
+            } => {
+                vouched.extend(acknowledged.then_some(*flow));
+                let sound = receivers
+                    .get(flow)
+                    .is_some_and(|hosts: &(Host, Host)| !excuses.forgetful.contains(&hosts.1));
+                if dropped.remove(flow) && sound && !excuses.may_end(flow.coflow) {
+                    breaches.push((at, format!("{flow:?} was thrown away and fetched again")));
+                }
+            }
             Event::Read {
                 flow,
                 result: Err(cause),
@@ -214,7 +227,7 @@ fn resumes(history: &History) -> Breaches {
                         || excuses.out_of_reach(at, Some(from));
                     excuses.forgetful.contains(&to) && no_source
                 });
-                let lapsed = *cause == Cause::LeaseExpired && excuses.out_of_reach(at, None);
+                let lapsed = *cause == Cause::LeaseExpired && excuses.lease_at_risk(at);
                 if !excused && !lapsed {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
                 }
@@ -227,6 +240,7 @@ fn resumes(history: &History) -> Breaches {
 
 /// Every coflow whose client stayed was refused or got a verdict.
 fn everything_ends(history: &History) -> Breaches {
+    let mut breaches = Breaches::new();
     let mut open = BTreeMap::new();
     for (at, event) in history.events() {
         match event {
@@ -234,12 +248,16 @@ fn everything_ends(history: &History) -> Breaches {
             Event::Refused { coflow, .. }
             | Event::Verdict { coflow, .. }
             | Event::Leaving { coflow } => _ = open.remove(coflow),
+            Event::Stuck { coflow, what } => {
+                breaches.push((at, format!("coflow {coflow} is stuck in {what}")))
+            }
             _ => {}
         }
     }
     let end = history.entries.last().map_or(0.0, |entry| entry.at_ms);
     let detail = |(coflow, at)| format!("coflow {coflow}, submitted at {at:.3} ms, never ended");
-    open.into_iter().map(|open| (end, detail(open))).collect()
+    breaches.extend(open.into_iter().map(|open| (end, detail(open))));
+    breaches
 }
 
 /// No host forgets an admission or names a second ticket, and no coflow fails for a cause that
@@ -262,6 +280,9 @@ fn right_answers(history: &History) -> Breaches {
                     let detail = format!("host {host} gives coflow {coflow} ticket {ticket}");
                     breaches.push((at, format!("{detail}, after {first}")));
                 }
+            }
+            Event::Wrong { coflow, what } => {
+                breaches.push((at, format!("of coflow {coflow}, {what}")))
             }
             Event::Denied { coflow, host } if tickets.contains_key(coflow) => {
                 breaches.push((at, format!("host {host} denies admitted coflow {coflow}")));
@@ -293,6 +314,7 @@ fn leftovers(history: &History) -> Breaches {
 /// What has happened so far that could rightly make something fail.
 #[derive(Default)]
 struct Excuses {
+    inside: bool,
     patience_ms: f64,
     cancelled: BTreeSet<Coflow>,
     left: BTreeSet<Coflow>,
@@ -306,6 +328,7 @@ struct Excuses {
 impl Excuses {
     fn new(history: &History) -> Self {
         Self {
+            inside: history.inside,
             patience_ms: history.patience_ms,
             ..Self::default()
         }
@@ -356,6 +379,17 @@ impl Excuses {
         total > self.patience_ms
     }
 
+    /// A simulated client knows when it has let its lease lapse, and records that it left.
+    fn lease_at_risk(&self, now: f64) -> bool {
+        !self.inside && self.out_of_reach(now, None)
+    }
+
+    fn may_end(&self, coflow: Coflow) -> bool {
+        [&self.left, &self.cancelled, &self.spoiled]
+            .iter()
+            .any(|set| set.contains(&coflow))
+    }
+
     fn explain(&self, now: f64, coflow: Coflow, cause: &Cause) -> bool {
         let left = self.left.contains(&coflow);
         match *cause {
@@ -364,7 +398,7 @@ impl Excuses {
             Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
             Cause::NoSpace => self.disk_filled,
             Cause::Withdrawn => left || self.cancelled.contains(&coflow),
-            Cause::LeaseExpired => left || self.out_of_reach(now, None),
+            Cause::LeaseExpired => left || self.lease_at_risk(now),
             Cause::Other(_) => false,
         }
     }

@@ -98,6 +98,16 @@ pub enum Event {
         coflow: Coflow,
         host: Host,
     },
+    /// A call got an answer that can never be right for it.
+    Wrong {
+        coflow: Coflow,
+        what: String,
+    },
+    /// Long after the last fault, the client was still waiting for something.
+    Stuck {
+        coflow: Coflow,
+        what: String,
+    },
     /// The client is about to cancel.
     Cancelling {
         coflow: Coflow,
@@ -127,6 +137,8 @@ pub enum Event {
         length: u64,
         source: Flow,
         source_offset: u64,
+        /// The receiver knew them to be synced, and did not just find them after a crash.
+        acknowledged: bool,
     },
     /// The receiver has synced the whole flow.
     Synced {

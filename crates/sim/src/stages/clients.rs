@@ -6,13 +6,14 @@ use std::sync::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use tagflow_measure::report::{Outcome, Timeline};
 use tagflow_measure::workload::{Stage, Workload};
-use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Caller, Code, Request, Response, Verdict};
 use tagflow_protocol::transport::Queued;
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND};
 
 use super::divergence::View;
 use super::ledger::Account;
+use crate::alarms::Alarms;
+use crate::shuffle;
 use crate::world::{Input, Notice, Opened, Scenario, SourceRequest, World, Written, millis, nanos};
 
 /// Long enough that no stage needs to renew it.
@@ -65,8 +66,7 @@ enum Alarm {
 /// The clients on one shard's hosts.
 pub struct Clients<'a> {
     cast: &'a Cast<'a>,
-    alarms: FxHashMap<u64, Alarm>,
-    alarms_set: u64,
+    alarms: Alarms<Alarm>,
     /// Stages without an outcome, and whether each is admitted. A call's ID is its stage.
     calls: FxHashMap<usize, (CoflowId, bool)>,
     pub endings: Vec<Ending>,
@@ -80,8 +80,7 @@ impl<'a> Clients<'a> {
         let timeline = Timeline::new(cast.workload);
         let mut clients = Self {
             cast,
-            alarms: FxHashMap::default(),
-            alarms_set: 0,
+            alarms: Alarms::new(),
             calls: FxHashMap::default(),
             endings: Vec::new(),
             violations: Vec::new(),
@@ -91,20 +90,18 @@ impl<'a> Clients<'a> {
         for (number, stage) in cast.workload.stages.iter().enumerate() {
             let host = client_host(number, stage);
             if world.has(host) {
-                clients.set_alarm(world, host, nanos(stage.arrival_ms), Alarm::Arrival(number));
+                clients
+                    .alarms
+                    .set(world, host, nanos(stage.arrival_ms), Alarm::Arrival(number));
             }
         }
         for index in 0..world.nodes.len() {
             let host = world.nodes[index].id;
-            clients.set_alarm(world, host, cast.samples.1, Alarm::Sample(0));
+            clients
+                .alarms
+                .set(world, host, cast.samples.1, Alarm::Sample(0));
         }
         clients
-    }
-
-    fn set_alarm(&mut self, world: &mut World, host: HostId, at: Nanos, alarm: Alarm) {
-        self.alarms_set += 1;
-        self.alarms.insert(self.alarms_set, alarm);
-        world.wake(host, at, self.alarms_set);
     }
 
     fn alarm(&mut self, world: &mut World, host: HostId, alarm: Alarm) {
@@ -125,7 +122,7 @@ impl<'a> Clients<'a> {
                 }
                 if sample + 1 < self.views.len() {
                     let at = world.now + self.cast.samples.1;
-                    self.set_alarm(world, host, at, Alarm::Sample(sample + 1));
+                    self.alarms.set(world, host, at, Alarm::Sample(sample + 1));
                 }
             }
         }
@@ -133,8 +130,9 @@ impl<'a> Clients<'a> {
 
     fn call_again(&mut self, world: &mut World, host: HostId, stage: usize) {
         let (coflow, admitted) = self.calls[&stage];
+        let described = &self.cast.workload.stages[stage];
         let submit = || Call::Submit {
-            whole: Some(manifest(stage, &self.cast.workload.stages[stage])),
+            whole: Some(shuffle::batch(stage, described, 0..described.senders.len())),
             estimate: None,
             lease_ms: Some(millis(LEASE) as u64),
         };
@@ -188,12 +186,13 @@ impl<'a> Clients<'a> {
     }
 
     fn open_source(&mut self, world: &mut World, host: HostId, request: Box<SourceRequest>) {
-        let (number, entry) =
-            source_of(&request.source).expect("hosts open only what clients named");
+        let (number, entry) = shuffle::entry_of(&request.source);
         let stage = &self.cast.workload.stages[number];
         let ready = nanos(stage.arrival_ms + stage.senders[entry].ready_ms);
         if request.late && ready > world.now {
-            return self.set_alarm(world, host, ready, Alarm::SourceReady(request));
+            return self
+                .alarms
+                .set(world, host, ready, Alarm::SourceReady(request));
         }
         if (host, request.parts as usize) != (stage.senders[entry].host, stage.receivers.len()) {
             self.violate(
@@ -264,9 +263,8 @@ impl Scenario for Clients<'_> {
             Notice::Reply(id, response) => self.reply(world, host, id as usize / 2, *response),
             Notice::OpenSource(request) => self.open_source(world, host, request),
             Notice::Wake(token) => {
-                if let Some(alarm) = self.alarms.remove(&token) {
-                    self.alarm(world, host, alarm);
-                }
+                let alarm = self.alarms.take(token);
+                self.alarm(world, host, alarm);
             }
             Notice::Discarded(..) | Notice::Booted(_) | Notice::Crashed => {}
         }
@@ -286,46 +284,4 @@ fn call(world: &mut World, host: HostId, stage: usize, coflow: CoflowId, call: C
         call,
     };
     world.input(host, Input::Request(id, Box::new(request)));
-}
-
-fn manifest(number: usize, stage: &Stage) -> Batch {
-    let totals = stage.declared.then(|| stage.totals());
-    let senders = stage
-        .senders
-        .iter()
-        .enumerate()
-        .map(|(entry, sender)| Sender {
-            host: sender.host,
-            source: Source::Partitioned {
-                path: format!("/var/lib/shuffle/{number}/{entry}.data"),
-                index: format!("/var/lib/shuffle/{number}/{entry}.index"),
-            },
-            late: sender.ready_ms > 0.0,
-            bytes: totals.as_ref().map(|totals| totals.senders[entry]),
-        });
-    let receivers = stage
-        .receivers
-        .iter()
-        .enumerate()
-        .map(|(entry, receiver)| Receiver {
-            host: receiver.host,
-            bytes: totals.as_ref().map(|totals| totals.receivers[entry]),
-        });
-    let group = Group {
-        senders: senders.collect(),
-        receivers: receivers.collect(),
-    };
-    Batch {
-        groups: vec![group],
-    }
-}
-
-/// The stage and sender entry that [`manifest`] named a source for.
-fn source_of(source: &Source) -> Option<(usize, usize)> {
-    let Source::Partitioned { path, .. } = source else {
-        return None;
-    };
-    let mut names = path.strip_suffix(".data")?.rsplit('/');
-    let entry = names.next()?.parse().ok()?;
-    Some((names.next()?.parse().ok()?, entry))
 }

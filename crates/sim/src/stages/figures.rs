@@ -7,7 +7,7 @@ use tagflow_protocol::transport::{Counters, Policy};
 
 use super::clients::{Cast, Clients, Ending};
 use super::divergence::Divergence;
-use crate::world::{Node, Shard, millis};
+use crate::world::{Node, Shard, millis, worst_shares};
 
 pub fn report(
     policy: Policy,
@@ -104,14 +104,8 @@ fn add_stages(report: &mut Report, cast: &Cast, endings: Vec<Option<Ending>>, en
 }
 
 fn add_links(report: &mut Report, nodes: &[&Node], end: Nanos, link_bytes_per_s: u64) {
-    for meter in nodes
-        .iter()
-        .flat_map(|node| [&node.port.sent, &node.port.received])
-    {
-        let (control, overhead) = meter.shares(end, link_bytes_per_s);
-        report.control_share_max = report.control_share_max.max(control);
-        report.overhead_share_max = report.overhead_share_max.max(overhead);
-    }
+    (report.control_share_max, report.overhead_share_max) =
+        worst_shares(nodes.iter().copied(), end, link_bytes_per_s);
     let links = nodes.iter().flat_map(|node| node.port.links());
     let all = links
         .map(Link::counters)

@@ -7,86 +7,19 @@ mod ledger;
 
 use std::sync::atomic::Ordering;
 
-use tagflow_fabric::model::{Racks, Topology};
-use tagflow_measure::report::{Conditions, Report, STANDARD_DATAGRAM_BYTES};
+use tagflow_measure::report::{Conditions, Report};
 use tagflow_measure::workload::Workload;
-use tagflow_protocol::transport::{self, Policy};
-use tagflow_protocol::{HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, control};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
-use crate::parallel;
-use crate::world::{DiskSpeed, Setup, Shard, Wire, World, millis, nanos};
+use crate::options::busy_span;
+use crate::world::{Shard, millis, nanos};
+use crate::{Options, parallel};
 use clients::{Cast, Clients};
 
 /// Instants at which every host's queues are compared.
 const SAMPLES: usize = 40;
 /// A run is given up once nothing has been due or saved for this long.
 const STALL: Nanos = 150 * SECOND;
-/// A window has too few events to share out unless each shard has this many data packets in it.
-const PACKETS_PER_SHARD: usize = 1;
-
-/// The size of the packets that carry flow bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Grain {
-    /// As fine as the workload's size allows.
-    #[default]
-    Auto,
-    Datagrams,
-    Chunks(u32),
-}
-
-/// The default is the standard conditions.
-#[derive(Clone, Debug)]
-pub struct Options {
-    pub policy: Policy,
-    pub seed: u64,
-    /// The most threads to use. It changes no result.
-    pub threads: usize,
-    pub grain: Grain,
-    pub datagram_bytes: u32,
-    pub round_trip_us: u32,
-    pub stale_ms: f64,
-    /// The hosts' wall clocks are spread evenly over this span.
-    pub clock_skew_ms: f64,
-    /// The share of packets that is lost.
-    pub loss: f64,
-    /// The disk's rate over the link's.
-    pub disk_ratio: f64,
-    pub sync_ms: f64,
-    pub racks: Option<Racks>,
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            policy: Policy::default(),
-            seed: 1,
-            threads: 1,
-            grain: Grain::Auto,
-            datagram_bytes: STANDARD_DATAGRAM_BYTES,
-            round_trip_us: 100,
-            stale_ms: 0.0,
-            clock_skew_ms: 0.0,
-            loss: 0.0,
-            disk_ratio: 1.0,
-            sync_ms: 1.0,
-            racks: None,
-        }
-    }
-}
-
-impl Options {
-    /// Names the first value that makes no sense.
-    pub fn check(&self, workload: &Workload) -> Result<(), &'static str> {
-        self.topology(workload).check()
-    }
-
-    fn topology(&self, workload: &Workload) -> Topology {
-        Topology {
-            racks: self.racks,
-            ..Topology::flat(8.0 * workload.link_bytes_per_s() as f64)
-        }
-    }
-}
 
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
@@ -102,22 +35,14 @@ pub fn simulate(
     options: &Options,
     mut watch: impl FnMut(Progress),
 ) -> Report {
-    let setup = setup(workload, options);
-    echo(&mut conditions, &setup, options);
+    let setup = options.setup(workload);
+    options.echo(&mut conditions, &setup);
     let cast = Cast::new(
         workload,
         (SAMPLES, (busy_span(workload) / SAMPLES as u64).max(1)),
     );
     let shard = |number| {
-        let mut world = World::new(setup.clone(), number);
-        world.faults.loss = options.loss;
-        for index in 0..world.nodes.len() {
-            let node = &mut world.nodes[index];
-            node.clock_offset =
-                (nanos(options.clock_skew_ms) as f64 * (node.rng.f64() - 0.5)) as i64;
-            let host = node.id;
-            world.boot(host);
-        }
+        let mut world = options.world(setup.clone(), number);
         let scenario = Clients::new(&cast, &mut world);
         Shard { world, scenario }
     };
@@ -148,87 +73,9 @@ pub fn simulate(
     figures::report(options.policy, conditions, &cast, shards, end)
 }
 
-fn setup(workload: &Workload, options: &Options) -> Setup {
-    let link = workload.link_bytes_per_s();
-    let mut transport = transport::Config::new(options.policy, link, options.datagram_bytes);
-    // The fabric charges UDP payload bytes alone.
-    transport.framing_bytes = 0;
-    let chunk_bytes = match options.grain {
-        Grain::Auto => chunk_for(workload.nominal_bytes(), &transport),
-        Grain::Datagrams => None,
-        Grain::Chunks(bytes) => Some(bytes),
-    };
-    let wire = Wire::new(options.topology(workload), &mut transport, chunk_bytes);
-    let window = (u64::from(options.round_trip_us) * MICROSECOND / 2).max(1);
-    let threads = options.threads.min(useful_threads(workload, &wire, window));
-    Setup {
-        seed: options.seed,
-        hosts: (0..workload.hosts).map(|host| host as HostId).collect(),
-        shards: threads.clamp(1, workload.hosts) as u16,
-        window,
-        wire,
-        disk: DiskSpeed {
-            bytes_per_s: ((link as f64 * options.disk_ratio) as u64).max(1),
-            sync: nanos(options.sync_ms),
-        },
-        transport,
-        control: control::Config::default(),
-        most_stale: nanos(options.stale_ms),
-    }
-}
-
-/// The most threads that a run can keep busy.
-fn useful_threads(workload: &Workload, wire: &Wire, window: Nanos) -> usize {
-    let packets = workload.nominal_bytes() / u64::from(wire.packet_bytes) + workload.flows();
-    (packets / (busy_span(workload) / window).max(1)) as usize / PACKETS_PER_SHARD
-}
-
-/// Real datagrams if they are few. Otherwise chunks of up to 1 MiB, or 8 MiB for the largest runs.
-fn chunk_for(bytes: u64, transport: &transport::Config) -> Option<u32> {
-    const FEW: u64 = 4_000_000;
-    const TOO_MANY: u64 = 200_000_000;
-    if bytes / u64::from(transport.payload_bytes()) <= FEW {
-        None
-    } else if bytes >> 20 > TOO_MANY {
-        Some(8 << 20)
-    } else {
-        let chunk = (bytes / FEW).next_power_of_two().min(1 << 20) as u32;
-        Some(chunk.max(transport.quantum_bytes))
-    }
-}
-
-/// Roughly how long the cluster is busy.
-fn busy_span(workload: &Workload) -> Nanos {
-    let capacity = workload.link_bytes_per_s() as f64 * workload.hosts as f64;
-    nanos(
-        workload
-            .span_ms()
-            .max(1e3 * workload.nominal_bytes() as f64 / capacity),
-    )
-}
-
 fn last_ready(workload: &Workload) -> Nanos {
     let stages = workload.stages.iter();
     let ready =
         stages.flat_map(|stage| stage.senders.iter().map(|s| stage.arrival_ms + s.ready_ms));
     ready.map(nanos).max().unwrap_or(0)
-}
-
-fn echo(conditions: &mut Conditions, setup: &Setup, options: &Options) {
-    let topology = setup.wire.topology;
-    let standard = tagflow_fabric::model::standard_queue_bytes(topology.bits_per_second);
-    conditions.datagram_bytes = options.datagram_bytes;
-    conditions.round_trip_us = 2e3 * millis(setup.window);
-    conditions.queue_bytes = topology.queue_bytes.unwrap_or(standard);
-    conditions.loss = options.loss;
-    conditions.set("seed", options.seed);
-    conditions.set("chunk_bytes", setup.wire.packet_bytes);
-    conditions.set("sync_ms", options.sync_ms);
-    conditions.set("disk_ratio", options.disk_ratio);
-    conditions.set("stale_ms", options.stale_ms);
-    conditions.set("clock_skew_ms", options.clock_skew_ms);
-    if let Some(racks) = options.racks {
-        conditions.set("rack_hosts", racks.hosts_per_rack);
-        conditions.set("oversubscription", racks.oversubscription);
-    }
 }

@@ -56,6 +56,8 @@ pub struct Written {
     pub fresh: bool,
     /// The disk now holds the whole flow.
     pub whole: bool,
+    /// The host heard of the sync, which it does not if the piece merely survived a crash.
+    pub acknowledged: bool,
 }
 
 #[derive(Debug)]
@@ -197,7 +199,7 @@ impl Disk {
             .pieces
             .pop_front_if(|piece| piece.due <= now && !self.full)?;
         self.sync_journal(pending.after);
-        let written = (!pending.discarded).then(|| self.image.write(pending.append));
+        let written = (!pending.discarded).then(|| self.image.write(pending.append, true));
         Some(Done::Piece(pending.append.piece, written))
     }
 
@@ -219,7 +221,7 @@ impl Disk {
         let pieces = self.pieces.drain(..).take(pieces);
         let written = pieces
             .filter(|pending| !pending.discarded)
-            .map(|pending| self.image.write(pending.append))
+            .map(|pending| self.image.write(pending.append, false))
             .collect();
         for (_, entry) in self.journal.drain(..).rev() {
             if let Entry::Discard(gone) = entry {
@@ -273,7 +275,7 @@ impl Image {
         found
     }
 
-    fn write(&mut self, append: Append) -> Written {
+    fn write(&mut self, append: Append, acknowledged: bool) -> Written {
         let Piece {
             key,
             meta,
@@ -299,6 +301,7 @@ impl Image {
         let fresh = replica.held.insert(offset, offset + u64::from(length));
         Written {
             append,
+            acknowledged,
             fresh: fresh && (first || length > 0),
             whole: replica.held.prefix() == meta.length,
         }

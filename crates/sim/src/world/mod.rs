@@ -20,7 +20,7 @@ use tagflow_protocol::{control, transport};
 
 use calendar::Calendar;
 use disk::Disk;
-pub use disk::{DiskSpeed, Written};
+pub use disk::{DiskSpeed, Image, Written};
 pub use network::Wire;
 use network::{Packet, Port};
 pub use node::{Input, Node, Opened, Origin};
@@ -44,9 +44,25 @@ pub struct Setup {
     pub control: control::Config,
     /// Each host withholds news of progress for its own time, up to this.
     pub most_stale: Nanos,
+    pub bug: Option<Bug>,
+}
+
+/// A mistake that a test plants in every host, to show that a checker notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    ReadsWrongOffset,
+    AcknowledgesBeforeSync,
+    ForgetsStoredFlows,
+    SleepsAfterRestart,
+    NeverSyncsRecords,
+    NeverDeletes,
 }
 
 impl Setup {
+    fn has_bug(&self, bug: Bug) -> bool {
+        cfg!(test) && self.bug == Some(bug)
+    }
+
     fn rack_size(&self) -> u16 {
         self.wire
             .topology
@@ -85,7 +101,7 @@ impl std::ops::Deref for Layout {
 pub struct SourceRequest {
     token: u64,
     boot: u32,
-    pub ticket: Ticket,
+
     pub source: Source,
     pub parts: u32,
     pub late: bool,
@@ -255,6 +271,21 @@ impl<S: Scenario> Shard<S> {
             }
         }
     }
+}
+
+/// The worst shares of any link for control bytes and for overhead, in a run that ended at `end`.
+pub fn worst_shares<'a>(
+    nodes: impl IntoIterator<Item = &'a Node>,
+    end: Nanos,
+    link_bytes_per_s: u64,
+) -> (f64, f64) {
+    let meters = nodes
+        .into_iter()
+        .flat_map(|node| [&node.port.sent, &node.port.received]);
+    let shares = meters.map(|meter| meter.shares(end, link_bytes_per_s));
+    shares.fold((0.0, 0.0), |worst, share| {
+        (share.0.max(worst.0), share.1.max(worst.1))
+    })
 }
 
 pub fn nanos(ms: f64) -> Nanos {

@@ -11,7 +11,7 @@ use tagflow_protocol::transport::{self, DataHeader};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos};
 
 use super::meter::{Meter, Spent};
-use super::{Action, Input, Origin, World};
+use super::{Action, Bug, Input, Origin, World};
 
 /// How long a host takes to hand a packet to itself.
 const LOOPBACK: Nanos = MICROSECOND;
@@ -175,7 +175,7 @@ impl World {
         };
         while length > 0 {
             let cut = length.min(most);
-            origin.offset = header.offset;
+            origin.offset = header.offset + u64::from(self.setup.has_bug(Bug::ReadsWrongOffset));
             self.send(
                 from,
                 to,

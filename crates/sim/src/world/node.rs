@@ -8,7 +8,7 @@ use tagflow_protocol::{Config, FlowId, FlowKey, Host, HostId, Nanos, Ticket};
 
 use super::disk::{Append, Disk, Done};
 use super::network::{Body, Packet, Port};
-use super::{Action, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
+use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
 
 /// Room on a disk that is not full.
 const FREE_BYTES: u64 = 1 << 60;
@@ -146,8 +146,14 @@ impl World {
             transport,
             control: setup.control.clone(),
         };
-        let flows = node.disk.image.recover();
+        if setup.has_bug(Bug::NeverSyncsRecords) {
+            node.disk.image.records.clear();
+        }
+        let mut flows = node.disk.image.recover();
         self.notices.push_back((id, Notice::Booted(flows.clone())));
+        if setup.has_bug(Bug::ForgetsStoredFlows) {
+            flows.clear();
+        }
         let boot = Boot {
             now: 0,
             unix_nanos: node.unix_nanos(now),
@@ -228,6 +234,9 @@ impl World {
                             origin: Some(origin),
                         };
                         node.disk.append(self.now, self.now - spread, append);
+                        if self.setup.has_bug(Bug::AcknowledgesBeforeSync) {
+                            host.handle_saved(now, piece);
+                        }
                     }
                 }
             },
@@ -270,7 +279,9 @@ impl World {
                 Done::Piece(piece, written) => {
                     self.notices
                         .extend(written.map(|written| (id, Notice::Written(written))));
-                    process.host.handle_saved(now, piece);
+                    if !self.setup.has_bug(Bug::AcknowledgesBeforeSync) {
+                        process.host.handle_saved(now, piece);
+                    }
                 }
             }
         }
@@ -306,7 +317,13 @@ impl World {
                 None => match process.host.poll_output() {
                     Some(output) => self.carry_out(id, output),
                     None => {
-                        let deadline = process.host.next_deadline().unwrap_or(NEVER);
+                        let asleep =
+                            self.setup.has_bug(Bug::SleepsAfterRestart) && process.booted > 0;
+                        let deadline = process
+                            .host
+                            .next_deadline()
+                            .filter(|_| !asleep)
+                            .unwrap_or(NEVER);
                         process.deadline = deadline.saturating_add(process.booted);
                         return self.arm(id);
                     }
@@ -342,6 +359,7 @@ impl World {
                 node.disk.discard(now, key.ticket, Some(key.flow));
                 Notice::Discarded(key.ticket, Some(key.flow))
             }
+            Output::Discard(_) if self.setup.has_bug(Bug::NeverDeletes) => return,
             Output::Discard(ticket) => {
                 node.disk.discard(now, ticket, None);
                 Notice::Discarded(ticket, None)
@@ -357,7 +375,6 @@ impl World {
                 let request = SourceRequest {
                     token,
                     boot: node.boots,
-                    ticket,
                     source,
                     parts,
                     late,

@@ -1,0 +1,375 @@
+//! Makes the jobs' calls, repeats them at other hosts, and records the answers.
+
+use tagflow_measure::history::{Cause, Coflow, Content, Event, Outcome};
+use tagflow_protocol::request::{
+    Caller, Code, Error, Request, RequestId, Response, Status, Verdict,
+};
+use tagflow_protocol::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
+
+use super::job::{Ask, Pauses, Phase, spread};
+use super::recorder::flow;
+use super::{Alarm, Chaos};
+use crate::world::{Input, World};
+
+const LONGEST_RETRY_PAUSE: Nanos = 200 * MILLISECOND;
+
+pub struct Pending {
+    job: usize,
+    ask: Ask,
+    pub host: HostId,
+    made: Nanos,
+    /// The job had been told of its admission when it made the call.
+    after_admission: bool,
+}
+
+impl Chaos<'_> {
+    pub(super) fn start_job(&mut self, world: &mut World, number: usize) {
+        let host = self.any_host();
+        self.jobs[number].id = match self.jobs[number].rival {
+            Some(first) if first < number => self.jobs[first].id,
+            _ => world.coflow_id(host),
+        };
+        self.jobs[number].renewed = world.now;
+        for entry in 0..self.jobs[number].files.len() {
+            self.record_file(world.now, number, entry);
+        }
+        self.recorder.record(
+            world.now,
+            Event::Submitted {
+                coflow: number as Coflow,
+            },
+        );
+        self.later(world, self.limits.lease / 8, Alarm::Renew(number));
+        if self.rng.u32(..10) == 0 {
+            let pause = spread(&mut self.rng, 4 * self.short);
+            self.later(world, pause, Alarm::Quit(number));
+        }
+        self.advance(world, number);
+    }
+
+    /// Starts the job's next phase that has any calls.
+    fn advance(&mut self, world: &mut World, number: usize) {
+        let pauses = Pauses {
+            short: self.short,
+            until_healed: self.healed.saturating_sub(world.now),
+            retention: self.limits.retention,
+        };
+        while self.jobs[number].unanswered == 0 && self.jobs[number].phase != Phase::Gone {
+            for (pause, ask) in self.jobs[number].next_phase(&mut self.rng, pauses) {
+                let phase = self.jobs[number].phase;
+                self.later(world, pause, Alarm::Ask(number, phase, ask));
+            }
+        }
+        let job = &self.jobs[number];
+        match &job.refusal {
+            Some(reason) if !job.admitted && job.phase == Phase::Gone => {
+                let (coflow, reason) = (number as Coflow, reason.clone());
+                self.recorder
+                    .record(world.now, Event::Refused { coflow, reason });
+            }
+            _ if job.phase >= Phase::Releasing => self.leave(world.now, number),
+            _ => {}
+        }
+    }
+
+    fn leave(&mut self, now: Nanos, number: usize) {
+        if !std::mem::replace(&mut self.jobs[number].left, true) {
+            self.recorder.record(
+                now,
+                Event::Leaving {
+                    coflow: number as Coflow,
+                },
+            );
+        }
+    }
+
+    /// The client drops all that it was doing. It may release the coflow, or just vanish.
+    pub(super) fn quit(&mut self, world: &mut World, number: usize) {
+        if self.jobs[number].phase >= Phase::Releasing {
+            return;
+        }
+        self.leave(world.now, number);
+        for (id, call) in self.calls.extract_if(.., |_, call| call.job == number) {
+            world.input(call.host, Input::Abandon(id));
+        }
+        let job = &mut self.jobs[number];
+        job.unanswered = 0;
+        job.phase = if job.admitted && self.rng.bool() {
+            Phase::Rereading
+        } else {
+            Phase::Gone
+        };
+        self.advance(world, number);
+    }
+
+    pub(super) fn renew(&mut self, world: &mut World, number: usize) {
+        let job = &self.jobs[number];
+        if job.phase >= Phase::Releasing {
+            return;
+        }
+        let (admitted, interval) = (job.admitted, self.limits.lease / 8);
+        if world.now + interval >= job.renewed + self.limits.lease {
+            self.leave(world.now, number);
+        }
+        if admitted {
+            self.ask(world, number, Ask::Renew);
+        }
+        self.later(world, interval, Alarm::Renew(number));
+    }
+
+    pub(super) fn ask(&mut self, world: &mut World, number: usize, ask: Ask) {
+        let host = match ask {
+            Ask::Read(flow) => self.jobs[number].receiver_of(flow),
+            _ => self.any_host(),
+        };
+        let job = &self.jobs[number];
+        let (made, after_admission) = (world.now, job.admitted);
+        let call = Pending {
+            job: number,
+            ask,
+            host,
+            made,
+            after_admission,
+        };
+        if world.node(host).process.is_none() {
+            return self.retry(world, &call);
+        }
+        if ask == Ask::Cancel {
+            self.recorder.record(
+                made,
+                Event::Cancelling {
+                    coflow: number as Coflow,
+                },
+            );
+        }
+        self.calls_made += 1;
+        let id = self.calls_made;
+        let request = Request {
+            coflow: job.id,
+            caller: Caller::default(),
+            call: job.call(number, ask),
+        };
+        self.trace(
+            world,
+            host,
+            format_args!("call {id} of job {number}: {ask:?}"),
+        );
+        self.calls.insert(id, call);
+        world.input(host, Input::Request(id, Box::new(request)));
+        // Once all is healed a host must answer, so that a lost call cannot hide behind a retry.
+        if made <= self.healed {
+            let patience = 4 * spread(&mut self.rng, self.limits.host_timeout).max(MILLISECOND);
+            self.later(world, patience, Alarm::GiveUp(id));
+        }
+    }
+
+    /// Ends a call that will get no answer.
+    pub(super) fn give_up(&mut self, world: &mut World, id: RequestId) {
+        if let Some(call) = self.calls.remove(&id) {
+            world.input(call.host, Input::Abandon(id));
+            self.retry(world, &call);
+        }
+    }
+
+    fn retry(&mut self, world: &mut World, call: &Pending) {
+        if call.ask != Ask::Renew {
+            let pause = self.rng.u64(..LONGEST_RETRY_PAUSE);
+            self.later(
+                world,
+                pause,
+                Alarm::Ask(call.job, self.jobs[call.job].phase, call.ask),
+            );
+        }
+    }
+
+    pub(super) fn reply(&mut self, world: &mut World, id: RequestId, response: Response) {
+        let Some(call) = self.calls.remove(&id) else {
+            return;
+        };
+        let answered = match (response, call.ask) {
+            (Response::Status(status), _) => self.status(world.now, &call, status),
+            (Response::Located { key, length }, Ask::Read(id)) => {
+                self.read(world, &call, id, key, length)
+            }
+            (Response::Error(error), _) => self.error(world.now, &call, error),
+            (other, _) => self.wrong(world.now, &call, format!("{other:?}")),
+        };
+        if !answered {
+            self.retry(world, &call);
+        } else if call.ask != Ask::Renew {
+            self.jobs[call.job].unanswered -= 1;
+            self.advance(world, call.job);
+        }
+    }
+
+    fn status(&mut self, now: Nanos, call: &Pending, status: Status) -> bool {
+        let (coflow, host) = (call.job as Coflow, call.host);
+
+        if self.jobs[call.job]
+            .rival
+            .is_some_and(|rival| self.jobs[rival].admitted)
+        {
+            return self.wrong(now, call, "a status, though a rival has the ID".into());
+        }
+        let job = &mut self.jobs[call.job];
+        self.recorder.admitted(now, coflow, host, status.ticket);
+        job.admitted = true;
+        job.renewed = job.renewed.max(call.made);
+        let part = match call.ask {
+            Ask::Submit if job.whole => job.batches.first_mut(),
+            Ask::Add(part) => job.batches.get_mut(part),
+            _ => None,
+        };
+        if let Some(part) = part.filter(|part| !part.added) {
+            part.added = true;
+            self.recorder.record(
+                now,
+                Event::Added {
+                    coflow,
+                    batch: part.number,
+                },
+            );
+        }
+        let Some(verdict) = status.verdict else {
+            let due = matches!(call.ask, Ask::Wait | Ask::Cancel | Ask::Release);
+            let known = job
+                .verdict
+                .as_ref()
+                .is_some_and(|verdict| verdict.0 < call.made);
+            return !(due || known) || self.wrong(now, call, "no verdict".into());
+        };
+        let outcome = match &verdict {
+            Verdict::Complete => Outcome::Complete,
+            Verdict::Failed(error) => Outcome::Failed(cause(error)),
+        };
+        job.verdict.get_or_insert((now, verdict));
+        self.recorder.record(
+            now,
+            Event::Verdict {
+                coflow,
+                host,
+                outcome,
+            },
+        );
+        true
+    }
+
+    /// Reads a located flow as the daemon does, which reports damage and asks again.
+    fn read(
+        &mut self,
+        world: &mut World,
+        call: &Pending,
+        id: FlowId,
+        key: FlowKey,
+        length: u64,
+    ) -> bool {
+        let replica = world.node(call.host).disk.image.replica(key);
+        if replica.is_some_and(|replica| replica.damaged) {
+            world.input(call.host, Input::Damage(key));
+            return false;
+        }
+        let whole = replica.filter(|replica| replica.held.prefix() == length && key.flow == id);
+        let version = whole.and_then(|replica| replica.version);
+        let result = Ok(content(length, version));
+        self.recorder.record(
+            world.now,
+            Event::Read {
+                flow: flow(call.job, id),
+                result,
+            },
+        );
+        true
+    }
+
+    fn error(&mut self, now: Nanos, call: &Pending, error: Error) -> bool {
+        let (coflow, host) = (call.job as Coflow, call.host);
+        let job = &mut self.jobs[call.job];
+
+        let event = match (error.code, call.ask) {
+            (Code::Unavailable, _) => return false,
+            (Code::Conflict, _) if job.rival.is_none() || job.admitted => {
+                return self.wrong(now, call, error.message);
+            }
+            (
+                Code::Overloaded
+                | Code::NoSpace
+                | Code::Expired
+                | Code::BadManifest
+                | Code::Conflict,
+                Ask::Submit,
+            ) if !call.after_admission => {
+                job.refusal = Some(error.message);
+                return true;
+            }
+            (Code::Overloaded, _) => return false,
+            (Code::NotFound, _) if call.after_admission => Event::Denied { coflow, host },
+            (_, Ask::Read(id)) => Event::Read {
+                flow: flow(call.job, id),
+                result: Err(cause(&error)),
+            },
+            (Code::Expired | Code::Released, _) if job.left => return true,
+            // The batch came too late, or the coflow has failed.
+            (Code::Sealed, Ask::Add(part)) if !job.batches[part].added => return true,
+            (code, Ask::Add(_) | Ask::Seal)
+                if !matches!(cause(&error), Cause::Other(_)) && code != Code::Expired =>
+            {
+                return true;
+            }
+            _ => return self.wrong(now, call, format!("{error:?}")),
+        };
+        self.recorder.record(now, event);
+        true
+    }
+
+    fn wrong(&mut self, now: Nanos, call: &Pending, answer: String) -> bool {
+        let what = format!("host {} answered {:?} with {answer}", call.host, call.ask);
+        self.recorder.record(
+            now,
+            Event::Wrong {
+                coflow: call.job as Coflow,
+                what,
+            },
+        );
+        true
+    }
+
+    /// Records the jobs that have not come to an end.
+    pub(super) fn record_stuck(&mut self, now: Nanos) {
+        for (number, job) in self.jobs.iter().enumerate() {
+            if job.phase != Phase::Gone {
+                let calls = self.calls.values().filter(|call| call.job == number);
+                let calls = calls.filter(|call| call.ask != Ask::Renew).take(3);
+                let calls: Vec<_> = calls.map(|call| (call.ask, call.host)).collect();
+                let what = format!("{:?}, with calls {calls:?}", job.phase);
+                self.recorder.record(
+                    now,
+                    Event::Stuck {
+                        coflow: number as Coflow,
+                        what,
+                    },
+                );
+            }
+        }
+    }
+}
+
+/// Stands for a flow's bytes, which are those of one version of its source or else garbage.
+pub fn content(length: u64, version: Option<u32>) -> Content {
+    let digest = |version| if length == 0 { 0 } else { u64::from(version) };
+    Content {
+        length,
+        digest: version.map_or(u64::MAX, digest),
+    }
+}
+
+fn cause(error: &Error) -> Cause {
+    match error.code {
+        Code::HostLost => Cause::HostLost(error.host),
+        Code::SourceMissing | Code::SourceChanged => Cause::Source,
+        Code::DataLost => Cause::DataLost,
+        Code::NoSpace => Cause::NoSpace,
+        Code::Cancelled | Code::Released => Cause::Withdrawn,
+        Code::LeaseExpired | Code::Expired => Cause::LeaseExpired,
+        _ => Cause::Other(error.message.clone()),
+    }
+}

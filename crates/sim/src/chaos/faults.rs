@@ -1,0 +1,161 @@
+//! Carries out a plan's faults, and looks for what they left behind.
+
+use tagflow_fabric::model::Cut;
+use tagflow_measure::history::{Coflow, Disk, Event, Fault};
+use tagflow_protocol::{HostId, MILLISECOND};
+
+use super::Chaos;
+use super::job::Phase;
+use crate::world::{Image, Input, Node, World};
+
+impl Chaos<'_> {
+    pub(super) fn inject(&mut self, world: &mut World, fault: Fault) {
+        self.recorder.record(world.now, Event::Fault(fault.clone()));
+        match fault {
+            Fault::Crash(host) => world.crash(host),
+            Fault::Restart(host, disk) => {
+                self.spoil_disk(host, &mut world.node_mut(host).disk.image, disk);
+                world.boot(host);
+            }
+            Fault::Snapshot(host) => {
+                _ = self
+                    .snapshots
+                    .insert(host, world.node(host).disk.image.clone())
+            }
+            Fault::Pause(host) => world.pause(host),
+            Fault::Resume(host) => world.resume(host),
+            Fault::FailSync(host) => world.node_mut(host).fail_next_sync = true,
+            Fault::FillDisk(host) | Fault::FreeDisk(host) => {
+                world.node_mut(host).disk.full = fault == Fault::FillDisk(host);
+                world.input(host, Input::Space);
+            }
+            Fault::Network {
+                loss,
+                duplicate,
+                reorder,
+            } => {
+                world.faults.loss = loss.max(self.standing_loss);
+                (world.faults.duplicate, world.faults.reorder) = (duplicate, reorder);
+            }
+            Fault::Partition { side, one_way } => {
+                let rest: Vec<_> = (0..self.hosts)
+                    .filter(|host| !side.contains(host))
+                    .collect();
+                let back = (!one_way).then(|| Cut {
+                    from: rest.clone(),
+                    to: side.clone(),
+                });
+                world.faults.cuts = back
+                    .into_iter()
+                    .chain([Cut {
+                        from: side,
+                        to: rest,
+                    }])
+                    .collect();
+            }
+            Fault::Reconnect => world.faults.cuts.clear(),
+            Fault::Clock { host, offset_ms } => {
+                world.node_mut(host).clock_offset = offset_ms * MILLISECOND as i64;
+            }
+            Fault::ChangeSource(host) => self.change_source(world, host),
+        }
+    }
+
+    fn spoil_disk(&mut self, host: HostId, image: &mut Image, disk: Disk) {
+        let snapshot = || self.snapshots.get(&host).cloned().unwrap_or_default();
+        match disk {
+            Disk::Intact => {}
+            Disk::Old => *image = snapshot(),
+            Disk::Empty => *image = Image::default(),
+            Disk::Corrupt => {
+                // The store reads a damaged journal as an older one, and a damaged segment as a
+                // shorter one. Other damage shows only when it is read.
+                if self.rng.bool() {
+                    image.records = snapshot().records;
+                }
+                for replica in image
+                    .flows
+                    .values_mut()
+                    .flat_map(|flows| flows.values_mut())
+                {
+                    match self.rng.u32(..4) {
+                        0 => replica.damaged = replica.held.prefix() > 0,
+                        1 => replica.held.truncate(self.rng.u64(..=replica.meta.length)),
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    /// Rewrites or removes a file that a live job has on `host`.
+    fn change_source(&mut self, world: &mut World, host: HostId) {
+        let live = self.jobs.iter().enumerate();
+        let live =
+            live.filter(|(_, job)| (Phase::Submitting..Phase::Releasing).contains(&job.phase));
+        let files = live.flat_map(|(number, job)| {
+            let here = job
+                .stage
+                .senders
+                .iter()
+                .enumerate()
+                .filter(|sender| sender.1.host == host);
+            here.map(move |(entry, _)| (number, entry))
+        });
+        let Some((number, entry)) = self.rng.choose_multiple(files, 1).pop() else {
+            return;
+        };
+        let file = &mut self.jobs[number].files[entry];
+        file.version += 1;
+        match self.rng.u32(..3) {
+            0 => file.removed = true,
+            1 => file.growth += self.rng.u64(..100_000),
+            _ => {}
+        }
+        self.recorder.record(
+            world.now,
+            Event::SourceSpoiled {
+                coflow: number as Coflow,
+            },
+        );
+        self.record_file(world.now, number, entry);
+        world
+            .node_mut(host)
+            .change_source(number as u32, self.jobs[number].first_flow(entry));
+    }
+}
+
+/// What a host still holds, in words. It should be nothing once every coflow has expired.
+pub fn leftovers(node: &Node) -> Vec<String> {
+    let Some(host) = node.running() else {
+        return vec!["no running process".into()];
+    };
+    let (stats, transport, image) = (host.stats(), host.transport(), &node.disk.image);
+    let held = [
+        ("coflows joined", stats.coflows_joined as usize),
+        ("registers", stats.coflows_kept as usize),
+        ("coflows stewarded", stats.coflows_stewarded as usize),
+        ("calls", stats.calls_in_progress as usize),
+        ("reserved bytes", stats.bytes_reserved as usize),
+        (
+            "queued coflows",
+            transport.uplink(1).len() + transport.downlink(1).len(),
+        ),
+        ("open sources", node.open_sources()),
+        ("coflows' bytes on disk", image.flows.len()),
+        (
+            "records",
+            image
+                .records
+                .keys()
+                .filter(|key| key.len() > HOST_KEY_BYTES)
+                .count(),
+        ),
+    ];
+    let held = held.into_iter().filter(|held| held.1 > 0);
+    held.map(|(what, count)| format!("{count} {what}"))
+        .collect()
+}
+
+/// A record with a longer key names a coflow. The others are about the host, and stay.
+const HOST_KEY_BYTES: usize = 8;

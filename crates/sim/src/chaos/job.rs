@@ -1,0 +1,247 @@
+//! One client: its habits, its files, and what it asks for next.
+
+use std::ops::Range;
+
+use fastrand::Rng;
+use tagflow_measure::workload::Stage;
+use tagflow_protocol::request::{Call, Estimate, Verdict};
+use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos};
+
+use crate::shuffle;
+
+/// A wide stage has only a sample of its flows read back. The disks show the rest.
+const MOST_READS: usize = 64;
+
+/// A call that is repeated, at any host, until it has a final answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ask {
+    Submit,
+    /// By position in [`Job::batches`].
+    Add(usize),
+    Seal,
+    Status,
+    /// A status call that renews the lease, and is not repeated.
+    Renew,
+    Wait,
+    Cancel,
+    Release,
+    Read(FlowId),
+}
+
+/// Each phase ends when all its calls are answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Unborn,
+    Submitting,
+    Adding,
+    Waiting,
+    Reading,
+    /// Reads again once the faults have done their worst.
+    Rereading,
+    Releasing,
+    /// Repeats old calls, before and after the record expires.
+    Haunting,
+    Gone,
+}
+
+pub struct Part {
+    pub number: u32,
+    pub entries: Range<usize>,
+    pub added: bool,
+}
+
+/// One sender entry's file.
+#[derive(Clone, Copy, Default)]
+pub struct File {
+    pub version: u32,
+    /// Bytes that rewriting has added to each of its flows.
+    pub growth: u64,
+    pub removed: bool,
+}
+
+pub struct Job<'a> {
+    pub stage: &'a Stage,
+    /// Another job that claims the same ID, with other files.
+    pub rival: Option<usize>,
+    pub id: CoflowId,
+    pub whole: bool,
+    pub batches: Vec<Part>,
+    pub files: Vec<File>,
+    pub phase: Phase,
+    pub unanswered: usize,
+    pub admitted: bool,
+    pub refusal: Option<String>,
+    pub verdict: Option<(Nanos, Verdict)>,
+    /// When the latest call that surely renewed the lease was made.
+    pub renewed: Nanos,
+    /// The client has done, or failed to do, something that lets the coflow be deleted.
+    pub left: bool,
+}
+
+/// The times that a client's pauses are drawn from.
+#[derive(Clone, Copy)]
+pub struct Pauses {
+    /// About as long as a stage takes.
+    pub short: Nanos,
+    pub until_healed: Nanos,
+    pub retention: Nanos,
+}
+
+impl<'a> Job<'a> {
+    pub fn new(stage: &'a Stage, whole: bool, rng: &mut Rng) -> Self {
+        let entries = stage.senders.len();
+        let size = if whole {
+            entries
+        } else {
+            rng.usize(entries.div_ceil(8)..=entries)
+        };
+        let part = |start: usize| Part {
+            number: if whole {
+                0
+            } else {
+                start as u32 * 1000 + rng.u32(..1000)
+            },
+            entries: start..entries.min(start + size),
+            added: false,
+        };
+        Self {
+            stage,
+            rival: None,
+            id: CoflowId([0; 16]),
+            whole,
+            batches: (0..entries).step_by(size).map(part).collect(),
+            files: vec![File::default(); entries],
+            phase: Phase::Unborn,
+            unanswered: 0,
+            admitted: false,
+            refusal: None,
+            verdict: None,
+            renewed: 0,
+            left: false,
+        }
+    }
+
+    pub fn first_flow(&self, entry: usize) -> FlowId {
+        let part = &self.batches[self
+            .batches
+            .partition_point(|part| part.entries.end <= entry)];
+        let index = (entry - part.entries.start) * self.stage.receivers.len();
+        FlowId {
+            batch: part.number,
+            index: index as u32,
+        }
+    }
+
+    pub fn lengths(&self, entry: usize) -> impl Iterator<Item = u64> {
+        let growth = self.files[entry].growth;
+        self.stage.sent_by(entry).map(move |length| length + growth)
+    }
+
+    pub fn receiver_of(&self, flow: FlowId) -> HostId {
+        self.stage.receivers[flow.index as usize % self.stage.receivers.len()].host
+    }
+
+    /// The call for `ask`, from the job that is `number` in its run.
+    pub fn call(&self, number: usize, ask: Ask) -> Call {
+        let batch =
+            |part: usize| shuffle::batch(number, self.stage, self.batches[part].entries.clone());
+        let total_bytes = self.stage.nominal_bytes();
+        let estimate = Estimate {
+            total_bytes,
+            bottleneck_bytes: total_bytes / 2,
+        };
+        match ask {
+            Ask::Submit => Call::Submit {
+                whole: self.whole.then(|| batch(0)),
+                estimate: (!self.whole && self.stage.declared).then_some(estimate),
+                lease_ms: None,
+            },
+            Ask::Add(part) => Call::Add {
+                number: self.batches[part].number,
+                batch: batch(part),
+            },
+            Ask::Seal => Call::Seal,
+            Ask::Status | Ask::Renew => Call::Status,
+            Ask::Wait => Call::Wait,
+            Ask::Cancel => Call::Cancel,
+            Ask::Release => Call::Release,
+            Ask::Read(flow) => Call::Locate { flow },
+        }
+    }
+
+    /// Enters the next phase, and returns its calls, each with the pause before it.
+    pub fn next_phase(&mut self, rng: &mut Rng, pauses: Pauses) -> Vec<(Nanos, Ask)> {
+        let complete = matches!(self.verdict, Some((_, Verdict::Complete)));
+        self.phase = match self.phase {
+            Phase::Unborn => Phase::Submitting,
+            Phase::Submitting if !self.admitted => Phase::Gone,
+            Phase::Submitting if !self.whole => Phase::Adding,
+            Phase::Submitting | Phase::Adding => Phase::Waiting,
+            Phase::Waiting if complete => Phase::Reading,
+            Phase::Reading if rng.bool() => Phase::Rereading,
+            Phase::Waiting | Phase::Reading | Phase::Rereading => Phase::Releasing,
+            Phase::Releasing => Phase::Haunting,
+            Phase::Haunting | Phase::Gone => Phase::Gone,
+        };
+        let soon = |rng: &mut Rng| spread(rng, pauses.short);
+        let mut asks = Vec::new();
+        let mut maybe = |rng: &mut Rng, one_in: u32, pause: Nanos, ask| {
+            asks.extend((rng.u32(..one_in) == 0).then(|| (spread(rng, pause), ask)));
+        };
+        match self.phase {
+            Phase::Submitting => {
+                maybe(rng, 4, pauses.short / 16, Ask::Submit);
+                asks.push((0, Ask::Submit));
+            }
+            Phase::Adding => {
+                maybe(rng, 4, pauses.short, Ask::Seal);
+                maybe(rng, 4, pauses.short, Ask::Add(0));
+                maybe(rng, 20, pauses.short, Ask::Cancel);
+                asks.extend((0..self.batches.len()).map(|part| (soon(rng), Ask::Add(part))));
+            }
+            Phase::Waiting => {
+                maybe(rng, 10, pauses.short, Ask::Cancel);
+                maybe(rng, 2, pauses.short, Ask::Wait);
+                asks.extend((!self.whole).then_some((0, Ask::Seal)));
+                asks.extend(self.reads(rng, 2).map(|read| (0, read)));
+                asks.push((0, Ask::Wait));
+            }
+            Phase::Reading => {
+                maybe(rng, 4, pauses.short, Ask::Cancel);
+                asks.extend(self.reads(rng, MOST_READS).map(|read| (0, read)));
+            }
+            Phase::Rereading => {
+                let pause = rng.u64(..=2 * pauses.until_healed).min(pauses.until_healed);
+                asks.extend(self.reads(rng, MOST_READS).map(|read| (pause, read)));
+            }
+            Phase::Releasing => asks.push((0, Ask::Release)),
+            Phase::Haunting => {
+                for ask in [Ask::Status, Ask::Submit, Ask::Release] {
+                    maybe(rng, 2, pauses.until_healed.max(pauses.short), ask);
+                }
+                asks.push((rng.u64(..2 * pauses.retention), Ask::Submit));
+            }
+            Phase::Unborn | Phase::Gone => {}
+        }
+        self.unanswered = asks.len();
+        asks
+    }
+
+    fn reads(&self, rng: &mut Rng, most: usize) -> impl Iterator<Item = Ask> + use<> {
+        let width = self.stage.receivers.len();
+        let flows = self
+            .batches
+            .iter()
+            .filter(|part| part.added)
+            .flat_map(|part| {
+                let batch = part.number;
+                (0..(part.entries.len() * width) as u32).map(move |index| FlowId { batch, index })
+            });
+        rng.choose_multiple(flows, most).into_iter().map(Ask::Read)
+    }
+}
+
+/// A time of up to `most`, as likely to be a thousandth of it as a tenth. Races need both.
+pub fn spread(rng: &mut Rng, most: Nanos) -> Nanos {
+    (most as f64 * 1e-4f64.powf(rng.f64())) as Nanos
+}

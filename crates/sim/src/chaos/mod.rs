@@ -1,0 +1,435 @@
+//! Runs a workload with unruly clients under seeded faults, heals, and checks the history.
+//!
+//! Clients call any host, across partitions too, and repeat a call elsewhere when it is slow. They
+//! submit whole or in batches, race each other for an ID, cancel, vanish, and read bytes back.
+
+mod calls;
+mod faults;
+mod job;
+mod recorder;
+mod soak;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use fastrand::Rng;
+use tagflow_measure::history::{self, Budget, Event, Fault, FaultKind, History, Plan, Violation};
+use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
+use tagflow_measure::workload::Workload;
+use tagflow_protocol::request::{Code, Error, RequestId, Verdict};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND, control};
+
+use crate::alarms::Alarms;
+use crate::world::{
+    Bug, Image, NEVER, Notice, Opened, Scenario, Shard, SourceRequest, World, millis, nanos,
+};
+use crate::{Options, shuffle};
+use calls::{Pending, content};
+use job::{Ask, Job, Phase};
+use recorder::Recorder;
+pub use soak::{Tally, small_case, soak};
+
+/// A run is stuck once it is healed and nothing has been saved for this many host timeouts.
+const STALL_TIMEOUTS: u64 = 30;
+
+/// A finished run.
+pub struct Run {
+    pub history: History,
+    pub violations: Vec<Violation>,
+    /// Everything that clients did and heard, if it was asked for.
+    pub trace: Vec<(f64, String)>,
+    stages: Vec<StageResult>,
+    shares: (f64, f64),
+    longest_wait: Nanos,
+}
+
+enum Alarm {
+    Start(usize),
+    Ask(usize, Phase, Ask),
+    GiveUp(RequestId),
+    Renew(usize),
+    Quit(usize),
+    Source(HostId, Box<SourceRequest>),
+    Fault(Fault),
+    Audit,
+    End,
+}
+
+struct Chaos<'a> {
+    rng: Rng,
+    hosts: HostId,
+    limits: control::Config,
+    standing_loss: f64,
+    /// About as long as a stage takes, and when the last fault is mended.
+    short: Nanos,
+    healed: Nanos,
+    jobs: Vec<Job<'a>>,
+    calls: BTreeMap<RequestId, Pending>,
+    calls_made: u64,
+    alarms: Alarms<Alarm>,
+    snapshots: BTreeMap<HostId, Image>,
+    recorder: Recorder,
+    trace: Option<Vec<(f64, String)>>,
+    latest_progress: Nanos,
+    ended: bool,
+}
+
+/// Runs `workload` under the faults and clients that `options.seed` gives.
+pub fn run(workload: &Workload, options: &Options, trace: bool) -> Run {
+    run_with(workload, options, trace, None)
+}
+
+fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug>) -> Run {
+    let mut rng = Rng::with_seed(options.seed);
+    let mut setup = options.setup(workload);
+    (setup.shards, setup.control, setup.bug) = (1, limits(&mut rng), bug);
+    let plan = Plan::draw(rng.u64(..), &budget(&mut rng, workload, &setup.control));
+    let link = workload.link_bytes_per_s();
+    let alone = workload.stages.iter().map(|stage| stage.alone_ms(link));
+    let mut chaos = Chaos {
+        rng,
+        hosts: workload.hosts as HostId,
+        limits: setup.control.clone(),
+        standing_loss: options.loss,
+        short: nanos(10.0 + 2.0 * alone.sum::<f64>() / workload.stages.len().max(1) as f64),
+        healed: plan.healed_ms() * MILLISECOND,
+        jobs: Vec::new(),
+        calls: BTreeMap::new(),
+        calls_made: 0,
+        alarms: Alarms::new(),
+        snapshots: BTreeMap::new(),
+        recorder: Recorder::default(),
+        trace: trace.then(Vec::new),
+        latest_progress: 0,
+        ended: false,
+    };
+    let mut world = options.world(setup, 0);
+    chaos.hire(&mut world, workload);
+    for step in plan.steps {
+        chaos.later(
+            &mut world,
+            step.at_ms * MILLISECOND,
+            Alarm::Fault(step.fault),
+        );
+    }
+    let first_audit = chaos.healed.max(nanos(workload.span_ms())) + SECOND;
+    chaos.latest_progress = first_audit;
+    chaos.later(&mut world, first_audit, Alarm::Audit);
+
+    let mut shard = Shard {
+        world,
+        scenario: chaos,
+    };
+    let mut window = 0;
+    while window != NEVER && !shard.scenario.ended {
+        window = shard.run_window(window);
+    }
+    shard.scenario.finish(&shard.world, workload)
+}
+
+/// Deadlines short enough that faults often outlast them.
+fn limits(rng: &mut Rng) -> control::Config {
+    let host_timeout = rng.u64(2..=4) * SECOND;
+    control::Config {
+        host_timeout,
+        call_timeout: host_timeout / 2,
+        lease: 4 * host_timeout,
+        retention: rng.u64(4..=10) * host_timeout,
+        ..control::Config::default()
+    }
+}
+
+fn budget(rng: &mut Rng, workload: &Workload, limits: &control::Config) -> Budget {
+    // Runs with few kinds of fault reach states that the other kinds would disturb.
+    let kinds = rng.usize(1..=FaultKind::ALL.len() + 4);
+    let duration_ms = workload.span_ms() as u64 + 200;
+    Budget {
+        hosts: workload.hosts as HostId,
+        duration_ms,
+        faults: rng.usize(3..=30) * (1 + duration_ms as usize / 10_000),
+        longest_ms: (limits.host_timeout / MILLISECOND) << rng.u32(..5) >> 2,
+        clock_offset_ms: 10i64.pow(rng.u32(2..=7)),
+        forgetful_hosts: usize::from(workload.hosts >= 3),
+        kinds: rng.choose_multiple(FaultKind::ALL, kinds),
+    }
+}
+
+impl<'a> Chaos<'a> {
+    /// Makes a job for each stage, in order, and then the rivals.
+    fn hire(&mut self, world: &mut World, workload: &'a Workload) {
+        for stage in &workload.stages {
+            self.jobs
+                .push(Job::new(stage, self.rng.u32(..3) > 0, &mut self.rng));
+        }
+        for (first, stage) in workload.stages.iter().enumerate() {
+            let arrival = nanos(stage.arrival_ms);
+            self.later(world, arrival, Alarm::Start(first));
+            if self.rng.u32(..8) == 0 {
+                let job = Job::new(stage, true, &mut self.rng);
+                self.jobs[first].rival = Some(self.jobs.len());
+                self.jobs.push(Job {
+                    rival: Some(first),
+                    ..job
+                });
+                let start = arrival + job::spread(&mut self.rng, self.short / 4);
+                self.later(world, start, Alarm::Start(self.jobs.len() - 1));
+            }
+        }
+    }
+
+    fn later(&mut self, world: &mut World, pause: Nanos, alarm: Alarm) {
+        self.alarms.set(world, 0, world.now + pause, alarm);
+    }
+
+    fn any_host(&mut self) -> HostId {
+        self.rng.u16(..self.hosts)
+    }
+
+    fn trace(&mut self, world: &World, host: HostId, what: fmt::Arguments) {
+        if let Some(trace) = &mut self.trace {
+            trace.push((millis(world.now), format!("host {host}: {what}")));
+        }
+    }
+
+    fn alarm(&mut self, world: &mut World, alarm: Alarm) {
+        match alarm {
+            Alarm::Start(job) => self.start_job(world, job),
+            Alarm::Ask(job, phase, ask) if self.jobs[job].phase == phase => {
+                self.ask(world, job, ask)
+            }
+            Alarm::Ask(..) => {}
+            Alarm::GiveUp(call) => self.give_up(world, call),
+            Alarm::Renew(job) => self.renew(world, job),
+            Alarm::Quit(job) => self.quit(world, job),
+            Alarm::Source(host, request) => self.open_source(world, host, request),
+            Alarm::Fault(fault) => self.inject(world, fault),
+            Alarm::Audit => self.audit(world),
+            Alarm::End => {
+                for node in &world.nodes {
+                    for what in faults::leftovers(node) {
+                        self.recorder.record(
+                            world.now,
+                            Event::Leftover {
+                                host: node.id,
+                                what,
+                            },
+                        );
+                    }
+                }
+                self.ended = true;
+            }
+        }
+    }
+
+    /// Ends the run some time after the last client, or when it is stuck.
+    fn audit(&mut self, world: &mut World) {
+        let limits = &self.limits;
+        if self.jobs.iter().all(|job| job.phase == Phase::Gone) {
+            let made = self
+                .jobs
+                .iter()
+                .map(|job| job.id.created_ms() * MILLISECOND)
+                .max();
+            let youngest = made
+                .unwrap_or(0)
+                .saturating_sub(world.node(0).unix_nanos(world.now));
+            let expiry = youngest + 4 * (limits.lease + limits.retention);
+            self.later(world, expiry, Alarm::End);
+        } else if world.now > self.latest_progress + STALL_TIMEOUTS * limits.host_timeout {
+            self.record_stuck(world.now);
+            self.ended = true;
+        } else {
+            self.later(world, SECOND, Alarm::Audit);
+        }
+    }
+
+    fn record_file(&mut self, now: Nanos, number: usize, entry: usize) {
+        let job = &self.jobs[number];
+        let mut id = job.first_flow(entry);
+        for length in job.lengths(entry) {
+            let event = Event::Written {
+                flow: recorder::flow(number, id),
+                from: job.stage.senders[entry].host,
+                to: job.receiver_of(id),
+                content: content(length, Some(job.files[entry].version)),
+            };
+            self.recorder.record(now, event);
+            id.index += 1;
+        }
+    }
+
+    fn open_source(&mut self, world: &mut World, host: HostId, request: Box<SourceRequest>) {
+        let (number, entry) = shuffle::entry_of(&request.source);
+        let job = &self.jobs[number];
+        let ready = nanos(job.stage.arrival_ms + job.stage.senders[entry].ready_ms);
+        if request.late && ready > world.now {
+            self.latest_progress = self.latest_progress.max(ready);
+            return self.later(world, ready - world.now, Alarm::Source(host, request));
+        }
+        let file = job.files[entry];
+        // A host would wait for a late file for ever, so those are only ever rewritten.
+        let result = if file.removed && !request.late {
+            let message = "the source is gone".into();
+            Err(Error {
+                code: Code::SourceMissing,
+                message,
+                host: Some(host),
+                retry_after_ms: None,
+            })
+        } else {
+            Ok(Opened {
+                coflow: number as u32,
+                first: job.first_flow(entry),
+                version: file.version,
+                lengths: job.lengths(entry).collect(),
+            })
+        };
+        world.open_source(host, &request, result);
+    }
+
+    fn finish(self, world: &World, workload: &Workload) -> Run {
+        let link = workload.link_bytes_per_s();
+        let result = |job: &Job| {
+            let (at, outcome, reason) = match job.verdict.clone() {
+                Some((at, Verdict::Complete)) => (millis(at), Outcome::Complete, None),
+                Some((at, Verdict::Failed(error))) => {
+                    (millis(at), Outcome::Failed, Some(error.message))
+                }
+                None if job.refusal.is_some() => (0.0, Outcome::Refused, job.refusal.clone()),
+                None => (
+                    0.0,
+                    Outcome::Failed,
+                    Some("the client left before the verdict".into()),
+                ),
+            };
+            let completion_ms = (at - job.stage.arrival_ms).max(0.0);
+            StageResult {
+                reason,
+                ..StageResult::new(job.stage, link, outcome, completion_ms)
+            }
+        };
+        let hosts = world.nodes.iter().filter_map(|node| node.running());
+        // A host may be blamed once it has been away for most of its timeout.
+        let history = self.recorder.finish(self.limits.host_timeout * 3 / 4);
+        Run {
+            violations: history::check(&history),
+            history,
+            trace: self.trace.unwrap_or_default(),
+            stages: self.jobs[..workload.stages.len()]
+                .iter()
+                .map(result)
+                .collect(),
+            shares: crate::world::worst_shares(&world.nodes, world.now, link),
+            longest_wait: hosts
+                .map(|host| host.transport().counters().longest_wait)
+                .max()
+                .unwrap_or(0),
+        }
+    }
+}
+
+impl Scenario for Chaos<'_> {
+    fn notice(&mut self, world: &mut World, host: HostId, notice: Notice) {
+        if !matches!(notice, Notice::Wake(_) | Notice::Written(_)) {
+            self.trace(world, host, format_args!("{notice:?}"));
+        }
+        match notice {
+            Notice::Wake(token) => {
+                let alarm = self.alarms.take(token);
+                self.alarm(world, alarm);
+            }
+            Notice::Reply(id, response) => self.reply(world, id, *response),
+            Notice::OpenSource(request) => {
+                let pause = job::spread(&mut self.rng, 20 * MILLISECOND);
+                self.later(world, pause, Alarm::Source(host, request));
+            }
+            Notice::Written(written) => {
+                self.latest_progress = self.latest_progress.max(world.now);
+                self.recorder.written(world.now, host, written);
+            }
+            Notice::Discarded(ticket, only) => {
+                self.recorder.discarded(world.now, host, ticket, only)
+            }
+            Notice::Booted(found) => self.recorder.booted(world.now, host, found),
+            Notice::Crashed => {
+                let broken = self.calls.iter().filter(|(_, call)| call.host == host);
+                for id in broken.map(|(&id, _)| id).collect::<Vec<_>>() {
+                    self.give_up(world, id);
+                }
+            }
+        }
+    }
+}
+
+impl Run {
+    pub fn report(
+        self,
+        workload: &Workload,
+        mut conditions: Conditions,
+        options: &Options,
+    ) -> Report {
+        options.echo(&mut conditions, &options.setup(workload));
+        conditions.chaos_seed = Some(options.seed);
+        Report {
+            verified: self.violations.is_empty(),
+            control_share_max: self.shares.0,
+            overhead_share_max: self.shares.1,
+            longest_wait_ms: millis(self.longest_wait),
+            violations: self
+                .violations
+                .iter()
+                .take(20)
+                .map(Violation::to_string)
+                .collect(),
+            stages: self.stages,
+            ..Report::new(options.policy, Kind::Simulated, conditions)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagflow_measure::history::Promise;
+
+    use super::*;
+
+    #[test]
+    fn faults_break_no_promise() {
+        let tally = soak(0..200, 2, |seed, violations| {
+            panic!("seed {seed}: {}", violations[0])
+        });
+        assert!(
+            tally.complete > tally.failed && tally.failed > 0 && tally.reads > 0,
+            "{tally:?}"
+        );
+    }
+
+    #[test]
+    fn one_seed_gives_one_history() {
+        let (workload, options) = small_case(7);
+        let history = || run(&workload, &options, false).history.entries;
+        assert_eq!(history(), history());
+    }
+
+    #[test]
+    fn each_checker_catches_its_planted_bug() {
+        let planted = [
+            (Bug::ReadsWrongOffset, Promise::P1),
+            (Bug::AcknowledgesBeforeSync, Promise::P2),
+            (Bug::ForgetsStoredFlows, Promise::P3),
+            (Bug::SleepsAfterRestart, Promise::P4),
+            (Bug::NeverSyncsRecords, Promise::P5),
+            (Bug::NeverDeletes, Promise::Baseline),
+        ];
+        for (bug, promise) in planted {
+            let catches = |seed| {
+                let (workload, options) = small_case(seed);
+                let run = run_with(&workload, &options, false, Some(bug));
+                run.violations
+                    .iter()
+                    .any(|violation| violation.promise == promise)
+            };
+            assert!((0..100).any(catches), "{promise:?} missed {bug:?}");
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Turns what clients and disks did into a [`History`].
+//!
+//! Disks know a coflow only by its ticket, and an admission that lost a race has stored bytes that
+//! count for nothing. So disk events are kept by ticket, and named once the winners are known.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagflow_measure::history::{Coflow, Event, Flow, History};
+use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::{FlowId, FlowKey, HostId, Nanos, Ticket};
+
+use crate::world::{Origin, Written, millis};
+
+enum Note {
+    Client(Event),
+    Stored {
+        key: FlowKey,
+        offset: u64,
+        length: u64,
+        origin: Option<Origin>,
+        acknowledged: bool,
+    },
+    Synced(FlowKey),
+    Discarded(FlowKey),
+    Booted(HostId, Vec<StoredFlow>),
+}
+
+#[derive(Default)]
+pub struct Recorder {
+    notes: Vec<(Nanos, Note)>,
+    winners: BTreeMap<Ticket, Coflow>,
+    /// The flows on each disk, with the note that a next piece in order may extend.
+    stored: BTreeMap<(HostId, Ticket), BTreeMap<FlowId, Option<usize>>>,
+    admitted: BTreeSet<(Coflow, Ticket)>,
+}
+
+pub fn flow(coflow: usize, FlowId { batch, index }: FlowId) -> Flow {
+    Flow {
+        coflow: coflow as Coflow,
+        batch,
+        index,
+    }
+}
+
+impl Recorder {
+    pub fn record(&mut self, now: Nanos, event: Event) {
+        self.notes.push((now, Note::Client(event)));
+    }
+
+    pub fn admitted(&mut self, now: Nanos, coflow: Coflow, host: HostId, ticket: Ticket) {
+        if self.admitted.insert((coflow, ticket)) {
+            self.winners.entry(ticket).or_insert(coflow);
+            let ticket = format!("{ticket:?}");
+            self.record(
+                now,
+                Event::Admitted {
+                    coflow,
+                    host,
+                    ticket,
+                },
+            );
+        }
+    }
+
+    pub fn written(&mut self, now: Nanos, host: HostId, written: Written) {
+        let (piece, origin) = (written.append.piece, written.append.origin);
+        let key = piece.key;
+        let flows = self.stored.entry((host, key.ticket)).or_default();
+        let latest = flows.entry(key.flow).or_default();
+        let source = |origin: Option<Origin>| origin.map(|o| (o.coflow, o.salt, o.flow));
+        match latest.map(|note| &mut self.notes[note].1) {
+            Some(Note::Stored {
+                offset,
+                length,
+                origin: earlier,
+                ..
+            }) if written.fresh
+                && *offset + *length == piece.offset
+                && source(*earlier) == source(origin)
+                && origin.is_some_and(|origin| origin.offset == piece.offset) =>
+            {
+                *length += u64::from(piece.length);
+            }
+            _ => {
+                *latest = Some(self.notes.len());
+                let (offset, length) = (piece.offset, piece.length.into());
+                let acknowledged = written.acknowledged;
+                self.notes.push((
+                    now,
+                    Note::Stored {
+                        key,
+                        offset,
+                        length,
+                        origin,
+                        acknowledged,
+                    },
+                ));
+            }
+        }
+        if written.whole {
+            self.notes.push((now, Note::Synced(key)));
+        }
+    }
+
+    pub fn discarded(&mut self, now: Nanos, host: HostId, ticket: Ticket, only: Option<FlowId>) {
+        let flows = self.stored.entry((host, ticket)).or_default();
+        for (flow, _) in flows.extract_if(.., |&flow, _| only.is_none_or(|only| only == flow)) {
+            self.notes
+                .push((now, Note::Discarded(FlowKey { ticket, flow })));
+        }
+    }
+
+    pub fn booted(&mut self, now: Nanos, host: HostId, found: Vec<StoredFlow>) {
+        self.stored.retain(|place, _| place.0 != host);
+        for FlowKey { ticket, flow } in found.iter().map(|stored| stored.key) {
+            self.stored
+                .entry((host, ticket))
+                .or_default()
+                .insert(flow, None);
+        }
+        self.notes.push((now, Note::Booted(host, found)));
+    }
+
+    pub fn finish(self, patience: Nanos) -> History {
+        let name = |key: FlowKey| Some(flow(*self.winners.get(&key.ticket)? as usize, key.flow));
+        let event = |note| match note {
+            Note::Client(event) => Some(event),
+            Note::Stored {
+                key,
+                offset,
+                length,
+                origin,
+                acknowledged,
+            } => {
+                let stored = name(key)?;
+                let source = origin.map_or(stored, |origin| {
+                    let same_ticket = origin.salt == key.ticket.salt;
+                    flow(
+                        if same_ticket {
+                            origin.coflow as usize
+                        } else {
+                            usize::MAX
+                        },
+                        origin.flow,
+                    )
+                });
+                let source_offset = origin.map_or(0, |origin| origin.offset);
+                Some(Event::Stored {
+                    flow: stored,
+                    offset,
+                    length,
+                    source,
+                    source_offset,
+                    acknowledged,
+                })
+            }
+            Note::Synced(key) => Some(Event::Synced { flow: name(key)? }),
+            Note::Discarded(key) => Some(Event::Discarded { flow: name(key)? }),
+            Note::Booted(host, found) => {
+                let held = found
+                    .iter()
+                    .filter_map(|stored| Some((name(stored.key)?, stored.durable)));
+                Some(Event::Booted {
+                    host,
+                    held: held.collect(),
+                })
+            }
+        };
+        let mut history = History {
+            inside: true,
+            patience_ms: millis(patience),
+            entries: Vec::new(),
+        };
+        for (at, note) in self.notes {
+            if let Some(event) = event(note) {
+                history.record(millis(at), event);
+            }
+        }
+        history
+    }
+}

@@ -1,0 +1,166 @@
+//! The conditions of a run, and the world that follows from them.
+
+use tagflow_fabric::model::{Racks, Topology, standard_queue_bytes};
+use tagflow_measure::report::{Conditions, STANDARD_DATAGRAM_BYTES};
+use tagflow_measure::workload::Workload;
+use tagflow_protocol::transport::{self, Policy};
+use tagflow_protocol::{HostId, MICROSECOND, Nanos, control};
+
+use crate::world::{DiskSpeed, Setup, Wire, World, millis, nanos};
+
+/// A window has too few events to share out unless each shard has this many data packets in it.
+const PACKETS_PER_SHARD: usize = 1;
+
+/// The size of the packets that carry flow bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Grain {
+    /// As fine as the workload's size allows.
+    #[default]
+    Auto,
+    Datagrams,
+    Chunks(u32),
+}
+
+/// The default is the standard conditions.
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub policy: Policy,
+    pub seed: u64,
+    /// The most threads to use. It changes no result.
+    pub threads: usize,
+    pub grain: Grain,
+    pub datagram_bytes: u32,
+    pub round_trip_us: u32,
+    pub stale_ms: f64,
+    /// The hosts' wall clocks are spread evenly over this span.
+    pub clock_skew_ms: f64,
+    /// The share of packets that is lost.
+    pub loss: f64,
+    /// The disk's rate over the link's.
+    pub disk_ratio: f64,
+    pub sync_ms: f64,
+    pub racks: Option<Racks>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            policy: Policy::default(),
+            seed: 1,
+            threads: 1,
+            grain: Grain::Auto,
+            datagram_bytes: STANDARD_DATAGRAM_BYTES,
+            round_trip_us: 100,
+            stale_ms: 0.0,
+            clock_skew_ms: 0.0,
+            loss: 0.0,
+            disk_ratio: 1.0,
+            sync_ms: 1.0,
+            racks: None,
+        }
+    }
+}
+
+impl Options {
+    /// Names the first value that makes no sense.
+    pub fn check(&self, workload: &Workload) -> Result<(), &'static str> {
+        self.topology(workload).check()
+    }
+
+    pub(crate) fn setup(&self, workload: &Workload) -> Setup {
+        let link = workload.link_bytes_per_s();
+        let mut transport = transport::Config::new(self.policy, link, self.datagram_bytes);
+        let chunk_bytes = match self.grain {
+            Grain::Auto => chunk_for(workload.nominal_bytes(), &transport),
+            Grain::Datagrams => None,
+            Grain::Chunks(bytes) => Some(bytes),
+        };
+        let wire = Wire::new(self.topology(workload), &mut transport, chunk_bytes);
+        let window = (u64::from(self.round_trip_us) * MICROSECOND / 2).max(1);
+        let threads = self.threads.min(useful_threads(workload, &wire, window));
+        Setup {
+            seed: self.seed,
+            hosts: (0..workload.hosts).map(|host| host as HostId).collect(),
+            shards: threads.clamp(1, workload.hosts) as u16,
+            window,
+            wire,
+            disk: DiskSpeed {
+                bytes_per_s: ((link as f64 * self.disk_ratio) as u64).max(1),
+                sync: nanos(self.sync_ms),
+            },
+            transport,
+            control: control::Config::default(),
+            bug: None,
+            most_stale: nanos(self.stale_ms),
+        }
+    }
+
+    /// One shard of the setup, with its hosts started.
+    pub(crate) fn world(&self, setup: Setup, shard: usize) -> World {
+        let mut world = World::new(setup, shard);
+        world.faults.loss = self.loss;
+        for index in 0..world.nodes.len() {
+            let node = &mut world.nodes[index];
+            node.clock_offset = (nanos(self.clock_skew_ms) as f64 * (node.rng.f64() - 0.5)) as i64;
+            let host = node.id;
+            world.boot(host);
+        }
+        world
+    }
+
+    pub(crate) fn echo(&self, conditions: &mut Conditions, setup: &Setup) {
+        let topology = setup.wire.topology;
+        let standard = standard_queue_bytes(topology.bits_per_second);
+        conditions.datagram_bytes = self.datagram_bytes;
+        conditions.round_trip_us = 2e3 * millis(setup.window);
+        conditions.queue_bytes = topology.queue_bytes.unwrap_or(standard);
+        conditions.loss = self.loss;
+        conditions.set("seed", self.seed);
+        conditions.set("chunk_bytes", setup.wire.packet_bytes);
+        conditions.set("sync_ms", self.sync_ms);
+        conditions.set("disk_ratio", self.disk_ratio);
+        conditions.set("stale_ms", self.stale_ms);
+        conditions.set("clock_skew_ms", self.clock_skew_ms);
+        if let Some(racks) = self.racks {
+            conditions.set("rack_hosts", racks.hosts_per_rack);
+            conditions.set("oversubscription", racks.oversubscription);
+        }
+    }
+
+    fn topology(&self, workload: &Workload) -> Topology {
+        Topology {
+            racks: self.racks,
+            ..Topology::flat(8.0 * workload.link_bytes_per_s() as f64)
+        }
+    }
+}
+
+/// The most threads that a run can keep busy.
+fn useful_threads(workload: &Workload, wire: &Wire, window: Nanos) -> usize {
+    let packets = workload.nominal_bytes() / u64::from(wire.packet_bytes) + workload.flows();
+    (packets / (busy_span(workload) / window).max(1)) as usize / PACKETS_PER_SHARD
+}
+
+/// Real datagrams if they are few. Otherwise chunks of up to 1 MiB, or 8 MiB for the largest runs.
+fn chunk_for(bytes: u64, transport: &transport::Config) -> Option<u32> {
+    const FEW: u64 = 4_000_000;
+    const TOO_MANY: u64 = 200_000_000;
+    if bytes / u64::from(transport.payload_bytes()) <= FEW {
+        None
+    } else if bytes >> 20 > TOO_MANY {
+        Some(8 << 20)
+    } else {
+        let chunk = (bytes / FEW).next_power_of_two().min(1 << 20) as u32;
+        Some(chunk.max(transport.quantum_bytes))
+    }
+}
+
+/// Roughly how long the cluster is busy.
+pub(crate) fn busy_span(workload: &Workload) -> Nanos {
+    let capacity = workload.link_bytes_per_s() as f64 * workload.hosts as f64;
+    nanos(
+        workload
+            .span_ms()
+            .max(1e3 * workload.nominal_bytes() as f64 / capacity),
+    )
+}
