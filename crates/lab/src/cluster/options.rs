@@ -61,8 +61,8 @@ pub struct Span {
 const MIN_SECRET_CHARS: usize = 16;
 
 /// One relay thread keeps time well up to about this rate and this many hosts.
-const GBPS_PER_THREAD: f64 = 2.5;
-const HOSTS_PER_THREAD: usize = 256;
+const GBPS_PER_THREAD: f64 = 1.6;
+const HOSTS_PER_THREAD: usize = 128;
 
 impl Options {
     /// `hosts` hosts at 100 Mbps behind a fabric, with the default policy.
