@@ -290,14 +290,15 @@ impl Chaos<'_> {
             (Code::Conflict, _) if job.rival.is_none() || job.admitted => {
                 return self.wrong(now, call, error.message);
             }
-            (
-                Code::Overloaded
-                | Code::NoSpace
-                | Code::Expired
-                | Code::BadManifest
-                | Code::Conflict,
-                Ask::Submit,
-            ) if !call.after_admission => {
+            (Code::Overloaded | Code::NoSpace | Code::Expired | Code::Conflict, Ask::Submit)
+                if !call.after_admission =>
+            {
+                job.refusal = Some(error.message);
+                return true;
+            }
+            (Code::SourceMissing | Code::SourceChanged, Ask::Submit)
+                if !call.after_admission && job.files.iter().any(|file| file.version > 0) =>
+            {
                 job.refusal = Some(error.message);
                 return true;
             }
