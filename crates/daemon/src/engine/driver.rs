@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver as Mailbox, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -17,11 +18,11 @@ use super::limits::Limits;
 use super::node::Node;
 use super::{Mail, QueueEntry, Shared, Snapshot, random};
 use crate::config::{Config, HostList, Link, PrivateKey};
-use crate::net::{Intake, Job, Lanes, Receiver, Route, Sockets};
+use crate::net::{Job, Lanes, Receiver, Route, Sockets};
 use crate::seal::{Inbound, Item, Peers, Ready, Settings};
 use crate::source::Roots;
 
-/// Up to this rate one lane sends, and the engine receives for itself.
+/// What one lane can send with room to spare, even in small datagrams.
 const GBPS_PER_LANE: f64 = 10.0;
 /// The most work of each kind in one turn, so that no kind starves the others.
 const MAIL_PER_TURN: usize = 256;
@@ -81,14 +82,7 @@ impl Driver {
 
         let settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
         let peers = Peers::new(settings, key, hosts, random() as u32);
-        let (lanes, receiver) = (
-            lanes_for(link),
-            Receiver::new(sockets.clone(), peers.unsealer()),
-        );
-        let intake = match lanes {
-            1 => Intake::inline(receiver),
-            _ => Intake::threaded(receiver, shared.mailer.waker.clone())?,
-        };
+        let (lanes, receiver) = (lanes_for(link), Receiver::new(sockets.clone()));
         let driver = Self {
             lanes: Lanes::start(lanes, &sockets, &roots, &shared.mailer)?,
             limits: Limits::new(&config),
@@ -107,13 +101,13 @@ impl Driver {
             tracing::warn!("{limit}");
         }
         tracing::info!(host = config.host, %address, policy = %link.policy, gbps = link.gbps, lanes, "started");
-        Ok(move || driver.run(node, intake))
+        Ok(move || driver.run(node, receiver))
     }
 
-    fn run(mut self, mut node: Node, mut intake: Intake) {
+    fn run(mut self, mut node: Node, mut receiver: Receiver) {
         // By default the kernel may end each sleep 50 us late.
         let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
-        while let End::DiskFailed(error) = self.serve(&mut node, &mut intake) {
+        while let End::DiskFailed(error) = self.serve(&mut node, &mut receiver) {
             tracing::error!(%error, "the disk failed; recovering it");
             self.disk_failures += 1;
             self.shared.reader.write().unwrap().take();
@@ -150,7 +144,7 @@ impl Driver {
         }
     }
 
-    fn serve(&mut self, node: &mut Node, intake: &mut Intake) -> End {
+    fn serve(&mut self, node: &mut Node, receiver: &mut Receiver) -> End {
         let mut readable = true;
         loop {
             let mut now = clock::now();
@@ -174,7 +168,8 @@ impl Driver {
                     break;
                 }
                 now = clock::now();
-                readable = intake.take(|batch| self.handle_batch(now, node, batch));
+                readable = receiver.receive(self.peers.unsealer());
+                self.handle_batch(now, node, &mut receiver.batch);
                 if readable {
                     self.flush(now, node);
                 }
@@ -189,15 +184,13 @@ impl Driver {
             let deadlines = [node.host.next_deadline(), self.peers.next_deadline()];
             let deadline = deadlines.into_iter().flatten().min();
             let timeout = deadline.map(|due| due.saturating_sub(clock::now()));
-            readable = readable
-                || mail == MAIL_PER_TURN
-                || timeout == Some(0)
+            let busy = readable || mail == MAIL_PER_TURN || timeout == Some(0);
+            readable = busy
                 || self
                     .shared
                     .mailer
                     .waker
-                    .sleep(intake.watched(), timeout)
-                    .readable;
+                    .sleep(self.sockets.as_fd(), timeout);
         }
     }
 
@@ -308,7 +301,9 @@ impl Driver {
         }
         self.send_sealed(node);
         self.lanes.flush();
-        node.sources.flush();
+        if node.sources.flush() {
+            self.lanes.close_file();
+        }
     }
 
     fn send_sealed(&mut self, node: &Node) {

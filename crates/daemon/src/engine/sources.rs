@@ -19,6 +19,7 @@ pub struct Sources {
     states: FxHashMap<u64, State>,
     /// The late sources that have not appeared.
     awaited: FxHashMap<Ticket, FxHashSet<u64>>,
+    closed_any: bool,
 }
 
 impl Sources {
@@ -27,6 +28,7 @@ impl Sources {
             opener,
             states: FxHashMap::default(),
             awaited: FxHashMap::default(),
+            closed_any: false,
         }
     }
 
@@ -38,7 +40,6 @@ impl Sources {
     }
 
     pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
-        self.close(wanted.token);
         self.states.insert(wanted.token, State::Opening(ticket));
         if wanted.late {
             self.awaited.entry(ticket).or_default().insert(wanted.token);
@@ -47,6 +48,7 @@ impl Sources {
     }
 
     pub fn close(&mut self, token: u64) {
+        self.closed_any = true;
         if let Some(State::Opening(_)) = self.remove(token) {
             self.opener.forget(token);
         }
@@ -88,7 +90,9 @@ impl Sources {
         }
     }
 
-    pub fn flush(&mut self) {
+    /// Starts on the calls above. Returns whether any of them closed a source.
+    pub fn flush(&mut self) -> bool {
         self.opener.flush();
+        std::mem::take(&mut self.closed_any)
     }
 }

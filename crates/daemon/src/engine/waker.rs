@@ -17,13 +17,6 @@ pub struct Waker {
     event: OwnedFd,
 }
 
-/// Why a sleep ended.
-pub struct Awake {
-    pub woken: bool,
-    /// The socket has a datagram, or was not looked at.
-    pub readable: bool,
-}
-
 impl Waker {
     pub fn new() -> io::Result<Self> {
         Ok(Self {
@@ -39,13 +32,13 @@ impl Waker {
         }
     }
 
-    /// `ppoll` keeps time to tens of microseconds, where `epoll` and tokio round up to a millisecond.
-    pub fn sleep(&self, socket: Option<BorrowedFd>, timeout: Option<Nanos>) -> Awake {
+    /// Returns whether the socket may have a datagram. `ppoll` keeps time to tens of microseconds,
+    /// where `epoll_wait` and tokio round up to a millisecond.
+    pub fn sleep(&self, socket: BorrowedFd, timeout: Option<Nanos>) -> bool {
         let mut readable = true;
         let asleep = self.state.compare_exchange(RUNNING, ASLEEP, SeqCst, SeqCst);
         if asleep.is_ok() {
-            let event = self.event.as_fd();
-            let watched = [event, socket.unwrap_or(event)];
+            let watched = [self.event.as_fd(), socket];
             let mut fds = watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
             let timeout = timeout.map(|nanos| Timespec {
                 tv_sec: (nanos / SECOND) as _,
@@ -54,11 +47,11 @@ impl Waker {
             // An interrupted sleep is only a short one.
             let _ = poll(&mut fds, timeout.as_ref());
             if !fds[0].revents().is_empty() {
-                let _ = rustix::io::read(event, &mut [0; 8]);
+                let _ = rustix::io::read(&self.event, &mut [0; 8]);
             }
-            readable = socket.is_none() || !fds[1].revents().is_empty();
+            readable = !fds[1].revents().is_empty();
         }
-        let woken = self.state.swap(RUNNING, SeqCst) == WOKEN;
-        Awake { woken, readable }
+        self.state.swap(RUNNING, SeqCst);
+        readable
     }
 }

@@ -1,54 +1,34 @@
-//! The threads that read bursts from their sources, seal them and send them. A slow source holds
-//! up a lane, never the engine.
+//! Chooses the thread that sends each burst. Waking a thread costs more than sending a small burst,
+//! so the engine sends those itself when their bytes are in memory. The rest go to lanes, where a
+//! slow source holds up no credit or verdict.
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
-use std::sync::{Arc, Condvar, Mutex, OnceLock};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::{Arc, Condvar, Mutex};
 use std::thread;
 
-use tagflow_protocol::io::Burst;
-use tagflow_protocol::request::Error;
-use tagflow_protocol::transport::DataHeader;
-use tagflow_protocol::{MICROSECOND, Nanos};
-
 use super::Sockets;
-use super::socket::SEND_BYTES;
-use crate::engine::{Mail, Mailer, clock};
-use crate::seal::{DATA_OVERHEAD, Session};
-use crate::source::{Cursor, Opened, Roots};
+use super::shipper::{Job, Sent, Shipper};
+use crate::engine::Mailer;
+use crate::source::{Roots, Wait};
 
 /// Bursts that may wait for a lane. Any more are dropped, and granted again later.
 const MAX_JOBS: usize = 4_096;
-/// The most that is read at once.
-const READ_BYTES: usize = 4 * SEND_BYTES;
-/// How long a lane spins for its turn before it sleeps. Waking takes longer than a whole send.
-const SPIN: Nanos = 30 * MICROSECOND;
-
-/// Set when a job has been sent. The receiver takes a gap in a flow for loss, so lanes read and
-/// seal a flow's bursts side by side, and then send them in turn.
-type Sent = Arc<OnceLock<()>>;
-
-pub struct Job {
-    pub burst: Burst,
-    pub source: Arc<Opened>,
-    pub route: Route,
-    /// The boot that the burst's token and handle belong to.
-    pub boot: u64,
-}
-
-pub enum Route {
-    /// Back to this host's own engine.
-    Local,
-    Peer(SocketAddr, Arc<Session>),
-}
+/// The most that the engine sends itself between two flushes.
+const INLINE_BYTES: u32 = 64 << 10;
+/// Waiting bursts for each lane that is awake. One busy lane is cheaper than two that doze.
+const JOBS_PER_LANE: usize = 4;
 
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
     /// The latest job that a lane has taken of each flow, by the flow's handle.
     latest: Vec<(u64, Sent)>,
-    asleep: usize,
+    /// Lanes that are working or have been told to, and how many have yet to hear it.
+    awake: usize,
+    called: usize,
     closed: bool,
 }
 
@@ -56,11 +36,16 @@ struct Queue {
 struct Shared {
     queue: Mutex<Queue>,
     work: Condvar,
+    /// Jobs that are queued or being sent.
+    unfinished: AtomicUsize,
 }
 
 pub struct Lanes {
     shared: Arc<Shared>,
+    count: usize,
     staged: Vec<Job>,
+    inline: Shipper,
+    inline_bytes_left: u32,
 }
 
 impl Lanes {
@@ -72,39 +57,58 @@ impl Lanes {
     ) -> io::Result<Self> {
         let lanes = Self {
             shared: Arc::default(),
+            count,
             staged: Vec::new(),
+            inline: Shipper::new(sockets, roots, mailer, Wait::Never),
+            inline_bytes_left: INLINE_BYTES,
         };
+        lanes.shared.queue.lock().unwrap().awake = count;
         for _ in 0..count {
             let shared = lanes.shared.clone();
-            let lane = Lane {
-                sockets: sockets.clone(),
-                mailer: mailer.clone(),
-                cursor: Cursor::new(roots.clone()),
-                plain: vec![0; READ_BYTES].into(),
-                sealed: vec![0; 2 * READ_BYTES].into(),
-                previous: None,
-            };
+            let shipper = Shipper::new(sockets, roots, mailer, Wait::AsNeeded);
             let builder = thread::Builder::new().name("lane".into());
-            builder.spawn(move || lane.run(&shared))?;
+            builder.spawn(move || shared.serve(shipper))?;
         }
         Ok(lanes)
     }
 
     pub fn push(&mut self, job: Job) {
+        // A burst must not overtake one that a lane has.
+        if self.backlog() == 0 && job.burst.length <= self.inline_bytes_left {
+            self.inline_bytes_left -= job.burst.length;
+            if self.inline.ship(&job, None) {
+                return;
+            }
+        }
         self.staged.push(job);
+    }
+
+    /// Bursts that were pushed and are not yet sent.
+    pub fn backlog(&self) -> usize {
+        self.staged.len() + self.shared.unfinished.load(Acquire)
+    }
+
+    /// Closes the file that the engine last read, which the client may now delete.
+    pub fn close_file(&mut self) {
+        self.inline.cursor.close();
     }
 
     /// Hands the pushed jobs to the lanes.
     pub fn flush(&mut self) {
+        self.inline_bytes_left = INLINE_BYTES;
         if self.staged.is_empty() {
             return;
         }
         let mut queue = self.shared.queue.lock().unwrap();
-        let room = MAX_JOBS - queue.jobs.len();
-        queue.jobs.extend(self.staged.drain(..).take(room));
-        let wake = queue.asleep.min(queue.jobs.len());
+        self.staged.truncate(MAX_JOBS - queue.jobs.len());
+        self.shared.unfinished.fetch_add(self.staged.len(), Relaxed);
+        queue.jobs.extend(self.staged.drain(..));
+        let wanted = queue.jobs.len().div_ceil(JOBS_PER_LANE).min(self.count);
+        let calls = wanted.saturating_sub(queue.awake);
+        queue.awake += calls;
+        queue.called += calls;
         drop(queue);
-        (0..wake).for_each(|_| self.shared.work.notify_one());
+        (0..calls).for_each(|_| self.shared.work.notify_one());
     }
 }
 
@@ -118,113 +122,37 @@ impl Drop for Lanes {
     }
 }
 
-struct Lane {
-    sockets: Arc<Sockets>,
-    mailer: Mailer,
-    cursor: Cursor,
-    plain: Box<[u8]>,
-    sealed: Box<[u8]>,
-    /// The job to wait for before sending.
-    previous: Option<Sent>,
-}
-
-impl Lane {
-    fn run(mut self, shared: &Shared) {
-        while let Some((job, sent)) = self.next(shared) {
-            let result = self.serve(&job);
-            await_turn(&mut self.previous);
+impl Shared {
+    fn serve(&self, mut shipper: Shipper) {
+        while let Some((job, previous, sent)) = self.next(&mut shipper) {
+            shipper.ship(&job, previous);
             let _ = sent.set(());
-            if let Err(error) = result {
-                self.mailer.send(Mail::Source {
-                    boot: job.boot,
-                    token: job.burst.source.token,
-                    result: Err(error),
-                });
-            }
+            self.unfinished.fetch_sub(1, Release);
         }
     }
 
-    fn next(&mut self, shared: &Shared) -> Option<(Job, Sent)> {
-        let mut queue = shared.queue.lock().unwrap();
+    /// Waits for a job. Returns it with the signal to wait for before sending, and its own.
+    fn next(&self, shipper: &mut Shipper) -> Option<(Job, Option<Sent>, Sent)> {
+        let mut queue = self.queue.lock().unwrap();
         while queue.jobs.is_empty() && !queue.closed {
-            if self.cursor.is_open() {
+            if shipper.cursor.is_open() {
                 // An open file would keep its disk space after the client has deleted it.
                 drop(queue);
-                self.cursor.close();
-                queue = shared.queue.lock().unwrap();
+                shipper.cursor.close();
+                queue = self.queue.lock().unwrap();
                 continue;
             }
-            queue.asleep += 1;
-            queue = shared.work.wait(queue).unwrap();
-            queue.asleep -= 1;
+            queue.awake -= 1;
+            let idle = |queue: &mut Queue| queue.called == 0 && !queue.closed;
+            queue = self.work.wait_while(queue, idle).unwrap();
+            queue.called = queue.called.saturating_sub(1);
         }
         let job = queue.jobs.pop_front()?;
         let (handle, sent) = (job.burst.header.handle, Sent::default());
         queue.latest.retain(|(_, sent)| sent.get().is_none());
         let same_flow = queue.latest.iter().position(|latest| latest.0 == handle);
-        self.previous = same_flow.map(|at| queue.latest.swap_remove(at).1);
+        let previous = same_flow.map(|at| queue.latest.swap_remove(at).1);
         queue.latest.push((handle, sent.clone()));
-        Some((job, sent))
-    }
-
-    fn serve(&mut self, job: &Job) -> Result<(), Error> {
-        let Burst { source, length, .. } = job.burst;
-        let mut header = job.burst.header;
-        let end = header.offset + u64::from(length);
-        // Whole datagrams, so that none in the middle of a burst is short.
-        let most = match &job.route {
-            Route::Local => READ_BYTES,
-            Route::Peer(_, session) => {
-                READ_BYTES - READ_BYTES % (session.datagram_bytes() - DATA_OVERHEAD)
-            }
-        };
-        while header.offset < end {
-            let length = most.min((end - header.offset) as usize);
-            let plain = &mut self.plain[..length];
-            if !self
-                .cursor
-                .read(&job.source, source.part, header.offset, plain)?
-            {
-                return Ok(());
-            }
-            match &job.route {
-                Route::Local => {
-                    let (boot, bytes) = (job.boot, plain.to_vec());
-                    await_turn(&mut self.previous);
-                    self.mailer.send(Mail::LocalData {
-                        boot,
-                        header,
-                        bytes,
-                    });
-                }
-                Route::Peer(address, session) => self.send(*address, session, header, length),
-            }
-            header.offset += length as u64;
-        }
-        Ok(())
-    }
-
-    /// Sends the first `length` bytes of `plain`.
-    fn send(&mut self, to: SocketAddr, session: &Session, header: DataHeader, length: usize) {
-        let (plain, size) = (&self.plain[..length], session.datagram_bytes());
-        let Some(sealed) = session.seal_data(header, plain, size, &mut self.sealed) else {
-            return;
-        };
-        await_turn(&mut self.previous);
-        let mut batches = sealed.chunks(self.sockets.batch_datagrams(size) * size);
-        let sent = batches.try_for_each(|batch| self.sockets.send_data(to, batch, size));
-        if sent.is_err() && session.shrink_below(size.min(sealed.len())) {
-            self.send(to, session, header, length);
-        }
-    }
-}
-
-fn await_turn(previous: &mut Option<Sent>) {
-    if let Some(previous) = previous.take() {
-        let start = clock::now();
-        while previous.get().is_none() && clock::now() < start + SPIN {
-            std::hint::spin_loop();
-        }
-        previous.wait();
+        Some((job, previous, sent))
     }
 }

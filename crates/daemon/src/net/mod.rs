@@ -3,8 +3,10 @@
 mod lanes;
 mod meter;
 mod receiver;
+mod shipper;
 mod socket;
 
-pub use lanes::{Job, Lanes, Route};
-pub use receiver::{Intake, Receiver};
+pub use lanes::Lanes;
+pub use receiver::Receiver;
+pub use shipper::{Job, Route};
 pub use socket::Sockets;

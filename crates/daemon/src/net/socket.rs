@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use super::meter::{Meter, Tally};
 use crate::config::Link;
 use crate::engine::{Traffic, clock};
+use crate::source::Wait;
 
 /// The most that one send may carry: an IP packet, less its headers.
 pub const SEND_BYTES: usize = 65_000;
@@ -24,8 +25,11 @@ const SEND_PATIENCE: Timespec = Timespec {
     tv_nsec: 100_000_000,
 };
 
-/// The path's first hop refused a datagram for its size.
-pub struct TooLarge;
+pub enum Unsent {
+    /// The path's first hop refused a datagram for its size.
+    TooLarge,
+    NoRoom,
+}
 
 struct Socket {
     io: UdpSocket,
@@ -126,8 +130,14 @@ impl Sockets {
         }
     }
 
-    /// Sends data datagrams of `size` that lie end to end, waiting for room if need be.
-    pub fn send_data(&self, to: SocketAddr, batch: &[u8], size: usize) -> Result<(), TooLarge> {
+    /// Sends data datagrams of `size` that lie end to end.
+    pub fn send_data(
+        &self,
+        to: SocketAddr,
+        batch: &[u8],
+        size: usize,
+        wait: Wait,
+    ) -> Result<(), Unsent> {
         loop {
             let Err(error) = self.data.send(to, batch, Some(size)) else {
                 let mut tally = Tally::default();
@@ -136,13 +146,14 @@ impl Sockets {
                 return Ok(());
             };
             match Errno::from_io_error(&error) {
-                Some(Errno::AGAIN) if self.wait_for_room() => {}
-                Some(Errno::MSGSIZE) => return Err(TooLarge),
+                Some(Errno::AGAIN) if wait == Wait::AsNeeded && self.wait_for_room() => {}
+                Some(Errno::AGAIN) => return Err(Unsent::NoRoom),
+                Some(Errno::MSGSIZE) => return Err(Unsent::TooLarge),
                 // A device that cannot segment gives EIO. Older kernels give EINVAL both for that
                 // and for a segment over the MTU, so the datagrams are tried singly to tell which.
                 Some(Errno::IO | Errno::INVAL) if batch.len() > size => {
                     for datagram in batch.chunks(size) {
-                        self.send_data(to, datagram, size)?;
+                        self.send_data(to, datagram, size, wait)?;
                     }
                     self.segments.store(1, Relaxed);
                     return Ok(());

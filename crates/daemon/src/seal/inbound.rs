@@ -1,8 +1,8 @@
-//! Turns received datagrams into authenticated plaintext. It may run on a thread of its own.
+//! Turns received datagrams into authenticated plaintext.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, RwLock};
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::HostId;
@@ -12,9 +12,6 @@ use tagflow_protocol::transport::DataHeader;
 use super::envelope::{Header, Kind, Unreadable};
 use super::handshake;
 use super::session::{Refusal, Session};
-
-/// Every session that may receive, by this host's number for it.
-pub(super) type Directory = Arc<RwLock<FxHashMap<u32, Arc<Session>>>>;
 
 /// A batch of opened datagrams, in the order of arrival.
 pub struct Inbound {
@@ -99,7 +96,8 @@ impl Inbound {
 
 pub struct Unsealer {
     pub(super) host: HostId,
-    pub(super) directory: Directory,
+    /// Every session that may receive, by this host's number for it.
+    pub(super) sessions: FxHashMap<u32, Arc<Session>>,
 }
 
 impl Unsealer {
@@ -129,8 +127,11 @@ impl Unsealer {
             let message = message.ok_or(refused(false))?;
             return Err(Item::Signal(Signal::Handshake(header, message)));
         }
-        let (from, directory) = (header.from, self.directory.read().unwrap());
-        let session = directory.get(&header.session).filter(|s| s.peer == from);
+        let from = header.from;
+        let session = self
+            .sessions
+            .get(&header.session)
+            .filter(|s| s.peer == from);
         let session = session.ok_or(Item::Signal(Signal::UnknownSession(from)))?;
 
         let bytes = batch.used..batch.used + datagram.len() - ENVELOPE_BYTES;

@@ -13,7 +13,7 @@ use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::{DATA_OVERHEAD, Kind};
 use super::handshake::{Identity, Initiation, Message};
-use super::inbound::{Directory, Signal, Unsealer};
+use super::inbound::{Signal, Unsealer};
 use super::path::PathCheck;
 use super::session::Session;
 use crate::config::{HostList, PrivateKey};
@@ -89,7 +89,7 @@ pub struct Peers {
     identity: Identity,
     hosts: HostList,
     peers: FxHashMap<HostId, Peer>,
-    directory: Directory,
+    unsealer: Unsealer,
     next_id: u32,
     ready: VecDeque<Ready>,
     held: usize,
@@ -108,7 +108,10 @@ impl Peers {
             identity: Identity { host, key },
             hosts,
             peers: FxHashMap::default(),
-            directory: Directory::default(),
+            unsealer: Unsealer {
+                host,
+                sessions: FxHashMap::default(),
+            },
             next_id: seed,
             ready: VecDeque::new(),
             held: 0,
@@ -118,11 +121,8 @@ impl Peers {
         }
     }
 
-    pub fn unsealer(&self) -> Unsealer {
-        Unsealer {
-            host: self.settings.host,
-            directory: self.directory.clone(),
-        }
+    pub fn unsealer(&self) -> &Unsealer {
+        &self.unsealer
     }
 
     pub fn hosts(&self) -> &HostList {
@@ -171,8 +171,8 @@ impl Peers {
     fn retain(&mut self, keep: impl Fn(HostId, &Peer) -> bool) {
         self.peers.retain(|&host, peer| keep(host, peer));
         self.held = self.peers.values().map(|peer| peer.held.len()).sum();
-        let mut directory = self.directory.write().unwrap();
-        directory.retain(|_, session| self.peers.contains_key(&session.peer));
+        let sessions = &mut self.unsealer.sessions;
+        sessions.retain(|_, session| self.peers.contains_key(&session.peer));
     }
 
     /// Seals `transmit` for `to`, or holds it until there are keys.
@@ -260,10 +260,9 @@ impl Peers {
     }
 
     fn fresh_id(&mut self) -> u32 {
-        let directory = self.directory.read().unwrap();
         loop {
             self.next_id = self.next_id.wrapping_add(1);
-            if !directory.contains_key(&self.next_id) {
+            if !self.unsealer.sessions.contains_key(&self.next_id) {
                 return self.next_id;
             }
         }
@@ -300,12 +299,12 @@ impl Peers {
                 let id = self.fresh_id();
                 let (agreed, welcome) = self.identity.respond(&entry, id, &hello)?;
                 let session = Arc::new(Session::new(&self.settings, from, id, agreed));
-                let mut directory = self.directory.write().unwrap();
-                directory.insert(id, session.clone());
+                let sessions = &mut self.unsealer.sessions;
+                sessions.insert(id, session.clone());
                 let peer = self.peers.entry(from).or_default();
                 peer.used_at = now;
                 if peer.offers.len() == MAX_OFFERS {
-                    directory.remove(&peer.offers.remove(0).session.id);
+                    sessions.remove(&peer.offers.remove(0).session.id);
                 }
                 peer.offers.reserve_exact(1);
                 peer.offers.push(Offer {
@@ -333,7 +332,7 @@ impl Peers {
         peer.initiation = None;
         let session = Arc::new(Session::new(&self.settings, from, id, agreed));
         session.confirmed.store(true, Relaxed);
-        self.directory.write().unwrap().insert(id, session.clone());
+        self.unsealer.sessions.insert(id, session.clone());
         self.adopt(now, session.clone());
         // The peer does not use the keys until something arrives under them.
         if session.datagrams_sealed() == 0 {
@@ -362,7 +361,7 @@ impl Peers {
         }
         if peer.sessions.len() == MAX_SESSIONS {
             let oldest = peer.sessions.remove(0);
-            self.directory.write().unwrap().remove(&oldest.id);
+            self.unsealer.sessions.remove(&oldest.id);
         }
         peer.sessions.push(session);
         (peer.agreed_at, peer.used_at) = (now, now);

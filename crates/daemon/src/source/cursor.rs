@@ -5,18 +5,23 @@ use std::sync::Arc;
 
 use tagflow_protocol::request::Error;
 
-use super::opened::{Opened, Pinned};
-use super::{Fault, Roots};
+use super::pinned::Pinned;
+use super::{Fault, Opened, Roots, Wait};
 
 pub struct Cursor {
     roots: Arc<Roots>,
+    wait: Wait,
     /// The file read last, which is likely to be read next.
     open: Option<(Arc<Pinned>, File)>,
 }
 
 impl Cursor {
-    pub fn new(roots: Arc<Roots>) -> Self {
-        Self { roots, open: None }
+    pub fn new(roots: Arc<Roots>, wait: Wait) -> Self {
+        Self {
+            roots,
+            wait,
+            open: None,
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -59,9 +64,10 @@ impl Cursor {
             let (now, later) = buffer.split_at_mut(left.min(buffer.len() as u64) as usize);
             let open = match self.open.take().filter(|(pinned, _)| *pinned == run.file) {
                 Some(open) => open,
-                None => (run.file.clone(), self.roots.open(&run.file.path)?.0),
+                None => (run.file.clone(), run.file.reopen(&self.roots, self.wait)?),
             };
-            run.file.read(&open.1, run.range.end - left, now)?;
+            run.file
+                .read(&open.1, run.range.end - left, now, self.wait)?;
             self.open = Some(open);
             at += now.len() as u64;
             buffer = later;

@@ -3,6 +3,7 @@
 mod cursor;
 mod opened;
 mod opener;
+mod pinned;
 mod roots;
 #[cfg(test)]
 mod tests;
@@ -14,12 +15,19 @@ pub use opened::Opened;
 pub use opener::{Opener, Wanted};
 pub use roots::Roots;
 
+/// Whether a call may wait for a disk, or for room in a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    AsNeeded,
+    Never,
+}
+
 /// Why a source cannot be used.
 #[derive(Debug)]
 enum Fault {
     /// Nothing has the name, which a late source may yet mend.
     Absent(Error),
-    /// The process is short of descriptors or memory. The source may be sound.
+    /// The process is short of descriptors or memory, or may not wait. The source may be sound.
     Busy,
     Unusable(Error),
 }

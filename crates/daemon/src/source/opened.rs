@@ -1,8 +1,6 @@
 //! Checks and measures a source. The result holds no descriptor, so any number can be live.
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use crc_fast::{CrcAlgorithm, Digest};
@@ -10,18 +8,12 @@ use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::manifest::{Extent, Source};
 use tagflow_protocol::request::Code;
 
-use super::roots::{Roots, Version, io_fault};
-use super::{Fault, unusable};
+use super::pinned::Pinned;
+use super::roots::{Roots, Version};
+use super::{Fault, Wait, unusable};
 
 /// The size of an index file's entries.
 const ENTRY_BYTES: u64 = 8;
-
-/// A file as it was when its source was opened.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct Pinned {
-    pub path: Box<str>,
-    pub version: Version,
-}
 
 /// Bytes of one file, and where they end among the source's.
 #[derive(Debug)]
@@ -56,7 +48,7 @@ impl Opened {
                 {
                     let file = match opened.runs.last() {
                         Some(run) if *run.file.path == **path => run.file.clone(),
-                        _ => pin(roots, path)?.1,
+                        _ => Pinned::open(roots, path)?.1,
                     };
                     let end = length.map(|length| offset.saturating_add(length));
                     let end = end.unwrap_or(file.version.length.max(*offset));
@@ -71,7 +63,7 @@ impl Opened {
                 }
                 // The empty run makes the index part of the stamp.
                 opened.push(index, 0..0)?;
-                opened.push(pin(roots, path)?.1, 0..bounds[parts as usize])?;
+                opened.push(Pinned::open(roots, path)?.1, 0..bounds[parts as usize])?;
                 opened.bounds = bounds;
             }
             Source::Slices {
@@ -83,7 +75,7 @@ impl Opened {
                 for (data, index) in files {
                     let (index, bounds) =
                         read_index(roots, &(prefix.clone() + index), *first, *end)?;
-                    let data = pin(roots, &(prefix.clone() + data))?.1;
+                    let data = Pinned::open(roots, &(prefix.clone() + data))?.1;
                     opened.push(index, entries(*first, *end))?;
                     opened.push(data, bounds[0]..bounds[bounds.len() - 1])?;
                 }
@@ -134,12 +126,6 @@ impl Opened {
     }
 }
 
-fn pin(roots: &Roots, path: &str) -> Result<(File, Arc<Pinned>), Fault> {
-    let (file, version) = roots.open(path)?;
-    let path = path.into();
-    Ok((file, Arc::new(Pinned { path, version })))
-}
-
 fn check_length(file: &Pinned, needed: u64) -> Result<(), Fault> {
     let length = file.version.length;
     if length < needed {
@@ -161,32 +147,18 @@ fn read_index(
     first: u32,
     last: u32,
 ) -> Result<(Arc<Pinned>, Vec<u64>), Fault> {
-    let (file, pinned) = pin(roots, path)?;
+    let (file, pinned) = Pinned::open(roots, path)?;
     let range = entries(first, last);
     if first > last || pinned.version.length < range.end || last - first > 1 << 24 {
         let cause = format!("is not an index with entries {first} to {last}");
         return Err(unusable(Code::BadManifest, path, cause));
     }
     let mut bytes = vec![[0; ENTRY_BYTES as usize]; (last - first) as usize + 1];
-    pinned.read(&file, range.start, bytes.as_flattened_mut())?;
+    pinned.read(&file, range.start, bytes.as_flattened_mut(), Wait::AsNeeded)?;
     let bounds: Vec<_> = bytes.into_iter().map(u64::from_be_bytes).collect();
     if !bounds.is_sorted() {
         let cause = "is not an index: its big-endian offsets do not rise";
         return Err(unusable(Code::BadManifest, path, cause));
     }
     Ok((pinned, bounds))
-}
-
-impl Pinned {
-    /// Reads from `file`, which was opened at this path. A writer moves the file's modification
-    /// time before it changes any byte, so a check after the read covers what was read.
-    pub fn read(&self, file: &File, offset: u64, buffer: &mut [u8]) -> Result<(), Fault> {
-        let read = file.read_exact_at(buffer, offset);
-        let fault = |cause| io_fault(&self.path, cause);
-        if Version::from(&file.metadata().map_err(fault)?) != self.version {
-            let cause = "changed after its flow was admitted";
-            return Err(unusable(Code::SourceChanged, &self.path, cause));
-        }
-        read.map_err(fault)
-    }
 }

@@ -13,7 +13,7 @@ use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Code, Error};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
-use super::{Cursor, Fault, Opened, Roots, error};
+use super::{Cursor, Fault, Opened, Roots, Wait, error};
 use crate::engine::clock;
 
 /// A late source is looked for again after a quarter of the time it has waited, within these.
@@ -180,7 +180,7 @@ impl Worker {
             return;
         };
         let mut bytes = vec![0; CHECK_BYTES.min(check.opened.length() - check.done) as usize];
-        let mut cursor = Cursor::new(self.roots.clone());
+        let mut cursor = Cursor::new(self.roots.clone(), Wait::AsNeeded);
         match cursor.read(&check.opened, 0, check.done, &mut bytes) {
             Err(error) => return (self.report)(check.token, Err(error)),
             Ok(false) => thread::sleep(Duration::from_nanos(MIN_POLL)),

@@ -11,7 +11,7 @@ use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 use tagflow_protocol::request::Code;
 
-use super::{Fault, error, unusable};
+use super::{Fault, Wait, error, unusable};
 
 /// What tells one state of a file from another. The status-change time is left out, because
 /// renaming or linking a file changes that and not its bytes.
@@ -66,7 +66,7 @@ impl Roots {
     }
 
     /// Opens a regular file. The kernel keeps the walk inside the root, so no race can swap a link in.
-    pub(super) fn open(&self, path: &str) -> Result<(File, Version), Fault> {
+    pub(super) fn open(&self, path: &str, wait: Wait) -> Result<(File, Version), Fault> {
         let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);
         let inside = self.roots.iter().find_map(|root| {
             let under = |name| Path::new(path).strip_prefix(name).ok();
@@ -76,11 +76,17 @@ impl Roots {
         let directory = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         // Without NONBLOCK, opening a pipe would wait for a writer.
         let reading = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
-        let (direct, mode) = (ResolveFlags::NO_SYMLINKS, Mode::empty());
-        let beneath = ResolveFlags::BENEATH | ResolveFlags::NO_MAGICLINKS;
+        let cached = match wait {
+            Wait::AsNeeded => ResolveFlags::empty(),
+            Wait::Never => ResolveFlags::CACHED,
+        };
+        let (direct, mode) = (cached | ResolveFlags::NO_SYMLINKS, Mode::empty());
+        let beneath = cached | ResolveFlags::BENEATH | ResolveFlags::NO_MAGICLINKS;
         let file = openat2(CWD, &root.real, directory, mode, direct)
             .and_then(|root| openat2(root, relative, reading, mode, beneath))
             .map_err(|errno| match errno {
+                // Kernels before 5.12 do not know `CACHED`.
+                Errno::INVAL if wait == Wait::Never => Fault::Busy,
                 Errno::XDEV => forbidden("leaves its root, through `..` or a link"),
                 Errno::NOENT => Fault::Absent(error(Code::SourceMissing, path, "does not exist")),
                 errno => io_fault(path, errno.into()),

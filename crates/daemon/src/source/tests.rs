@@ -90,7 +90,7 @@ impl Disk {
 
     fn read(&self, opened: &Opened, part: u32) -> Result<Vec<u8>, Error> {
         let mut bytes = vec![0; opened.info().lengths[part as usize] as usize];
-        let mut cursor = Cursor::new(self.roots.clone());
+        let mut cursor = Cursor::new(self.roots.clone(), Wait::AsNeeded);
         for (n, chunk) in bytes.chunks_mut(3).enumerate() {
             assert!(cursor.read(opened, part, 3 * n as u64, chunk)?);
         }

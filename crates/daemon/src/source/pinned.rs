@@ -1,0 +1,83 @@
+//! A file as it was when its source was opened.
+
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use rustix::io::{ReadWriteFlags, preadv2};
+use tagflow_protocol::request::Code;
+
+use super::roots::{Roots, Version, io_fault};
+use super::{Fault, Wait, unusable};
+
+/// File system types, from `statfs(2)`: ext4, XFS, Btrfs and overlayfs, and then tmpfs.
+const LOCAL: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0x794c_7630];
+const TMPFS: u32 = 0x0102_1994;
+
+/// Where a file's bytes are, which decides whether they can be read without waiting.
+#[derive(Debug, PartialEq, Eq)]
+enum Medium {
+    Memory,
+    /// A local disk. The kernel can be told to read only what it has cached.
+    Disk,
+    /// Even opening the file may wait for a server.
+    Other,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Pinned {
+    pub path: Box<str>,
+    pub version: Version,
+    medium: Medium,
+}
+
+impl Pinned {
+    pub fn open(roots: &Roots, path: &str) -> Result<(File, Arc<Self>), Fault> {
+        let (file, version) = roots.open(path, Wait::AsNeeded)?;
+        let medium = match rustix::fs::fstatfs(&file).map(|stats| stats.f_type as u32) {
+            Ok(TMPFS) => Medium::Memory,
+            // The first read may also write the access time, which must not fall to the engine.
+            Ok(kind) if LOCAL.contains(&kind) && read_cached(&file, 0, &mut [0]).is_ok() => {
+                Medium::Disk
+            }
+            _ => Medium::Other,
+        };
+        let pinned = Self {
+            path: path.into(),
+            version,
+            medium,
+        };
+        Ok((file, Arc::new(pinned)))
+    }
+
+    pub fn reopen(&self, roots: &Roots, wait: Wait) -> Result<File, Fault> {
+        if wait == Wait::Never && self.medium == Medium::Other {
+            return Err(Fault::Busy);
+        }
+        Ok(roots.open(&self.path, wait)?.0)
+    }
+
+    /// Reads from `file`, which was opened at this path. A writer moves the file's modification
+    /// time before it changes any byte, so a check after the read covers what was read.
+    pub fn read(&self, file: &File, at: u64, buffer: &mut [u8], wait: Wait) -> Result<(), Fault> {
+        let read = if wait == Wait::AsNeeded || self.medium == Medium::Memory {
+            file.read_exact_at(buffer, at)
+        } else if read_cached(file, at, buffer).is_ok_and(|read| read == buffer.len()) {
+            Ok(())
+        } else {
+            return Err(Fault::Busy);
+        };
+        let fault = |cause| io_fault(&self.path, cause);
+        if Version::from(&file.metadata().map_err(fault)?) != self.version {
+            let cause = "changed after its flow was admitted";
+            return Err(unusable(Code::SourceChanged, &self.path, cause));
+        }
+        read.map_err(fault)
+    }
+}
+
+fn read_cached(file: &File, at: u64, buffer: &mut [u8]) -> io::Result<usize> {
+    let buffers = &mut [IoSliceMut::new(buffer)];
+    Ok(preadv2(file, buffers, at, ReadWriteFlags::NOWAIT)?)
+}
