@@ -46,10 +46,13 @@ def test_open_add_seal_read_and_release(cluster: Cluster) -> None:
     assert sender.release(coflow).released
 
 
-def test_a_missing_source_fails_the_coflow_by_name(cluster: Cluster) -> None:
+def test_refusals_and_failures_name_their_cause(cluster: Cluster) -> None:
     client, coflow = cluster.client(0), new_id()
-    client.submit(coflow, [Flow(0, 1, cluster.root / "absent")])
-    with pytest.raises(CoflowFailedError, match="absent.*source_missing"):
+    with pytest.raises(RefusedError, match="absent.*source_missing"):
+        client.submit(coflow, [Flow(0, 1, cluster.root / "absent")])
+    client.submit(coflow, [Flow(0, 1, cluster.root / "absent", late=True)])
+    client.cancel(coflow)
+    with pytest.raises(CoflowFailedError, match="cancelled"):
         client.wait(coflow)
 
 

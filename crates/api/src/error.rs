@@ -92,14 +92,20 @@ impl std::fmt::Display for Code {
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The daemon answered, and said no.
-    #[error(transparent)]
-    Refused(#[from] Problem),
+    #[error("{0} ({code})", code = .0.code)]
+    Refused(Problem),
     /// No whole answer came. The call may or may not have taken effect.
     #[error("no answer from the daemon at {endpoint}: {cause}")]
     Unreachable { endpoint: String, cause: String },
     /// What answered does not speak this API.
     #[error("unexpected answer: {0}")]
     Garbled(String),
+}
+
+impl From<Problem> for Error {
+    fn from(problem: Problem) -> Self {
+        Self::Refused(problem)
+    }
 }
 
 impl Error {

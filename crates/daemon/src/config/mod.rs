@@ -282,11 +282,12 @@ impl Config {
     }
 }
 
-/// A UTF-8 file, without the byte-order mark that some editors add.
+/// A UTF-8 file, without the byte-order mark that some editors add, and with Unix line ends.
 pub(crate) fn read_text(path: &Path) -> Result<String> {
     let text = std::fs::read_to_string(path)
         .with_context(|| format!("cannot read {} as UTF-8 text", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+    let text = text.trim_start_matches('\u{feff}');
+    Ok(text.replace("\r\n", "\n").replace('\r', "\n"))
 }
 
 #[cfg(test)]

@@ -245,11 +245,12 @@ impl Reading {
         // A failure ends the body at once, without waiting for the flows after it.
         let chunks = stream::unfold(Some(loads), |loads| async move {
             let mut loads = loads?;
-            let (chunks, rest) = match loads.next().await? {
-                Ok((chunks, _permit)) => (chunks.into_iter().map(Ok).collect(), Some(loads)),
-                Err(failure) => (vec![failure.into_frame()], None),
+            let (chunks, permit, rest) = match loads.next().await? {
+                Ok((chunks, permit)) => (chunks.into_iter().map(Ok).collect(), permit, Some(loads)),
+                Err(failure) => (vec![failure.into_frame()], None, None),
             };
-            Some((stream::iter(chunks), rest))
+            // The load counts against the budget until the socket has taken its last chunk.
+            Some((stream::iter(chunks).inspect(move |_| _ = &permit), rest))
         });
         Ok(Body::from_stream(chunks.flatten()))
     }

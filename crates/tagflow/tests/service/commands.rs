@@ -1,0 +1,169 @@
+//! The client and operator commands.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::site::{Site, until};
+
+fn status(site: &Site, id: &str) -> Value {
+    serde_json::from_str(&site.run(0, &format!("status {id} --json")).unwrap()).unwrap()
+}
+
+#[track_caller]
+fn assert_says(text: &str, parts: &[&str]) {
+    assert!(
+        parts.iter().all(|part| text.contains(part)),
+        "{parts:?} are not all in: {text}"
+    );
+}
+
+#[test]
+fn files_come_back_identical_and_every_command_can_be_repeated() {
+    let site = Site::running(4, 1.0);
+    let (a, b) = (site.source("a", 3_000_000).1, site.source("b", 0).1);
+    let id = site.run(0, "new-id").unwrap();
+    for host in [0, 3] {
+        let line = format!("submit --id {id} --flow 0:1:in/a --flow 2:1:in/b --wait");
+        assert_eq!(site.run(host, &line), Ok(id.clone()));
+    }
+    assert_eq!(
+        status(&site, &id)["bytes"],
+        3_000_000,
+        "the sizes were declared"
+    );
+    site.run(1, &format!("read {id} 0-1 --into out")).unwrap();
+    assert!(
+        fs::read(site.path("out/0-0")).unwrap() == a
+            && fs::read(site.path("out/0-1")).unwrap() == b
+    );
+
+    assert_says(
+        &site.run(0, &format!("read {id} 0 -o x")).unwrap_err(),
+        &["host 1"],
+    );
+    assert_says(
+        &site.run(1, &format!("read {id} 0-2 -o x")).unwrap_err(),
+        &["flow 0/2"],
+    );
+    assert!(!site.path("x").exists(), "a failed read leaves no file");
+    site.run(0, &format!("submit --id {id} --flow 0:2:in/a"))
+        .unwrap_err();
+    for host in [2, 1] {
+        assert_says(
+            &site.run(host, &format!("cancel {id}")).unwrap(),
+            &["complete"],
+        );
+        assert_says(
+            &site.run(host, &format!("release {id}")).unwrap(),
+            &["complete", "released"],
+        );
+    }
+}
+
+#[test]
+fn an_open_coflow_takes_batches_until_it_is_sealed() {
+    let site = Site::running(4, 1.0);
+    let data = site.source("data", 1_000).1;
+    fs::write(
+        site.path("in/index"),
+        [0u64, 300, 1_000].map(u64::to_be_bytes).concat(),
+    )
+    .unwrap();
+    let manifest = json!({"shuffles": [{
+        "senders": [{"host": 0, "path": "data", "index": "index"}],
+        "receivers": [{"host": 1}, {"host": 2}],
+    }]});
+    fs::write(site.path("in/batch.json"), manifest.to_string()).unwrap();
+    let id = site.run(0, "submit --open").unwrap();
+    for host in [1, 2] {
+        site.run(host, &format!("add {id} 7 in/batch.json"))
+            .unwrap();
+    }
+    site.run(2, &format!("read {id} 7/1 -o part")).unwrap();
+    assert_eq!(fs::read(site.path("part")).unwrap(), data[300..]);
+    assert_says(
+        &site.run(3, &format!("why {id}")).unwrap(),
+        &["until it is sealed"],
+    );
+    assert_says(
+        &site.run(3, &format!("wait {id} --timeout 0")).unwrap_err(),
+        &["no verdict yet"],
+    );
+    for line in ["seal", "seal", "wait"] {
+        site.run(3, &format!("{line} {id}")).unwrap();
+    }
+    assert_says(
+        &site
+            .run(0, &format!("add {id} 8 in/batch.json"))
+            .unwrap_err(),
+        &["sealed"],
+    );
+    assert_eq!(status(&site, &id)["flows"], 2);
+}
+
+#[test]
+fn bad_sources_are_named() {
+    let site = Site::running(4, 1.0);
+    std::os::unix::fs::symlink("../addresses", site.path("in/link")).unwrap();
+    for (flow, expected) in [
+        ("0:1:in/absent", &["in/absent", "source_missing"][..]),
+        ("0:1:addresses", &["addresses", "source_forbidden"]),
+        ("0:1:in/link", &["in/link", "source_forbidden"]),
+        ("0:9:in/link", &["host 9"]),
+        ("0:in/link", &["0:1:part.bin"]),
+    ] {
+        assert_says(
+            &site
+                .run(2, &format!("submit --wait --flow {flow}"))
+                .unwrap_err(),
+            expected,
+        );
+    }
+}
+
+#[test]
+fn why_names_a_coflow_a_late_sender_and_a_dead_host() {
+    let mut site = Site::running(4, 0.001);
+    let why = |site: &Site, id: &str, expected: &str| {
+        until(expected, || {
+            site.run(0, &format!("why {id}"))
+                .unwrap()
+                .contains(expected)
+        });
+    };
+    site.source("large", 20_000_000);
+    let first = site.run(0, "submit --flow 0:1:in/large").unwrap();
+    let second = site.run(0, "submit --flow 0:1:in/large").unwrap();
+    why(&site, &second, &format!("serving coflow {first} first"));
+    let queues = site.run(1, "top").unwrap();
+    assert!(
+        queues.find(&first).unwrap() < queues.find(&second).unwrap(),
+        "{queues}"
+    );
+
+    let manifest = json!({"flows": [{"from": 2, "to": 3, "path": "in/late", "late": true}]});
+    fs::write(site.path("late.json"), manifest.to_string()).unwrap();
+    let late = site.run(0, "submit late.json").unwrap();
+    why(&site, &late, "Host 2 is waiting for a late source");
+
+    site.stop(1, Signal::KILL);
+    why(&site, &first, "Host 1 is not answering");
+}
+
+#[test]
+fn check_names_a_dead_peer_and_a_wrong_key() {
+    let mut site = Site::running(4, 1.0);
+    let check = "check --config host-0/tagflow.toml";
+    assert_says(
+        &site.run(0, check).unwrap(),
+        &["clock", "buffers", "mtu", "disk", "3 of 3 answer"],
+    );
+    site.stop(2, Signal::KILL);
+    fs::copy(site.path("host-1/host.key"), site.path("host-0/host.key")).unwrap();
+    assert_says(
+        &site.run(0, check).unwrap_err(),
+        &["host 2 at", "2 of 3 answer", "not this host's key"],
+    );
+}

@@ -1,0 +1,218 @@
+//! A steady stream of shuffles that must all complete, with every byte right, whatever an operator
+//! does to the cluster meanwhile.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+
+use tagflow_api::*;
+
+use crate::site::{DEADLINE, Site, block_on, until};
+
+const WORKERS: u64 = 3;
+const POOL_BYTES: usize = 400_000;
+/// One stage in this many stays unreleased, and is read again after the maintenance.
+const KEEP_EVERY: usize = 4;
+
+pub struct Load {
+    shared: Arc<Shared>,
+    workers: Vec<JoinHandle<()>>,
+}
+
+struct Shared {
+    sockets: BTreeMap<HostId, PathBuf>,
+    pool: (String, Vec<u8>),
+    book: Mutex<Book>,
+}
+
+#[derive(Default)]
+struct Book {
+    /// The hosts that new stages use. With none, the workers end.
+    hosts: Vec<HostId>,
+    started: usize,
+    done: Vec<Arc<Stage>>,
+    kept: Vec<Arc<Stage>>,
+    refused_as_draining: usize,
+}
+
+struct Stage {
+    id: CoflowId,
+    hosts: Vec<HostId>,
+    flows: Vec<Flow>,
+}
+
+impl Load {
+    pub fn start(site: &Site) -> Self {
+        let shared = Arc::new(Shared {
+            sockets: (0..16).map(|host| (host, site.socket(host))).collect(),
+            pool: site.source("pool", POOL_BYTES),
+            book: Mutex::new(Book {
+                hosts: site.live(),
+                ..Book::default()
+            }),
+        });
+        let workers = (0..WORKERS).map(|seed| {
+            let shared = shared.clone();
+            std::thread::spawn(move || block_on(shared.work(fastrand::Rng::with_seed(seed))))
+        });
+        let load = Self {
+            workers: workers.collect(),
+            shared,
+        };
+        load.advance();
+        load
+    }
+
+    /// Waits until a few more stages have completed.
+    pub fn advance(&self) {
+        let goal = self.shared.book().done.len() + 2 * KEEP_EVERY;
+        self.until("more stages complete", |book| book.done.len() >= goal);
+    }
+
+    pub fn use_hosts(&self, hosts: Vec<HostId>) {
+        self.shared.book().hosts = hosts;
+    }
+
+    pub fn await_draining_refusal(&self) {
+        self.until("a stage is refused", |book| book.refused_as_draining > 0);
+    }
+
+    fn until(&self, what: &str, condition: impl Fn(&Book) -> bool) {
+        until(what, || {
+            assert!(
+                !self.workers.iter().any(JoinHandle::is_finished),
+                "a stage went wrong"
+            );
+            condition(&self.shared.book())
+        });
+    }
+
+    /// Reads the kept stages that `host` has a part in once more, and releases them.
+    pub fn release_kept_on(&self, host: HostId) {
+        let stages: Vec<_> = self
+            .shared
+            .book()
+            .kept
+            .extract_if(.., |stage| stage.hosts.contains(&host))
+            .collect();
+        block_on(async {
+            for stage in stages {
+                self.shared.verify(&stage).await;
+                self.shared.client(host).release(stage.id).await.unwrap();
+            }
+        });
+    }
+
+    /// Ends the load. Every verdict must still stand, and every kept flow must still be right.
+    pub fn finish(mut self, site: &Site) {
+        self.advance();
+        self.use_hosts(Vec::new());
+        self.workers
+            .drain(..)
+            .for_each(|worker| worker.join().unwrap());
+        let Book { done, kept, .. } = std::mem::take(&mut *self.shared.book());
+        assert!(!kept.is_empty());
+        block_on(async {
+            for (stage, host) in done.iter().zip(site.live().into_iter().cycle()) {
+                let status = self.shared.client(host).status(stage.id).await;
+                assert_eq!(status.unwrap().state, State::Complete, "at host {host}");
+            }
+            for stage in kept {
+                self.shared.verify(&stage).await;
+            }
+        });
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.use_hosts(Vec::new());
+    }
+}
+
+impl Shared {
+    fn book(&self) -> std::sync::MutexGuard<'_, Book> {
+        self.book.lock().unwrap()
+    }
+
+    fn client(&self, host: HostId) -> Client {
+        Client::unix(&self.sockets[&host]).with_patience(DEADLINE)
+    }
+
+    async fn work(&self, mut random: fastrand::Rng) {
+        while let Some((stage, keep)) = self.draw(&mut random) {
+            let client = self.client(stage.hosts[0]);
+            let submission = Submission {
+                flows: stage.flows.clone(),
+                ..Submission::default()
+            };
+            let failure = match client.submit(stage.id, &submission).await {
+                Ok(_) => client.wait(stage.id).await.unwrap().failure,
+                Err(Error::Refused(problem)) => Some(problem),
+                Err(error) => panic!("{error}"),
+            };
+            if let Some(problem) = failure {
+                assert_eq!(problem.code, Code::Draining, "{problem}");
+                let _ = client.release(stage.id).await;
+                self.book().refused_as_draining += 1;
+                continue;
+            }
+            self.verify(&stage).await;
+            match keep {
+                true => self.book().kept.push(stage.clone()),
+                false => drop(client.release(stage.id).await.unwrap()),
+            }
+            self.book().done.push(stage);
+        }
+    }
+
+    /// Two hosts each send a random extent to the next two.
+    fn draw(&self, random: &mut fastrand::Rng) -> Option<(Arc<Stage>, bool)> {
+        let mut book = self.book();
+        book.started += 1;
+        let mut hosts = book.hosts.clone();
+        random.shuffle(&mut hosts);
+        let hosts = hosts.get(..3)?.to_vec();
+        let flows = [(0, 1), (0, 2), (1, 1), (1, 2)].map(|(from, to)| {
+            let offset = random.u64(..POOL_BYTES as u64);
+            let length = Some(random.u64(..=POOL_BYTES as u64 - offset));
+            let extents = Some(vec![Extent {
+                path: self.pool.0.clone(),
+                offset,
+                length,
+            }]);
+            Flow {
+                from: hosts[from],
+                to: hosts[to],
+                extents,
+                ..Flow::default()
+            }
+        });
+        let stage = Stage {
+            id: new_id(),
+            hosts,
+            flows: flows.into(),
+        };
+        Some((Arc::new(stage), book.started.is_multiple_of(KEEP_EVERY)))
+    }
+
+    async fn verify(&self, stage: &Stage) {
+        for (index, flow) in (0..).zip(&stage.flows) {
+            let Extent { offset, length, .. } = flow.extents.as_ref().unwrap()[0];
+            let expected = &self.pool.1[offset as usize..][..length.unwrap() as usize];
+            let client = self.client(flow.to);
+            let read = loop {
+                let reader = client
+                    .read(stage.id, FlowId { batch: 0, index })
+                    .await
+                    .unwrap();
+                match reader.bytes().await {
+                    Err(error) if error.is_transient() => {}
+                    read => break read.unwrap(),
+                }
+            };
+            assert!(read == expected, "flow {index} of {} is wrong", stage.id);
+        }
+    }
+}
