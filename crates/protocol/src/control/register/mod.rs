@@ -3,6 +3,9 @@
 //!
 //! This file knows nothing of coflows, disks or messages, so the model checker runs it as it is.
 
+#[cfg(test)]
+mod model;
+
 use serde::{Deserialize, Serialize};
 
 use crate::HostId;
