@@ -98,7 +98,8 @@ final class ExecutorAgent implements ExecutorPlugin {
         dirs.add(underRoots(dir.toPath().toRealPath(), host));
       }
       int number = host.path("host").asInt();
-      return new Site(executor, number, null, dirs.toArray(String[]::new), disks.subDirsPerLocalDir());
+      return new Site(
+          executor, number, null, dirs.toArray(String[]::new), disks.subDirsPerLocalDir());
     } catch (Unserved e) {
       return new Site(executor, null, e.getMessage(), null, 0);
     }
@@ -147,7 +148,9 @@ final class ExecutorAgent implements ExecutorPlugin {
           each.remove();
         }
       }
-      return flows.isEmpty() ? null : submit(read, new Batch(slot.coflow, slot.batch, flows), receiver);
+      return flows.isEmpty()
+          ? null
+          : submit(read, new Batch(slot.coflow, slot.batch, flows), receiver);
     } catch (Unserved e) {
       reportFallback(read.task(), e.getMessage());
       remote.forEach(stock::addAll);
@@ -180,7 +183,8 @@ final class ExecutorAgent implements ExecutorPlugin {
       if (stage.answer == null
           || stage.answer instanceof Joined joined
               && (stage.nextBatch == joined.endBatch() || joined.coflow().equals(stage.failed))) {
-        stage.answer = ask(new Join(attempt, read.dependency().shuffleId(), stage.failed, sitesSeen));
+        stage.answer =
+            ask(new Join(attempt, read.dependency().shuffleId(), stage.failed, sitesSeen));
         if (stage.answer instanceof Joined joined) {
           stage.nextBatch = joined.firstBatch();
           learn(joined);

@@ -55,7 +55,8 @@ final class Messages {
   record FellBack(StageAttempt stage, String executor, String reason) implements Serializable {
     /** Whether the cause is that the driver took the stage to be over. */
     boolean afterRelease() {
-      return reason.equals(StageListener.ENDED) || reason.matches("(?s)(released|sealed|cancelled): .*");
+      return reason.equals(StageListener.ENDED)
+          || reason.matches("(?s)(released|sealed|cancelled): .*");
     }
   }
 }

@@ -1,9 +1,5 @@
 package tagflow.spark;
 
-import static scala.collection.JavaConverters.asJavaIterator;
-import static scala.collection.JavaConverters.asScalaBuffer;
-import static scala.collection.JavaConverters.asScalaIterator;
-
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -26,6 +22,7 @@ import org.apache.spark.util.SystemClock;
 import scala.Function2;
 import scala.Tuple2;
 import scala.Tuple3;
+import scala.collection.JavaConverters;
 import scala.collection.Seq;
 
 /** One task's read of a range of a shuffle's partitions, and the calls into Spark that it needs. */
@@ -87,6 +84,7 @@ record Read(
     return fetch(List.of(block), (id, stored) -> stored, false).next();
   }
 
+  @SuppressWarnings("deprecation") // Scala 2.12 has no other converters.
   private Iterator<InputStream> fetch(
       List<Block> blocks, Function2<BlockId, InputStream, InputStream> wrap, boolean join) {
     if (blocks.isEmpty()) {
@@ -99,7 +97,8 @@ record Read(
           .add(new Tuple3<>(block.id(), block.size(), block.mapIndex()));
     }
     List<Tuple2<BlockManagerId, Seq<Tuple3<BlockId, Object, Object>>>> wanted = new ArrayList<>();
-    grouped.forEach((address, each) -> wanted.add(new Tuple2<>(address, asScalaBuffer(each))));
+    grouped.forEach(
+        (address, each) -> wanted.add(new Tuple2<>(address, JavaConverters.asScalaBuffer(each))));
 
     SparkEnv env = SparkEnv.get();
     SparkConf conf = env.conf();
@@ -109,7 +108,7 @@ record Read(
             env.blockManager().blockStoreClient(),
             env.blockManager(),
             env.mapOutputTracker(),
-            asScalaIterator(wanted.iterator()),
+            JavaConverters.asScalaIterator(wanted.iterator()),
             wrap,
             (Long) conf.get(CONFIG.REDUCER_MAX_SIZE_IN_FLIGHT()) << 20,
             (Integer) conf.get(CONFIG.REDUCER_MAX_REQS_IN_FLIGHT()),
@@ -123,6 +122,6 @@ record Read(
             metrics,
             join,
             new SystemClock());
-    return asJavaIterator(fetcher.toCompletionIterator().map(Tuple2::_2));
+    return JavaConverters.asJavaIterator(fetcher.toCompletionIterator().map(Tuple2::_2));
   }
 }

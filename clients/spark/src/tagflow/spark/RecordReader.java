@@ -1,7 +1,5 @@
 package tagflow.spark;
 
-import static scala.collection.JavaConverters.asScalaIterator;
-
 import java.io.InputStream;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
@@ -74,7 +72,8 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
                 dependency.serializer()));
     try {
       for (int n = arguments.size() + 1; n <= constructor.getParameterCount(); n++) {
-        arguments.add(ExternalSorter.class.getMethod("$lessinit$greater$default$" + n).invoke(null));
+        arguments.add(
+            ExternalSorter.class.getMethod("$lessinit$greater$default$" + n).invoke(null));
       }
       return (ExternalSorter<K, C, C>) constructor.newInstance(arguments.toArray());
     } catch (ReflectiveOperationException e) {
@@ -86,7 +85,7 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
   private final class Records extends AbstractIterator<Object> {
     private final SerializerInstance serializer = dependency.serializer().newInstance();
     private final java.util.Iterator<InputStream> streams;
-    private Iterator<?> current = asScalaIterator(List.of().iterator());
+    private Iterator<?> current = Option.empty().iterator();
     private boolean done;
 
     Records(java.util.Iterator<InputStream> streams) {

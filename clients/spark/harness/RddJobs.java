@@ -1,0 +1,119 @@
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import scala.Tuple2;
+
+/** Jobs on JVM RDDs, whose shuffles combine and sort in the reader as no SQL or Python job does. */
+public final class RddJobs {
+  private static final int MAPS = 6;
+  private static final int GATED_RECORDS_PER_MAP = 600;
+
+  private static JavaPairRDD<Integer, Long> kept;
+
+  private static JavaPairRDD<Integer, Long> pairs(JavaSparkContext spark, int salt) {
+    return spark
+        .parallelize(IntStream.range(0, MAPS).boxed().toList(), MAPS)
+        .flatMapToPair(
+            map -> {
+              var random = new SplittableRandom(100 * salt + map);
+              return IntStream.range(0, 5000)
+                  .mapToObj(i -> new Tuple2<>(random.nextInt(3000), random.nextLong(1 << 30)))
+                  .iterator();
+            });
+  }
+
+  /** One of each kind of shuffle dependency. */
+  public static String operators(JavaSparkContext spark) {
+    var combined = pairs(spark, 1).reduceByKey(Long::sum, 5);
+    var grouped =
+        pairs(spark, 2)
+            .groupByKey(4)
+            .mapValues(all -> StreamSupport.stream(all.spliterator(), false).count());
+    return lines(combined.join(grouped, 3).sortByKey(false, 4).collect());
+  }
+
+  /** The first attempt of one reducer throws, and that of another hangs until it is killed. */
+  public static String unruly(JavaSparkContext spark, boolean misbehave) {
+    return sortedLines(
+        pairs(spark, 3)
+            .reduceByKey(Long::sum, 8)
+            .mapPartitions(
+                records -> {
+                  TaskContext task = TaskContext.get();
+                  if (misbehave && task.attemptNumber() == 0 && task.partitionId() == 0) {
+                    throw new IllegalStateException("a planned failure");
+                  }
+                  if (misbehave && task.attemptNumber() == 0 && task.partitionId() == 1) {
+                    Thread.sleep(600_000);
+                  }
+                  return records;
+                })
+            .collect());
+  }
+
+  /** Reads the same map outputs each time it is called. */
+  public static String reread(JavaSparkContext spark) {
+    if (kept == null) {
+      kept = pairs(spark, 4).partitionBy(new HashPartitioner(6));
+    }
+    return sortedLines(kept.collect());
+  }
+
+  /**
+   * One reducer reads blocks far larger than any buffer. Inside its last but one, it creates the
+   * file "reached" in {@code gate}, and waits for the file "open".
+   */
+  public static String gated(JavaSparkContext spark, String gate) {
+    return sortedLines(
+        spark
+            .parallelize(IntStream.range(0, MAPS).boxed().toList(), MAPS)
+            .flatMapToPair(RddJobs::noise)
+            .partitionBy(new HashPartitioner(1))
+            .mapPartitions(
+                records -> {
+                  List<String> seen = new ArrayList<>();
+                  while (records.hasNext()) {
+                    var record = records.next();
+                    seen.add(record._1() + " " + Arrays.hashCode(record._2()));
+                    if (seen.size() == (MAPS - 2) * GATED_RECORDS_PER_MAP + 50) {
+                      Files.writeString(Path.of(gate, "reached"), "");
+                      while (!Files.exists(Path.of(gate, "open"))) {
+                        Thread.sleep(20);
+                      }
+                    }
+                  }
+                  return seen.iterator();
+                })
+            .collect());
+  }
+
+  private static Iterator<Tuple2<Integer, byte[]>> noise(int map) {
+    var random = new SplittableRandom(map);
+    return IntStream.range(0, GATED_RECORDS_PER_MAP)
+        .mapToObj(
+            i -> {
+              byte[] bytes = new byte[10_000];
+              random.nextBytes(bytes);
+              return new Tuple2<>(map * GATED_RECORDS_PER_MAP + i, bytes);
+            })
+        .iterator();
+  }
+
+  private static String lines(List<?> rows) {
+    return String.join("\n", rows.stream().map(Object::toString).toList());
+  }
+
+  private static String sortedLines(List<?> rows) {
+    return lines(rows.stream().map(Object::toString).sorted().toList());
+  }
+}

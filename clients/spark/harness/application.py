@@ -1,0 +1,130 @@
+"""A running Spark application, as the harness sees it."""
+
+import json
+import re
+import select
+import shlex
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from harness import events
+from harness.install import HOME
+from harness.testbed import Testbed, kill_group, require
+
+Job = tuple[str | int | bool, ...]
+"""The name of a method of `jobs.Jobs`, and its arguments."""
+
+JOB_TIMEOUT_SECONDS = 600
+
+PLUGIN = {
+    "spark.shuffle.manager": "tagflow.spark.TagflowShuffleManager",
+    "spark.plugins": "tagflow.spark.TagflowPlugin",
+}
+
+
+@dataclass
+class Outcome:
+    events: events.Events
+    log: str
+    error: str = ""
+    digest: str = ""
+    rows: int = 0
+    plan: str = ""
+    seconds: float = 0.0
+
+    @property
+    def fallbacks(self) -> list[str]:
+        return re.findall(r"(?i)using stock shuffle.*", self.log)
+
+
+class Application:
+    def __init__(
+        self, bed: Testbed, name: str, tpch: Path, cores: int, settings: dict[str, str]
+    ) -> None:
+        """Each worker gives it one executor with `cores` cores."""
+        self.name = name
+        self._bed = bed
+        self._event_folder = bed.folder / f"events-{name}"
+        self._event_folder.mkdir()
+        self._events_read = 0
+        self._log_read = 0
+        self.id = ""
+        class_path = f"{bed.spark.plugin}:{bed.spark.job_classes}"
+        standard = {
+            "spark.master": bed.master,
+            "spark.app.name": name,
+            "spark.driver.extraClassPath": class_path,
+            "spark.executor.extraClassPath": class_path,
+            "spark.driver.extraJavaOptions": bed.java_options,
+            "spark.executor.extraJavaOptions": bed.java_options,
+            "spark.driver.memory": "2g",
+            "spark.executor.memory": "2g",
+            "spark.executor.cores": str(cores),
+            "spark.cores.max": str(cores * len(bed.workers)),
+            "spark.scheduler.minRegisteredResourcesRatio": "1",
+            "spark.scheduler.maxRegisteredResourcesWaitingTime": "120s",
+            "spark.ui.enabled": "false",
+            "spark.ui.showConsoleProgress": "false",
+            "spark.eventLog.enabled": "true",
+            "spark.eventLog.dir": str(self._event_folder),
+            "spark.eventLog.compress": "false",
+            "spark.eventLog.rolling.enabled": "false",
+        }
+        options = [
+            f"--conf={key}={value}" for key, value in (standard | settings).items()
+        ]
+        environment = {
+            "PYTHONPATH": f"{HOME}:{bed.spark.home.parent}",
+            "PYSPARK_SUBMIT_ARGS": shlex.join([*options, "pyspark-shell"]),
+        }
+        command = [sys.executable, "-m", "harness.driver", str(tpch)]
+        self._process = bed.spawn(name, 0, command, environment)
+        assert self._process.stdout
+        self._answers = self._process.stdout
+
+    def _answer(self) -> Any:
+        ready = select.select([self._answers], [], [], JOB_TIMEOUT_SECONDS)[0]
+        line = self._answers.readline() if ready else ""
+        require(line, f"application {self.name} hung or ended: {self.log()[-2000:]}")
+        return json.loads(line)
+
+    def log(self) -> str:
+        """The driver's."""
+        return self._bed.log(self.name)
+
+    def executor_logs(self) -> str:
+        logs = self._bed.logs.glob(f"executors-*/{self.id}/*/stderr")
+        return "".join(path.read_text() for path in logs)
+
+    def coflows(self) -> list[str]:
+        return re.findall(r"is coflow ([-0-9a-f]+)", self.log())
+
+    def start(self, job: Job) -> None:
+        self.id = self.id or self._answer()["id"]
+        print(json.dumps(job), file=self._process.stdin, flush=True)
+
+    def running(self) -> bool:
+        return not select.select([self._answers], [], [], 0)[0]
+
+    def finish(self) -> Outcome:
+        answer = self._answer()
+        # The last line may be half written.
+        lines = next(self._event_folder.glob("[!.]*")).read_text().split("\n")[:-1]
+        log = self.log()
+        outcome = Outcome(
+            events.parse(lines[self._events_read :]), log[self._log_read :], **answer
+        )
+        self._events_read, self._log_read = len(lines), len(log)
+        return outcome
+
+    def run(self, job: Job) -> Outcome:
+        self.start(job)
+        return self.finish()
+
+    def stop(self) -> None:
+        self._process.communicate(timeout=JOB_TIMEOUT_SECONDS)
+
+    def kill(self) -> None:
+        kill_group(self._process)

@@ -1,0 +1,65 @@
+"""What Spark's event log says about a job."""
+
+import json
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+
+@dataclass
+class Stage:
+    seconds: float = 0.0
+    attempt: int = 0
+    local_bytes: int = 0
+    remote_bytes: int = 0
+    # Stock shuffle saves only blocks of over 200 MiB, and no job here has one.
+    tagflow_bytes: int = 0
+    records: int = 0
+    fetch_wait_ms: int = 0
+
+
+@dataclass
+class Events:
+    stages: list[Stage] = field(default_factory=list)
+    task_ends: Counter[str] = field(default_factory=Counter)
+    speculative_tasks: int = 0
+
+    @property
+    def remote_bytes(self) -> int:
+        return sum(stage.remote_bytes for stage in self.stages)
+
+    @property
+    def tagflow_bytes(self) -> int:
+        return sum(stage.tagflow_bytes for stage in self.stages)
+
+    @property
+    def retried_stages(self) -> int:
+        return sum(stage.attempt > 0 for stage in self.stages)
+
+    @property
+    def shuffle_stages(self) -> list[Stage]:
+        """Those that read from another host."""
+        return [stage for stage in self.stages if stage.remote_bytes]
+
+
+def parse(lines: list[str]) -> Events:
+    events = Events()
+    stages: defaultdict[tuple[int, int], Stage] = defaultdict(Stage)
+    for event in map(json.loads, lines):
+        if event["Event"] == "SparkListenerTaskEnd":
+            events.task_ends[event["Task End Reason"]["Reason"]] += 1
+            events.speculative_tasks += event["Task Info"]["Speculative"]
+            if "Task Metrics" in event:
+                read = event["Task Metrics"]["Shuffle Read Metrics"]
+                stage = stages[event["Stage ID"], event["Stage Attempt ID"]]
+                stage.local_bytes += read["Local Bytes Read"]
+                stage.remote_bytes += read["Remote Bytes Read"]
+                stage.tagflow_bytes += read["Remote Bytes Read To Disk"]
+                stage.records += read["Total Records Read"]
+                stage.fetch_wait_ms += read["Fetch Wait Time"]
+        elif event["Event"] == "SparkListenerStageCompleted":
+            info = event["Stage Info"]
+            stage = stages[info["Stage ID"], info["Stage Attempt ID"]]
+            stage.attempt = info["Stage Attempt ID"]
+            stage.seconds = (info["Completion Time"] - info["Submission Time"]) / 1000
+            events.stages.append(stage)
+    return events

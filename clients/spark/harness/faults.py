@@ -1,0 +1,197 @@
+"""The scenarios in which something goes wrong."""
+
+import time
+from collections.abc import Callable
+from functools import partial
+
+from harness.application import Job, Outcome
+from harness.judge import BULK, GATE, Judge
+from harness.testbed import await_true, require
+
+SPECULATION = {"spark.speculation": "true", "spark.speculation.quantile": "0.5"}
+IMPATIENCE = {"spark.tagflow.patience": "4s"}
+REREAD: Job = ("jvm_rdd", "reread")
+
+
+def daemons_restart(judge: Judge) -> None:
+    """Each daemon in turn and then all at once, in mid-transfer. Spark must not notice."""
+
+    def crash(hosts: list[int]) -> None:
+        judge.await_transfer()
+        for host in hosts:
+            judge.bed.daemon("kill", host)
+        time.sleep(1)
+        require(hosts == [0] or judge.app.running(), "the job ended before the restart")
+        for host in hosts:
+            judge.bed.daemon("restart", host)
+
+    everyone = list(range(len(judge.bed.hosts)))
+    for hosts in [*([host] for host in everyone), everyone]:
+        judge.on_tagflow(judge.run(BULK, partial(crash, hosts)))
+
+
+def at_gate(judge: Judge, action: Callable[[], object]) -> Outcome:
+    """Acts while a task is held in the middle of a block from another host."""
+    gate = judge.bed.folder / GATE
+    job: Job = ("jvm_rdd", "gated", str(gate))
+    (gate / "open").touch()
+    judge.expected(job)
+    for sign in gate.iterdir():
+        sign.unlink()
+
+    def act() -> None:
+        await_true("the task to reach the gate", (gate / "reached").exists)
+        action()
+        (gate / "open").touch()
+
+    return judge.run(job, act)
+
+
+def each_worker(judge: Judge, action: str) -> None:
+    for host in judge.bed.workers:
+        judge.bed.daemon(action, host)
+
+
+def daemon_restarts_inside_a_block(judge: Judge) -> None:
+    def interruptions() -> int:
+        return judge.app.executor_logs().count("Repeating an interrupted call")
+
+    before = interruptions()
+    judge.on_tagflow(at_gate(judge, partial(each_worker, judge, "restart")))
+    require(interruptions() > before, "the read was not interrupted")
+
+
+def strangers_and_cancellation(judge: Judge) -> None:
+    """Another key cannot touch a live coflow. Cancelling the job ends the coflow."""
+    judge.app.start(("bulk_sort", 200))
+    judge.await_transfer()
+    coflow = f"/v1/coflows/{judge.app.coflows()[-1]}"
+    calls = [("GET", ""), ("GET", "/flows/0/0"), ("POST", "/seal"), ("POST", "/cancel")]
+    for host in range(len(judge.bed.hosts)):
+        for method, suffix in [*calls, ("DELETE", "")]:
+            status, answer = judge.bed.call(
+                host, method, coflow + suffix, "another application"
+            )
+            require(status == 403, f"a stranger's {method} {suffix} got {answer}")
+    judge.app.start(("cancel",))
+    outcome = judge.app.finish()
+    require(
+        "cancelled" in outcome.error,
+        f"the job was not cancelled: {outcome.error[:500]}",
+    )
+    judge.await_release()
+    state = judge.bed.call(1, "GET", coflow)[1]["state"]
+    require(state == "failed", f"the cancelled stage's coflow is {state}")
+    judge.on_tagflow(judge.run(("skewed_join",)))
+
+
+def map_output_is_lost(judge: Judge) -> None:
+    """A deleted or corrupt map output is a true fetch failure, so Spark runs the map again."""
+    judge.on_tagflow(judge.run(REREAD))
+    for damage in ("corrupt", "delete"):
+        outputs = judge.bed.folder.glob("scratch-*/*/*/blockmgr-*/*/shuffle_*.data")
+        newest = max(outputs, key=lambda path: path.stat().st_mtime_ns)
+        if damage == "corrupt":
+            newest.write_bytes(bytes(byte ^ 1 for byte in newest.read_bytes()))
+        else:
+            newest.unlink()
+        events = judge.run(REREAD).events
+        require(events.retried_stages, f"no stage ran again after the {damage}")
+        require(events.stages[-1].tagflow_bytes, "the new attempt did not use Tagflow")
+
+
+def executor_is_lost(judge: Judge) -> None:
+    """With its map outputs, in mid-transfer, while another host's daemon restarts."""
+
+    def lose() -> None:
+        judge.await_transfer()
+        judge.bed.kill_executors(1)
+        judge.bed.daemon("restart", 2)
+
+    events = judge.run(BULK, lose).events
+    require(events.retried_stages, "no stage ran again")
+    require(events.stages[-1].tagflow_bytes, "the last attempt did not use Tagflow")
+
+
+def retry_and_speculation(judge: Judge) -> None:
+    outcome = judge.run(("jvm_rdd", "unruly", True), like=("jvm_rdd", "unruly", False))
+    events = outcome.events
+    require(
+        events.task_ends["ExceptionFailure"] == 1, f"tasks ended as {events.task_ends}"
+    )
+    require(events.speculative_tasks, "no task was speculative")
+    require(
+        events.tagflow_bytes and not outcome.fallbacks,
+        f"it fell back: {outcome.fallbacks}",
+    )
+
+
+def fell_back(judge: Judge, outcome: Outcome, reason: str) -> None:
+    judge.undisturbed(outcome)
+    require(
+        any(reason in line for line in outcome.fallbacks),
+        f"reasons: {outcome.fallbacks}",
+    )
+
+
+def await_return(judge: Judge) -> None:
+    """Executors notice a daemon's return within a few seconds."""
+    await_true(
+        "Tagflow to be used again", lambda: not judge.run(("skewed_join",)).fallbacks
+    )
+
+
+def daemon_dies_inside_a_block(judge: Judge) -> None:
+    """Stock shuffle goes on from the same byte, and serves later jobs until the daemon is back."""
+    outcome = at_gate(judge, partial(each_worker, judge, "kill"))
+    fell_back(judge, outcome, "no daemon answers")
+    events = outcome.events
+    require(0 < events.tagflow_bytes < events.remote_bytes, "the read was not split")
+    fell_back(judge, judge.run(("jvm_rdd", "operators")), "no daemon answers")
+    each_worker(judge, "restart")
+    await_return(judge)
+
+
+def daemons_freeze(judge: Judge) -> None:
+    def freeze() -> None:
+        judge.await_transfer()
+        each_worker(judge, "pause")
+
+    fell_back(judge, judge.run(BULK, freeze), "no daemon answers")
+    each_worker(judge, "resume")
+    await_return(judge)
+
+
+def drivers_daemon_is_absent(judge: Judge) -> None:
+    judge.bed.daemon("kill", 0)
+    fell_back(judge, judge.run(("skewed_join",)), "no daemon answers")
+    judge.bed.daemon("restart", 0)
+    await_return(judge)
+
+
+def daemon_refuses(judge: Judge) -> None:
+    judge.bed.command(2, "drain")
+    fell_back(judge, judge.run(("skewed_join",)), "draining")
+    judge.bed.command(2, "drain", "--cancel")
+    await_return(judge)
+
+
+FALLBACKS: list[Callable[[Judge], None]] = [
+    daemon_refuses,
+    daemon_dies_inside_a_block,
+    daemons_freeze,
+    drivers_daemon_is_absent,
+]
+
+
+def driver_dies(judge: Judge) -> None:
+    """The driver's renewals carry a stage past its lease. When they stop, the data goes."""
+
+    def outlast_lease() -> None:
+        time.sleep(7)
+
+    judge.on_tagflow(at_gate(judge, outlast_lease))
+    judge.app.start(BULK)
+    judge.await_transfer()
+    judge.app.kill()
+    judge.await_release()

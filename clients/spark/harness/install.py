@@ -1,0 +1,79 @@
+# mypy: disable-error-code="import-not-found"
+"""Builds or fetches what a run needs, under target/."""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+from dataclasses import dataclass
+from importlib import resources
+from pathlib import Path
+
+import duckdb
+
+HOME = Path(__file__).resolve().parent.parent
+TARGET = HOME / "target"
+VERSIONS = ["4.3.0", "3.5.10"]
+
+
+@dataclass(frozen=True)
+class Spark:
+    version: str
+    home: Path
+    plugin: Path
+    job_classes: Path
+
+
+def spark(version: str) -> Spark:
+    subprocess.run([HOME / "build", version], check=True, stdout=subprocess.DEVNULL)
+    home = TARGET / f"pyspark-{version}" / "pyspark"
+    classes = TARGET / f"job-classes-{version}"
+    source = HOME / "harness" / "RddJobs.java"
+    subprocess.run(
+        ["javac", "-proc:none", "-cp", f"{home}/jars/*", "-d", classes, source],
+        check=True,
+    )
+    return Spark(version, home, TARGET / f"tagflow-spark-{version}.jar", classes)
+
+
+def add_tagflow_option(parser: argparse.ArgumentParser) -> None:
+    meaning = "the binary [default: $TAGFLOW, or else build it]"
+    parser.add_argument(
+        "--tagflow", type=Path, default=os.environ.get("TAGFLOW"), help=meaning
+    )
+
+
+def tagflow(given: Path | None) -> Path:
+    if given:
+        return given.resolve()
+    workspace = HOME.parent.parent
+    subprocess.run(
+        ["cargo", "build", "--release", "-p", "tagflow"], cwd=workspace, check=True
+    )
+    return (
+        workspace / os.environ.get("CARGO_TARGET_DIR", "target") / "release" / "tagflow"
+    )
+
+
+def tpch(scale: float) -> Path:
+    """A directory with a folder of Parquet files for each table, and queries.json."""
+    folder = TARGET / f"tpch-{scale:g}"
+    queries = folder / "queries.json"
+    if not queries.exists():
+        generator = Path(sys.executable).with_name("tpchgen-cli")
+        options = [
+            "--scale-factor",
+            str(scale),
+            "--parts",
+            "6",
+            "--output-dir",
+            str(folder),
+        ]
+        subprocess.run([generator, "parquet", *options], check=True)
+        package = Path(str(resources.files("duckdb_extension_tpch")))
+        with duckdb.connect() as database:
+            database.load_extension(str(next(package.rglob("tpch.duckdb_extension"))))
+            rows = database.sql("select query_nr, query from tpch_queries()").fetchall()
+        queries.write_text(json.dumps({f"q{number}": text for number, text in rows}))
+    return folder

@@ -1,0 +1,125 @@
+# mypy: disable-error-code="import-not-found"
+"""The Spark jobs. None of them knows of Tagflow."""
+
+import json
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from pyspark.sql import DataFrame, Observation, SparkSession
+from pyspark.sql import functions as f
+
+ROWS_PER_MEGABYTE = 10_000
+
+
+class Jobs:
+    """Each public method runs one job and returns its rows, in an order that is defined."""
+
+    def __init__(self, spark: SparkSession, tpch: Path) -> None:
+        self.spark = spark
+        self.plan = ""
+        self._tpch = tpch
+        self._queries: dict[str, str] = json.loads((tpch / "queries.json").read_text())
+        self._tables_loaded = False
+
+    def _collect(self, frame: DataFrame) -> list[str]:
+        rows = [repr(tuple(row)) for row in frame.collect()]
+        self.plan = frame._jdf.queryExecution().executedPlan().toString()
+        return rows
+
+    def _sql(self, text: str) -> DataFrame:
+        if not self._tables_loaded:
+            for table in filter(Path.is_dir, self._tpch.iterdir()):
+                self.spark.read.parquet(str(table)).createOrReplaceTempView(table.name)
+            self._tables_loaded = True
+        return self.spark.sql(text)
+
+    @contextmanager
+    def _sql_settings(self, settings: dict[str, str]) -> Iterator[None]:
+        for key, value in settings.items():
+            self.spark.conf.set(f"spark.sql.{key}", value)
+        try:
+            yield
+        finally:
+            for key in settings:
+                self.spark.conf.unset(f"spark.sql.{key}")
+
+    def tpch(self, query: str) -> list[str]:
+        return sorted(self._collect(self._sql(self._queries[query])))
+
+    def sort(self) -> list[str]:
+        orders = self._sql(
+            "select * from orders order by o_totalprice desc, o_orderkey"
+        )
+        with self._sql_settings({"adaptive.advisoryPartitionSizeInBytes": "256k"}):
+            return self._collect(orders.select(f.xxhash64(*orders.columns)))
+
+    def _facts(self, maps: int = 12) -> DataFrame:
+        """Half of the rows have key 0."""
+        key = f.when(f.col("id") % 2 == 0, 0).otherwise(f.col("id") % 5000)
+        return self.spark.range(0, 120_000, 1, maps).select(
+            key.alias("k"), f.xxhash64("id")
+        )
+
+    def _dimension(self) -> DataFrame:
+        return self.spark.range(0, 5000, 1, 6).select(
+            f.col("id").alias("k"), f.hash("id")
+        )
+
+    def skewed_join(self) -> list[str]:
+        settings = {
+            "autoBroadcastJoinThreshold": "-1",
+            "adaptive.skewJoin.skewedPartitionThresholdInBytes": "100k",
+            "adaptive.advisoryPartitionSizeInBytes": "100k",
+            "adaptive.coalescePartitions.minPartitionSize": "10k",
+        }
+        with self._sql_settings(settings):
+            return sorted(self._collect(self._facts().join(self._dimension(), "k")))
+
+    def local_reads(self) -> list[str]:
+        """A join that becomes a broadcast join only after both sides are shuffled.
+
+        With fewer maps than hosts, some of the "local" reads must cross hosts.
+        """
+        settings = {
+            "autoBroadcastJoinThreshold": "-1",
+            "adaptive.autoBroadcastJoinThreshold": "500k",
+            "adaptive.advisoryPartitionSizeInBytes": "50k",
+            "adaptive.coalescePartitions.minPartitionSize": "10k",
+        }
+        with self._sql_settings(settings):
+            return sorted(
+                self._collect(self._facts(maps=2).join(self._dimension(), "k"))
+            )
+
+    def many_partitions(self) -> list[str]:
+        """Above 2,000 partitions Spark reports only average block sizes."""
+        with self._sql_settings({"shuffle.partitions": "2500"}):
+            return sorted(self._collect(self._facts().groupBy("k").count()))
+
+    def bulk_sort(self, megabytes: int) -> list[str]:
+        """Sorts rows that do not compress, and returns their count and a sum of their hashes."""
+        columns = [f.xxhash64("id", f.lit(n)).alias(f"c{n}") for n in range(11)]
+        rows = self.spark.range(0, megabytes * ROWS_PER_MEGABYTE, 1, 12).select(
+            *columns
+        )
+        seen = Observation()
+        total = f.sum(f.hash(*rows.columns)).alias("sum")
+        observed = rows.orderBy("c0").observe(
+            seen, f.count(f.lit(1)).alias("count"), total
+        )
+        observed.write.format("noop").mode("overwrite").save()
+        return [json.dumps(seen.get, sort_keys=True)]
+
+    def python_rdd(self) -> list[str]:
+        numbers = self.spark.sparkContext.parallelize(range(50_000), 6)
+        sums = numbers.map(lambda n: (n * n % 1009, n)).reduceByKey(
+            lambda a, b: a + b, 4
+        )
+        return [repr(row) for row in sums.sortByKey().collect()]
+
+    def jvm_rdd(self, name: str, *arguments: object) -> list[str]:
+        context: Any = self.spark.sparkContext
+        text: str = getattr(context._jvm.RddJobs, name)(context._jsc, *arguments)
+        return text.splitlines()

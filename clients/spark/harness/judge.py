@@ -1,0 +1,85 @@
+"""Runs a job on Tagflow and on stock shuffle, and compares."""
+
+from collections.abc import Callable
+
+from harness.application import Application, Job, Outcome
+from harness.testbed import Testbed, await_true, require
+
+BULK: Job = ("bulk_sort", 100)
+GATE = "gate"
+
+
+class Judge:
+    def __init__(self, bed: Testbed, stock: Application, app: Application) -> None:
+        self.bed = bed
+        self.app = app
+        self._stock = stock
+        self._expected: dict[Job, Outcome] = {}
+
+    def expected(self, job: Job) -> Outcome:
+        if job not in self._expected:
+            outcome = self._stock.run(job)
+            require(
+                outcome.rows, f"{job} gave no rows on stock shuffle: {outcome.error}"
+            )
+            self._expected[job] = outcome
+        return self._expected[job]
+
+    def run(
+        self,
+        job: Job,
+        meanwhile: Callable[[], object] | None = None,
+        like: Job | None = None,
+    ) -> Outcome:
+        """Requires the rows that `like`, or else the job itself, gives on stock shuffle."""
+        expected = self.expected(like or job)
+        self.app.start(job)
+        if meanwhile:
+            meanwhile()
+        outcome = self.app.finish()
+        require(not outcome.error, f"{job} failed: {outcome.error[:3000]}")
+        require(
+            outcome.digest == expected.digest,
+            f"{job} gave {outcome.rows} rows that differ from stock shuffle's {expected.rows}",
+        )
+        return outcome
+
+    def undisturbed(self, outcome: Outcome) -> Outcome:
+        """Requires that Spark saw nothing go wrong."""
+        ends = outcome.events.task_ends
+        # Adaptive execution kills the tasks of stages that it no longer needs.
+        require(set(ends) <= {"Success", "TaskKilled"}, f"tasks ended as {dict(ends)}")
+        require(not outcome.events.retried_stages, "a stage ran again")
+        return outcome
+
+    def on_tagflow(self, outcome: Outcome) -> Outcome:
+        """Also requires that bytes went between hosts, and all of them by Tagflow."""
+        remote, ours = outcome.events.remote_bytes, outcome.events.tagflow_bytes
+        require(not outcome.fallbacks, f"it fell back: {outcome.fallbacks}")
+        require(0 < ours == remote, f"Tagflow moved {ours} of {remote} bytes")
+        return self.undisturbed(outcome)
+
+    def counter(self, name: str) -> int:
+        """The sum over the workers' daemons since they last started."""
+        return sum(
+            self.bed.host_info(host)["counters"][name] for host in self.bed.workers
+        )
+
+    def bytes_saved(self) -> int:
+        return self.counter("bytes_saved")
+
+    def await_transfer(self) -> None:
+        """Returns early in the running job's first large transfer."""
+        goal = self.counter("bytes_received") + 5_000_000
+        await_true("a transfer", lambda: self.counter("bytes_received") > goal)
+
+    def await_release(self, seconds: float = 20) -> None:
+        """The default is less than the lease, so that only a release is quick enough."""
+
+        def empty() -> bool:
+            hosts = map(self.bed.host_info, range(len(self.bed.hosts)))
+            return not any(
+                host["live_coflows"] or host["stored_bytes"] for host in hosts
+            )
+
+        await_true("every coflow to be released", empty, seconds)

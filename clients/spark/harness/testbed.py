@@ -1,0 +1,241 @@
+"""A standalone Spark cluster with a Tagflow daemon on every host."""
+
+import http.client
+import json
+import os
+import re
+import secrets
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+from harness.install import TARGET, Spark
+from harness.network import Host
+
+T = TypeVar("T")
+
+
+class Failure(Exception):
+    pass
+
+
+def require(condition: object, problem: str) -> None:
+    if not condition:
+        raise Failure(problem)
+
+
+def await_true(what: str, probe: Callable[[], T | None], seconds: float = 120) -> T:
+    deadline = time.monotonic() + seconds
+    while not (found := probe()):
+        require(time.monotonic() < deadline, f"waited {seconds} s for {what}")
+        time.sleep(0.02)
+    return found
+
+
+class Testbed:
+    """Host 0 runs the master and the drivers, and every other host a worker."""
+
+    def __init__(
+        self,
+        spark: Spark,
+        tagflow: Path,
+        hosts: list[Host],
+        folder: Path,
+        cleanup: ExitStack,
+    ) -> None:
+        self.spark = spark
+        self.hosts = hosts
+        self.folder = folder
+        self.logs = folder / "logs"
+        self.master = f"spark://{hosts[0].address}:7077"
+        self.workers = range(1, len(hosts))
+        self.java_options = ""
+        self._tagflow = tagflow
+        self._cleanup = cleanup
+        self._sockets: list[str] = []
+        self._worker_pids: dict[int, int] = {}
+        self.logs.mkdir()
+
+    def spawn(
+        self, name: str, host: int, command: list[str], variables: dict[str, str]
+    ) -> subprocess.Popen[str]:
+        """Starts a process in a group of its own, which is killed when the test bed closes."""
+        with (self.logs / f"{name}.log").open("w") as log:
+            process = subprocess.Popen(
+                [*self.hosts[host].enter, *command],
+                cwd=self.folder,
+                env=self._environment(host) | variables,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                text=True,
+                start_new_session=True,
+            )
+        self._cleanup.callback(kill_group, process)
+        return process
+
+    def log(self, name: str) -> str:
+        return (self.logs / f"{name}.log").read_text()
+
+    def start_tagflow(self, gbps: float, *options: str) -> None:
+        """On loopback the fabric caps the links. In namespaces the kernel does."""
+        start = [
+            "start",
+            "--hosts",
+            str(len(self.hosts)),
+            "--link-gbps",
+            str(gbps),
+            *options,
+        ]
+        start += ["--root", str(self.folder), "--data-root", str(self.folder)]
+        numbers = range(len(self.hosts))
+        if self.hosts[0].namespace:
+            machines = ",".join(host.address for host in self.hosts)
+            start += [
+                "--no-fabric",
+                "--machines",
+                machines,
+                "--secret",
+                secrets.token_hex(16),
+            ]
+            for host in numbers:
+                self._cleanup.callback(self._cluster, host, "stop")
+                self._cluster(host, *start, "--machine", str(host))
+        else:
+            self._cleanup.callback(self._cluster, 0, "stop")
+            self._cluster(0, *start)
+        self._sockets = [self.daemon("socket", host).strip() for host in numbers]
+
+    def daemon(self, action: str, host: int) -> str:
+        """Runs `tagflow cluster ACTION HOST`."""
+        return self._cluster(host, action, str(host))
+
+    def _cluster(self, host: int, *arguments: str) -> str:
+        name = self.hosts[host].namespace or f"spark-{os.getpid()}"
+        command = [
+            *self.hosts[host].enter,
+            str(self._tagflow),
+            "cluster",
+            "--name",
+            name,
+        ]
+        done = subprocess.run(
+            [*command, *arguments], capture_output=True, text=True, check=False
+        )
+        require(done.returncode == 0, f"tagflow cluster {arguments[0]}: {done.stderr}")
+        return done.stdout
+
+    def command(self, host: int, *arguments: str) -> None:
+        """Runs a command of `tagflow` against a host's daemon."""
+        variables = self._environment(host)
+        subprocess.run(
+            [self._tagflow, *arguments], env=variables, check=True, capture_output=True
+        )
+
+    def call(
+        self, host: int, method: str, path: str, key: str | None = None
+    ) -> tuple[int, Any]:
+        """Calls a daemon's API, and returns the HTTP status and the JSON answer."""
+        connection = http.client.HTTPConnection("tagflow")
+        with socket.socket(socket.AF_UNIX) as connection.sock:
+            connection.sock.settimeout(60)
+            connection.sock.connect(self._sockets[host])
+            connection.request(
+                method, path, headers={"Tagflow-Key": key} if key else {}
+            )
+            response = connection.getresponse()
+            return response.status, json.load(response)
+
+    def host_info(self, host: int) -> Any:
+        return self.call(host, "GET", "/v1/host")[1]
+
+    def _environment(self, host: int) -> dict[str, str]:
+        return os.environ | {
+            "SPARK_HOME": str(self.spark.home),
+            "SPARK_CONF_DIR": str(Path(__file__).parent),
+            "SPARK_LOCAL_IP": self.hosts[host].address,
+            "SPARK_LOCAL_HOSTNAME": self.hosts[host].address,
+            "SPARK_LOCAL_DIRS": str(self.scratch(host)),
+            "SPARK_DAEMON_JAVA_OPTS": "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+            " -Dspark.master.rest.enabled=false",
+            "PYSPARK_PYTHON": sys.executable,
+            "TAGFLOW_SOCKET": self._sockets[host],
+        }
+
+    def scratch(self, host: int) -> Path:
+        """Where a host's map outputs are."""
+        return self.folder / f"scratch-{host}"
+
+    def start_spark(self) -> None:
+        def start(name: str, host: int, role: str, *options: str) -> int:
+            launcher = str(self.spark.home / "bin" / "spark-class")
+            command = [
+                launcher,
+                f"org.apache.spark.deploy.{role}",
+                "--webui-port",
+                "0",
+                *options,
+            ]
+            return self.spawn(name, host, command, {}).pid
+
+        start("master", 0, "master.Master", "--host", self.hosts[0].address)
+        await_true("Spark's master", lambda: "elected leader" in self.log("master"))
+        for host in self.workers:
+            # Enough to offer: each application says how much it takes.
+            options = [
+                "--cores",
+                "64",
+                "--memory",
+                "64g",
+                "--host",
+                self.hosts[host].address,
+            ]
+            options += ["--work-dir", str(self.logs / f"executors-{host}"), self.master]
+            self._worker_pids[host] = start(
+                f"worker-{host}", host, "worker.Worker", *options
+            )
+        await_true(
+            "Spark's workers",
+            lambda: self.log("master").count("Registering worker") == len(self.workers),
+        )
+
+    def kill_executors(self, host: int) -> None:
+        """Kills a worker's executors and deletes their map outputs. The worker starts new ones."""
+        pids = re.findall(rf"(\d+) +{self._worker_pids[host]}\n", processes())
+        require(pids, f"host {host} has no executor")
+        for pid in pids:
+            os.kill(int(pid), signal.SIGKILL)
+        for outputs in self.scratch(host).glob("*/*/blockmgr-*"):
+            shutil.rmtree(outputs)
+
+
+def processes() -> str:
+    return subprocess.check_output(["ps", "-e", "-o", "pid=,ppid="], text=True)
+
+
+def kill_group(process: subprocess.Popen[str]) -> None:
+    if process.returncode is None:
+        with suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
+@contextmanager
+def testbed(spark: Spark, tagflow: Path, hosts: list[Host]) -> Iterator[Testbed]:
+    """Leaves no process and no data behind, only its logs in target/logs."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    kept = TARGET / "logs" / spark.version
+    with ExitStack() as cleanup:
+        folder = Path(tempfile.mkdtemp(prefix="tagflow-spark-")).resolve()
+        cleanup.callback(shutil.rmtree, folder, ignore_errors=True)
+        cleanup.callback(shutil.copytree, folder / "logs", kept)
+        cleanup.callback(shutil.rmtree, kept, ignore_errors=True)
+        yield Testbed(spark, tagflow, hosts, folder, cleanup)
