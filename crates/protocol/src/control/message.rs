@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::record::{Entry, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Slot, Version};
 use super::shares::Part;
+use super::tally::Tally;
 use crate::request::{Caller, Error, Estimate, Holdup, Status, Verdict};
 use crate::transport::{Load, Profile};
 use crate::{CoflowId, FlowId, HostId, Ticket};
@@ -168,7 +169,9 @@ pub struct Report {
     pub serial: u32,
     /// It has opened its sources, late ones aside, in the log's first `checked` batches.
     pub checked: u32,
-    pub flows_saved: u64,
+    /// The flows that it has saved, and those whose sources it has opened.
+    pub saved: Tally,
+    pub opened: Tally,
     pub bytes_saved: u64,
     /// It has flows left to send.
     pub sending: bool,
@@ -194,7 +197,7 @@ pub enum Order {
     Resend(Vec<FlowId>),
     /// The ticket is admitted, and this is its owner's key.
     Confirm([u8; 16]),
-    Decided(Verdict),
+    Decided(Decision),
     Poll,
 }
 
@@ -209,9 +212,17 @@ pub struct Brief {
     /// The owner's key, once the ticket is admitted.
     pub key: Option<[u8; 16]>,
     pub lease_ms: u64,
-    pub verdict: Option<Verdict>,
+    pub decision: Option<Decision>,
     /// The member may have had this share before, so it may not refuse it.
     pub again: bool,
+}
+
+/// The verdict, as one member is told it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    pub verdict: Verdict,
+    /// What the member's sources summed to when the coflow completed, if that is known.
+    pub sources: Option<u32>,
 }
 
 /// A member's parts of the log's batches before `upto`.

@@ -22,6 +22,7 @@ mod record;
 mod register;
 mod shares;
 mod steward;
+mod tally;
 mod timers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -9,10 +9,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::config::{MAX_BATCH_BYTES, MAX_MANIFEST_BYTES};
 use super::disk;
-use super::message::Op;
-use crate::Ticket;
+use super::message::{Decision, Op};
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
+use crate::{HostId, Ticket};
 
 /// A register's value. `None` says that the ID has not been admitted.
 pub type Value = Option<Arc<Record>>;
@@ -33,6 +33,9 @@ pub struct Record {
     pub verdict: Option<Verdict>,
     /// Flows and bytes known to be saved when the verdict was reached.
     pub saved: (u64, u64),
+    /// What each sending host's sources summed to when the coflow completed, in order of host. A
+    /// sender that lost its disk proves against this that its files are still the same.
+    pub sources: Vec<(HostId, u32)>,
     pub released: bool,
 }
 
@@ -50,12 +53,12 @@ impl Record {
         }
     }
 
-    /// Records a verdict, unless there is one. This is the only place that sets it.
-    pub fn decide(&mut self, verdict: Verdict, saved: (u64, u64)) {
-        if self.verdict.is_none() {
-            self.verdict = Some(verdict);
-            self.saved = saved;
-        }
+    pub fn decision_for(&self, host: HostId) -> Option<Decision> {
+        let at = self.sources.binary_search_by_key(&host, |entry| entry.0);
+        Some(Decision {
+            verdict: self.verdict.clone()?,
+            sources: at.ok().map(|at| self.sources[at].1),
+        })
     }
 
     pub fn failure(&self) -> Option<&Error> {

@@ -23,7 +23,7 @@ pub(super) struct Coflow {
     pub outgoing: FxHashMap<FlowId, Handle>,
     pub incoming: FxHashMap<FlowId, Handle>,
     /// The lengths of the flows that are wholly durable here.
-    pub saved: FxHashMap<FlowId, u64>,
+    pub saved: FxHashMap<FlowId, crate::FlowMeta>,
     /// Durable bytes, those of unfinished flows included.
     pub saved_bytes: u64,
 }

@@ -35,7 +35,7 @@ use self::sender::Sender;
 use self::silence::Silence;
 use self::wire::{FIELD_MASK, Frame, Handle, Outbox};
 use crate::io::{ENVELOPE_BYTES, Piece, StoredFlow, Transmit};
-use crate::{FlowKey, HostId, Nanos, Ticket};
+use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What the sending and receiving sides both use.
 struct Shared {
@@ -108,6 +108,13 @@ impl Transport {
         }
     }
 
+    /// Stops offering a flow whose source can no longer be read.
+    pub fn cancel(&mut self, key: FlowKey) {
+        if let Some(slot) = self.shared.coflows.slot(key.ticket) {
+            self.sender.cancel(&mut self.shared, slot, key.flow);
+        }
+    }
+
     /// Forgets whatever was received of a flow.
     pub fn forget(&mut self, key: FlowKey) {
         if let Some(slot) = self.shared.coflows.slot(key.ticket) {
@@ -124,8 +131,8 @@ impl Transport {
         }
     }
 
-    /// The flow's length, if it is saved here.
-    pub fn saved_length(&self, key: FlowKey) -> Option<u64> {
+    /// The flow's length and stamp, if it is saved here.
+    pub fn saved_meta(&self, key: FlowKey) -> Option<FlowMeta> {
         self.shared
             .coflows
             .get(key.ticket)?

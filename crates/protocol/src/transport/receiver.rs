@@ -118,7 +118,7 @@ impl Receiver {
         }
         coflow.saved_bytes += stored.durable;
         if stored.durable >= stored.meta.length {
-            coflow.saved.insert(flow, stored.meta.length);
+            coflow.saved.insert(flow, stored.meta);
         } else {
             self.add(shared, slot, stored);
         }
@@ -151,7 +151,7 @@ impl Receiver {
         let handle = shared.coflows.all[slot].incoming.get(&key.flow).copied();
         let partial = handle.and_then(|handle| self.remove(shared, handle));
         let coflow = &mut shared.coflows.all[slot];
-        coflow.saved_bytes -= coflow.saved.remove(&key.flow).unwrap_or(0);
+        coflow.saved_bytes -= coflow.saved.remove(&key.flow).map_or(0, |meta| meta.length);
         coflow.saved_bytes -= partial.map_or(0, |flow| flow.durable.prefix());
     }
 
@@ -450,7 +450,7 @@ impl Receiver {
         if flow.durable.prefix() < length {
             return;
         }
-        coflow.saved.insert(key.flow, length);
+        coflow.saved.insert(key.flow, piece.meta);
         if let Some((to, sender)) = flow.sender {
             shared.outbox.push(
                 to,

@@ -135,6 +135,12 @@ impl Sender {
         Some(flow)
     }
 
+    pub fn cancel(&mut self, shared: &mut Shared, slot: Slot, flow: crate::FlowId) {
+        if let Some(handle) = shared.coflows.all[slot].outgoing.remove(&flow) {
+            self.remove(shared, handle);
+        }
+    }
+
     pub fn close(&mut self, shared: &mut Shared, slot: Slot) {
         for handle in std::mem::take(&mut shared.coflows.all[slot].outgoing).into_values() {
             self.remove(shared, handle);

@@ -56,6 +56,10 @@ struct Header {
     ack: Option<([u8; 4], u64)>,
     /// The stream's base, and how far past it the rest of this datagram starts.
     segment: Option<(u64, u32)>,
+    /// Whether this segment was sent before, and whether the latest one received was. Only an
+    /// acknowledgement of a first sending tells the round trip.
+    repeat: bool,
+    acks_repeat: bool,
 }
 
 #[derive(Default)]
@@ -67,6 +71,7 @@ struct Peer {
     /// Bytes received since the last acknowledgement, and when that must leave.
     owed: u64,
     ack_at: Option<Nanos>,
+    got_repeat: bool,
     retry_at: Option<Nanos>,
     retries: u32,
     /// An offset whose round trip is being timed, and when it was first sent.
@@ -242,18 +247,20 @@ impl Link {
                     _ => self.events.push_back(Event::Message(from, frame.to_vec())),
                 });
             peer.owed += bytes.len() as u64;
+            peer.got_repeat = header.repeat;
             let urgent = !in_order || peer.owed >= WINDOW_BYTES / 4;
             let at = if urgent { now } else { now + ack_delay };
             peer.ack_at = Some(peer.ack_at.map_or(at, |old| old.min(at)));
         }
         if let Some((_, offset)) = header.ack.filter(|ack| ack.0 == self.boot) {
-            self.acknowledge(now, from, offset);
+            self.acknowledge(now, from, offset, header.acks_repeat);
         }
         self.schedule(now, from);
         Some(u32::from_le_bytes(header.clock))
     }
 
-    fn acknowledge(&mut self, now: Nanos, from: HostId, offset: u64) {
+    fn acknowledge(&mut self, now: Nanos, from: HostId, offset: u64, of_repeat: bool) {
+        let timeout = self.timeout(0);
         let Some(peer) = self.peers.get_mut(&from) else {
             return;
         };
@@ -265,11 +272,13 @@ impl Link {
             return;
         }
         self.backlog -= before - peer.outbound.len();
-        if let Some((_, sent_at)) = peer.timed.take_if(|timed| timed.0 <= offset) {
+        if of_repeat {
+            peer.timed = None;
+        } else if let Some((_, sent_at)) = peer.timed.take_if(|timed| timed.0 <= offset) {
             self.pace.sample(now - sent_at);
         }
         (peer.retries, peer.silent, peer.unconfirmed) = (0, 0, 0);
-        peer.retry_at = peer.outbound.in_flight().then(|| now + self.pace.timeout());
+        peer.retry_at = peer.outbound.in_flight().then_some(now + timeout);
         if std::mem::take(&mut peer.overflowed) {
             self.events.push_back(Event::Reset(from));
         }
@@ -297,8 +306,13 @@ impl Link {
         None
     }
 
+    /// A peer is tried at least once a tick, so that silence means many lost datagrams in a row.
+    fn timeout(&self, retries: u32) -> Nanos {
+        (self.pace.timeout() << retries.min(12)).min(self.tick + self.pace.queue_time())
+    }
+
     fn cut(&mut self, now: Nanos, host: HostId, clock: u32) -> Option<Vec<u8>> {
-        let longest_timeout = self.tick + self.pace.queue_time();
+        let timeout = self.timeout(self.peers.get(&host)?.retries);
         let peer = self.peers.get_mut(&host)?;
         peer.listed = false;
         let count = peer.sendable(self.segment_bytes);
@@ -306,6 +320,7 @@ impl Link {
             return None;
         }
         let out = &mut peer.outbound;
+        let repeat = out.is_repeating();
         let mut datagram = super::disk::encode(&Header {
             kind: kind::CONTROL,
             version: WIRE_VERSION,
@@ -317,15 +332,18 @@ impl Link {
                 .and(peer.boot)
                 .zip(Some(peer.inbound.expected)),
             segment: (count > 0).then(|| (out.base, (out.offset() - out.base) as u32)),
+            repeat,
+            acks_repeat: peer.got_repeat,
         });
         peer.owed = 0;
         if count > 0 {
-            if out.cut(count, &mut datagram) {
+            out.cut(count, &mut datagram);
+            if repeat {
                 self.retransmits += 1;
             } else {
                 peer.timed.get_or_insert((out.offset(), now));
             }
-            let timeout = (self.pace.timeout() << peer.retries.min(12)).min(longest_timeout);
+
             peer.retry_at.get_or_insert(now + timeout);
         }
         Some(datagram)

@@ -46,9 +46,9 @@ impl Pace {
         self.round_trip + 4 * self.deviation + 2 * self.ack_delay()
     }
 
-    /// A sample may span a retransmission or a pause, so one can raise the estimate only so far.
+    /// A sample may span a peer's pause, so one can raise the estimate only so far.
     pub fn sample(&mut self, round_trip: Nanos) {
-        let sample = round_trip.min(2 * self.timeout());
+        let sample = round_trip.min(self.timeout());
         self.deviation = (7 * self.deviation + self.round_trip.abs_diff(sample)) / 8;
         self.round_trip = (15 * self.round_trip + sample) / 16;
     }

@@ -61,13 +61,16 @@ impl Outbound {
         self.next
     }
 
-    /// Appends the next `count` bytes to a datagram. Returns whether they were sent before.
-    pub fn cut(&mut self, count: u64, datagram: &mut Vec<u8>) -> bool {
-        let (start, repeat) = ((self.next - self.base) as usize, self.next < self.sent);
+    pub fn is_repeating(&self) -> bool {
+        self.next < self.sent
+    }
+
+    /// Appends the next `count` bytes to a datagram.
+    pub fn cut(&mut self, count: u64, datagram: &mut Vec<u8>) {
+        let start = (self.next - self.base) as usize;
         datagram.extend(self.bytes.range(start..start + count as usize));
         self.next += count;
         self.sent = self.sent.max(self.next);
-        repeat
     }
 
     /// Returns whether the acknowledgement is news.

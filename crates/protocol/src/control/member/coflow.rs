@@ -8,14 +8,15 @@ use super::sources::Sources;
 use crate::control::context::{Context, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
-use crate::control::message::{Brief, Message, Order, Report, Share, ToSteward};
+use crate::control::message::{Brief, Decision, Message, Order, Report, Share, ToSteward};
 use crate::control::register::Ballot;
 use crate::control::shares::Part;
 use crate::control::steward::host_lost;
-use crate::io::Output;
+use crate::control::tally::Tally;
+use crate::io::{Output, SourceInfo};
 use crate::request::{Error, Holdup, Verdict};
 use crate::transport::Transport;
-use crate::{CoflowId, FlowId, FlowKey, Nanos, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, FlowMeta, Nanos, Ticket};
 
 pub struct Member {
     pub id: CoflowId,
@@ -31,9 +32,9 @@ pub struct Member {
     pub lease_ms: u64,
     pub renewed_at: Nanos,
     pub verdict: Option<Box<Verdict>>,
-    /// The flows that this host receives, with the lengths of those that it has saved.
-    pub incoming: BTreeMap<FlowId, Option<u64>>,
-    missing: usize,
+    /// The flows that this host receives, with what it has saved of each.
+    pub incoming: BTreeMap<FlowId, Option<FlowMeta>>,
+    saved: Tally,
     pub sources: Sources,
     charge: Charge,
     fault: Option<Box<Error>>,
@@ -62,7 +63,7 @@ impl Member {
             renewed_at: 0,
             verdict: None,
             incoming: BTreeMap::new(),
-            missing: 0,
+            saved: Tally::default(),
             sources: Sources::new(ticket),
             charge: Charge::default(),
             fault: None,
@@ -82,6 +83,10 @@ impl Member {
             Some(Verdict::Failed(error)) => Some(error),
             _ => None,
         }
+    }
+
+    fn lacks_flows(&self) -> bool {
+        (self.saved.flows as usize) < self.incoming.len()
     }
 
     pub fn is_complete(&self) -> bool {
@@ -117,10 +122,10 @@ impl Member {
         (self.serial, self.lease_ms) = (brief.serial, brief.lease_ms);
         self.key = self.key.or(brief.key);
         self.check_at = cx.now + cx.config.host_timeout / 2;
-        let undecided = brief.verdict.is_none() && self.verdict.is_none();
+        let undecided = brief.decision.is_none() && self.verdict.is_none();
         self.take_on(cx, all, net, share, undecided);
-        if let Some(verdict) = brief.verdict {
-            self.learn(cx, all, net, verdict);
+        if let Some(decision) = brief.decision {
+            self.learn(cx, all, net, decision);
         }
         if brief.again {
             self.fetch_missing(cx);
@@ -145,13 +150,11 @@ impl Member {
                 }
             }
             Order::Resend(flows) if self.failure().is_none() => {
-                for flow in flows {
-                    self.sources.resend(cx, (net, &mut all.tokens), flow);
-                }
+                self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
             Order::Resend(_) => {}
             Order::Confirm(key) => self.key = Some(key),
-            Order::Decided(verdict) => self.learn(cx, all, net, verdict),
+            Order::Decided(decision) => self.learn(cx, all, net, decision),
             Order::Poll => self.report_at = Some(cx.now),
         }
     }
@@ -181,10 +184,12 @@ impl Member {
                     batch: part.batch,
                     index,
                 };
-                let length = net.saved_length(self.key_of(flow));
-                self.missing += usize::from(length.is_none());
-                charge.saved += length.unwrap_or(0);
-                self.incoming.insert(flow, length);
+                let meta = net.saved_meta(self.key_of(flow));
+                if let Some(meta) = meta {
+                    self.saved = self.saved.plus(Tally::of(flow, meta));
+                    charge.saved += meta.length;
+                }
+                self.incoming.insert(flow, meta);
             }
             self.sources
                 .add(cx, &mut all.tokens, part, send.then_some(self.upto));
@@ -193,15 +198,22 @@ impl Member {
         self.recharge(all, charge);
     }
 
-    fn learn(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport, verdict: Verdict) {
+    fn learn(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        decision: Decision,
+    ) {
+        let verdict = decision.verdict;
         if let Verdict::Failed(error) = &verdict {
             // What was saved can still be read, but nothing more moves.
             net.close(self.ticket);
-            self.sources.close_all(cx, &mut all.tokens);
+            self.sources.close_all(cx, (net, &mut all.tokens));
             all.readers.refuse_all(cx, self.ticket, error);
         } else {
-            self.sources.all_exist = true;
-            if self.missing > 0 && self.fetch_at.is_none() {
+            self.sources.complete(decision.sources);
+            if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now + refetch_interval(cx));
             }
         }
@@ -211,7 +223,7 @@ impl Member {
 
     fn recharge(&mut self, all: &mut Shared, mut charge: Charge) {
         // Space that will not be used goes back: a declared size is only a bound on the reserve.
-        if self.missing == 0 || self.failure().is_some() {
+        if !self.lacks_flows() || self.failure().is_some() {
             charge.declared = charge.saved;
         }
         let old = std::mem::replace(&mut self.charge, charge);
@@ -226,13 +238,14 @@ impl Member {
         }
     }
 
-    pub fn on_saved(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId, length: u64) {
+    pub fn on_saved(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId, meta: FlowMeta) {
         // A flow can arrive before the order that names it. It is counted when that comes.
         let Some(saved @ None) = self.incoming.get_mut(&flow) else {
             return;
         };
-        *saved = Some(length);
-        self.missing -= 1;
+        *saved = Some(meta);
+        self.saved = self.saved.plus(Tally::of(flow, meta));
+        let length = meta.length;
         let (unreserved, saved) = (length > self.charge.reserved(), self.charge.saved + length);
         self.recharge(
             all,
@@ -244,13 +257,38 @@ impl Member {
         all.readers.serve(cx, self.key_of(flow), length);
         if unreserved && let Err(error) = all.ledger.check_bytes(cx, &self.tenant, 0) {
             self.fail(error);
-        } else if self.missing == 0 {
+        } else if !self.lacks_flows() {
             self.report_at = Some(cx.now);
         }
     }
 
-    pub fn on_delivered(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId) {
-        self.sources.on_delivered(cx, &mut all.tokens, flow);
+    pub fn on_opened(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        first: FlowId,
+        result: Result<SourceInfo, Error>,
+    ) {
+        let waited_for = !self.sources.has_opened_all();
+        match self
+            .sources
+            .on_opened(cx, (net, &mut all.tokens), first, result)
+        {
+            Ok(()) if waited_for && self.sources.has_opened_all() => self.report_at = Some(cx.now),
+            Ok(()) => {}
+            Err(error) => self.fail(error),
+        }
+    }
+
+    pub fn on_delivered(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        flow: FlowId,
+    ) {
+        self.sources.on_delivered(cx, (net, &mut all.tokens), flow);
         self.delivered = true;
         if !self.sources.is_busy() {
             // This only matters if the host dies, so it waits: most coflows are released first.
@@ -259,9 +297,9 @@ impl Member {
     }
 
     pub fn on_damage(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId) {
-        if let Some(length) = self.incoming.get_mut(&flow).and_then(Option::take) {
-            self.missing += 1;
-            let saved = self.charge.saved - length;
+        if let Some(meta) = self.incoming.get_mut(&flow).and_then(Option::take) {
+            self.saved = self.saved.minus(Tally::of(flow, meta));
+            let saved = self.charge.saved - meta.length;
             self.recharge(
                 all,
                 Charge {
@@ -274,13 +312,13 @@ impl Member {
     }
 
     pub fn on_little_space(&mut self, cx: &Context, full: bool) {
-        if self.missing > 0 && self.verdict.is_none() && (full || self.charge.reserved() == 0) {
+        if self.lacks_flows() && self.verdict.is_none() && (full || self.charge.reserved() == 0) {
             self.fail(ledger::no_space(cx, "is full".into()));
         }
     }
 
     fn fetch_missing(&mut self, cx: &mut Context) {
-        if self.missing > 0 {
+        if self.lacks_flows() {
             let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
             self.fetch(cx, missing.map(|(flow, _)| *flow).collect());
         }
@@ -355,7 +393,7 @@ impl Member {
     pub fn report(&mut self, cx: &mut Context, net: &Transport, ahead: Option<CoflowId>) {
         let holdup = if self.sources.awaits_late() {
             Some(Holdup::LateSource)
-        } else if self.missing > 0 && net.disk_bound() {
+        } else if self.lacks_flows() && net.disk_bound() {
             Some(Holdup::SlowDisk)
         } else {
             ahead.map(Holdup::Behind)
@@ -363,7 +401,8 @@ impl Member {
         let report = Report {
             serial: self.serial,
             checked: self.sources.checked(self.upto),
-            flows_saved: (self.incoming.len() - self.missing) as u64,
+            saved: self.saved,
+            opened: self.sources.opened(),
             bytes_saved: self.charge.saved.max(net.saved(self.ticket).1),
             sending: self.sources.is_busy(),
             holdup,
@@ -384,7 +423,7 @@ impl Member {
     /// Frees everything that the coflow has on this host.
     pub fn leave(mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) {
         net.close(self.ticket);
-        self.sources.close_all(cx, &mut all.tokens);
+        self.sources.close_all(cx, (net, &mut all.tokens));
         self.sources.erase(cx);
         all.stored.remove(&self.ticket);
         cx.outputs.push_back(Output::Discard(self.ticket));

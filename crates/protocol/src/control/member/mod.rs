@@ -6,6 +6,7 @@
 mod coflow;
 mod ledger;
 mod readers;
+mod source;
 mod sources;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use self::coflow::Member;
 use self::ledger::Ledger;
 use self::readers::Readers;
-use self::sources::{Tokens, source_changed};
+use self::source::{Tokens, source_changed};
 use super::context::{Context, Timer};
 use super::disk::{self, Key};
 use super::message::{Brief, Report, Share, ToMember, ToSteward};
@@ -22,7 +23,7 @@ use super::register::Ballot;
 use crate::io::{Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Code, Error, RequestId, Response};
 use crate::transport::{Event, Transport};
-use crate::{CoflowId, FlowId, FlowKey, HostId, MILLISECOND, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, MILLISECOND, Ticket};
 
 /// What all of a host's coflows draw on.
 #[derive(Default)]
@@ -249,14 +250,16 @@ impl Members {
     pub fn on_event(&mut self, cx: &mut Context, net: &mut Transport, event: Event) {
         match event {
             Event::AppendEmpty(piece) => cx.outputs.push_back(Output::AppendEmpty(piece)),
-            Event::Saved { key, length } => {
-                self.with(cx, net, key.ticket, |member, cx, all, _| {
-                    member.on_saved(cx, all, key.flow, length)
-                });
+            Event::Saved { key, .. } => {
+                if let Some(meta) = net.saved_meta(key) {
+                    self.with(cx, net, key.ticket, |member, cx, all, _| {
+                        member.on_saved(cx, all, key.flow, meta)
+                    });
+                }
             }
             Event::Delivered { key } => {
-                self.with(cx, net, key.ticket, |member, cx, all, _| {
-                    member.on_delivered(cx, all, key.flow)
+                self.with(cx, net, key.ticket, |member, cx, all, net| {
+                    member.on_delivered(cx, all, net, key.flow)
                 });
             }
             Event::Changed { key, sender } => {
@@ -276,13 +279,7 @@ impl Members {
     ) {
         if let Some(first) = self.all.tokens.get(token) {
             self.with(cx, net, first.ticket, |member, cx, all, net| {
-                if let Err(error) =
-                    member
-                        .sources
-                        .on_opened(cx, (net, &mut all.tokens), first.flow, result)
-                {
-                    member.fail(error);
-                }
+                member.on_opened(cx, all, net, first.flow, result);
             });
         }
     }
@@ -378,7 +375,9 @@ impl Members {
                 (Err(error), ..) | (_, None, Some(error)) => {
                     cx.reply(request, Response::Error(error.clone()))
                 }
-                (_, Some(length), _) => cx.reply(request, Response::Located { key, length }),
+                (_, Some(FlowMeta { length, .. }), _) => {
+                    cx.reply(request, Response::Located { key, length })
+                }
                 (_, None, None) => {
                     all.readers.wait(request, key);
                     member.hurry(cx);

@@ -1,48 +1,26 @@
 //! A member's sending side: opens its sources, and offers their flows until they are delivered.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
+use super::source::{Source, Tokens};
 use crate::control::context::Context;
-use crate::control::disk::{self, Key};
-use crate::control::message::ToMember;
-use crate::control::shares::{Feed, Part, Targets};
-use crate::io::{Output, SourceInfo, SourceRef};
+use crate::control::disk::Key;
+use crate::control::shares::Part;
+use crate::control::tally::Tally;
+use crate::io::SourceInfo;
 use crate::request::{Code, Error};
-use crate::transport::{Outgoing, Transport};
-use crate::{FlowId, FlowKey, FlowMeta, HostId, Ticket};
+use crate::transport::Transport;
+use crate::{FlowId, FlowKey, HostId, Ticket};
 
-/// The driver's names for the sources that are open on this host.
-#[derive(Default)]
-pub struct Tokens {
-    last: u64,
-    open: BTreeMap<u64, FlowKey>,
-}
-
-impl Tokens {
-    /// The first flow of the source that has this token.
-    pub fn get(&self, token: u64) -> Option<FlowKey> {
-        self.open.get(&token).copied()
-    }
-}
-
-struct Source {
-    feed: Feed,
-    targets: Arc<Targets>,
-    /// The length of the log that came before it.
-    before: u32,
-    /// Which targets still need their flows, and how many do.
-    wanted: Vec<bool>,
-    left: usize,
-    /// Set while the driver has the source, or is looking for it.
-    token: Option<u64>,
-    info: Option<SourceInfo>,
-    /// What the source was when it was first opened. Nothing else may be sent in its name.
-    fingerprint: Option<u64>,
-    /// A receiver asked for it again, and must hear if it cannot have it.
-    asked: bool,
+/// What says that a source is the one that the coflow was sent from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Proof {
+    /// There is no verdict yet, and the steward compares both ends before it gives one.
+    Undecided,
+    /// All the fingerprints must sum to this.
+    Sum(u32),
+    /// The verdict did not wait for this host, so it has only the fingerprints that it stored.
+    Stored,
 }
 
 pub struct Sources {
@@ -50,12 +28,16 @@ pub struct Sources {
     /// By first flow.
     sources: BTreeMap<FlowId, Box<Source>>,
     /// Fingerprints found on disk, of sources that the steward has yet to name.
-    stored: BTreeMap<FlowId, u64>,
+    stored: BTreeMap<FlowId, Tally>,
     /// Sources being checked, each after the length of log that came before it.
     checking: BTreeSet<(u32, FlowId)>,
+    flows: u32,
+    opened: Tally,
+    /// How many the driver has.
     busy: usize,
-    /// No source can still be late: the coflow is complete.
-    pub all_exist: bool,
+    proof: Proof,
+    /// Every source is being opened, to work out a sum that was lost.
+    vetting: bool,
 }
 
 impl Sources {
@@ -65,24 +47,38 @@ impl Sources {
             sources: BTreeMap::new(),
             stored: BTreeMap::new(),
             checking: BTreeSet::new(),
+            flows: 0,
+            opened: Tally::default(),
             busy: 0,
-            all_exist: false,
+            proof: Proof::Undecided,
+            vetting: false,
         }
     }
 
-    pub fn restore(&mut self, first: FlowId, fingerprint: u64) {
+    pub fn restore(&mut self, first: FlowId, fingerprint: Tally) {
         self.stored.insert(first, fingerprint);
+    }
+
+    /// The coflow is complete, and its verdict records this sum for the host's sources.
+    pub fn complete(&mut self, sum: Option<u32>) {
+        self.proof = sum.map_or(Proof::Stored, Proof::Sum);
     }
 
     pub fn has(&self, part: &Part) -> bool {
         let feed = part.sends.first().and_then(|sends| sends.feeds.first());
-        let batch = part.batch;
-        feed.is_some_and(|feed| {
-            self.sources.contains_key(&FlowId {
-                batch,
-                index: feed.first,
-            })
-        })
+        let first = feed.map(|feed| FlowId {
+            batch: part.batch,
+            index: feed.first,
+        });
+        first.is_some_and(|first| self.sources.contains_key(&first))
+    }
+
+    pub fn opened(&self) -> Tally {
+        self.opened
+    }
+
+    pub fn has_opened_all(&self) -> bool {
+        self.opened.flows == self.flows
     }
 
     pub fn is_busy(&self) -> bool {
@@ -90,11 +86,7 @@ impl Sources {
     }
 
     pub fn awaits_late(&self) -> bool {
-        self.is_busy()
-            && self
-                .sources
-                .values()
-                .any(|s| s.feed.late && s.left > 0 && s.info.is_none())
+        !self.has_opened_all() && self.sources.values().any(|s| s.late && s.is_opening())
     }
 
     /// How much of a log of length `upto` has had its sources checked.
@@ -102,38 +94,37 @@ impl Sources {
         self.checking.first().map_or(upto, |first| first.0)
     }
 
-    /// Receivers that have yet to acknowledge a flow on offer.
     pub fn awaited(&self) -> BTreeSet<HostId> {
-        let open = self.sources.values().filter(|source| source.info.is_some());
-        let pairs = open.flat_map(|source| source.targets.hosts.iter().zip(&source.wanted));
-        pairs.filter(|pair| *pair.1).map(|pair| *pair.0).collect()
+        self.sources
+            .values()
+            .flat_map(|source| source.awaited())
+            .collect()
     }
 
     /// Takes on a part's sources. With `start`, the log's length before them, it sends them all.
     pub fn add(&mut self, cx: &mut Context, tokens: &mut Tokens, part: Part, start: Option<u32>) {
         for sends in part.sends {
             for feed in sends.feeds {
-                let (batch, index, count) = (part.batch, feed.first, sends.targets.hosts.len());
-                let first = FlowId { batch, index };
-                let mut source = Box::new(Source {
-                    feed,
-                    targets: sends.targets.clone(),
-                    before: start.unwrap_or(0),
-                    wanted: vec![start.is_some(); count],
-                    left: start.map_or(0, |_| count),
-                    token: None,
-                    info: None,
-                    fingerprint: self.stored.remove(&first),
-                    asked: false,
-                });
+                let flow = FlowId {
+                    batch: part.batch,
+                    index: feed.first,
+                };
+                let first = FlowKey {
+                    ticket: self.ticket,
+                    flow,
+                };
+                let mut source =
+                    Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
+                source.fingerprint = self.stored.remove(&flow);
+                self.opened = self.opened.plus(source.fingerprint.unwrap_or_default());
+                self.flows += source.parts() as u32;
                 if let Some(before) = start {
-                    if !source.feed.late {
-                        self.checking.insert((before, first));
-                    }
-                    self.busy += 1;
-                    source.open(cx, tokens, self.key(first), self.all_exist);
+                    self.checking
+                        .extend((!source.late).then_some((before, flow)));
+                    source.want_all();
+                    self.busy += usize::from(source.open(cx, tokens, true));
                 }
-                self.sources.insert(first, source);
+                self.sources.insert(flow, Box::new(source));
             }
         }
     }
@@ -141,11 +132,10 @@ impl Sources {
     pub fn on_opened(
         &mut self,
         cx: &mut Context,
-        (transport, tokens): (&mut Transport, &mut Tokens),
+        (net, tokens): (&mut Transport, &mut Tokens),
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
-        let key = self.key(first);
         let Some(source) = self.sources.get_mut(&first) else {
             return Ok(());
         };
@@ -153,62 +143,109 @@ impl Sources {
             // An emptied tree keeps its root, which adds up over many coflows.
             self.checking.clear();
         }
-        let outcome = result.and_then(|info| source.verify(cx, key, info));
-        let wanted = (0..source.wanted.len()).filter(|&part| source.wanted[part]);
-        let Err(error) = outcome.map_err(|error| error.at(cx.host)) else {
-            wanted.for_each(|part| source.offer(cx, transport, key, part));
-            return Ok(());
-        };
-        for part in wanted.filter(|_| source.asked) {
-            let lost = ToMember::Lost(vec![nth(key, part).flow], error.clone());
-            cx.tell_member(source.targets.hosts[part], key.ticket, lost);
+        let new = source.fingerprint.is_none();
+        if let Err(error) = result.and_then(|info| source.verify(cx, info)) {
+            let error = error.at(cx.host);
+            source.refuse(cx, &error);
+            self.busy -= usize::from(source.close(cx, tokens, net));
+            if self.vetting && new {
+                self.refuse_all(cx, (net, tokens));
+            }
+            return Err(error);
         }
-        self.busy -= usize::from(source.close(cx, tokens));
-        Err(error)
+        if let Some(fingerprint) = source.fingerprint.filter(|_| new) {
+            self.opened = self.opened.plus(fingerprint);
+        }
+        if !self.vetting {
+            source
+                .wanted_parts()
+                .for_each(|part| source.offer(cx, net, part));
+        } else if self.has_opened_all() {
+            self.end_vetting(cx, (net, tokens));
+        }
+        Ok(())
     }
 
-    pub fn resend(
-        &mut self,
-        cx: &mut Context,
-        (transport, tokens): (&mut Transport, &mut Tokens),
-        flow: FlowId,
-    ) {
-        let (ticket, all_exist) = (self.ticket, self.all_exist);
-        let Some((first, source, part)) = self.find(flow) else {
-            return;
-        };
-        let key = FlowKey {
-            ticket,
-            flow: first,
-        };
-        source.left += usize::from(!std::mem::replace(&mut source.wanted[part], true));
-        source.asked = true;
-        source.offer(cx, transport, key, part);
-        if source.token.is_none() {
-            source.open(cx, tokens, key, all_exist);
-            self.busy += 1;
+    fn end_vetting(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
+        if self.proof != Proof::Sum(self.opened.sum) {
+            return self.refuse_all(cx, (net, tokens));
         }
-    }
-
-    pub fn on_delivered(&mut self, cx: &mut Context, tokens: &mut Tokens, flow: FlowId) {
-        if let Some((_, source, part)) = self.find(flow)
-            && source.info.is_some()
-            && std::mem::take(&mut source.wanted[part])
-        {
-            source.left -= 1;
-            if source.left == 0 {
-                source.close(cx, tokens);
-                self.busy -= 1;
+        self.vetting = false;
+        for source in self.sources.values_mut() {
+            source
+                .wanted_parts()
+                .for_each(|part| source.offer(cx, net, part));
+            if !source.is_wanted() {
+                self.busy -= usize::from(source.close(cx, tokens, net));
             }
         }
     }
 
-    pub fn close_all(&mut self, cx: &mut Context, tokens: &mut Tokens) {
+    fn refuse_all(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
+        let error = unproven(cx.host);
+        self.sources
+            .values()
+            .for_each(|source| source.refuse(cx, &error));
+        self.close_all(cx, (net, tokens));
+    }
+
+    /// Offers flows again. After the verdict, only if their sources can be shown to be the same.
+    pub fn resend(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): (&mut Transport, &mut Tokens),
+        flows: Vec<FlowId>,
+    ) {
+        let (proof, all_known) = (self.proof, self.has_opened_all());
+        let differs = matches!(proof, Proof::Sum(sum) if all_known && sum != self.opened.sum);
+        if matches!(proof, Proof::Sum(_))
+            && !all_known
+            && !std::mem::replace(&mut self.vetting, true)
+        {
+            for source in self
+                .sources
+                .values_mut()
+                .filter(|s| s.fingerprint.is_none())
+            {
+                self.busy += usize::from(source.open(cx, tokens, false));
+            }
+        }
+        for flow in flows {
+            let Some((source, part)) = find(&mut self.sources, flow) else {
+                continue;
+            };
+            source.want_again(part);
+            if differs || (proof == Proof::Stored && source.fingerprint.is_none()) {
+                source.refuse(cx, &unproven(cx.host));
+                self.busy -= usize::from(source.close(cx, tokens, net));
+            } else if source.open(cx, tokens, proof == Proof::Undecided) {
+                self.busy += 1;
+            } else if !self.vetting {
+                source.offer(cx, net, part);
+            }
+        }
+    }
+
+    pub fn on_delivered(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): (&mut Transport, &mut Tokens),
+        flow: FlowId,
+    ) {
+        if let Some((source, part)) = find(&mut self.sources, flow) {
+            source.on_delivered(part);
+            if !source.is_wanted() && !source.is_opening() {
+                self.busy -= usize::from(source.close(cx, tokens, net));
+            }
+        }
+    }
+
+    pub fn close_all(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
         for source in self.sources.values_mut() {
-            source.close(cx, tokens);
+            source.close(cx, tokens, net);
         }
         self.checking.clear();
-        self.busy = 0;
+        (self.busy, self.vetting) = (0, false);
     }
 
     pub fn erase(&self, cx: &mut Context) {
@@ -220,88 +257,16 @@ impl Sources {
             cx.erase(Key::Stamp(self.ticket, *first));
         }
     }
-
-    /// A flow's source, by its first flow, and which of its parts the flow is.
-    fn find(&mut self, flow: FlowId) -> Option<(FlowId, &mut Source, usize)> {
-        let (first, source) = self.sources.range_mut(..=flow).next_back()?;
-        let part = flow.index.checked_sub(first.index)? as usize;
-        (first.batch == flow.batch && part < source.wanted.len()).then_some((*first, source, part))
-    }
-
-    fn key(&self, flow: FlowId) -> FlowKey {
-        let ticket = self.ticket;
-        FlowKey { ticket, flow }
-    }
 }
 
-impl Source {
-    fn open(&mut self, cx: &mut Context, tokens: &mut Tokens, first: FlowKey, exists: bool) {
-        tokens.last += 1;
-        tokens.open.insert(tokens.last, first);
-        self.token = Some(tokens.last);
-        cx.outputs.push_back(Output::OpenSource {
-            token: tokens.last,
-            ticket: first.ticket,
-            source: self.feed.source.clone(),
-            parts: self.wanted.len() as u32,
-            late: self.feed.late && self.fingerprint.is_none() && !exists,
-        });
-    }
-
-    fn verify(&mut self, cx: &mut Context, first: FlowKey, info: SourceInfo) -> Result<(), Error> {
-        let found = xxh3_64_with_seed(&disk::encode(&info.lengths), info.stamp);
-        if self.fingerprint.is_none() {
-            cx.store(Key::Stamp(first.ticket, first.flow), &found);
-        }
-        if *self.fingerprint.get_or_insert(found) != found
-            || info.lengths.len() != self.wanted.len()
-        {
-            return Err(source_changed(first.flow, cx.host));
-        }
-        self.info = Some(info);
-        Ok(())
-    }
-
-    fn offer(&self, cx: &Context, transport: &mut Transport, first: FlowKey, part: usize) {
-        if let Some((token, info)) = self.token.zip(self.info.as_ref()) {
-            let flow = Outgoing {
-                key: nth(first, part),
-                to: self.targets.hosts[part],
-                meta: FlowMeta {
-                    length: info.lengths[part],
-                    stamp: info.stamp,
-                },
-                source: SourceRef {
-                    token,
-                    part: part as u32,
-                },
-                receiver_load: self.targets.loads.get(part).copied(),
-            };
-            transport.send(cx.now, flow);
-        }
-    }
-
-    /// Returns whether it was open.
-    fn close(&mut self, cx: &mut Context, tokens: &mut Tokens) -> bool {
-        self.wanted.fill(false);
-        (self.left, self.info) = (0, None);
-        let Some(token) = self.token.take() else {
-            return false;
-        };
-        tokens.open.remove(&token);
-        cx.outputs.push_back(Output::CloseSource { token });
-        true
-    }
+/// A flow's source, and which of its parts the flow is.
+fn find(sources: &mut BTreeMap<FlowId, Box<Source>>, flow: FlowId) -> Option<(&mut Source, usize)> {
+    let (first, source) = sources.range_mut(..=flow).next_back()?;
+    let part = flow.index.checked_sub(first.index)? as usize;
+    (first.batch == flow.batch && part < source.parts()).then_some((source, part))
 }
 
-fn nth(mut first: FlowKey, part: usize) -> FlowKey {
-    first.flow.index = first.flow.index.wrapping_add(part as u32);
-    first
-}
-
-pub fn source_changed(FlowId { batch, index }: FlowId, host: HostId) -> Error {
-    let message = format!(
-        "the source of flow {index} in batch {batch} changed on host {host} after it was opened"
-    );
+fn unproven(host: HostId) -> Error {
+    let message = format!("host {host} cannot show that its sources are as they were when sent");
     Error::new(Code::SourceChanged, message).at(host)
 }

@@ -52,6 +52,7 @@ impl Steward {
             sealed: whole.is_some(),
             verdict: None,
             saved: (0, 0),
+            sources: Vec::new(),
             released: false,
         };
         let mut crew = Crew::new(self.id, self.term.ballot(), &record, batch.as_ref());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::Steward;
 use super::admission::expired;
+use super::crew::Crew;
 use crate::control::config::{MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::Context;
 use crate::control::message::{Answer, Ask, Op};
@@ -160,6 +161,7 @@ impl Steward {
         }
     }
 
+    /// Records a verdict, unless there is one. This is the only place that sets it.
     pub(super) fn decide(&mut self, cx: &mut Context, verdict: Verdict) {
         if self
             .term
@@ -171,8 +173,15 @@ impl Steward {
                 Verdict::Complete => cx.stats.completed += 1,
                 Verdict::Failed(_) => cx.stats.failed += 1,
             }
-            let saved = self.crew.as_ref().map_or((0, 0), |crew| crew.saved());
-            self.change(|record| record.decide(verdict, saved));
+            let crew = self.crew.as_ref();
+            let saved = crew.map_or((0, 0), Crew::saved);
+            let sources = crew
+                .filter(|_| verdict == Verdict::Complete)
+                .map(Crew::sources);
+            self.change(|record| {
+                (record.verdict, record.saved) = (Some(verdict), saved);
+                record.sources = sources.unwrap_or_default();
+            });
         }
     }
 
@@ -182,7 +191,7 @@ impl Steward {
 
     pub(super) fn release(&mut self, cx: &mut Context, if_undecided: Error) {
         self.fail(cx, if_undecided);
-        self.change(|record| record.released = true);
+        self.change(|record| (record.released, record.sources) = (true, Vec::new()));
     }
 
     /// Answers the held calls that can be.

@@ -9,6 +9,7 @@ use crate::control::message::{Brief, Message, Order, Report, Share, ToMember};
 use crate::control::record::{Entry, Log, Record};
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Part, Survey};
+use crate::control::tally::Tally;
 use crate::manifest::Batch;
 use crate::request::{Code, Error, Holdup, Verdict};
 use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
@@ -25,15 +26,23 @@ struct Seat {
     /// It has parts in the log's first `shared` batches, and has checked the first `checked`.
     shared: u32,
     checked: u32,
-    expects: u64,
-    saved: (u64, u64),
+    /// How many flows it receives and sends, and what it last said of them.
+    receives: u32,
+    sends: u32,
+    saved: Tally,
+    opened: Tally,
+    bytes_saved: u64,
     sending: bool,
     holdup: Option<Holdup>,
 }
 
 impl Seat {
     fn is_saved(&self) -> bool {
-        self.saved.0 == self.expects
+        self.saved.flows == self.receives
+    }
+
+    fn has_opened(&self) -> bool {
+        self.opened.flows == self.sends
     }
 
     fn is_done(&self) -> bool {
@@ -45,8 +54,15 @@ impl Seat {
         cx.tell_member(self.host, ticket, ToMember::Order(self.serial, order));
     }
 
+    fn tell_verdict(&mut self, cx: &mut Context, record: &Record) {
+        if let Some(decision) = record.decision_for(self.host) {
+            self.order(cx, record.ticket, Order::Decided(decision));
+        }
+    }
+
     fn take_on(&mut self, parts: &[Part], upto: u32) {
-        self.expects += parts.iter().map(Part::flows_in).sum::<u64>();
+        self.receives += parts.iter().map(Part::flows_in).sum::<u64>() as u32;
+        self.sends += parts.iter().map(Part::flows_out).sum::<u64>() as u32;
         self.sending |= parts.iter().any(|part| !part.sends.is_empty());
         self.busy_serial = self.serial + 1;
         self.shared = upto;
@@ -198,7 +214,7 @@ impl Crew {
             tenant: record.tenant.clone(),
             key: admitted.then_some(record.key),
             lease_ms: record.lease_ms,
-            verdict: record.verdict.clone(),
+            decision: record.decision_for(host),
             again,
         };
         let upto = self.shared;
@@ -207,6 +223,14 @@ impl Crew {
             record.ticket,
             ToMember::Join(Box::new(brief), Share { upto, parts }),
         );
+    }
+
+    /// The host restarted, and may no longer have what it reported.
+    pub fn forget_reports(&mut self, host: HostId) {
+        if let Some(at) = self.find(host) {
+            let seat = &mut self.seats[at];
+            (seat.saved, seat.bytes_saved) = (Tally::default(), 0);
+        }
     }
 
     pub fn confirm(&mut self, cx: &mut Context, record: &Record, host: HostId) {
@@ -222,7 +246,8 @@ impl Crew {
         let seat = &mut self.seats[at];
         seat.heard_serial = report.serial;
         seat.checked = seat.checked.max(report.checked);
-        seat.saved = (report.flows_saved, report.bytes_saved);
+        (seat.saved, seat.opened) = (report.saved, report.opened);
+        seat.bytes_saved = report.bytes_saved;
         seat.holdup = report.holdup;
         if report.serial >= seat.busy_serial {
             seat.sending = report.sending;
@@ -234,16 +259,14 @@ impl Crew {
     pub fn on_fetch(
         &mut self,
         cx: &mut Context,
-        (log, verdict): (&Log, Option<&Verdict>),
+        (log, chosen): (&Log, Option<&Record>),
         receiver: HostId,
         (ticket, mut flows): (Ticket, Vec<FlowId>),
     ) {
         let Some(at) = self.find(receiver).filter(|_| ticket == self.ticket()) else {
             return;
         };
-        if let Some(verdict) = verdict {
-            self.seats[at].order(cx, ticket, Order::Decided(verdict.clone()));
-        }
+        chosen.inspect(|record| self.seats[at].tell_verdict(cx, record));
         flows.sort_unstable();
         let mut by_sender: BTreeMap<HostId, Vec<FlowId>> = BTreeMap::new();
         for run in flows.chunk_by(|a, b| a.batch == b.batch) {
@@ -272,9 +295,7 @@ impl Crew {
                 );
                 continue;
             }
-            if let Some(verdict) = verdict {
-                seat.order(cx, ticket, Order::Decided(verdict.clone()));
-            }
+            chosen.inspect(|record| seat.tell_verdict(cx, record));
             seat.order(cx, ticket, Order::Resend(flows));
             seat.busy_serial = seat.serial;
         }
@@ -299,20 +320,38 @@ impl Crew {
     }
 
     /// Tells the verdict to the members that must act on it. Most of a complete coflow's need not.
-    pub fn announce(&mut self, cx: &mut Context, verdict: &Verdict) {
-        let ticket = self.ticket();
-        if !std::mem::replace(&mut self.announced, true) {
-            for seat in &mut self.seats {
-                if *verdict != Verdict::Complete || !seat.is_saved() {
-                    seat.order(cx, ticket, Order::Decided(verdict.clone()));
-                }
-            }
+    pub fn announce(&mut self, cx: &mut Context, record: &Record) {
+        if record.verdict.is_some() && !std::mem::replace(&mut self.announced, true) {
+            let concerned = |seat: &&mut Seat| record.failure().is_some() || !seat.is_saved();
+            self.seats
+                .iter_mut()
+                .filter(concerned)
+                .for_each(|seat| seat.tell_verdict(cx, record));
         }
     }
 
-    /// Whether every receiver has saved every flow shared out so far.
-    pub fn is_saved(&self) -> bool {
-        self.seats.iter().all(Seat::is_saved)
+    /// The verdict on the flows shared out so far, once every one is saved and its sender has said
+    /// what it sent. A sender that has gone silent is not waited for.
+    pub fn verdict(&self, cx: &Context) -> Option<Verdict> {
+        let heard = |seat: &Seat| seat.has_opened() || cx.link.is_suspect(seat.host);
+        if !self.seats.iter().all(|seat| seat.is_saved() && heard(seat)) {
+            return None;
+        }
+        let sum = |side: fn(&Seat) -> Tally| self.seats.iter().map(side).sum::<Tally>();
+        let (opened, saved) = (sum(|seat| seat.opened), sum(|seat| seat.saved));
+        if opened.flows == saved.flows && opened != saved {
+            let message = "a source changed after its flows were saved, while its host restarted";
+            return Some(Verdict::Failed(Error::new(Code::SourceChanged, message)));
+        }
+        Some(Verdict::Complete)
+    }
+
+    pub fn sources(&self) -> Vec<(HostId, u32)> {
+        let senders = self
+            .seats
+            .iter()
+            .filter(|seat| seat.sends > 0 && seat.has_opened());
+        senders.map(|seat| (seat.host, seat.opened.sum)).collect()
     }
 
     /// How many of the log's batches every member that answers has checked.
@@ -327,8 +366,8 @@ impl Crew {
     pub fn saved(&self) -> (u64, u64) {
         self.seats.iter().fold((0, 0), |sum: (u64, u64), seat| {
             (
-                sum.0.saturating_add(seat.saved.0),
-                sum.1.saturating_add(seat.saved.1),
+                sum.0 + u64::from(seat.saved.flows),
+                sum.1.saturating_add(seat.bytes_saved),
             )
         })
     }

@@ -12,7 +12,7 @@ mod term;
 use std::collections::VecDeque;
 
 use self::admission::Draft;
-use self::calls::Held;
+use self::calls::{Held, Hold};
 use self::crew::Crew;
 pub use self::crew::host_lost;
 use self::term::{Term, Turn};
@@ -21,8 +21,11 @@ use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::record::Log;
 use super::register::Ballot;
-use crate::request::{Code, Error, Verdict};
+use crate::request::{Code, Error};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+
+/// Fronts number their calls from 1.
+const NO_CALL: u64 = 0;
 
 /// Why a stewardship ends.
 #[derive(Clone, Debug)]
@@ -90,8 +93,12 @@ impl Steward {
                     .draft
                     .as_ref()
                     .map_or(&self.term.log, |draft| &draft.log);
-                let verdict = self.term.chosen.1.as_ref().and_then(|r| r.verdict.as_ref());
-                crew.on_fetch(cx, (log, verdict), from, (ticket, flows));
+                crew.on_fetch(
+                    cx,
+                    (log, self.term.chosen.1.as_deref()),
+                    from,
+                    (ticket, flows),
+                );
             }
             (vote, _) => {
                 if let Some(turn) = self.term.on_vote(cx, from, vote) {
@@ -131,16 +138,11 @@ impl Steward {
         let Some(crew) = self.crew.as_mut().filter(|crew| crew.has(peer)) else {
             return;
         };
-        let wanted = |host| host == peer;
-        match (&self.draft, &self.term.chosen.1, &self.term.value) {
-            (Some(draft), ..) => crew.share_again(cx, &draft.log, &draft.record, false, wanted),
-            (_, Some(record), _) => crew.share_again(cx, &self.term.log, record, true, wanted),
-            (_, _, Some(record)) => {
-                let mut undecided = record.as_ref().clone();
-                undecided.verdict = None;
-                crew.share_again(cx, &self.term.log, &undecided, false, wanted);
-            }
-            _ => {}
+        crew.forget_reports(peer);
+        match &self.draft {
+            Some(draft) => crew.share_again(cx, &draft.log, &draft.record, false, |h| h == peer),
+            // The peer may have lost its disk, so it must not be told anything stale.
+            None => self.hold(peer, NO_CALL, Hold::Rejoin),
         }
     }
 
@@ -209,9 +211,7 @@ impl Steward {
                 None => crew.shared += 1,
             }
         }
-        if let Some(verdict) = &record.verdict {
-            crew.announce(cx, verdict);
-        }
+        crew.announce(cx, record);
     }
 
     fn judge(&mut self, cx: &mut Context) {
@@ -224,8 +224,11 @@ impl Steward {
         } else if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
             if let Some(fault) = crew.fault.as_deref() {
                 self.fail(cx, fault.clone());
-            } else if record.sealed && crew.shared == record.tip.len && crew.is_saved() {
-                self.decide(cx, Verdict::Complete);
+            } else if record.sealed
+                && crew.shared == record.tip.len
+                && let Some(verdict) = crew.verdict(cx)
+            {
+                self.decide(cx, verdict);
             }
         }
     }

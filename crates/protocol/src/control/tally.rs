@@ -1,0 +1,43 @@
+//! A checksum over a set of flows, by which the two ends of a coflow are compared.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{FlowId, FlowMeta};
+
+/// Counts flows, and sums a hash of each one's name, length and source stamp. Senders' and
+/// receivers' tallies add up to the same only if they mean the same versions of the same flows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub flows: u32,
+    pub sum: u32,
+}
+
+impl Tally {
+    pub fn of(flow: FlowId, meta: FlowMeta) -> Self {
+        let name = u64::from(flow.batch) << 32 | u64::from(flow.index);
+        let words = [name, meta.length, meta.stamp].map(u64::to_le_bytes);
+        let sum = xxh3_64(words.as_flattened()) as u32;
+        Self { flows: 1, sum }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self {
+            flows: self.flows.wrapping_add(other.flows),
+            sum: self.sum.wrapping_add(other.sum),
+        }
+    }
+
+    pub fn minus(self, other: Self) -> Self {
+        Self {
+            flows: self.flows.wrapping_sub(other.flows),
+            sum: self.sum.wrapping_sub(other.sum),
+        }
+    }
+}
+
+impl std::iter::Sum for Tally {
+    fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
+        tallies.fold(Self::default(), Self::plus)
+    }
+}
