@@ -10,12 +10,15 @@ use parking_lot::Mutex;
 /// The size of pooled buffers, and so of the largest frame of flow data: one huge page.
 pub const BUFFER_BYTES: usize = 2 << 20;
 
-/// The most buffers kept for reuse.
+/// The most buffers of each kind kept for reuse.
 const SPARE_LIMIT: usize = 32;
 
+/// Buffers of one huge page move data to and from the disk much faster. Those of small pages cost
+/// memory only for what is touched. The kinds are kept apart so that each serves its own use.
 #[derive(Default)]
 pub struct Pool {
-    spares: Arc<Mutex<Spares>>,
+    huge: Arc<Mutex<Spares>>,
+    small: Arc<Mutex<Spares>>,
 }
 
 #[derive(Default)]
@@ -25,37 +28,46 @@ struct Spares {
     unneeded: usize,
 }
 
+impl Spares {
+    fn pop(&mut self) -> Option<MmapMut> {
+        let map = self.maps.pop();
+        self.unneeded = self.unneeded.min(self.maps.len());
+        map
+    }
+
+    fn take_unneeded(&mut self) -> Vec<MmapMut> {
+        let unneeded = self.maps.drain(..self.unneeded).collect();
+        self.unneeded = self.maps.len();
+        unneeded
+    }
+}
+
 impl Pool {
-    /// A buffer of at least `bytes`, with arbitrary contents. A new one costs memory only for the
-    /// pages that are touched, unless the caller says that it will likely be `filled`.
+    /// A buffer of at least `bytes`, with arbitrary contents. `filled` says that most of it will
+    /// likely be used.
     pub fn take(&self, bytes: usize, filled: bool) -> Buffer {
-        let spare = (bytes <= BUFFER_BYTES).then(|| {
-            let mut spares = self.spares.lock();
-            let map = spares.maps.pop();
-            spares.unneeded = spares.unneeded.min(spares.maps.len());
-            map
-        });
-        let map = spare
-            .flatten()
-            .unwrap_or_else(|| allocate(bytes.max(BUFFER_BYTES), filled));
+        let spares = if filled { &self.huge } else { &self.small };
+        let spare = (bytes <= BUFFER_BYTES)
+            .then(|| spares.lock().pop())
+            .flatten();
+        let map = spare.unwrap_or_else(|| allocate(bytes.max(BUFFER_BYTES), filled));
         Buffer {
             map: Some(map),
-            spares: self.spares.clone(),
+            spares: spares.clone(),
         }
     }
 
     /// Frees the buffers that were not needed since the last call. Returns whether any remain,
     /// spare or in use.
     pub fn trim(&self) -> bool {
-        let mut spares = self.spares.lock();
-        let unneeded = spares.unneeded;
-        let freed: Vec<_> = spares.maps.drain(..unneeded).collect();
-        spares.unneeded = spares.maps.len();
-        let remain = !spares.maps.is_empty() || Arc::strong_count(&self.spares) > 1;
-        // Unmapping is slow, and the network thread takes this lock.
-        drop(spares);
-        drop(freed);
-        remain
+        let remain = [&self.huge, &self.small].map(|spares| {
+            // Unmapping is slow, so it happens outside the lock, which the network thread takes.
+            let unneeded = spares.lock().take_unneeded();
+            drop(unneeded);
+            let spares_left = spares.lock();
+            !spares_left.maps.is_empty() || Arc::strong_count(spares) > 1
+        });
+        remain.contains(&true)
     }
 }
 

@@ -127,7 +127,7 @@ impl Reader {
             let wanted: usize = run.iter().map(|&i| needs[i].wanted.len()).sum();
             let dense = wanted >= LEAST_UNCOPIED;
             let take = || self.shared.pool.take(BUFFER_BYTES, dense);
-            let mut buffer = spare.take().unwrap_or_else(take);
+            let mut buffer = spare.take_if(|_| !dense).unwrap_or_else(take);
             let file = self.segment(&mut open, needs[first].extent.segment);
             let window = &mut buffer[..blocks.len()];
             let filled = file.and_then(|file| file.read_at(window, blocks.start as u64));
