@@ -14,7 +14,9 @@ use super::divergence::View;
 use super::ledger::Account;
 use crate::alarms::Alarms;
 use crate::shuffle;
-use crate::world::{Input, Notice, Opened, Scenario, SourceRequest, World, Written, millis, nanos};
+use crate::world::{
+    Input, Notice, Opened, Scenario, SourceRequest, Wire, World, Written, millis, nanos,
+};
 
 /// Long enough that no stage needs to renew it.
 const LEASE: Nanos = 86_400 * SECOND;
@@ -29,11 +31,13 @@ pub struct Cast<'a> {
     pub stages_left: AtomicUsize,
     /// Queues are sampled at this many multiples of this interval.
     pub samples: (usize, Nanos),
+    quanta: Vec<(Nanos, HostId, u32)>,
 }
 
 impl<'a> Cast<'a> {
-    pub fn new(workload: &'a Workload, samples: (usize, Nanos)) -> Self {
+    pub fn new(workload: &'a Workload, wire: &Wire, samples: (usize, Nanos)) -> Self {
         Self {
+            quanta: super::focus::schedule(workload, wire),
             workload,
             accounts: workload
                 .stages
@@ -61,6 +65,7 @@ enum Alarm {
     Arrival(usize),
     SourceReady(Box<SourceRequest>),
     Sample(usize),
+    Quantum(u32),
 }
 
 /// The clients on one shard's hosts.
@@ -95,6 +100,11 @@ impl<'a> Clients<'a> {
                     .set(world, host, nanos(stage.arrival_ms), Alarm::Arrival(number));
             }
         }
+        for &(at, host, bytes) in &cast.quanta {
+            if world.has(host) {
+                clients.alarms.set(world, host, at, Alarm::Quantum(bytes));
+            }
+        }
         for index in 0..world.nodes.len() {
             let host = world.nodes[index].id;
             clients
@@ -111,6 +121,7 @@ impl<'a> Clients<'a> {
                 self.call_again(world, host, stage);
             }
             Alarm::SourceReady(request) => self.open_source(world, host, request),
+            Alarm::Quantum(bytes) => world.set_quantum(host, bytes),
             Alarm::Sample(sample) => {
                 if let Some(transport) = world.node(host).running().map(|host| host.transport()) {
                     let queues = [transport.uplink(VIEW_DEPTH), transport.downlink(VIEW_DEPTH)];

@@ -3,6 +3,7 @@
 mod clients;
 mod divergence;
 mod figures;
+mod focus;
 mod ledger;
 
 use std::sync::atomic::Ordering;
@@ -39,6 +40,7 @@ pub fn simulate(
     options.echo(&mut conditions, &setup);
     let cast = Cast::new(
         workload,
+        &setup.wire,
         (SAMPLES, (busy_span(workload) / SAMPLES as u64).max(1)),
     );
     let shard = |number| {

@@ -47,7 +47,7 @@ pub struct Wire {
     /// Flow bytes in a full datagram.
     payload_bytes: u32,
     /// The quantum of credit in a real run.
-    real_quantum_bytes: u32,
+    pub real_quantum_bytes: u32,
     /// A real queue's capacity over that of the simulated one.
     backlog_scale: f64,
 }

@@ -182,6 +182,18 @@ impl World {
         self.notices.push_back((id, Notice::Crashed));
     }
 
+    pub fn set_quantum(&mut self, id: HostId, bytes: u32) {
+        if let Some(process) = self
+            .node_mut(id)
+            .process
+            .as_mut()
+            .filter(|process| process.paused.is_none())
+        {
+            process.host.transport_mut().set_quantum(bytes);
+            self.drain(id);
+        }
+    }
+
     pub fn pause(&mut self, id: HostId) {
         if let Some(process) = &mut self.node_mut(id).process {
             process.paused.get_or_insert_default();
