@@ -105,7 +105,18 @@ impl Coflows {
     }
 
     /// Takes in the report of a peer on `side`.
-    pub fn hear(&mut self, now: Nanos, slot: Slot, peer: HostId, side: Side, report: Report) {
+    pub fn hear(
+        &mut self,
+        now: Nanos,
+        place: &mut Place,
+        peer: HostId,
+        side: Side,
+        report: Report,
+    ) {
+        let slot = place.slot;
+        if place.heard.replace(report) == Some(report) {
+            return;
+        }
         if self.config.progress_delay == 0 {
             self.update(slot, |progress| progress.hear(peer, side, report));
         } else if self.delayed.len() < MOST_DELAYED {

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
 use super::config::{PATIENCE, k};
+use super::progress::Report;
 use super::rank::Rank;
 use super::wire::Handle;
 use super::{Config, Policy, Queued};
@@ -26,6 +27,8 @@ pub(super) struct Place {
     pub handle: Handle,
     /// It runs ahead of its coflow's other flows, as a sample of their sizes.
     pub pilot: bool,
+    /// The peer's latest report on this flow. Most repeat it, and are then skipped.
+    pub heard: Option<Report>,
     /// Virtual time under `fair`.
     clock: u64,
     /// The flow's key while it waits.
@@ -38,6 +41,7 @@ impl Place {
             slot,
             handle,
             pilot,
+            heard: None,
             clock: 0,
             listed: None,
         }

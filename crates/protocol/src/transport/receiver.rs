@@ -179,7 +179,6 @@ impl Receiver {
         if meta.length > FIELD_MASK {
             return;
         }
-        shared.coflows.hear(now, slot, from, Side::Sends, report);
         let coflow = &shared.coflows.all[slot];
         if coflow.saved.contains_key(&key.flow) {
             let report = coflow.progress.report(Side::Receives);
@@ -219,6 +218,9 @@ impl Receiver {
                 },
             );
         }
+        shared
+            .coflows
+            .hear(now, &mut flow.place, from, Side::Sends, report);
         // Even a stale offer is believed: needless credit comes back, while a missed offer stalls.
         flow.demand = demand;
         if flow.sender.replace((from, sender)).is_none() {
@@ -336,16 +338,18 @@ impl Receiver {
         if flow.sender == Some((from, back.sender)) {
             flow.demand.update(demand);
         }
-        let returned = |grant: &Outstanding| grant.handle == handle && grant.range.start == offset;
-        if let Some(grant) = self
-            .outstanding
-            .iter()
-            .position(returned)
-            .and_then(|at| self.outstanding.remove(at))
-        {
-            self.window.refund(grant.cost);
-            flow.grants -= 1;
-            flow.unclaim(grant.range);
+        let returned =
+            |grant: &Outstanding| grant.handle == handle && grant.range.contains(&offset);
+        if let Some(at) = self.outstanding.iter().position(returned) {
+            let grant = &mut self.outstanding[at];
+            let bytes = flow.unclaim(offset..std::mem::replace(&mut grant.range.end, offset));
+            self.window.refund(bytes);
+            grant.cost -= bytes;
+            if flow.received.first_gap(grant.range.clone()).is_none() {
+                self.window.refund(grant.cost);
+                self.outstanding.remove(at);
+                flow.grants -= 1;
+            }
             shared.counters.grants_returned += 1;
         }
         flow.relist(now, shared);
@@ -419,7 +423,9 @@ impl Receiver {
 
         let slot = flow.place.slot;
         self.last_served = slot;
-        shared.coflows.hear(now, slot, from, Side::Sends, report);
+        shared
+            .coflows
+            .hear(now, &mut flow.place, from, Side::Sends, report);
         shared
             .coflows
             .advance(&flow.place, Side::Receives, from, new_bytes);

@@ -64,6 +64,8 @@ pub(super) struct Sender {
     next_refresh: Option<Nanos>,
     timeout: Timeout,
     pacer: Pacer,
+    /// Something has changed that may call for another offer.
+    stirred: bool,
     pub backlogged: bool,
     pub last_served: Slot,
 }
@@ -79,6 +81,7 @@ impl Sender {
             next_refresh: None,
             timeout: Timeout::new(config),
             pacer: Pacer::new(config),
+            stirred: false,
             backlogged: false,
             last_served: 0,
         }
@@ -123,6 +126,7 @@ impl Sender {
 
     fn remove(&mut self, shared: &mut Shared, handle: Handle) -> Option<Flow> {
         let mut flow = self.flows.remove(&handle)?;
+        self.stirred = true;
         shared
             .coflows
             .uplink
@@ -151,6 +155,7 @@ impl Sender {
     pub fn park(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
         if let Some(flow) = self.flows.get_mut(&handle) {
             flow.demand.grants = 0;
+            self.stirred = true;
             shared
                 .coflows
                 .uplink
@@ -230,6 +235,9 @@ impl Sender {
         while let Some(handle) = shared.coflows.uplink.poll_turn(now, self.timeout.get()) {
             self.offer(now, shared, (u64::MAX, 0, 0), handle, true);
         }
+        if !std::mem::take(&mut self.stirred) {
+            return;
+        }
         while self.unanswered.len() < MOST_UNANSWERED
             && let Some(handle) = shared.coflows.uplink.peek()
         {
@@ -267,6 +275,7 @@ impl Sender {
             && let Some(at) = self.unanswered.iter().position(|offer| offer.1 == handle)
         {
             self.unanswered.remove(at);
+            self.stirred = true;
             self.timeout.sample(now - flow.active_at);
         }
         Some(flow)
@@ -289,7 +298,7 @@ impl Sender {
             }
             shared
                 .coflows
-                .hear(now, flow.place.slot, from, Side::Receives, report);
+                .hear(now, &mut flow.place, from, Side::Receives, report);
         }
     }
 
@@ -318,7 +327,10 @@ impl Sender {
             .get(&handle)
             .is_some_and(|flow| flow.spec.to == from)
             && let Some(Flow {
-                spec, place, sent, ..
+                spec,
+                mut place,
+                sent,
+                ..
             }) = self.remove(shared, handle)
         {
             shared.coflows.all[place.slot]
@@ -329,7 +341,7 @@ impl Sender {
                 .advance(&place, Side::Sends, from, spec.meta.length - sent);
             shared
                 .coflows
-                .hear(now, place.slot, from, Side::Receives, report);
+                .hear(now, &mut place, from, Side::Receives, report);
             shared.events.push_back(Event::Delivered { key: spec.key });
         }
     }
@@ -355,7 +367,7 @@ impl Sender {
         grant.turn |= std::mem::take(&mut flow.turn);
         shared
             .coflows
-            .hear(now, slot, from, Side::Receives, grant.report);
+            .hear(now, &mut flow.place, from, Side::Receives, grant.report);
         let mut credit = Credit {
             key: Key::default(),
             slot,
@@ -428,7 +440,15 @@ impl Sender {
         if self.held.is_empty() || !self.pacer.is_open(now) {
             return None;
         }
-        let credit = self.held.remove(0);
+        // A receiver with a faster link grants more at a time than this one should commit to.
+        let (mut credit, quantum) = (self.held[0], shared.config.quantum_bytes);
+        if credit.grant.length > quantum {
+            credit.grant.length = quantum;
+            self.held[0].grant.offset += u64::from(quantum);
+            self.held[0].grant.length -= quantum;
+        } else {
+            self.held.remove(0);
+        }
         let cost = shared.config.cost_of(credit.grant.length);
         for held in &mut self.held {
             held.passed += if held.grant.sender == credit.grant.sender {
@@ -445,7 +465,7 @@ impl Sender {
             datagrams,
             burst.length as usize + datagrams * DataHeader::BYTES,
         );
-        self.last_served = credit.slot;
+        (self.last_served, self.stirred) = (credit.slot, true);
         self.hand_back(now, shared);
         Some(burst)
     }
@@ -532,6 +552,7 @@ impl Sender {
         for (_, handle, _) in self.unanswered.extract_if(.., |offer| offer.2 <= now) {
             let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
             flow.demand.grants = 0;
+            self.stirred = true;
             shared
                 .silence
                 .suspect(now, flow.spec.to)

@@ -52,6 +52,7 @@ impl Window {
         *self = Self {
             granted: self.granted,
             unsynced: self.unsynced,
+            idle_at: self.idle_at,
             ..Self::new(config)
         };
     }

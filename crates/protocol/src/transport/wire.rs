@@ -122,7 +122,7 @@ impl Grant {
     }
 }
 
-/// Sender to receiver: I am too busy to spend the grant at this offset.
+/// Sender to receiver: I am too busy to spend a grant, from this offset on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Return {
     pub sender: Handle,
