@@ -2,8 +2,12 @@
 
 use tagflow_api::KEY_HEADER;
 use utoipa::OpenApi;
+use utoipa::openapi::path::Parameter;
 use utoipa::openapi::security::{ApiKey, ApiKeyValue, Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa::openapi::{self, Content, ObjectBuilder, Ref, RefOr, ResponseBuilder, Type};
+
+const VERSION_7_UUID: &str =
+    "^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$";
 
 #[derive(OpenApi)]
 #[openapi(
@@ -32,6 +36,11 @@ pub fn description() -> openapi::OpenApi {
         ];
         for operation in operations.into_iter().flatten() {
             operation.tags = None;
+            operation
+                .parameters
+                .iter_mut()
+                .flatten()
+                .for_each(describe_id);
             let responses = &mut operation.responses.responses;
             responses.extend(["4XX", "503"].map(|status| (status.into(), refusal.clone().into())));
         }
@@ -47,4 +56,14 @@ pub fn description() -> openapi::OpenApi {
     ));
     components.add_security_scheme("key", SecurityScheme::ApiKey(key));
     api
+}
+
+fn describe_id(parameter: &mut RefOr<Parameter>) {
+    if let RefOr::T(parameter) = parameter
+        && parameter.name == "id"
+    {
+        let text = ObjectBuilder::new().schema_type(Type::String);
+        parameter.schema = Some(text.pattern(Some(VERSION_7_UUID)).into());
+        parameter.description = Some("A version 7 UUID, made by the client".into());
+    }
 }

@@ -5,10 +5,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tagflow_api::{Client, DEFAULT_SOCKET, Endpoint, HostId};
-use tagflow_lab::cluster::Cluster;
+use tagflow_lab::cluster::{Cluster, State};
+use tokio::time::timeout;
 
 /// Long enough for a daemon to be restarted under a waiting command.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_ANSWER: Duration = Duration::from_secs(20);
+/// Any call but a wait takes milliseconds, unless hosts are down.
+pub const SLOW_ANSWER: Duration = Duration::from_secs(2);
+pub const STALLED: &str =
+    "no answer yet: the daemon is restarting, or too many of the coflow's keepers are down";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -47,27 +53,33 @@ impl Connect {
     }
 
     async fn open(self) -> Result<Session> {
+        let name = self.cluster.as_deref().unwrap_or("local");
         let installed = self.cluster.is_none() && Path::new(DEFAULT_SOCKET).exists();
-        let (endpoint, cluster) = match (self.host, &self.socket) {
-            (None, Some(socket)) => (socket.clone(), None),
-            (None, None) if installed => (Endpoint::Unix(DEFAULT_SOCKET.into()), None),
+        let endpoint = match (self.host, &self.socket) {
+            (None, Some(socket)) => socket.clone(),
+            (None, None) if installed => Endpoint::Unix(DEFAULT_SOCKET.into()),
             _ => {
-                let name = self.cluster.as_deref().unwrap_or("local");
                 let cluster = Cluster::open(name).ok().with_context(|| {
                     format!(
                         "no local cluster named {name:?} is running: start one with \
                          `tagflow cluster start`, or name a daemon with --socket"
                     )
                 })?;
-                (
-                    Endpoint::Unix(cluster.socket(self.pick(&cluster)?)),
-                    Some(cluster),
-                )
+                Endpoint::Unix(cluster.socket(self.pick(&cluster)?))
             }
         };
+        let cluster = Cluster::open(name).ok().filter(
+            |cluster| matches!(&endpoint, Endpoint::Unix(path) if path.starts_with(cluster.dir())),
+        );
         // A wrong address should fail at once. Only a daemon that has answered is waited for.
         let client = self.client(endpoint);
-        match client.health().await {
+        let health = timeout(FIRST_ANSWER, client.health()).await.ok();
+        match health.with_context(|| {
+            format!(
+                "the daemon at {} does not answer: is it paused?",
+                client.endpoint()
+            )
+        })? {
             Ok(()) | Err(tagflow_api::Error::Refused(_)) => {}
             Err(error) => return Err(error.into()),
         }
@@ -83,8 +95,7 @@ impl Connect {
         let hosts = cluster.options().local_hosts();
         let Some(host) = self.host else {
             let states = cluster.states()?.hosts.into_iter();
-            let mut running = states
-                .filter(|(_, state)| matches!(state, tagflow_lab::cluster::State::Running { .. }));
+            let mut running = states.filter(|(_, state)| matches!(state, State::Running { .. }));
             return Ok(running
                 .next()
                 .context("no host of the local cluster is running")?
@@ -121,4 +132,19 @@ impl Session {
             .contains(&host)
             .then(|| client.with_patience(PATIENCE))
     }
+}
+
+/// Awaits `call`, and runs `warn` once if that takes longer than `usual`.
+pub async fn watched<T>(call: impl Future<Output = T>, usual: Duration, warn: impl FnOnce()) -> T {
+    let mut call = std::pin::pin!(call);
+    if let Ok(answer) = timeout(usual, &mut call).await {
+        return answer;
+    }
+    warn();
+    call.await
+}
+
+/// Awaits a call that should be quick, and says why it may not be.
+pub async fn prompt<T>(call: impl Future<Output = T>) -> T {
+    watched(call, SLOW_ANSWER, || eprintln!("{STALLED}")).await
 }

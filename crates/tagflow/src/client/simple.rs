@@ -3,7 +3,7 @@
 use anyhow::Result;
 use tagflow_api::{Client, CoflowId, Error, Status};
 
-use super::connect::Connect;
+use super::connect::{Connect, prompt};
 use super::describe;
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ impl Args {
         call: impl AsyncFnOnce(&Client, CoflowId) -> Result<Status, Error>,
     ) -> Result<()> {
         self.connect.run(async |session| {
-            let status = call(&session.client, self.id).await?;
+            let status = prompt(call(&session.client, self.id)).await?;
             match self.json {
                 true => println!("{}", serde_json::to_string_pretty(&status)?),
                 false => println!("{}", describe::status(&status)),

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use tagflow_api::{Cause, Client, CoflowId, State, Status};
 
-use super::connect::Connect;
+use super::connect::{Connect, SLOW_ANSWER, STALLED, watched};
 use super::describe;
 
 const REDRAW: Duration = Duration::from_millis(250);
@@ -33,7 +33,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// Succeeds only if the coflow completes.
 pub async fn follow(client: &Client, id: CoflowId, timeout: Option<Duration>) -> Result<()> {
-    let style = ProgressStyle::with_template("{elapsed:>3} {bar:24} {wide_msg}")?;
+    let style = ProgressStyle::with_template("{elapsed:>3} {bar:24} {prefix}\n    {wide_msg}")?;
     let bar = ProgressBar::no_length()
         .with_style(style)
         .with_finish(indicatif::ProgressFinish::AndClear);
@@ -43,7 +43,12 @@ pub async fn follow(client: &Client, id: CoflowId, timeout: Option<Duration>) ->
         let left = timeout.map_or(Duration::MAX, |timeout| {
             timeout.saturating_sub(start.elapsed())
         });
-        let status = client.poll(id, period.min(left)).await?;
+        let poll = client.poll(id, period.min(left));
+        let poll = watched(poll, period + SLOW_ANSWER, || bar.set_message(STALLED));
+        let status = tokio::time::timeout(left.saturating_add(SLOW_ANSWER), poll)
+            .await
+            .ok()
+            .context(STALLED)??;
         if status.state.is_verdict() || left <= period {
             break status;
         }
@@ -68,9 +73,10 @@ fn draw(bar: &ProgressBar, status: &Status) {
     bar.set_position(done);
     let worst = status.holdups.iter().min_by_key(|holdup| holdup.cause);
     let note = match worst.filter(|holdup| holdup.cause != Cause::Transferring) {
-        Some(holdup) => format!("; host {} is {}", holdup.host, describe::holdup(holdup)),
-        None if status.state == State::Open => "; not sealed yet".into(),
+        Some(holdup) => format!("host {} is {}", holdup.host, describe::holdup(holdup)),
+        None if status.state == State::Open => "not sealed yet".into(),
         None => String::new(),
     };
-    bar.set_message(describe::progress(status) + &note);
+    bar.set_prefix(describe::progress(status));
+    bar.set_message(note);
 }

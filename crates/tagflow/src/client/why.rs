@@ -1,11 +1,12 @@
 //! `tagflow why`: says what a coflow is waiting behind.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use tagflow_api::{Cause, Client, CoflowId, Holdup, State};
 
-use super::connect::Connect;
+use super::connect::{Connect, prompt};
 use super::describe;
 
 #[derive(clap::Args)]
@@ -17,7 +18,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |session| {
-        let status = session.client.status(args.id).await?;
+        // If the keepers cannot be reached, the refusal is the answer.
+        let client = session.client.with_patience(Duration::ZERO);
+        let status = prompt(client.status(args.id)).await?;
         println!("{}", describe::status(&status));
         if status.state == State::Open {
             println!("It cannot complete until it is sealed.");
@@ -39,7 +42,7 @@ pub fn run(args: Args) -> Result<()> {
                 hosts => format!("Hosts {} are", hosts.join(", ")),
             };
             println!("{subject} {}.", describe::holdup(holdups[0]));
-            if let Some(detail) = detail(&session.client, holdups[0]).await {
+            if let Some(detail) = detail(&client, holdups[0]).await {
                 println!("  {detail}");
             }
         }
