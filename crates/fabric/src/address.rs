@@ -10,9 +10,8 @@ use crate::relay::Attachment;
 pub const MAX_HOSTS: HostId = 10_000;
 
 // All lie below Linux's ephemeral ports, so nothing takes a host's port while it is down.
-const CLAIM_PORT: u16 = 11_999;
-const FIRST_HOST_PORT: u16 = 12_000;
-const FIRST_RELAY_PORT: u16 = FIRST_HOST_PORT + MAX_HOSTS;
+const CLAIM_PORT: u16 = 7_999;
+const FIRST_PORT: u16 = 8_000;
 
 /// The sole use of one address's ports, until dropped.
 pub struct Claim {
@@ -40,7 +39,7 @@ impl Claim {
 /// Where `host` and its relay port listen on a claimed address.
 pub fn attachment(address: IpAddr, host: HostId) -> Attachment {
     Attachment {
-        host: SocketAddr::new(address, FIRST_HOST_PORT + host),
-        port: SocketAddr::new(address, FIRST_RELAY_PORT + host),
+        host: SocketAddr::new(address, FIRST_PORT + 2 * host),
+        port: SocketAddr::new(address, FIRST_PORT + 2 * host + 1),
     }
 }
