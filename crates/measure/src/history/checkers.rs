@@ -379,6 +379,20 @@ impl Excuses {
         total > self.patience_ms
     }
 
+    /// Whether an outage of the host ended so recently that its verdict may still be on the way.
+    /// Only time with no outage anywhere counts, since any can hold a verdict up. A real client
+    /// waits all the while, but a simulated one may first look much later.
+    fn was_lately_out(&self, now: f64, host: Option<Host>) -> bool {
+        let felt = self.outages.iter().filter(|o| o.0.is_none() || o.0 == host);
+        let mut disturbed_until = felt.map(|o| o.2.unwrap_or(now)).fold(0.0, f64::max);
+        let mut calm = 0.0;
+        for &(_, start, end) in &self.outages {
+            calm += (start - disturbed_until).max(0.0);
+            disturbed_until = disturbed_until.max(end.unwrap_or(now));
+        }
+        self.inside || host.is_none() || calm + (now - disturbed_until) <= 2.0 * self.patience_ms
+    }
+
     /// A simulated client knows when it has let its lease lapse, and records that it left.
     fn lease_at_risk(&self, now: f64) -> bool {
         !self.inside && self.out_of_reach(now, None)
@@ -393,7 +407,7 @@ impl Excuses {
     fn explain(&self, now: f64, coflow: Coflow, cause: &Cause) -> bool {
         let left = self.left.contains(&coflow);
         match *cause {
-            Cause::HostLost(host) => self.out_of_reach(now, host),
+            Cause::HostLost(host) => self.out_of_reach(now, host) && self.was_lately_out(now, host),
             Cause::Source => self.spoiled.contains(&coflow),
             Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
             Cause::NoSpace => self.disk_filled,
@@ -401,5 +415,37 @@ impl Excuses {
             Cause::LeaseExpired => left || self.lease_at_risk(now),
             Cause::Other(_) => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_long_past_excuses_no_failure() {
+        let blamed_at = |at_ms| {
+            let mut history = History {
+                patience_ms: 1000.0,
+                ..History::default()
+            };
+            let faults = [
+                Fault::Pause(1),
+                Fault::Resume(1),
+                Fault::Pause(2),
+                Fault::Resume(2),
+            ];
+            for (at_ms, fault) in [0.0, 1500.0, 2000.0, 9000.0].into_iter().zip(faults) {
+                history.record(at_ms, Event::Fault(fault));
+            }
+            let verdict = Event::Verdict {
+                coflow: 0,
+                host: 0,
+                outcome: Outcome::Failed(Cause::HostLost(Some(1))),
+            };
+            history.record(at_ms, verdict);
+            check(&history).len()
+        };
+        assert_eq!([blamed_at(10_400.0), blamed_at(10_600.0)], [0, 1]);
     }
 }
