@@ -12,25 +12,27 @@ use serde::{Deserialize, Serialize};
 use super::{Load, Policy, Profile};
 use crate::{FlowId, HostId};
 
-/// A size rounded up to a 256th of an octave: as good as exact.
+/// A size rounded up to a quarter of an octave, in one byte.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Level(u16);
+pub struct Level(u8);
 
 impl Level {
-    const TOP: Self = Self(256 * 53);
+    const TOP: Self = Self(240);
+
     pub fn of(bytes: u64) -> Self {
-        if bytes <= 256 {
-            return Self(bytes as u16);
+        if bytes <= 4 {
+            return Self(bytes as u8);
         }
-        let shift = (bytes - 1).ilog2() - 8;
-        Self((256 * shift as u16 + ((bytes - 1) >> shift) as u16 + 1).min(Self::TOP.0))
+        // The two bits after the leading one pick the quarter.
+        let shift = (bytes - 1).ilog2() - 2;
+        Self((4 * shift as u8 + ((bytes - 1) >> shift) as u8 + 1).min(Self::TOP.0))
     }
 
     /// The largest size of this level.
     pub fn bytes(self) -> u64 {
         match self.0.min(Self::TOP.0) {
-            small @ ..256 => small.into(),
-            level => u64::from(256 + level % 256) << (level / 256 - 1),
+            small @ ..4 => small.into(),
+            level => u64::from(4 + level % 4) << (level / 4 - 1),
         }
     }
 }
@@ -46,9 +48,9 @@ pub(super) enum Side {
 /// has left, then the bounds for senders and for receivers. Otherwise: `UNSIZED`, the most that
 /// one host has moved, and the projection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Report(pub [u16; 3]);
+pub(super) struct Report(pub [u8; 3]);
 
-const UNSIZED: u16 = u16::MAX;
+const UNSIZED: u8 = u8::MAX;
 
 /// The hosts on one side of a coflow.
 #[derive(Debug)]

@@ -46,9 +46,9 @@ pub struct DataHeader {
 
 impl DataHeader {
     /// Encoded size, kind byte included.
-    pub const BYTES: usize = 21;
+    pub const BYTES: usize = 18;
     /// How many of those are ID, credit and progress fields.
-    pub const CONTROL_BYTES: usize = 14;
+    pub const CONTROL_BYTES: usize = 11;
 
     pub fn encode(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
@@ -57,7 +57,7 @@ impl DataHeader {
         bytes[7..13].copy_from_slice(&self.offset.to_le_bytes()[..6]);
         bytes[13] = self.demand.epoch;
         bytes[14] = self.demand.grants;
-        bytes[15..].copy_from_slice(self.report.0.map(u16::to_le_bytes).as_flattened());
+        bytes[15..].copy_from_slice(&self.report.0);
         bytes
     }
 
@@ -76,7 +76,7 @@ impl DataHeader {
                 epoch: bytes[13],
                 grants: bytes[14],
             },
-            report: Report([15, 17, 19].map(|at| u16::from_le_bytes([bytes[at], bytes[at + 1]]))),
+            report: Report([bytes[15], bytes[16], bytes[17]]),
         };
         (bytes[0] == kind::DATA).then_some((header, payload))
     }
@@ -175,7 +175,7 @@ pub(super) struct Outbox {
 
 impl Outbox {
     /// No frame encodes to more than this.
-    const FRAME_BYTES: usize = 80;
+    const FRAME_BYTES: usize = 72;
     /// Datagrams searched for one that is already going to the same peer.
     const SEARCH: usize = 32;
     /// Beyond this a frame is dropped, which the protocol treats as loss.
