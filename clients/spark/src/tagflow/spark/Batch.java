@@ -19,7 +19,25 @@ record Batch(Coflow coflow, int number, List<Flow> flows) {
    * daemon sends that part of the index and then that part of the data.
    */
   record Flow(Site sender, List<List<Block>> byMap, int first, int end) {
-    static Flow of(Site sender, List<Block> blocks) {
+    /** Cuts an executor's blocks into flows of whole maps, each of about {@code bytesMax}. */
+    static List<Flow> cut(Site sender, List<Block> blocks, long bytesMax) {
+      List<Flow> flows = new ArrayList<>();
+      int start = 0;
+      long bytes = 0;
+      for (int end = 1; end <= blocks.size(); end++) {
+        Block last = blocks.get(end - 1);
+        bytes += last.size();
+        if (end == blocks.size()
+            || bytes >= bytesMax && blocks.get(end).mapIndex() != last.mapIndex()) {
+          flows.add(of(sender, blocks.subList(start, end)));
+          start = end;
+          bytes = 0;
+        }
+      }
+      return flows;
+    }
+
+    private static Flow of(Site sender, List<Block> blocks) {
       Map<Long, List<Block>> byMap = new LinkedHashMap<>();
       var partitions = new IntSummaryStatistics();
       for (Block block : blocks) {

@@ -52,6 +52,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   private volatile Site own;
   private PluginContext context;
   private Daemon daemon;
+  private int pieces;
 
   /** Null if the plugin is not loaded. */
   static ExecutorAgent current() {
@@ -61,6 +62,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   @Override
   public void init(PluginContext context, Map<String, String> fromDriver) {
     this.context = context;
+    pieces = context.conf().getInt("spark.tagflow.pieces", 16);
     daemon = new Daemon(Settings.of(context.conf()));
     // No task runs before this returns, so the driver knows the site of every map output.
     announce();
@@ -137,11 +139,13 @@ final class ExecutorAgent implements ExecutorPlugin {
       int receiver = usable(own, context.executorID()).host();
       Slot slot = slot(read);
       List<Batch.Flow> flows = new ArrayList<>();
+      long total = remote.stream().flatMap(List::stream).mapToLong(Block::size).sum();
+      long flowBytes = Math.max(1 << 20, total / pieces);
       for (var each = remote.iterator(); each.hasNext(); ) {
         List<Block> blocks = each.next();
         String executor = blocks.get(0).address().executorId();
         try {
-          flows.add(Batch.Flow.of(usable(sites.get(executor), executor), blocks));
+          flows.addAll(Batch.Flow.cut(usable(sites.get(executor), executor), blocks, flowBytes));
         } catch (Unserved e) {
           reportFallback(read.task(), e.getMessage());
           stock.addAll(blocks);

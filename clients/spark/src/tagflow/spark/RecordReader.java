@@ -4,6 +4,7 @@ import java.io.InputStream;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.spark.InterruptibleIterator;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.serializer.SerializerInstance;
@@ -53,7 +54,9 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
   /** Starts the transfer. This host's own blocks come first, to be worked on meanwhile. */
   private java.util.Iterator<InputStream> start() {
     List<Block> stock = new ArrayList<>();
+    long start = System.nanoTime();
     Batch batch = agent.add(read, blocks, stock);
+    read.metrics().incFetchWaitTime(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
     java.util.Iterator<InputStream> streams = read.fetch(stock);
     return batch == null ? streams : new Chain<>(streams, new BatchBlocks(batch, read, agent));
   }
