@@ -1,5 +1,7 @@
 //! Faults that other shuffle services have had, on real processes.
 
+mod storage;
+
 use std::process::Command;
 use std::time::Duration;
 
