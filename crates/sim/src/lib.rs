@@ -14,4 +14,4 @@ mod shuffle;
 pub mod stages;
 mod world;
 
-pub use options::{Grain, Options};
+pub use options::{Grain, Options, Outage};

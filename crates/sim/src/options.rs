@@ -1,5 +1,7 @@
 //! The conditions of a run, and the world that follows from them.
 
+use std::sync::Arc;
+
 use tagflow_fabric::model::{Racks, Topology, standard_queue_bytes};
 use tagflow_measure::report::{Conditions, STANDARD_DATAGRAM_BYTES};
 use tagflow_measure::workload::Workload;
@@ -21,6 +23,21 @@ pub enum Grain {
     Chunks(u32),
 }
 
+/// Hosts that stop together, and come back later.
+#[derive(Clone, Debug, Default)]
+pub struct Outage {
+    pub killed: Vec<HostId>,
+    pub paused: Vec<HostId>,
+    pub at_ms: f64,
+    pub for_ms: f64,
+}
+
+impl Outage {
+    pub fn hits(&self, host: HostId) -> bool {
+        self.killed.contains(&host) || self.paused.contains(&host)
+    }
+}
+
 /// The default is the standard conditions.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -40,6 +57,7 @@ pub struct Options {
     pub disk_ratio: f64,
     pub sync_ms: f64,
     pub racks: Option<Racks>,
+    pub outage: Outage,
 }
 
 impl Default for Options {
@@ -57,6 +75,7 @@ impl Default for Options {
             disk_ratio: 1.0,
             sync_ms: 1.0,
             racks: None,
+            outage: Outage::default(),
         }
     }
 }
@@ -64,6 +83,10 @@ impl Default for Options {
 impl Options {
     /// Names the first value that makes no sense.
     pub fn check(&self, workload: &Workload) -> Result<(), &'static str> {
+        let mut stopped = self.outage.killed.iter().chain(&self.outage.paused);
+        if stopped.any(|&host| usize::from(host) >= workload.hosts) {
+            return Err("a host to kill or pause is not in the workload");
+        }
         self.topology(workload).check()
     }
 
@@ -78,9 +101,11 @@ impl Options {
         let wire = Wire::new(self.topology(workload), &mut transport, chunk_bytes);
         let window = (u64::from(self.round_trip_us) * MICROSECOND / 2).max(1);
         let threads = self.threads.min(useful_threads(workload, &wire, window));
+        let hosts: Arc<[HostId]> = (0..workload.hosts).map(|host| host as HostId).collect();
         Setup {
             seed: self.seed,
-            hosts: (0..workload.hosts).map(|host| host as HostId).collect(),
+            listed: hosts.clone(),
+            hosts,
             shards: threads.clamp(1, workload.hosts) as u16,
             window,
             wire,
@@ -103,7 +128,9 @@ impl Options {
             let node = &mut world.nodes[index];
             node.clock_offset = (nanos(self.clock_skew_ms) as f64 * (node.rng.f64() - 0.5)) as i64;
             let host = node.id;
-            world.boot(host);
+            if node.list.binary_search(&host).is_ok() {
+                world.boot(host);
+            }
         }
         world
     }
@@ -121,6 +148,17 @@ impl Options {
         conditions.set("disk_ratio", self.disk_ratio);
         conditions.set("stale_ms", self.stale_ms);
         conditions.set("clock_skew_ms", self.clock_skew_ms);
+        let Outage {
+            killed,
+            paused,
+            at_ms,
+            for_ms,
+        } = self.outage.clone();
+        if killed.len() + paused.len() > 0 {
+            conditions.set("killed", killed);
+            conditions.set("paused", paused);
+            conditions.set("outage_ms", vec![at_ms, at_ms + for_ms]);
+        }
         if let Some(racks) = self.racks {
             conditions.set("rack_hosts", racks.hosts_per_rack);
             conditions.set("oversubscription", racks.oversubscription);

@@ -11,12 +11,10 @@ use tagflow_measure::report::{self, Conditions, Report, STANDARD_DATAGRAM_BYTES}
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::transport::Policy;
 use tagflow_sim::stages::{self, Progress};
-use tagflow_sim::{Grain, Options, chaos};
+use tagflow_sim::{Grain, Options, Outage, chaos};
 
 use crate::run_args::{OutputArgs, WorkloadArgs, positive, share};
 
-/// More than this spend their time waiting for each other.
-const MOST_THREADS: usize = 16;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -40,6 +38,8 @@ pub struct Args {
     output: OutputArgs,
     #[command(flatten)]
     conditions: ConditionArgs,
+    #[command(flatten)]
+    outage: OutageArgs,
     #[command(flatten)]
     workload: WorkloadArgs,
 }
@@ -83,6 +83,33 @@ struct ConditionArgs {
     /// Move chunks of this size, or with 0 single datagrams [default: by the workload's size]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(..=65_536))]
     chunk_kib: Option<u32>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Outage")]
+struct OutageArgs {
+    /// Cut these hosts' power
+    #[arg(
+        long,
+        value_name = "HOSTS",
+        value_delimiter = ',',
+        conflicts_with = "chaos"
+    )]
+    kill: Vec<u16>,
+    /// Freeze these hosts
+    #[arg(
+        long,
+        value_name = "HOSTS",
+        value_delimiter = ',',
+        conflicts_with = "chaos"
+    )]
+    pause: Vec<u16>,
+    /// When they stop
+    #[arg(long, value_name = "MS", default_value_t = 1000.0, value_parser = positive)]
+    outage_at_ms: f64,
+    /// How long they stay away
+    #[arg(long, value_name = "MS", default_value_t = 10_000.0, value_parser = positive)]
+    outage_ms: f64,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -146,7 +173,7 @@ fn simulate(
 impl Args {
     fn options(&self) -> Options {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let threads = (cores / self.policy.len()).min(MOST_THREADS);
+        let threads = cores / self.policy.len();
         let conditions = &self.conditions;
         Options {
             policy: Policy::default(),
@@ -164,6 +191,12 @@ impl Args {
             loss: conditions.loss,
             disk_ratio: conditions.disk_ratio,
             sync_ms: conditions.sync_ms,
+            outage: Outage {
+                killed: self.outage.kill.clone(),
+                paused: self.outage.pause.clone(),
+                at_ms: self.outage.outage_at_ms,
+                for_ms: self.outage.outage_ms,
+            },
             racks: conditions.rack_hosts.map(|hosts_per_rack| Racks {
                 hosts_per_rack,
                 oversubscription: conditions.oversubscription,

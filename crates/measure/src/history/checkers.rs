@@ -320,7 +320,7 @@ struct Excuses {
     left: BTreeSet<Coflow>,
     spoiled: BTreeSet<Coflow>,
     forgetful: BTreeSet<Host>,
-    disk_filled: bool,
+    short_of_room: bool,
     /// Spans in which a host, or with `None` the network, was disturbed.
     outages: Vec<(Option<Host>, f64, Option<f64>)>,
 }
@@ -339,12 +339,13 @@ impl Excuses {
             Event::Cancelling { coflow } => _ = self.cancelled.insert(*coflow),
             Event::Leaving { coflow } => _ = self.left.insert(*coflow),
             Event::SourceSpoiled { coflow } => _ = self.spoiled.insert(*coflow),
+            Event::Rationed => self.short_of_room = true,
             Event::Fault(fault) => match *fault {
                 Fault::Crash(host) | Fault::Pause(host) => {
                     self.outages.push((Some(host), at, None))
                 }
                 Fault::FillDisk(host) => {
-                    self.disk_filled = true;
+                    self.short_of_room = true;
                     self.outages.push((Some(host), at, None));
                 }
                 Fault::Partition { .. } => self.outages.push((None, at, None)),
@@ -410,7 +411,7 @@ impl Excuses {
             Cause::HostLost(host) => self.out_of_reach(now, host) && self.was_lately_out(now, host),
             Cause::Source => self.spoiled.contains(&coflow),
             Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
-            Cause::NoSpace => self.disk_filled,
+            Cause::NoSpace => self.short_of_room,
             Cause::Withdrawn => left || self.cancelled.contains(&coflow),
             Cause::LeaseExpired => left || self.lease_at_risk(now),
             Cause::Other(_) => false,

@@ -47,6 +47,7 @@ pub enum Cause {
     Source,
     /// No copy of a flow is left.
     DataLost,
+    /// A full disk, a quota or some other limit.
     NoSpace,
     /// The client cancelled or released the coflow.
     Withdrawn,
@@ -122,6 +123,8 @@ pub enum Event {
         result: Result<Content, Cause>,
     },
     Fault(Fault),
+    /// Hosts have tight limits or are being drained, so they may turn work away.
+    Rationed,
     /// Something that a host still holds after every coflow has gone.
     Leftover {
         host: Host,

@@ -290,9 +290,15 @@ impl Chaos<'_> {
             (Code::Conflict, _) if job.rival.is_none() || job.admitted => {
                 return self.wrong(now, call, error.message);
             }
-            (Code::Overloaded | Code::NoSpace | Code::Expired | Code::Conflict, Ask::Submit)
-                if !call.after_admission =>
-            {
+            (
+                Code::Overloaded
+                | Code::NoSpace
+                | Code::OverQuota
+                | Code::Draining
+                | Code::Expired
+                | Code::Conflict,
+                Ask::Submit,
+            ) if !call.after_admission => {
                 job.refusal = Some(error.message);
                 return true;
             }
@@ -300,6 +306,13 @@ impl Chaos<'_> {
                 if !call.after_admission && job.files.iter().any(|file| file.version > 0) =>
             {
                 job.refusal = Some(error.message);
+                return true;
+            }
+            // A coflow that failed for overload gives the same error to every later batch.
+            (Code::Overloaded, Ask::Add(_)) if job.verdict.is_some() => return true,
+            (Code::Overloaded, Ask::Read(_))
+                if matches!(job.verdict, Some((_, Verdict::Failed(_)))) =>
+            {
                 return true;
             }
             (Code::Overloaded, _) => return false,
@@ -336,6 +349,10 @@ impl Chaos<'_> {
 
     /// Records the jobs that have not come to an end.
     pub(super) fn record_stuck(&mut self, now: Nanos) {
+        if self.operator.is_busy() {
+            let what = "handovers that hold up the next host list".into();
+            self.recorder.record(now, Event::Leftover { host: 0, what });
+        }
         for (number, job) in self.jobs.iter().enumerate() {
             if job.phase != Phase::Gone {
                 let calls = self.calls.values().filter(|call| call.job == number);
@@ -368,7 +385,7 @@ fn cause(error: &Error) -> Cause {
         Code::HostLost => Cause::HostLost(error.host),
         Code::SourceMissing | Code::SourceChanged => Cause::Source,
         Code::DataLost => Cause::DataLost,
-        Code::NoSpace => Cause::NoSpace,
+        Code::NoSpace | Code::Overloaded | Code::OverQuota | Code::Draining => Cause::NoSpace,
         Code::Cancelled | Code::Released => Cause::Withdrawn,
         Code::LeaseExpired | Code::Expired => Cause::LeaseExpired,
         _ => Cause::Other(error.message.clone()),

@@ -38,7 +38,7 @@ impl Chaos<'_> {
                 (world.faults.duplicate, world.faults.reorder) = (duplicate, reorder);
             }
             Fault::Partition { side, one_way } => {
-                let rest: Vec<_> = (0..self.hosts)
+                let rest: Vec<_> = (0..world.nodes.len() as HostId)
                     .filter(|host| !side.contains(host))
                     .collect();
                 let back = (!one_way).then(|| Cut {
@@ -135,6 +135,7 @@ pub fn leftovers(node: &Node) -> Vec<String> {
         ("coflows joined", stats.coflows_joined as usize),
         ("registers", stats.coflows_kept as usize),
         ("coflows stewarded", stats.coflows_stewarded as usize),
+        ("handovers", stats.handovers_left as usize),
         ("calls", stats.calls_in_progress as usize),
         ("reserved bytes", stats.bytes_reserved as usize),
         (

@@ -6,6 +6,7 @@
 mod calls;
 mod faults;
 mod job;
+mod operator;
 mod recorder;
 mod soak;
 
@@ -26,6 +27,7 @@ use crate::world::{
 use crate::{Options, shuffle};
 use calls::{Pending, content};
 use job::{Ask, Job, Phase};
+use operator::{Operator, Task};
 use recorder::Recorder;
 pub use soak::{Tally, small_case, soak};
 
@@ -51,13 +53,14 @@ enum Alarm {
     Quit(usize),
     Source(HostId, Box<SourceRequest>),
     Fault(Fault),
+    Operator(Task),
     Audit,
     End,
 }
 
 struct Chaos<'a> {
     rng: Rng,
-    hosts: HostId,
+    operator: Operator,
     limits: control::Config,
     standing_loss: f64,
     /// About as long as a stage takes, and when the last fault is mended.
@@ -82,13 +85,14 @@ pub fn run(workload: &Workload, options: &Options, trace: bool) -> Run {
 fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug>) -> Run {
     let mut rng = Rng::with_seed(options.seed);
     let mut setup = options.setup(workload);
-    (setup.shards, setup.control, setup.bug) = (1, limits(&mut rng), bug);
+    (setup.shards, setup.bug) = (1, bug);
+    let operator = Operator::new(&mut rng, &mut setup);
     let plan = Plan::draw(rng.u64(..), &budget(&mut rng, workload, &setup.control));
     let link = workload.link_bytes_per_s();
     let alone = workload.stages.iter().map(|stage| stage.alone_ms(link));
     let mut chaos = Chaos {
         rng,
-        hosts: workload.hosts as HostId,
+        operator,
         limits: setup.control.clone(),
         standing_loss: options.loss,
         short: nanos(10.0 + 2.0 * alone.sum::<f64>() / workload.stages.len().max(1) as f64),
@@ -105,6 +109,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     };
     let mut world = options.world(setup, 0);
     chaos.hire(&mut world, workload);
+    chaos.start_operator(&mut world, nanos(workload.span_ms()) + chaos.short);
     for step in plan.steps {
         chaos.later(
             &mut world,
@@ -125,18 +130,6 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         window = shard.run_window(window);
     }
     shard.scenario.finish(&shard.world, workload)
-}
-
-/// Deadlines short enough that faults often outlast them.
-fn limits(rng: &mut Rng) -> control::Config {
-    let host_timeout = rng.u64(2..=4) * SECOND;
-    control::Config {
-        host_timeout,
-        call_timeout: host_timeout / 2,
-        lease: 4 * host_timeout,
-        retention: rng.u64(4..=10) * host_timeout,
-        ..control::Config::default()
-    }
 }
 
 fn budget(rng: &mut Rng, workload: &Workload, limits: &control::Config) -> Budget {
@@ -182,7 +175,7 @@ impl<'a> Chaos<'a> {
     }
 
     fn any_host(&mut self) -> HostId {
-        self.rng.u16(..self.hosts)
+        self.operator.list[self.rng.usize(..self.operator.list.len())]
     }
 
     fn trace(&mut self, world: &World, host: HostId, what: fmt::Arguments) {
@@ -203,9 +196,10 @@ impl<'a> Chaos<'a> {
             Alarm::Quit(job) => self.quit(world, job),
             Alarm::Source(host, request) => self.open_source(world, host, request),
             Alarm::Fault(fault) => self.inject(world, fault),
+            Alarm::Operator(task) => self.operate(world, task),
             Alarm::Audit => self.audit(world),
             Alarm::End => {
-                for node in &world.nodes {
+                for node in &world.nodes[..self.operator.list.len()] {
                     for what in faults::leftovers(node) {
                         self.recorder.record(
                             world.now,
@@ -224,7 +218,7 @@ impl<'a> Chaos<'a> {
     /// Ends the run some time after the last client, or when it is stuck.
     fn audit(&mut self, world: &mut World) {
         let limits = &self.limits;
-        if self.jobs.iter().all(|job| job.phase == Phase::Gone) {
+        if self.jobs.iter().all(|job| job.phase == Phase::Gone) && !self.operator.is_busy() {
             let made = self
                 .jobs
                 .iter()

@@ -1,9 +1,9 @@
 //! Submits each stage at its arrival, waits for the verdict, and releases it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
-use rustc_hash::FxHashMap;
 use tagflow_measure::report::{Outcome, Timeline};
 use tagflow_measure::workload::{Stage, Workload};
 use tagflow_protocol::request::{Call, Caller, Code, Request, Response, Verdict};
@@ -12,6 +12,7 @@ use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND};
 
 use super::divergence::View;
 use super::ledger::Account;
+use crate::Outage;
 use crate::alarms::Alarms;
 use crate::shuffle;
 use crate::world::{
@@ -27,6 +28,7 @@ const MOST_VIOLATIONS: usize = 20;
 /// What all shards share.
 pub struct Cast<'a> {
     pub workload: &'a Workload,
+    pub outage: &'a Outage,
     accounts: Vec<Mutex<Account>>,
     pub stages_left: AtomicUsize,
     /// Queues are sampled at this many multiples of this interval.
@@ -35,10 +37,16 @@ pub struct Cast<'a> {
 }
 
 impl<'a> Cast<'a> {
-    pub fn new(workload: &'a Workload, wire: &Wire, samples: (usize, Nanos)) -> Self {
+    pub fn new(
+        workload: &'a Workload,
+        wire: &Wire,
+        outage: &'a Outage,
+        samples: (usize, Nanos),
+    ) -> Self {
         Self {
             quanta: super::focus::schedule(workload, wire),
             workload,
+            outage,
             accounts: workload
                 .stages
                 .iter()
@@ -66,6 +74,8 @@ enum Alarm {
     SourceReady(Box<SourceRequest>),
     Sample(usize),
     Quantum(u32),
+    Stop,
+    Return,
 }
 
 /// The clients on one shard's hosts.
@@ -73,7 +83,7 @@ pub struct Clients<'a> {
     cast: &'a Cast<'a>,
     alarms: Alarms<Alarm>,
     /// Stages without an outcome, and whether each is admitted. A call's ID is its stage.
-    calls: FxHashMap<usize, (CoflowId, bool)>,
+    calls: BTreeMap<usize, (CoflowId, bool)>,
     pub endings: Vec<Ending>,
     pub violations: Vec<(Nanos, String)>,
     pub views: Vec<Vec<View>>,
@@ -86,7 +96,7 @@ impl<'a> Clients<'a> {
         let mut clients = Self {
             cast,
             alarms: Alarms::new(),
-            calls: FxHashMap::default(),
+            calls: BTreeMap::new(),
             endings: Vec::new(),
             violations: Vec::new(),
             views: (0..cast.samples.0).map(|_| Vec::new()).collect(),
@@ -110,6 +120,13 @@ impl<'a> Clients<'a> {
             clients
                 .alarms
                 .set(world, host, cast.samples.1, Alarm::Sample(0));
+            if cast.outage.hits(host) {
+                let Outage { at_ms, for_ms, .. } = *cast.outage;
+                clients.alarms.set(world, host, nanos(at_ms), Alarm::Stop);
+                clients
+                    .alarms
+                    .set(world, host, nanos(at_ms + for_ms), Alarm::Return);
+            }
         }
         clients
     }
@@ -120,6 +137,17 @@ impl<'a> Clients<'a> {
                 self.calls.insert(stage, (world.coflow_id(host), false));
                 self.call_again(world, host, stage);
             }
+            Alarm::Stop if self.cast.outage.killed.contains(&host) => world.crash(host),
+            Alarm::Stop => world.pause(host),
+            Alarm::Return if self.cast.outage.killed.contains(&host) => {
+                world.boot(host);
+                let here =
+                    |&stage: &usize| client_host(stage, &self.cast.workload.stages[stage]) == host;
+                for stage in self.calls.keys().copied().filter(here).collect::<Vec<_>>() {
+                    self.call_again(world, host, stage);
+                }
+            }
+            Alarm::Return => world.resume(host),
             Alarm::SourceReady(request) => self.open_source(world, host, request),
             Alarm::Quantum(bytes) => world.set_quantum(host, bytes),
             Alarm::Sample(sample) => {

@@ -87,9 +87,13 @@ fn add_stages(report: &mut Report, cast: &Cast, endings: Vec<Option<Ending>>, en
                 reason: Some(reason),
             }
         });
-        report.longest_wait_ms = report
-            .longest_wait_ms
-            .max(millis(account.longest_wait(ending.at)));
+        let senders = stage.senders.iter().map(|sender| sender.host);
+        let mut hosts = senders.chain(stage.receivers.iter().map(|receiver| receiver.host));
+        if !hosts.any(|host| cast.outage.hits(host)) {
+            report.longest_wait_ms = report
+                .longest_wait_ms
+                .max(millis(account.longest_wait(ending.at)));
+        }
         let completion_ms = millis(ending.at) - stage.arrival_ms;
         report.stages.push(StageResult {
             reason: ending.reason,

@@ -66,7 +66,8 @@ impl Account {
     pub fn shortfall(&self) -> Option<String> {
         let bytes = self.ready.last().map_or(0, |ready| ready.1);
         let (saved_flows, flows, saved_bytes) = (self.saved_flows, self.flows, self.saved_bytes);
-        ((saved_flows, saved_bytes) != (flows, bytes)).then(|| {
+        // A receiver that restarts stores again what lay beyond a gap, so more is no fault.
+        (saved_flows < flows || saved_bytes < bytes).then(|| {
             format!("{saved_flows} of {flows} flows and {saved_bytes} of {bytes} bytes saved")
         })
     }

@@ -41,6 +41,7 @@ pub fn simulate(
     let cast = Cast::new(
         workload,
         &setup.wire,
+        &options.outage,
         (SAMPLES, (busy_span(workload) / SAMPLES as u64).max(1)),
     );
     let shard = |number| {

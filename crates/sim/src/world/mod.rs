@@ -35,6 +35,8 @@ pub struct Setup {
     pub seed: u64,
     /// Numbered from 0, with no gap.
     pub hosts: Arc<[HostId]>,
+    /// Those that are in the host list at first.
+    pub listed: Arc<[HostId]>,
     pub shards: u16,
     /// The delay between any two hosts, and so the span that shards can run without each other.
     pub window: Nanos,
@@ -168,7 +170,13 @@ impl World {
             indices.push(if mine { nodes.len() as u16 } else { u16::MAX });
             if mine {
                 let port = Port::new(&setup.wire.topology, host);
-                nodes.push(Node::new(host, Disk::new(setup.disk), port, rng));
+                nodes.push(Node::new(
+                    host,
+                    setup.listed.clone(),
+                    Disk::new(setup.disk),
+                    port,
+                    rng,
+                ));
             }
         }
         Self {

@@ -1,5 +1,7 @@
 //! One machine: does for a [`Host`] what the daemon does.
 
+use std::sync::Arc;
+
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Boot, Burst, Output, SourceInfo, Transmit};
@@ -49,6 +51,8 @@ pub enum Input {
     Damage(FlowKey),
     /// The disk has filled up, or been freed.
     Space,
+    Hosts(Arc<[HostId]>),
+    Drain(bool),
 }
 
 enum SourceState {
@@ -70,6 +74,8 @@ pub struct Process {
 
 pub struct Node {
     pub id: HostId,
+    /// The host list in its configuration.
+    pub list: Arc<[HostId]>,
     pub process: Option<Process>,
     pub disk: Disk,
     pub port: Port,
@@ -86,9 +92,10 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(id: HostId, disk: Disk, port: Port, rng: Rng) -> Self {
+    pub fn new(id: HostId, list: Arc<[HostId]>, disk: Disk, port: Port, rng: Rng) -> Self {
         Self {
             id,
+            list,
             process: None,
             disk,
             port,
@@ -142,7 +149,7 @@ impl World {
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
         let config = Config {
             host: id,
-            hosts: setup.hosts.clone(),
+            hosts: node.list.clone(),
             transport,
             control: setup.control.clone(),
         };
@@ -258,6 +265,10 @@ impl World {
             }
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
+            Input::Hosts(list) => host
+                .set_hosts(now, list)
+                .expect("one host changes at a time"),
+            Input::Drain(draining) => host.set_draining(draining),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Space => {
                 host.handle_free_space(now, if node.disk.full { 0 } else { FREE_BYTES })

@@ -1,0 +1,141 @@
+//! What an operator does meanwhile: sets tight limits, drains hosts, and changes the host list.
+//!
+//! The hosts that come and go are spares, which no job names. They still keep coflows and take
+//! calls, so the registers must move.
+
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tagflow_measure::history::Event;
+use tagflow_protocol::control::{self, Quota};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
+
+use super::job::spread;
+use super::{Alarm, Chaos};
+use crate::world::{Input, Setup, World};
+
+pub enum Task {
+    /// Adds or removes a spare, once the last change has settled.
+    ChangeList,
+    /// One host gets the new list.
+    Tell(HostId),
+    Drain(HostId, bool),
+}
+
+pub struct Operator {
+    /// The list that every host has, or is about to get.
+    pub list: Arc<[HostId]>,
+    /// Hosts from this number on are spares.
+    first_spare: HostId,
+    untold: usize,
+    /// When the last change was last seen to be under way.
+    unsettled_at: Option<Nanos>,
+    changes_left: u32,
+    rationed: bool,
+}
+
+impl Operator {
+    /// Draws the deadlines, limits and spares of a run. Deadlines are short enough that faults
+    /// often outlast them.
+    pub fn new(rng: &mut Rng, setup: &mut Setup) -> Self {
+        let host_timeout = rng.u64(2..=4) * SECOND;
+        setup.control = control::Config {
+            host_timeout,
+            call_timeout: host_timeout / 2,
+            lease: 4 * host_timeout,
+            retention: rng.u64(4..=10) * host_timeout,
+            ..control::Config::default()
+        };
+        let rationed = rng.u32(..8) == 0;
+        if rationed {
+            setup.control.max_coflows = rng.usize(4..40);
+            setup.control.max_calls = rng.usize(16..200);
+            setup.control.default_quota = Quota {
+                bytes: Some(setup.transport.link_bytes_per_s / rng.u64(1..10)),
+                coflows: Some(rng.u64(2..20)),
+            };
+        }
+        let first_spare = setup.hosts.len() as HostId;
+        let spares = if rng.u32(..4) == 0 { rng.u16(1..=3) } else { 0 };
+        setup.hosts = (0..first_spare.saturating_add(spares)).collect();
+        setup.listed = setup.hosts[..usize::from(first_spare)].into();
+        if rng.bool() {
+            setup.listed = setup.hosts.clone();
+        }
+        Self {
+            list: setup.listed.clone(),
+            first_spare,
+            untold: 0,
+            unsettled_at: None,
+            changes_left: spares.into(),
+            rationed,
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.changes_left > 0 || self.untold > 0
+    }
+}
+
+impl Chaos<'_> {
+    pub(super) fn start_operator(&mut self, world: &mut World, span: Nanos) {
+        let start = self.rng.u64(..=span);
+        self.later(world, start, Alarm::Operator(Task::ChangeList));
+        if self.operator.rationed {
+            self.recorder.record(0, Event::Rationed);
+            let host = self.rng.u16(..self.operator.first_spare);
+            self.later(world, start / 2, Alarm::Operator(Task::Drain(host, true)));
+            self.later(world, start, Alarm::Operator(Task::Drain(host, false)));
+        }
+    }
+
+    pub(super) fn operate(&mut self, world: &mut World, task: Task) {
+        match task {
+            Task::Drain(host, draining) => world.input(host, Input::Drain(draining)),
+            Task::ChangeList if self.operator.changes_left == 0 => {}
+            Task::ChangeList => {
+                let settled = |&host: &HostId| {
+                    let host = world.node(host).running();
+                    host.is_some_and(|host| host.stats().handovers_left == 0)
+                };
+                if self.operator.untold > 0 || !self.operator.list.iter().all(settled) {
+                    self.operator.unsettled_at = self.operator.unsettled_at.and(Some(world.now));
+                }
+                let calm = |since| world.now >= since + self.limits.host_timeout / 2;
+                if self.operator.unsettled_at.is_none_or(calm) {
+                    self.change_list(world);
+                }
+                self.later(world, 300 * MILLISECOND, Alarm::Operator(Task::ChangeList));
+            }
+            Task::Tell(host) => {
+                self.operator.untold -= 1;
+                let list = self.operator.list.clone();
+                self.trace(world, host, format_args!("gets the list {list:?}"));
+                let was_listed = world.node(host).list.contains(&host);
+                world.node_mut(host).list = list.clone();
+                match (was_listed, list.contains(&host)) {
+                    (true, true) => world.input(host, Input::Hosts(list)),
+                    (true, false) => world.crash(host),
+                    (false, true) => world.boot(host),
+                    (false, false) => {}
+                }
+            }
+        }
+    }
+
+    /// A run that began with its spares removes them, last first. Any other adds them in order.
+    fn change_list(&mut self, world: &mut World) {
+        let operator = &mut self.operator;
+        let (listed, all) = (operator.list.len() as HostId, world.nodes.len());
+        let removing = world.node(all as HostId - 1).boots > 0;
+        operator.list = (0..if removing { listed - 1 } else { listed + 1 }).collect();
+        operator.changes_left -= 1;
+        operator.untold = all;
+        operator.unsettled_at = Some(world.now);
+        let rollout = spread(&mut self.rng, 10 * SECOND);
+        for host in 0..all {
+            let pause = self.rng.u64(..=rollout);
+            self.later(world, pause, Alarm::Operator(Task::Tell(host as HostId)));
+        }
+    }
+}
