@@ -5,6 +5,7 @@ mod meter;
 mod receiver;
 mod shipper;
 mod socket;
+mod streams;
 
 pub use lanes::Lanes;
 pub use receiver::Receiver;
