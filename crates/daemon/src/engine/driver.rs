@@ -24,6 +24,7 @@ use crate::source::Roots;
 
 /// What one lane can send with room to spare, even in small datagrams.
 const GBPS_PER_LANE: f64 = 10.0;
+const GRANTS_PER_BUFFER: usize = 3;
 /// The most work of each kind in one turn, so that no kind starves the others.
 const MAIL_PER_TURN: usize = 256;
 const BATCHES_PER_TURN: usize = 16;
@@ -60,6 +61,19 @@ fn lanes_for(link: &Link) -> usize {
     }
 }
 
+fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {
+    let mut config = transport::Config::new(link.policy, link.bytes_per_s(), link.datagram_bytes);
+    config.receive_buffer_bytes = sockets.receive_buffer_bytes() as u64;
+    // A buffer that held a single grant would leave the link idle for every round trip.
+    let payload = config.payload_bytes();
+    let fitting = (sockets.receive_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / payload;
+    config.quantum_bytes = config.quantum_bytes.min(fitting.max(1) * payload);
+    if link.relay.is_none() {
+        config.framing_bytes = Sockets::framing_bytes(address);
+    }
+    config
+}
+
 impl Driver {
     /// Starts everything but the engine's own thread, and returns what that should run.
     pub fn start(
@@ -72,11 +86,7 @@ impl Driver {
         let (config, hosts) = shared.settings.read().unwrap().clone();
         let (link, rate) = (&config.link, config.link.bytes_per_s());
         let sockets = Arc::new(Sockets::bind(address, link)?);
-        let mut transport = transport::Config::new(link.policy, rate, link.datagram_bytes);
-        transport.receive_buffer_bytes = sockets.receive_buffer_bytes() as u64;
-        if link.relay.is_none() {
-            transport.framing_bytes = Sockets::framing_bytes(address);
-        }
+        let transport = transport_for(link, &sockets, address);
         let mut wall = WallClock::new(&config.storage.dir);
         let node = Node::boot(&shared, &roots, &transport, &mut wall)?;
 
@@ -281,7 +291,7 @@ impl Driver {
     /// Sends and does everything that the protocol has ready.
     fn flush(&mut self, now: Nanos, node: &mut Node) {
         loop {
-            while let Some(transmit) = node.host.poll_transmit(now) {
+            while let Some(transmit) = self.poll_transmit(now, node) {
                 match transmit {
                     Transmit::Datagram { to, bytes } if to == self.host => {
                         node.host.handle_datagram(now, to, &bytes);
@@ -304,6 +314,13 @@ impl Driver {
         if node.sources.flush() {
             self.lanes.close_file();
         }
+    }
+
+    fn poll_transmit(&self, now: Nanos, node: &mut Node) -> Option<Transmit> {
+        node.host
+            .transport_mut()
+            .set_backlogged(self.lanes.is_full());
+        node.host.poll_transmit(now)
     }
 
     fn send_sealed(&mut self, node: &Node) {

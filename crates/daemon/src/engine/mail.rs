@@ -47,6 +47,10 @@ impl Mailer {
     /// Mail to an engine that has stopped is dropped, and with it any channel for an answer.
     pub fn send(&self, mail: Mail) {
         let _ = self.sender.send(mail);
+        self.wake();
+    }
+
+    pub fn wake(&self) {
         self.waker.wake();
     }
 }

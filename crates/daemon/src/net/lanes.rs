@@ -6,16 +6,14 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, OnceLock};
 use std::thread;
 
 use super::Sockets;
-use super::shipper::{Job, Sent, Shipper};
+use super::shipper::{Job, Shipper, Turn};
 use crate::engine::Mailer;
 use crate::source::{Roots, Wait};
 
-/// Bursts that may wait for a lane. Any more are dropped, and granted again later.
-const MAX_JOBS: usize = 4_096;
 /// The most that the engine sends itself between two flushes.
 const INLINE_BYTES: u32 = 64 << 10;
 /// Waiting bursts for each lane that is awake. One busy lane is cheaper than two that doze.
@@ -24,8 +22,8 @@ const JOBS_PER_LANE: usize = 4;
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<Job>,
-    /// The latest job that a lane has taken of each flow, by the flow's handle.
-    latest: Vec<(u64, Sent)>,
+    /// By a flow's handle, whether the latest job that a lane has taken of it has been read.
+    latest: Vec<(u64, Arc<OnceLock<()>>)>,
     /// Lanes that are working or have been told to, and how many have yet to hear it.
     awake: usize,
     called: usize,
@@ -67,7 +65,8 @@ impl Lanes {
             let shared = lanes.shared.clone();
             let shipper = Shipper::new(sockets, roots, mailer, Wait::AsNeeded);
             let builder = thread::Builder::new().name("lane".into());
-            builder.spawn(move || shared.serve(shipper))?;
+            let (engine, limit) = (mailer.clone(), lanes.limit());
+            builder.spawn(move || shared.serve(shipper, &engine, limit))?;
         }
         Ok(lanes)
     }
@@ -76,16 +75,27 @@ impl Lanes {
         // A burst must not overtake one that a lane has.
         if self.backlog() == 0 && job.burst.length <= self.inline_bytes_left {
             self.inline_bytes_left -= job.burst.length;
-            if self.inline.ship(&job, None) {
+            if self.inline.ship(&job, Turn::default()) {
                 return;
             }
         }
+        self.shared.unfinished.fetch_add(1, Relaxed);
         self.staged.push(job);
     }
 
+    /// Whether more bursts would only wait, where they could no longer be reordered by rank. The
+    /// engine is woken when that ends.
+    pub fn is_full(&self) -> bool {
+        self.backlog() >= self.limit()
+    }
+
+    fn limit(&self) -> usize {
+        (self.count + 1) * JOBS_PER_LANE
+    }
+
     /// Bursts that were pushed and are not yet sent.
-    pub fn backlog(&self) -> usize {
-        self.staged.len() + self.shared.unfinished.load(Acquire)
+    fn backlog(&self) -> usize {
+        self.shared.unfinished.load(Acquire)
     }
 
     /// Closes the file that the engine last read, which the client may now delete.
@@ -100,8 +110,6 @@ impl Lanes {
             return;
         }
         let mut queue = self.shared.queue.lock().unwrap();
-        self.staged.truncate(MAX_JOBS - queue.jobs.len());
-        self.shared.unfinished.fetch_add(self.staged.len(), Relaxed);
         queue.jobs.extend(self.staged.drain(..));
         let wanted = queue.jobs.len().div_ceil(JOBS_PER_LANE).min(self.count);
         let calls = wanted.saturating_sub(queue.awake);
@@ -123,16 +131,16 @@ impl Drop for Lanes {
 }
 
 impl Shared {
-    fn serve(&self, mut shipper: Shipper) {
-        while let Some((job, previous, sent)) = self.next(&mut shipper) {
-            shipper.ship(&job, previous);
-            let _ = sent.set(());
-            self.unfinished.fetch_sub(1, Release);
+    fn serve(&self, mut shipper: Shipper, engine: &Mailer, limit: usize) {
+        while let Some((job, turn)) = self.next(&mut shipper) {
+            shipper.ship(&job, turn);
+            if self.unfinished.fetch_sub(1, Release) == limit {
+                engine.wake();
+            }
         }
     }
 
-    /// Waits for a job. Returns it with the signal to wait for before sending, and its own.
-    fn next(&self, shipper: &mut Shipper) -> Option<(Job, Option<Sent>, Sent)> {
+    fn next(&self, shipper: &mut Shipper) -> Option<(Job, Turn)> {
         let mut queue = self.queue.lock().unwrap();
         while queue.jobs.is_empty() && !queue.closed {
             if shipper.cursor.is_open() {
@@ -148,11 +156,12 @@ impl Shared {
             queue.called = queue.called.saturating_sub(1);
         }
         let job = queue.jobs.pop_front()?;
-        let (handle, sent) = (job.burst.header.handle, Sent::default());
-        queue.latest.retain(|(_, sent)| sent.get().is_none());
+        let (handle, read) = (job.burst.header.handle, Arc::<OnceLock<()>>::default());
+        queue.latest.retain(|(_, read)| read.get().is_none());
         let same_flow = queue.latest.iter().position(|latest| latest.0 == handle);
         let previous = same_flow.map(|at| queue.latest.swap_remove(at).1);
-        queue.latest.push((handle, sent.clone()));
-        Some((job, previous, sent))
+        queue.latest.push((handle, read.clone()));
+        let read = Some(read);
+        Some((job, Turn { previous, read }))
     }
 }

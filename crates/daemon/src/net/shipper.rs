@@ -6,22 +6,30 @@ use std::sync::{Arc, OnceLock};
 use tagflow_protocol::io::Burst;
 use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::DataHeader;
-use tagflow_protocol::{MICROSECOND, Nanos};
 
 use super::Sockets;
 use super::socket::{SEND_BYTES, Unsent};
-use crate::engine::{Mail, Mailer, clock};
+use crate::engine::{Mail, Mailer};
 use crate::seal::{DATA_OVERHEAD, Session};
 use crate::source::{Cursor, Opened, Roots, Wait};
 
 /// The most that is read at once.
 const READ_BYTES: usize = 4 * SEND_BYTES;
-/// How long to spin for a turn before sleeping. Waking takes longer than a whole send.
-const SPIN: Nanos = 30 * MICROSECOND;
 
-/// Set when a job has been sent. The receiver takes a gap in a flow for loss, so lanes read and
-/// seal a flow's bursts side by side, and then send them in turn.
-pub(super) type Sent = Arc<OnceLock<()>>;
+/// The receiver takes a gap in a flow that lasts a millisecond for loss. So a burst is not sent
+/// until the flow's previous one has been read, which may take that long. After that, lanes race.
+#[derive(Default)]
+pub(super) struct Turn {
+    pub previous: Option<Arc<OnceLock<()>>>,
+    pub read: Option<Arc<OnceLock<()>>>,
+}
+
+impl Turn {
+    fn take(&mut self) {
+        self.previous.take().inspect(|previous| *previous.wait());
+        self.read.take().inspect(|read| *read.get_or_init(|| ()));
+    }
+}
 
 pub struct Job {
     pub burst: Burst,
@@ -44,8 +52,6 @@ pub(super) struct Shipper {
     pub cursor: Cursor,
     plain: Box<[u8]>,
     sealed: Box<[u8]>,
-    /// The job to wait for before sending.
-    previous: Option<Sent>,
 }
 
 impl Shipper {
@@ -57,16 +63,14 @@ impl Shipper {
             cursor: Cursor::new(roots.clone(), wait),
             plain: vec![0; READ_BYTES].into(),
             sealed: vec![0; 2 * READ_BYTES].into(),
-            previous: None,
         }
     }
 
-    /// Sends a job after `previous`, or reports its source's fault. Returns false if the disk or
+    /// Sends a job in its turn, or reports its source's fault. Returns false if the disk or
     /// the socket was not ready.
-    pub fn ship(&mut self, job: &Job, previous: Option<Sent>) -> bool {
-        self.previous = previous;
-        let result = self.read_and_send(job);
-        await_turn(&mut self.previous);
+    pub fn ship(&mut self, job: &Job, mut turn: Turn) -> bool {
+        let result = self.read_and_send(job, &mut turn);
+        turn.take();
         result.unwrap_or_else(|error| {
             self.mailer.send(Mail::Source {
                 boot: job.boot,
@@ -77,7 +81,7 @@ impl Shipper {
         })
     }
 
-    fn read_and_send(&mut self, job: &Job) -> Result<bool, Error> {
+    fn read_and_send(&mut self, job: &Job, turn: &mut Turn) -> Result<bool, Error> {
         let Burst { source, length, .. } = job.burst;
         let mut header = job.burst.header;
         let end = header.offset + u64::from(length);
@@ -94,13 +98,13 @@ impl Shipper {
             if !cursor.read(&job.source, source.part, header.offset, plain)? {
                 return Ok(false);
             }
+            turn.take();
             if let Route::Peer(address, session) = &job.route {
                 if !self.send(*address, session, header, length) {
                     return Ok(false);
                 }
             } else {
                 let (boot, bytes) = (job.boot, plain.to_vec());
-                await_turn(&mut self.previous);
                 self.mailer.send(Mail::LocalData {
                     boot,
                     header,
@@ -118,7 +122,6 @@ impl Shipper {
         let Some(sealed) = keys.seal_data(header, plain, size, &mut self.sealed) else {
             return false;
         };
-        await_turn(&mut self.previous);
         let mut batches = sealed.chunks(self.sockets.batch_datagrams(size) * size);
         match batches.try_for_each(|batch| self.sockets.send_data(to, batch, size, self.wait)) {
             Ok(()) => true,
@@ -127,15 +130,5 @@ impl Shipper {
                 keys.shrink_below(size.min(sealed.len())) && self.send(to, keys, header, length)
             }
         }
-    }
-}
-
-fn await_turn(previous: &mut Option<Sent>) {
-    if let Some(previous) = previous.take() {
-        let start = clock::now();
-        while previous.get().is_none() && clock::now() < start + SPIN {
-            std::hint::spin_loop();
-        }
-        previous.wait();
     }
 }
