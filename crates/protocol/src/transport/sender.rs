@@ -364,26 +364,41 @@ impl Sender {
         };
         let slot = flow.place.slot;
         (flow.active_at, flow.refusals) = (now, 0);
-        grant.turn |= std::mem::take(&mut flow.turn);
+        let starved = std::mem::take(&mut flow.turn);
         shared
             .coflows
             .hear(now, &mut flow.place, from, Side::Receives, grant.report);
-        let mut credit = Credit {
-            key: Key::default(),
-            slot,
-            grant,
-
-            passed: 0,
-        };
         if from == shared.host {
-            return self.local.push_back(credit);
+            return self.local.push_back(Credit {
+                key: Key::default(),
+                slot,
+                grant,
+                passed: 0,
+            });
         }
-        credit.key = self.key_for(shared, grant.sender, grant.offset, grant.turn);
-        self.held.insert(
-            self.held.partition_point(|held| held.key <= credit.key),
-            credit,
-        );
+        if starved && !grant.turn {
+            // Only a turn's worth of an ordinary grant goes out of order.
+            let turn = grant.split_off(shared.config.turn_bytes());
+            self.hold(shared, slot, Grant { turn: true, ..turn });
+        }
+        if grant.length > 0 {
+            self.hold(shared, slot, grant);
+        }
         self.hand_back(now, shared);
+    }
+
+    fn hold(&mut self, shared: &Shared, slot: Slot, grant: Grant) {
+        let key = self.key_for(shared, grant.sender, grant.offset, grant.turn);
+        let at = self.held.partition_point(|held| held.key <= key);
+        self.held.insert(
+            at,
+            Credit {
+                key,
+                slot,
+                grant,
+                passed: 0,
+            },
+        );
     }
 
     /// Returns the credit that other flows would keep waiting too long, so that its receiver can
@@ -441,12 +456,12 @@ impl Sender {
             return None;
         }
         // A receiver with a faster link grants more at a time than this one should commit to.
-        let (mut credit, quantum) = (self.held[0], shared.config.quantum_bytes);
-        if credit.grant.length > quantum {
-            credit.grant.length = quantum;
-            self.held[0].grant.offset += u64::from(quantum);
-            self.held[0].grant.length -= quantum;
-        } else {
+        let grant = self.held[0].grant.split_off(shared.config.quantum_bytes);
+        let credit = Credit {
+            grant,
+            ..self.held[0]
+        };
+        if self.held[0].grant.length == 0 {
             self.held.remove(0);
         }
         let cost = shared.config.cost_of(credit.grant.length);

@@ -106,6 +106,17 @@ pub(super) struct Grant {
 }
 
 impl Grant {
+    /// Takes up to `most` bytes off the front.
+    pub fn split_off(&mut self, most: u32) -> Self {
+        let front = Self {
+            length: self.length.min(most),
+            ..*self
+        };
+        self.offset += u64::from(front.length);
+        self.length -= front.length;
+        front
+    }
+
     pub fn handed_back(self, demand: Demand) -> Frame {
         let Self {
             sender,
