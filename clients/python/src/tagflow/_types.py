@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import dataclasses
 import os
 from collections.abc import Sequence
 from dataclasses import KW_ONLY, dataclass
@@ -25,8 +24,8 @@ class Extent:
 class Flow:
     """A whole file, or extents, to move from one host to another."""
 
-    sender: int = dataclasses.field(metadata={"json": "from"})
-    receiver: int = dataclasses.field(metadata={"json": "to"})
+    sender: int
+    receiver: int
     path: Path | None = None
     _: KW_ONLY
     extents: Sequence[Extent] | None = None
@@ -117,17 +116,21 @@ class Status:
     failure: Problem | None = None
 
 
+_SENT = (Flow, Extent, Shuffle, Sender, Receiver, FlowRange, Estimate)
+_JSON_NAMES = {"sender": "from", "receiver": "to"}
+
+
 def to_json(value: object) -> object:
     """The `default` hook for `json.dumps`."""
+    if isinstance(value, _SENT):
+        return {
+            _JSON_NAMES.get(name, name): item
+            for name, item in vars(value).items()
+            if item is not None and item is not False
+        }
     if isinstance(value, os.PathLike):
         return os.fspath(value)
-    if not dataclasses.is_dataclass(value):
-        raise TypeError(f"{value!r} cannot go in a manifest")
-    return {
-        field.metadata.get("json", field.name): item
-        for field in dataclasses.fields(value)
-        if (item := getattr(value, field.name)) is not None
-    }
+    raise TypeError(f"{value!r} cannot go in a manifest")
 
 
 def from_json(kind: type[T], fields: dict[str, Any]) -> T:

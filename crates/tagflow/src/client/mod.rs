@@ -6,6 +6,7 @@ mod describe;
 mod manifest;
 pub mod new_id;
 pub mod read;
+mod saved;
 pub mod simple;
 mod sizes;
 pub mod submit;

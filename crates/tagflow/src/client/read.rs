@@ -1,17 +1,16 @@
 //! `tagflow read`: copies saved flows to files or standard output.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tagflow_api::{Client, Code, CoflowId, Error, FlowId, FlowReader, Problem};
+use tagflow_api::{CoflowId, FlowId};
 
-use super::connect::{Connect, Session};
-
-/// How often in a row a read may break with no new bytes before the command fails.
-const STALLED_ATTEMPTS: u32 = 3;
+use super::connect::Connect;
+use super::saved::Source;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,108 +53,67 @@ pub fn run(args: Args) -> Result<()> {
         !to_terminal,
         "standard output is a terminal: give -o FILE or --into DIR, or pipe it"
     );
-    let flows = args.flows.iter().flat_map(|&Span { batch, first, last }| {
-        (first..=last).map(move |index| FlowId { batch, index })
-    });
+    let wanted = args
+        .flows
+        .iter()
+        .flat_map(|&span| (span.first..=span.last).map(move |first| Span { first, ..span }));
     args.connect.run(async |session| {
-        let mut source = Source {
-            client: session.client.clone(),
-            session,
-            id: args.id,
-        };
+        let mut source = Source::new(session, args.id);
         match (&args.into, &args.output) {
             (Some(dir), _) => {
                 fs::create_dir_all(dir)
                     .with_context(|| format!("cannot create {}", dir.display()))?;
-                for flow in flows {
-                    let path = dir.join(format!("{}-{}", flow.batch, flow.index));
-                    source.save([flow], &path).await?;
+                for span in wanted {
+                    let path = dir.join(format!("{}-{}", span.batch, span.first));
+                    save(&mut source, [span], &path).await?;
                 }
                 Ok(())
             }
-            (None, Some(path)) => source.save(flows, path).await,
+            (None, Some(path)) => save(&mut source, wanted, path).await,
             (None, None) => {
                 // Standard output itself would search every chunk for line ends.
-                let output = std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?;
-                source.copy(flows, &mut output.into()).await
+                let output = io::stdout().as_fd().try_clone_to_owned()?;
+                copy(&mut source, wanted, &output.into()).await
             }
         }
     })
 }
 
-struct Source {
-    session: Session,
-    /// The host that had the last flow.
-    client: Client,
-    id: CoflowId,
+/// The file appears only once it is whole.
+async fn save(
+    source: &mut Source,
+    wanted: impl IntoIterator<Item = Span>,
+    path: &Path,
+) -> Result<()> {
+    let cannot_write = || format!("cannot write {}", path.display());
+    if path.metadata().is_ok_and(|found| !found.is_file()) {
+        let device = File::create(path).with_context(cannot_write)?;
+        return copy(source, wanted, &device).await;
+    }
+    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+    let staged = tempfile::Builder::new()
+        .suffix(".partial")
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(path.parent().unwrap_or(&path))
+        .with_context(cannot_write)?;
+    copy(source, wanted, staged.as_file()).await?;
+    staged.persist(&path).map(drop).with_context(cannot_write)
 }
 
-impl Source {
-    /// The file appears only once it is whole.
-    async fn save(&mut self, flows: impl IntoIterator<Item = FlowId>, path: &Path) -> Result<()> {
-        let cannot_write = || format!("cannot write {}", path.display());
-        if path.metadata().is_ok_and(|found| !found.is_file()) {
-            return self
-                .copy(flows, &mut File::create(path).with_context(cannot_write)?)
-                .await;
-        }
-        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        let mut staged = tempfile::Builder::new()
-            .suffix(".partial")
-            .permissions(Permissions::from_mode(0o666))
-            .tempfile_in(path.parent().unwrap_or(&path))
-            .with_context(cannot_write)?;
-        self.copy(flows, staged.as_file_mut()).await?;
-        staged.persist(&path).map(drop).with_context(cannot_write)
+/// Copies the first flow of each span.
+async fn copy(
+    source: &mut Source,
+    wanted: impl IntoIterator<Item = Span>,
+    file: &File,
+) -> Result<()> {
+    let mut output = BufWriter::new(file);
+    for Span { batch, first, last } in wanted {
+        let flow = FlowId {
+            batch,
+            index: first,
+        };
+        let copied = source.copy(flow, last, &mut output).await;
+        copied.with_context(|| format!("flow {batch}/{first}"))?;
     }
-
-    async fn copy(
-        &mut self,
-        flows: impl IntoIterator<Item = FlowId>,
-        output: &mut File,
-    ) -> Result<()> {
-        for flow in flows {
-            let copied = self.copy_one(flow, output).await;
-            copied.with_context(|| format!("flow {}/{}", flow.batch, flow.index))?;
-        }
-        Ok(())
-    }
-
-    /// Resumes where it was if the connection breaks.
-    async fn copy_one(&mut self, flow: FlowId, output: &mut File) -> Result<()> {
-        let (mut offset, mut stalls) = (0, 0);
-        let mut reader = self.open(flow, offset).await?;
-        loop {
-            match reader.chunk().await {
-                Ok(None) => return Ok(()),
-                Ok(Some(chunk)) => {
-                    output
-                        .write_all(&chunk)
-                        .context("cannot write the output")?;
-                    offset += chunk.len() as u64;
-                    stalls = 0;
-                }
-                Err(error) if error.is_transient() && stalls < STALLED_ATTEMPTS => {
-                    stalls += 1;
-                    reader = self.open(flow, offset).await?;
-                }
-                Err(error) => return Err(error.into()),
-            }
-        }
-    }
-
-    async fn open(&mut self, flow: FlowId, offset: u64) -> Result<FlowReader, Error> {
-        let answer = self.client.read_from(self.id, flow, offset).await;
-        if let Err(Error::Refused(Problem {
-            code: Code::WrongHost,
-            host: Some(host),
-            ..
-        })) = answer
-            && let Some(receiver) = self.session.neighbour(host)
-        {
-            self.client = receiver;
-            return self.client.read_from(self.id, flow, offset).await;
-        }
-        answer
-    }
+    output.flush().context("cannot write the output")
 }

@@ -1,10 +1,13 @@
 //! `tagflow reload`: has a host read its configuration and host list again.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
 use crate::client::connect::Connect;
+
+/// Records can still arrive from other hosts after this one has none left to pass on.
+const SETTLING: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,8 +21,12 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |session| {
         session.client.reload().await?;
-        while args.wait && session.client.host().await?.handovers_left > 0 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+        let mut quiet_since = Instant::now();
+        while args.wait && quiet_since.elapsed() < SETTLING {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            if session.client.host().await?.handovers_left > 0 {
+                quiet_since = Instant::now();
+            }
         }
         let (host, hosts) = (
             session.client.host().await?.host,

@@ -1,6 +1,8 @@
 //! The client and operator commands.
 
 use std::fs;
+use std::io::Read;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -166,4 +168,20 @@ fn check_names_a_dead_peer_and_a_wrong_key() {
         &site.run(0, check).unwrap_err(),
         &["host 2 at", "2 of 3 answer", "not this host's key"],
     );
+}
+
+#[test]
+fn a_read_of_many_flows_survives_a_restart_in_the_middle_of_one() {
+    let mut site = Site::running(2, 1.0);
+    let data = site.source("a", 6_000_000).1;
+    let flows = "--flow 0:1:in/a ".repeat(5);
+    let id = site.run(0, &format!("submit --wait {flows}")).unwrap();
+    let mut command = site.command(1, &format!("read {id} 0-4"));
+    let mut read = command.stdout(Stdio::piped()).spawn().unwrap();
+    let (mut output, mut bytes) = (read.stdout.take().unwrap(), vec![0; 13_000_000]);
+    output.read_exact(&mut bytes).unwrap();
+    site.stop(1, Signal::KILL);
+    site.start(1);
+    output.read_to_end(&mut bytes).unwrap();
+    assert!(read.wait().unwrap().success() && bytes == data.repeat(5));
 }

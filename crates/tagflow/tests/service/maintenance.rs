@@ -74,10 +74,15 @@ fn hosts_are_added() {
     let load = Load::start(&site);
     site.ports.extend((4..8).map(|host| (host, 7_400 + host)));
     site.init("");
-    (4..8).for_each(|host| site.start(host));
     site.reload();
+    (4..8).for_each(|host| site.start(host));
     load.use_hosts(site.live());
-    load.advance();
+    std::thread::scope(|scope| {
+        for host in site.live() {
+            let site = &site;
+            scope.spawn(move || site.run(host, "reload --wait").unwrap());
+        }
+    });
     load.finish(&site);
 }
 

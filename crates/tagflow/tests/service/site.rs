@@ -152,10 +152,8 @@ impl Site {
 
     /// Has every running host take up the files as they now are.
     pub fn reload(&self) {
-        for line in ["reload", "reload --wait"] {
-            self.daemons
-                .keys()
-                .for_each(|&host| drop(self.run(host, line).unwrap()));
+        for host in self.live() {
+            self.run(host, "reload").unwrap();
         }
     }
 }

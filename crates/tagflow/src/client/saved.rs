@@ -1,0 +1,105 @@
+//! Fetches a coflow's saved flows one after another, from whichever host has each.
+
+use std::io::Write;
+
+use anyhow::{Context, Result};
+use tagflow_api::{
+    Client, Code, CoflowId, Error, FlowId, FlowRange, FlowReader, FlowsReader, Problem,
+};
+
+use super::connect::Session;
+
+/// How often in a row a read may break with no new bytes before it fails.
+const STALLED_ATTEMPTS: u32 = 3;
+const MOST_FLOWS_A_CALL: u32 = 1 << 16;
+
+pub struct Source {
+    session: Session,
+    id: CoflowId,
+    /// The host that had the last flow.
+    client: Client,
+    /// How many flows in a row it has had. The next call asks for as many again, so a long run
+    /// takes few calls, and flows that alternate between hosts waste none.
+    streak: u32,
+    /// A call in progress for the next flows.
+    ahead: Option<FlowsReader>,
+}
+
+impl Source {
+    pub fn new(session: Session, id: CoflowId) -> Self {
+        Self {
+            client: session.client.clone(),
+            session,
+            id,
+            streak: 0,
+            ahead: None,
+        }
+    }
+
+    /// Writes one flow. The caller must then ask for the batch's flows up to `last`, in order.
+    pub async fn copy(&mut self, flow: FlowId, last: u32, output: &mut impl Write) -> Result<()> {
+        let mut written = 0;
+        let mut write = |chunk: &[u8]| {
+            output.write_all(chunk).context("cannot write the output")?;
+            written += chunk.len() as u64;
+            anyhow::Ok(written)
+        };
+        let mut offset = 0;
+        if let Some(mut reader) = self.ahead_at(flow, last).await {
+            while let Ok(chunk) = reader.chunk().await {
+                let Some(chunk) = chunk else {
+                    (self.ahead, self.streak) = (Some(reader), self.streak.saturating_add(1));
+                    return Ok(());
+                };
+                offset = write(&chunk)?;
+            }
+        }
+        // Whatever went wrong above, a call for this flow alone either gets past it or names it.
+        self.streak = 1;
+        let (mut reader, mut stalls) = (self.open(flow, offset).await?, 0);
+        loop {
+            match reader.chunk().await {
+                Ok(None) => return Ok(()),
+                Ok(Some(chunk)) => (offset, stalls) = (write(&chunk)?, 0),
+                Err(error) if error.is_transient() && stalls < STALLED_ATTEMPTS => {
+                    (reader, stalls) = (self.open(flow, offset).await?, stalls + 1);
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// A call for many flows that stands at the start of this one, if there can be one.
+    async fn ahead_at(&mut self, flow: FlowId, last: u32) -> Option<FlowsReader> {
+        if let Some(mut reader) = self.ahead.take()
+            && let Some((next, _)) = reader.next_flow().await.ok()?
+        {
+            return (next == flow).then_some(reader);
+        }
+        let count = self
+            .streak
+            .min(MOST_FLOWS_A_CALL)
+            .min((last - flow.index).saturating_add(1));
+        let range = (count > 0).then_some(FlowRange {
+            count,
+            ..FlowRange::single(flow)
+        })?;
+        let mut reader = self.client.read_many(self.id, &[range]).await.ok()?;
+        reader.next_flow().await.ok()?.map(|_| reader)
+    }
+
+    async fn open(&mut self, flow: FlowId, offset: u64) -> Result<FlowReader, Error> {
+        let answer = self.client.read_from(self.id, flow, offset).await;
+        if let Err(Error::Refused(Problem {
+            code: Code::WrongHost,
+            host: Some(host),
+            ..
+        })) = answer
+            && let Some(receiver) = self.session.neighbour(host)
+        {
+            (self.client, self.streak) = (receiver, 0);
+            return self.client.read_from(self.id, flow, offset).await;
+        }
+        answer
+    }
+}
