@@ -141,7 +141,10 @@ fn extents(
                 offset,
                 length,
             };
-            parts.into_iter().map(extent).collect()
+            // Not collected in place: the parser left room for four, and most flows have one.
+            let mut extents = Vec::with_capacity(parts.len());
+            extents.extend(parts.into_iter().map(extent));
+            extents
         }
         (None, None) => return Err("there is no source: give path or extents"),
         (Some(_), Some(_)) => return Err("give path or extents, not both"),
