@@ -135,7 +135,10 @@ impl Options {
         );
         if let Some(span) = &self.span {
             let count = span.machines.len();
-            ensure!(span.machine < count, "machines count from 0 to {count} - 1");
+            ensure!(
+                span.machine < count,
+                "the list has {count} machines, numbered from 0"
+            );
             ensure!(count <= self.units(), "some machines would have no host");
             ensure!(
                 span.secret.chars().count() >= MIN_SECRET_CHARS,
