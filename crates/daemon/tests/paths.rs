@@ -1,0 +1,205 @@
+//! Real engines on loopback, on machines and paths that fall short of the defaults.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use tagflow_daemon::Engine;
+use tagflow_daemon::config::{Link, provision};
+use tagflow_daemon::engine::Snapshot;
+use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
+use tagflow_protocol::request::{Call, Request, Response, Verdict};
+use tagflow_protocol::{CoflowId, FlowId};
+use tagflow_store::Span;
+use tempfile::TempDir;
+
+/// Only a hang takes this long.
+const HANG: Duration = Duration::from_secs(60);
+const FILE_BYTES: usize = 3_000_001;
+
+fn loopback() -> UdpSocket {
+    UdpSocket::bind("127.0.0.1:0").unwrap()
+}
+
+struct Pair {
+    dir: TempDir,
+    engines: Vec<Engine>,
+}
+
+/// What a path makes of each datagram.
+type Path = fn(&[u8]) -> Vec<Vec<u8>>;
+
+impl Pair {
+    fn start(mut link: Link, path: Option<Path>) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let relay = loopback();
+        let addresses: [SocketAddr; 2] = [loopback(), loopback()].map(|s| s.local_addr().unwrap());
+        if let Some(path) = path {
+            link.relay = relay.local_addr().ok();
+            std::thread::spawn(move || {
+                let mut buffer = [0; 1 << 16];
+                while let Ok(length) = relay.recv(&mut buffer) {
+                    for datagram in path(&buffer[..length]) {
+                        relay
+                            .send_to(&datagram, addresses[buffer[2] as usize])
+                            .unwrap();
+                    }
+                }
+            });
+        }
+        let hosts = [(0, addresses[0]), (1, addresses[1])];
+        let configs = provision(dir.path(), &hosts, |config| {
+            config.roots = vec![dir.path().to_owned()];
+            config.link = link.clone();
+        });
+        let start = |path: &std::path::PathBuf| Engine::start(path).unwrap();
+        let engines = configs.unwrap().iter().map(start).collect();
+        Self { dir, engines }
+    }
+
+    async fn call(&self, host: usize, coflow: CoflowId, call: Call) -> Response {
+        let caller = Default::default();
+        let answer = self.engines[host].request(Request {
+            coflow,
+            caller,
+            call,
+        });
+        tokio::time::timeout(HANG, answer).await.unwrap()
+    }
+
+    /// Sends a file that is not in the page cache from host 0 to both hosts, and checks the copies.
+    async fn transfer(&self) -> [Snapshot; 2] {
+        let (path, mut bytes) = (self.dir.path().join("file"), vec![0; FILE_BYTES]);
+        fastrand::Rng::with_seed(1).fill(&mut bytes);
+        let mut file = File::create(&path).unwrap();
+        file.write_all(&bytes)
+            .and_then(|()| file.sync_all())
+            .unwrap();
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+
+        let extent = Extent {
+            path: path.to_str().unwrap().into(),
+            offset: 0,
+            length: None,
+        };
+        let sender = Sender {
+            host: 0,
+            source: Source::Extents {
+                extents: vec![extent],
+                crc32c: None,
+            },
+            late: false,
+            bytes: None,
+        };
+        let groups = vec![Group {
+            senders: vec![sender],
+            receivers: [0, 1].map(|host| Receiver { host, bytes: None }).into(),
+        }];
+        let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
+        let submit = Call::Submit {
+            whole: Some(Batch { groups }),
+            estimate: None,
+            lease_ms: None,
+        };
+        self.call(0, coflow, submit).await;
+        match self.call(0, coflow, Call::Wait).await {
+            Response::Status(status) => assert_eq!(status.verdict, Some(Verdict::Complete)),
+            other => panic!("{other:?}"),
+        }
+        for (host, engine) in self.engines.iter().enumerate() {
+            let flow = FlowId {
+                batch: 0,
+                index: host as u32,
+            };
+            let Response::Located { key, length } =
+                self.call(host, coflow, Call::Locate { flow }).await
+            else {
+                panic!("host {host} has no copy");
+            };
+            let saved = engine
+                .read(&[Span {
+                    key,
+                    offset: 0,
+                    length,
+                }])
+                .unwrap();
+            assert!(saved.concat() == bytes, "host {host} has other bytes");
+        }
+        let snapshot = async |host: usize| self.engines[host].snapshot(0).await.unwrap();
+        [snapshot(0).await, snapshot(1).await]
+    }
+}
+
+impl Drop for Pair {
+    fn drop(&mut self) {
+        self.engines.iter().for_each(Engine::shutdown);
+    }
+}
+
+fn slow() -> Link {
+    Link {
+        gbps: 0.2,
+        ..Link::default()
+    }
+}
+
+#[track_caller]
+fn assert_met(snapshot: &Snapshot, limit: &str) {
+    let met = &snapshot.limits_met;
+    assert!(met.iter().any(|text| text.contains(limit)), "{met:?}");
+}
+
+#[tokio::test]
+async fn lanes_send_a_cold_file_and_every_byte_on_the_wire_is_counted() {
+    let link = Link {
+        lanes: 3,
+        ..Link::default()
+    };
+    let [sender, _] = Pair::start(link, None).transfer().await;
+    let flow_bytes = sender.sent.bytes - sender.sent.overhead_bytes;
+    assert!(
+        (FILE_BYTES as u64..=sender.transport.bytes_sent - FILE_BYTES as u64).contains(&flow_bytes)
+    );
+    assert!(sender.sent.overhead_bytes >= 32 * sender.sent.datagrams);
+}
+
+#[tokio::test]
+async fn small_buffers_and_no_offload_work_and_are_named() {
+    let link = Link {
+        offload: false,
+        socket_buffer_bytes: 212_992,
+        ..Link::default()
+    };
+    let [sender, receiver] = Pair::start(link, None).transfer().await;
+    assert_met(&sender, "link.offload is off");
+    assert_met(&receiver, "receive buffer of 212992 bytes");
+}
+
+#[tokio::test]
+async fn a_path_that_drops_jumbo_datagrams_works_and_is_named() {
+    let narrow: Path =
+        |datagram| Vec::from_iter((datagram.len() <= 1_472).then(|| datagram.into()));
+    let [sender, _] = Pair::start(slow(), Some(narrow)).transfer().await;
+    assert_met(&sender, "cut to 1472 bytes");
+}
+
+#[tokio::test]
+async fn altered_and_repeated_datagrams_are_counted_and_change_nothing() {
+    let noisy: Path = |datagram| {
+        let flipped = |at: usize| {
+            let mut copy = datagram.to_vec();
+            copy[at] ^= 2;
+            copy
+        };
+        vec![
+            flipped(datagram.len() / 2),
+            flipped(4),
+            datagram.into(),
+            datagram.into(),
+        ]
+    };
+    let [_, receiver] = Pair::start(slow(), Some(noisy)).transfer().await;
+    assert!(receiver.sealing.rejected > 300 && receiver.sealing.replayed > 300);
+    assert_met(&receiver, "host 0 and wire version 3");
+}
