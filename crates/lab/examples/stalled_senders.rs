@@ -178,7 +178,7 @@ async fn run(
         chaos_seed: None,
         // The replay kills nothing itself, but its clients are ready for faults.
         kill_share: Some(0.0),
-        check_at_end: false,
+        check_at_end: true,
         start_ms: Some(
             (SystemTime::now() + SET_UP)
                 .duration_since(UNIX_EPOCH)?
