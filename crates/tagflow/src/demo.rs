@@ -58,7 +58,7 @@ pub fn run(args: Args) -> Result<()> {
             scale: Scale::default(),
             chaos_seed: None,
             kill_share: None,
-            check_at_end: false,
+            check_at_once: false,
             start_ms: None,
         };
         let (report, _) = replay(&workload, &options)?;

@@ -29,9 +29,9 @@ pub struct Args {
     /// Write the last run's history of calls, answers and faults as JSON
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
-    /// Keep every stage on disk, and read none back until all have ended
+    /// Read back and release each stage as it ends [default: after the run, if the disk has room]
     #[arg(long)]
-    check_at_end: bool,
+    check_at_once: bool,
     /// Start the workload at this Unix time. With --machines, give each the same
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u32>,
@@ -62,7 +62,7 @@ pub fn run(args: Args) -> Result<()> {
         scale,
         chaos_seed: args.chaos,
         kill_share: args.kill_at_peak,
-        check_at_end: args.check_at_end,
+        check_at_once: args.check_at_once,
         start_ms: args.start_at.map(|seconds| u64::from(seconds) * 1000),
     };
     eprintln!(

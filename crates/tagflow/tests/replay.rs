@@ -58,6 +58,7 @@ fn awkward_stages_complete_under_every_policy() {
     let flags = [
         "--policy",
         "fair,fifo-lm,fifo-tiers",
+        "--check-at-once",
         "--loss",
         "1%",
         "--html",

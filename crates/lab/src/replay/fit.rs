@@ -16,6 +16,8 @@ const EASY_BYTES_PER_CORE_S: f64 = 30e6;
 const EASY_BYTES_PER_S: f64 = 500e6;
 /// A scaled run's arrivals take no longer than this.
 const EASY_SPAN_MS: f64 = 150e3;
+/// The most of the free disk that is filled by choice.
+const HELD_SHARE_OF_DISK: f64 = 0.6;
 /// What a busy host needs, with its share of the fabric and of this process.
 const MEMORY_PER_HOST: u64 = 12 << 20;
 
@@ -58,6 +60,21 @@ impl Machine {
             time,
             link,
         })
+    }
+
+    /// How many stages, from the first, can stay on disk to the end beside those in flight. Reading
+    /// and deleting them any sooner would slow the writes of all hosts, which share one disk.
+    pub fn stages_held(&self, workload: &Workload) -> usize {
+        let room = (self.free_disk_bytes as f64 * HELD_SHARE_OF_DISK) as u64;
+        if disk_needed(workload, true) <= room {
+            return workload.stages.len();
+        }
+        let spare = room.saturating_sub(disk_needed(workload, false));
+        let left = workload.stages.iter().scan(spare, |left, stage| {
+            *left = left.checked_sub(stage.nominal_bytes())?;
+            Some(())
+        });
+        left.count()
     }
 
     /// Refuses a run that would exhaust the disk or the memory. The machine has `hosts` of the
@@ -145,6 +162,15 @@ mod tests {
         let scaled = large.clone().scaled(LAPTOP.shrink(&large).unwrap());
         assert!((scaled.offered_load().unwrap() - 0.4).abs() < 1e-3);
         assert!(LAPTOP.shrink(&scaled).is_none() && LAPTOP.admit(&scaled, 150, false).is_ok());
+    }
+
+    #[test]
+    fn checks_are_put_off_only_while_the_disk_has_room() {
+        assert_eq!(LAPTOP.stages_held(&workload(48, 0.1, 40.0)), 200);
+        let long = workload(48, 0.1, 120.0);
+        let held = &long.stages[..LAPTOP.stages_held(&long)];
+        let bytes: u64 = held.iter().map(Stage::nominal_bytes).sum();
+        assert!(bytes > 0 && bytes + disk_needed(&long, false) < LAPTOP.free_disk_bytes);
     }
 
     #[test]

@@ -46,8 +46,8 @@ pub struct Options {
     pub chaos_seed: Option<u64>,
     /// The share of hosts to kill at the peak, and restart 10 s later.
     pub kill_share: Option<f64>,
-    /// Keep every stage on disk, and check none until all have ended. Several machines always do.
-    pub check_at_end: bool,
+    /// Check and release each stage as it ends, even if the disk could hold it until all have.
+    pub check_at_once: bool,
     /// Time zero, in milliseconds since the Unix epoch. Several machines need one.
     pub start_ms: Option<u64>,
 }
@@ -59,10 +59,15 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         !spans || options.start_ms.is_some(),
         "a replay on several machines needs --start-at"
     );
-    let check_at_end = options.check_at_end || spans;
     let local = options.cluster.local_hosts();
     let machine = Machine::this(&options.cluster.data_root)?;
-    machine.admit(workload, local.len(), check_at_end)?;
+    machine.admit(workload, local.len(), spans)?;
+    let put_off = match (spans, options.check_at_once || options.chaos_seed.is_some()) {
+        // No machine knows when the others have read a stage, so none can release it.
+        (true, _) => workload.stages.len(),
+        (false, true) => 0,
+        (false, false) => machine.stages_held(workload),
+    };
 
     let seed = pool::mix(options.start_ms.unwrap_or_else(unix_ms));
     let mut cluster = cluster::Options {
@@ -115,6 +120,10 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         Kind::Real,
         conditions(workload, options, machine),
     );
+    let checked_during_run = workload.stages.len() - put_off;
+    report
+        .conditions
+        .set("stages_checked_during_run", checked_during_run);
     report.part = (options.cluster.span.as_ref()).map(|span| Part {
         machine: span.machine,
         machines: span.machines.len(),
@@ -122,7 +131,7 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     });
     let injector = inject(&cluster, plan, context.clone())?;
     let healed = || injector.join().expect("the injector does not panic");
-    Run::new(&cluster, context.clone(), check_at_end, machine.cores)?.play(&mut report, healed)?;
+    Run::new(&cluster, context.clone(), put_off, machine.cores)?.play(&mut report, healed)?;
     cluster.check()?;
 
     let history = std::mem::take(&mut *context.history.lock().expect("no task panics"));

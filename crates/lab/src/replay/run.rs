@@ -29,7 +29,8 @@ pub struct Run<'a> {
     context: Arc<Context>,
     clients: Arc<Clients>,
     checker: Arc<Checker>,
-    check_at_end: bool,
+    /// This many stages, from the first, stay on disk unread until every stage has ended.
+    put_off: usize,
     timing: Runtime,
     checking: Runtime,
 }
@@ -45,7 +46,7 @@ impl<'a> Run<'a> {
     pub fn new(
         cluster: &'a Cluster,
         context: Arc<Context>,
-        check_at_end: bool,
+        put_off: usize,
         cores: usize,
     ) -> Result<Self> {
         let threads = cores.div_ceil(4);
@@ -62,7 +63,7 @@ impl<'a> Run<'a> {
             checking: checking.worker_threads(threads).enable_all().build()?,
             cluster,
             context,
-            check_at_end,
+            put_off,
             timing,
         })
     }
@@ -105,7 +106,7 @@ impl<'a> Run<'a> {
             .iter()
             .filter(|e| e.timing.outcome != Outcome::Refused);
         let held: Vec<usize> = (admitted.map(|ended| ended.number))
-            .filter(|&number| self.check_at_end || self.is_kept(number))
+            .filter(|&number| number < self.put_off || self.is_kept(number))
             .collect();
         let checked = self.checking.block_on(self.check_the_rest(ended))?;
         figures.extend([
@@ -165,7 +166,7 @@ impl<'a> Run<'a> {
         );
         let (checking, at_end, kept) = (
             self.checking.handle().clone(),
-            self.check_at_end,
+            number < self.put_off,
             self.is_kept(number),
         );
         async move {
@@ -197,9 +198,8 @@ impl<'a> Run<'a> {
             total = total + check.await?;
         }
         let mut checks = JoinSet::new();
-        let mut late = Checked::default();
-        for number in (0..self.context.workload.stages.len())
-            .filter(|&n| self.check_at_end || self.is_kept(n))
+        for number in
+            (0..self.context.workload.stages.len()).filter(|&n| n < self.put_off || self.is_kept(n))
         {
             let (context, checker) = (self.context.clone(), self.checker.clone());
             if context.workload.stages[number]
@@ -207,19 +207,28 @@ impl<'a> Run<'a> {
                 .iter()
                 .any(|r| context.local.contains(&r.host))
             {
+                let is_first_reading = number < self.put_off;
                 checks.spawn(async move {
-                    match checker.is_complete(&context, number).await {
-                        true => checker.read_back(&context, number).await,
-                        false => Checked::default(),
+                    if !checker.is_complete(&context, number).await {
+                        return Checked::default();
+                    }
+                    let checked = checker.read_back(&context, number).await;
+                    if is_first_reading {
+                        checked
+                    } else {
+                        Checked::default()
                     }
                 });
             }
             if checks.len() >= CHECKED_AT_ONCE {
-                late = late + checks.join_next().await.expect("the set is not empty")?;
+                total = total + checks.join_next().await.expect("the set is not empty")?;
             }
         }
-        late = checks.join_all().await.into_iter().fold(late, Checked::add);
-        Ok(if self.check_at_end { late } else { total })
+        Ok(checks
+            .join_all()
+            .await
+            .into_iter()
+            .fold(total, Checked::add))
     }
 
     /// Releases the stages that were kept, and records what hosts go on holding.
