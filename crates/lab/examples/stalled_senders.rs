@@ -178,11 +178,7 @@ async fn run(
         chaos_seed: None,
         // The replay kills nothing itself, but its clients are ready for faults.
         kill_share: Some(0.0),
-<<<<<<< Updated upstream
-        check_at_end: true,
-=======
         check_at_once: false,
->>>>>>> Stashed changes
         start_ms: Some(
             (SystemTime::now() + SET_UP)
                 .duration_since(UNIX_EPOCH)?

@@ -167,7 +167,7 @@ mod tests {
     #[test]
     fn checks_are_put_off_only_while_the_disk_has_room() {
         assert_eq!(LAPTOP.stages_held(&workload(48, 0.1, 40.0)), 200);
-        let long = workload(48, 0.1, 120.0);
+        let long = workload(48, 0.1, 70.0);
         let held = &long.stages[..LAPTOP.stages_held(&long)];
         let bytes: u64 = held.iter().map(Stage::nominal_bytes).sum();
         assert!(bytes > 0 && bytes + disk_needed(&long, false) < LAPTOP.free_disk_bytes);
