@@ -12,6 +12,7 @@ mod options;
 mod parallel;
 mod shuffle;
 pub mod stages;
+mod tuner;
 mod world;
 
 pub use options::{Grain, Options, Outage};

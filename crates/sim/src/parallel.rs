@@ -7,11 +7,11 @@
 use std::sync::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::thread::{self, Thread};
 
 use tagflow_protocol::Nanos;
 
+use crate::tuner::Tuner;
 use crate::world::{Event, NEVER, Scenario, Shard};
 
 /// The round that tells helpers to go home.
@@ -58,33 +58,36 @@ pub fn run<S: Scenario + Send>(
     };
     thread::scope(|scope| {
         let crew = &crew;
-        for helper in 1..crew.slots.len() {
-            scope.spawn(move || crew.help(helper));
-        }
-        let _dismiss = Dismiss(&crew.round.0.0);
-        crew.lead(go_on);
+        let hire = |helper| scope.spawn(move || crew.help(helper)).thread().clone();
+        let helpers: Vec<_> = (1..crew.slots.len()).map(hire).collect();
+        let _dismiss = Dismiss(&crew.round.0.0, &helpers);
+        crew.lead(&helpers, go_on);
     });
     let shard = |slot: Slot<S>| slot.shard.0.into_inner().expect("no shard panicked");
     crew.slots.into_iter().map(shard).collect()
 }
 
 /// Ends the run when its thread leaves, so that a panic cannot leave the others spinning.
-struct Dismiss<'a>(&'a AtomicU64);
+struct Dismiss<'a>(&'a AtomicU64, &'a [Thread]);
 
 impl Drop for Dismiss<'_> {
     fn drop(&mut self) {
         self.0.store(LAST_ROUND, Release);
+        self.1.iter().for_each(Thread::unpark);
     }
 }
 
 impl<S: Scenario> Crew<S> {
-    fn lead(&self, mut go_on: impl FnMut(Nanos) -> bool) {
+    fn lead(&self, helpers: &[Thread], mut go_on: impl FnMut(Nanos) -> bool) {
         let (announced, working) = &self.round.0;
         let mut tuner = Tuner::new(self.slots.len());
-        let mut window = 0;
+        let (mut window, mut awake) = (0, 1);
         while window != NEVER && go_on(window * self.span) {
             let (round, threads) = (window + 1, tuner.threads());
-            working.store(threads as u64, Relaxed);
+            if std::mem::replace(&mut awake, threads) != threads {
+                working.store(threads as u64, Relaxed);
+                helpers[..threads - 1].iter().for_each(Thread::unpark);
+            }
             announced.fetch_max(round, Release);
             self.take_share(0, threads, round);
             for slot in &self.slots {
@@ -106,7 +109,7 @@ impl<S: Scenario> Crew<S> {
 
     fn help(&self, helper: usize) {
         let (announced, working) = &self.round.0;
-        let _dismiss = Dismiss(announced);
+        let _dismiss = Dismiss(announced, &[]);
         let (mut done, mut spins) = (0, 0);
         loop {
             let round = announced.load(Acquire);
@@ -114,7 +117,7 @@ impl<S: Scenario> Crew<S> {
             if round == LAST_ROUND {
                 return;
             } else if helper >= threads {
-                thread::sleep(Duration::from_millis(2));
+                thread::park();
             } else if round == done {
                 pause(&mut spins);
             } else {
@@ -168,62 +171,5 @@ fn pause(spins: &mut u32) {
         std::hint::spin_loop();
     } else {
         thread::yield_now();
-    }
-}
-
-/// Now and then tries half or twice as many threads, and keeps the number that is quicker. On a
-/// busy machine, or when few hosts have work, waiting for each other costs more than it gains.
-struct Tuner {
-    most: usize,
-    settled: usize,
-    threads: usize,
-    /// Windows a second with the settled number.
-    rate: f64,
-    spells: u32,
-    windows: u32,
-    since: Instant,
-}
-
-impl Tuner {
-    const SPELL: Duration = Duration::from_millis(100);
-    const SPELLS_PER_TRIAL: u32 = 6;
-
-    fn new(most: usize) -> Self {
-        Self {
-            most,
-            settled: most,
-            threads: most,
-            rate: 0.0,
-            spells: 0,
-            windows: 0,
-            since: Instant::now(),
-        }
-    }
-
-    /// How many threads should run the next window.
-    fn threads(&mut self) -> usize {
-        self.windows = self.windows.wrapping_add(1);
-        if self.most > 1 && self.windows.is_multiple_of(16) && self.since.elapsed() > Self::SPELL {
-            self.end_spell(f64::from(self.windows) / self.since.elapsed().as_secs_f64());
-            (self.windows, self.since) = (0, Instant::now());
-        }
-        self.threads
-    }
-
-    fn end_spell(&mut self, rate: f64) {
-        self.spells += 1;
-        if self.threads != self.settled {
-            if rate > self.rate {
-                (self.settled, self.rate) = (self.threads, rate);
-            }
-            self.threads = self.settled;
-            return;
-        }
-        self.rate = (self.rate + rate) / 2.0;
-        if self.spells.is_multiple_of(2 * Self::SPELLS_PER_TRIAL) {
-            self.threads = (2 * self.settled).min(self.most);
-        } else if self.spells.is_multiple_of(Self::SPELLS_PER_TRIAL) {
-            self.threads = self.settled.div_ceil(2);
-        }
     }
 }

@@ -82,3 +82,100 @@ fn last_ready(workload: &Workload) -> Nanos {
         stages.flat_map(|stage| stage.senders.iter().map(|s| stage.arrival_ms + s.ready_ms));
     ready.map(nanos).max().unwrap_or(0)
 }
+
+#[cfg(test)]
+mod tests {
+    use tagflow_fabric::model::Racks;
+    use tagflow_measure::workload::Scale;
+    use tagflow_protocol::transport::Policy;
+
+    use super::*;
+    use crate::{Grain, Outage};
+
+    /// Uneven stages on 12 hosts, some with late senders or undeclared sizes.
+    fn workload() -> Workload {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut text = String::from(r#"{"hosts": 12, "link_gbps": 25}"#);
+        for number in 0..40 {
+            let senders: Vec<_> = (0..rng.usize(1..6))
+                .map(|_| [rng.u32(..12), rng.u32(1..9), rng.u32(..8) / 7])
+                .collect();
+            let receivers: Vec<_> = (0..rng.usize(1..5))
+                .map(|_| [rng.u32(..12), 1 << rng.u32(10..25)])
+                .collect();
+            let (arrival, declared) = (f64::from(number) / 10.0, number % 4 > 0);
+            text += &format!(
+                "\n{{\"id\": \"{number}\", \"arrival_ms\": {arrival}, \"declared\": {declared}, \
+                 \"senders\": {senders:?}, \"receivers\": {receivers:?}}}"
+            );
+        }
+        Workload::parse(&text).unwrap()
+    }
+
+    fn run(options: &Options) -> Report {
+        let workload = workload();
+        let conditions = Conditions::new("test", &workload, Scale::default());
+        let report = simulate(&workload, conditions, options, |_| {});
+        assert!(report.passed(), "{report}");
+        report
+    }
+
+    #[test]
+    fn the_number_of_threads_changes_nothing() {
+        let racks = Racks {
+            hosts_per_rack: 3,
+            oversubscription: 2.0,
+        };
+        for racks in [None, Some(racks)] {
+            let options = |threads, seed| Options {
+                threads,
+                seed,
+                racks,
+                loss: 0.01,
+                stale_ms: 5.0,
+                ..Options::default()
+            };
+            assert_eq!(options(3, 1).setup(&workload()).shards, 3);
+            let alone = run(&options(1, 1));
+            assert_eq!(alone, run(&options(3, 1)));
+            assert_ne!(alone.stages, run(&options(1, 2)).stages);
+        }
+    }
+
+    #[test]
+    fn no_stage_beats_an_empty_fabric_and_order_beats_fair_sharing() {
+        let mean_ms = |policy, grain| {
+            let report = run(&Options {
+                policy,
+                grain,
+                ..Options::default()
+            });
+            assert!(
+                report
+                    .stages
+                    .iter()
+                    .all(|stage| stage.completion_ms >= stage.alone_ms)
+            );
+            assert_eq!(report.figures["queue_drops"], 0.0);
+            report.summary().mean_ms
+        };
+        for grain in [Grain::Datagrams, Grain::Chunks(256 << 10)] {
+            assert!(mean_ms(Policy::default(), grain) < mean_ms(Policy::Fair, grain));
+        }
+    }
+
+    #[test]
+    fn stages_outlast_an_outage_of_their_hosts() {
+        let outage = Outage {
+            killed: vec![3],
+            paused: vec![7],
+            at_ms: 5.0,
+            for_ms: 300.0,
+        };
+        let report = run(&Options {
+            outage,
+            ..Options::default()
+        });
+        assert!(report.summary().p99_ms > 300.0);
+    }
+}
