@@ -70,8 +70,6 @@ pub struct Link {
     /// The socket buffer to ask for in each direction.
     #[serde(deserialize_with = "within::<_, _, 65_536, { 1 << 30 }>")]
     pub socket_buffer_bytes: usize,
-    /// Carry datagrams over TCP connections.
-    pub tcp: bool,
 }
 
 impl Default for Link {
@@ -85,7 +83,6 @@ impl Default for Link {
             lanes: 0,
             offload: true,
             socket_buffer_bytes: 16 << 20,
-            tcp: false,
         }
     }
 }

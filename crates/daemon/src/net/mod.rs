@@ -5,7 +5,6 @@ mod meter;
 mod receiver;
 mod shipper;
 mod socket;
-mod streams;
 
 pub use lanes::Lanes;
 pub use receiver::Receiver;

@@ -32,28 +32,24 @@ impl Receiver {
 
     /// Opens what has arrived, without waiting. Returns whether more may have.
     pub fn receive(&mut self, unsealer: &Unsealer) -> bool {
+        let mut meta = [RecvMeta::default(); BUFFERS];
+        let mut chunks = self.buffers.chunks_mut(BUFFER_BYTES);
+        let mut buffers: [_; BUFFERS] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let filled = self.sockets.receive(&mut buffers, &mut meta);
         let mut tally = Tally::default();
         self.batch.clear();
-        let mut open = |datagram: &[u8]| match unsealer.open(datagram, &mut self.batch) {
-            0 => tally.message(datagram.len()),
-            _ => tally.data(1, datagram.len()),
-        };
-        let more = if let Some(streams) = &self.sockets.streams {
-            streams.receive(&mut self.buffers, BUFFERS * BUFFER_BYTES, open)
-        } else {
-            let mut meta = [RecvMeta::default(); BUFFERS];
-            let mut chunks = self.buffers.chunks_mut(BUFFER_BYTES);
-            let mut buffers: [_; BUFFERS] =
-                std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-            let filled = self.sockets.receive(&mut buffers, &mut meta);
-            for (buffer, meta) in buffers.iter().zip(&meta[..filled]) {
-                buffer[..meta.len]
-                    .chunks(meta.stride.max(1))
-                    .for_each(&mut open);
+        for (buffer, meta) in buffers.iter().zip(&meta[..filled]) {
+            for datagram in buffer[..meta.len].chunks(meta.stride.max(1)) {
+                match unsealer.open(datagram, &mut self.batch) {
+                    0 => tally.message(datagram.len()),
+                    _ => tally.data(1, datagram.len()),
+                }
             }
-            filled == BUFFERS
-        };
-        self.sockets.count_received(tally);
-        more
+        }
+        if filled > 0 {
+            self.sockets.count_received(tally);
+        }
+        filled == BUFFERS
     }
 }

@@ -13,7 +13,6 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 
 use super::meter::{Meter, Tally};
-use super::streams::{Class, Streams};
 use crate::config::Link;
 use crate::engine::{Traffic, clock};
 use crate::source::Wait;
@@ -63,8 +62,6 @@ pub struct Sockets {
     main: Socket,
     /// Sends data, so that a buffer full of it holds up no message.
     data: Socket,
-    /// Used in place of both, if present.
-    pub(super) streams: Option<Streams>,
     /// The most datagrams in one send.
     segments: AtomicUsize,
     receive_buffer_bytes: usize,
@@ -88,7 +85,6 @@ impl Sockets {
         Ok(Self {
             // The kernel reports twice what was granted, and spends the rest on bookkeeping.
             receive_buffer_bytes: main.state.recv_buffer_size((&main.io).into())? / 2,
-            streams: link.tcp.then(|| Streams::bind(address)).transpose()?,
             main,
             data,
             segments: AtomicUsize::new(segments),
@@ -113,9 +109,6 @@ impl Sockets {
 
     /// How many datagrams of `size` fit in one send.
     pub fn batch_datagrams(&self, size: usize) -> usize {
-        if self.streams.is_some() {
-            return 256;
-        }
         self.segments.load(Relaxed).min(SEND_BYTES / size)
     }
 
@@ -127,11 +120,7 @@ impl Sockets {
 
     /// Sends one datagram without waiting. A failure is a loss, which the protocol repairs.
     pub fn send_message(&self, to: SocketAddr, datagram: &[u8]) {
-        let sent = match &self.streams {
-            Some(streams) => streams.send(to, Class::Messages, datagram, datagram.len()),
-            None => self.main.send(to, datagram, None),
-        };
-        match sent {
+        match self.main.send(to, datagram, None) {
             Ok(()) => {
                 let mut tally = Tally::default();
                 tally.message(datagram.len());
@@ -150,11 +139,7 @@ impl Sockets {
         wait: Wait,
     ) -> Result<(), Unsent> {
         loop {
-            let sent = match &self.streams {
-                Some(streams) => streams.send(to, Class::Data, batch, size),
-                None => self.data.send(to, batch, Some(size)),
-            };
-            let Err(error) = sent else {
+            let Err(error) = self.data.send(to, batch, Some(size)) else {
                 let mut tally = Tally::default();
                 tally.data(batch.len().div_ceil(size), batch.len());
                 self.sent.lock().unwrap().add(clock::now(), tally);
@@ -199,8 +184,6 @@ impl Sockets {
 
 impl AsFd for Sockets {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.streams
-            .as_ref()
-            .map_or(self.main.io.as_fd(), Streams::as_fd)
+        self.main.io.as_fd()
     }
 }
