@@ -8,7 +8,7 @@ use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::manifest::{Extent, Source};
 use tagflow_protocol::request::Code;
 
-use super::pinned::Pinned;
+use super::pinned::{Pinned, Pins};
 use super::roots::{Roots, Version};
 use super::{Fault, Wait, unusable};
 
@@ -33,7 +33,8 @@ pub struct Opened {
 }
 
 impl Opened {
-    pub(super) fn open(roots: &Roots, source: &Source, parts: u32) -> Result<Self, Fault> {
+    pub(super) fn open(pins: &mut Pins, source: &Source, parts: u32) -> Result<Self, Fault> {
+        let roots = pins.roots;
         let mut opened = Self {
             parts,
             ..Self::default()
@@ -46,10 +47,7 @@ impl Opened {
                     length,
                 } in extents
                 {
-                    let file = match opened.runs.last() {
-                        Some(run) if *run.file.path == **path => run.file.clone(),
-                        _ => Pinned::open(roots, path)?.1,
-                    };
+                    let file = pins.get(path)?;
                     let end = length.map(|length| offset.saturating_add(length));
                     let end = end.unwrap_or(file.version.length.max(*offset));
                     opened.push(file, *offset..end)?;

@@ -13,12 +13,14 @@ use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Code, Error};
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
+use super::pinned::Pins;
 use super::{Cursor, Fault, Opened, Roots, Wait, error};
 use crate::engine::clock;
 
 /// A late source is looked for again after a quarter of the time it has waited, within these.
 const MIN_POLL: Nanos = 20 * MILLISECOND;
 const MAX_POLL: Nanos = SECOND / 2;
+const LOOKS_AT_ONCE: usize = 64;
 /// Checksums advance in turn by this much, so that a large one holds up no other source.
 const CHECK_BYTES: u64 = 256 << 10;
 
@@ -37,7 +39,7 @@ enum Order {
 
 /// The thread ends when this is dropped. Its queues are bounded by the protocol's cap on flows.
 pub struct Opener {
-    orders: Sender<Order>,
+    orders: Sender<Vec<Order>>,
     staged: Vec<Order>,
 }
 
@@ -76,8 +78,8 @@ impl Opener {
 
     /// Hands over the calls made since the last flush.
     pub fn flush(&mut self) {
-        for order in self.staged.drain(..) {
-            let _ = self.orders.send(order);
+        if !self.staged.is_empty() {
+            let _ = self.orders.send(std::mem::take(&mut self.staged));
         }
     }
 }
@@ -107,31 +109,46 @@ struct Worker {
 }
 
 impl Worker {
-    fn run(mut self, inbox: &Receiver<Order>) {
+    fn run(mut self, inbox: &Receiver<Vec<Order>>) {
         loop {
-            let due = self.schedule.first().map(|&(due, _)| due);
-            let order = match due.or((!self.checks.is_empty()).then_some(0)) {
+            let next_look = self.schedule.first().map(|&(due, _)| due);
+            let orders = match (!self.checks.is_empty()).then_some(0).or(next_look) {
                 None => inbox.recv().map_err(RecvTimeoutError::from),
-                Some(_) if !self.checks.is_empty() => inbox.recv_timeout(Duration::ZERO),
                 Some(due) => {
                     inbox.recv_timeout(Duration::from_nanos(due.saturating_sub(clock::now())))
                 }
             };
+            match orders {
+                Ok(orders) => self.obey(orders),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            let now = clock::now();
+            let due = self.schedule.iter().take_while(|&&(due, _)| due <= now);
+            self.obey(
+                due.take(LOOKS_AT_ONCE)
+                    .map(|&(_, token)| Order::Look(token))
+                    .collect(),
+            );
+            self.advance_a_check();
+        }
+    }
+
+    fn obey(&mut self, orders: Vec<Order>) {
+        let roots = self.roots.clone();
+        let mut pins = Pins::new(&roots);
+        for order in orders {
             match order {
-                Ok(Order::Open(wanted)) => self.attempt(wanted, clock::now()),
-                Ok(Order::Look(token)) => self.look(token),
-                Ok(Order::Forget(token)) => {
+                Order::Open(wanted) => self.attempt(&mut pins, wanted, clock::now()),
+                Order::Look(token) => {
+                    if let Some(Waiting { wanted, since, .. }) = self.take_waiting(token) {
+                        self.attempt(&mut pins, wanted, since);
+                    }
+                }
+                Order::Forget(token) => {
                     self.take_waiting(token);
                     self.checks.retain(|check| check.token != token);
                 }
-                Err(RecvTimeoutError::Timeout) => {
-                    match self.schedule.first() {
-                        Some(&(due, token)) if due <= clock::now() => self.look(token),
-                        _ => {}
-                    }
-                    self.advance_a_check();
-                }
-                Err(RecvTimeoutError::Disconnected) => return,
             }
         }
     }
@@ -142,15 +159,9 @@ impl Worker {
         Some(waiting)
     }
 
-    fn look(&mut self, token: u64) {
-        if let Some(Waiting { wanted, since, .. }) = self.take_waiting(token) {
-            self.attempt(wanted, since);
-        }
-    }
-
-    fn attempt(&mut self, wanted: Wanted, since: Nanos) {
+    fn attempt(&mut self, pins: &mut Pins, wanted: Wanted, since: Nanos) {
         let token = wanted.token;
-        match Opened::open(&self.roots, &wanted.source, wanted.parts) {
+        match Opened::open(pins, &wanted.source, wanted.parts) {
             Ok(opened) => match wanted.source {
                 Source::Extents {
                     crc32c: Some(expected),
@@ -168,7 +179,9 @@ impl Worker {
             Err(Fault::Absent(error)) if !wanted.late => (self.report)(token, Err(error)),
             Err(Fault::Absent(_) | Fault::Busy) => {
                 let now = clock::now();
-                let due = now + ((now - since) / 4).clamp(MIN_POLL, MAX_POLL);
+                let pause = ((now - since) / 4).clamp(MIN_POLL, MAX_POLL);
+                // Rounded, so that many sources share a wake-up.
+                let due = (now + pause).next_multiple_of(MIN_POLL);
                 self.schedule.insert((due, token));
                 self.waiting.insert(token, Waiting { wanted, since, due });
             }

@@ -5,6 +5,7 @@ use std::io::{self, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use rustix::io::{ReadWriteFlags, preadv2};
 use tagflow_protocol::request::Code;
 
@@ -14,6 +15,7 @@ use super::{Fault, Wait, unusable};
 /// File system types, from `statfs(2)`: ext4, XFS, Btrfs and overlayfs, and then tmpfs.
 const LOCAL: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0x794c_7630];
 const TMPFS: u32 = 0x0102_1994;
+const MAX_PINS: usize = 4_096;
 
 /// Where a file's bytes are, which decides whether they can be read without waiting.
 #[derive(Debug, PartialEq, Eq)]
@@ -30,6 +32,31 @@ pub(super) struct Pinned {
     pub path: Box<str>,
     pub version: Version,
     medium: Medium,
+}
+
+/// Pins files for sources that were asked for together, each file once. A later request must not
+/// reuse these, because the client may have rewritten a file in between.
+pub(super) struct Pins<'a> {
+    pub roots: &'a Roots,
+    files: FxHashMap<Box<str>, Arc<Pinned>>,
+}
+
+impl<'a> Pins<'a> {
+    pub fn new(roots: &'a Roots) -> Self {
+        let files = FxHashMap::default();
+        Self { roots, files }
+    }
+
+    pub fn get(&mut self, path: &str) -> Result<Arc<Pinned>, Fault> {
+        if let Some(pinned) = self.files.get(path) {
+            return Ok(pinned.clone());
+        }
+        let pinned = Pinned::open(self.roots, path)?.1;
+        if self.files.len() < MAX_PINS {
+            self.files.insert(path.into(), pinned.clone());
+        }
+        Ok(pinned)
+    }
 }
 
 impl Pinned {
