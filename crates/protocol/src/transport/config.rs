@@ -128,15 +128,3 @@ impl Config {
         self.time_of(u64::from(self.turn_bytes()) * 100 / TURN_PERCENT)
     }
 }
-
-pub(super) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
-macro_rules! k {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| $crate::transport::config::knob($name, $default));
-        *V
-    }};
-}
-pub(super) use k;

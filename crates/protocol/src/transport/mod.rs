@@ -7,6 +7,7 @@
 mod coflows;
 mod config;
 mod early;
+mod hand;
 mod progress;
 mod queue;
 mod ranges;
@@ -338,7 +339,7 @@ impl Transport {
             silence.deadline(),
             self.receiver
                 .window
-                .paced_until()
+                .opens_at()
                 .filter(|_| coflows.downlink.peek().is_some()),
         ];
         self.sender

@@ -128,8 +128,7 @@ impl Progress {
         let tiers = policy == Policy::FifoTiers;
         let size = profile.size.filter(|_| tiers);
         let most = size.map_or((0, 0), |size| (size.most_sent, size.most_received));
-        let piloted =
-            tiers && profile.mesh && size.is_none() && super::config::k!("PILOT", 1.0) > 0.0;
+        let piloted = tiers && profile.mesh && size.is_none();
         let stride = if piloted {
             profile.senders.min(profile.receivers).max(1)
         } else {
@@ -167,22 +166,8 @@ impl Progress {
 
     /// An upper bound on what the busiest host has left, if the size is known.
     pub fn bottleneck_left(&self) -> Option<Level> {
-        if super::config::k!("LOCAL", 0.0) > 0.0 {
-            return self
-                .sized
-                .then(|| self.groups[0].left().max(self.groups[1].left()));
-        }
-        self.sized.then(|| {
-            if super::config::k!("FROZEN", 0.0) > 0.0 {
-                Level::of(
-                    self.groups[0]
-                        .most_declared
-                        .max(self.groups[1].most_declared),
-                )
-            } else {
-                self.groups[0].bound.max(self.groups[1].bound)
-            }
-        })
+        self.sized
+            .then(|| self.groups[0].bound.max(self.groups[1].bound))
     }
 
     /// The most that one host has moved.

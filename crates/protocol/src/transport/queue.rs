@@ -4,7 +4,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
-use super::config::{PATIENCE, k};
+use super::config::PATIENCE;
+use super::hand::Pending;
 use super::progress::Report;
 use super::rank::Rank;
 use super::wire::Handle;
@@ -19,6 +20,13 @@ pub(super) type Key = (u64, u32, u64);
 
 /// Under `fifo-lm`, added to the key of a coflow without a seat: it gets only what is left over.
 const UNSEATED: u64 = 1 << 62;
+
+/// Under `fifo-lm`, the most coflows that share a link.
+const SEATS: usize = 64;
+
+/// Under the policies that share, how far a flow or coflow that was idle may start ahead of the
+/// busy ones. Without it, one that is held up at its other end would also get less than its share.
+const HEAD_START_QUANTA: u64 = 4;
 
 /// What the queue needs to know of a flow. The flow's owner keeps it.
 #[derive(Debug)]
@@ -77,7 +85,7 @@ pub(super) struct Queue {
     order: BTreeSet<(u64, u32, Slot)>,
     /// The virtual time of what was last served, in bytes.
     clock: u64,
-    /// How far a flow that was idle may start behind `clock`.
+
     head_start: u64,
     /// Under `fifo-lm`: the light and the heavy coflows with unfinished flows, and those seated.
     by_weight: [BTreeSet<(Ticket, Slot)>; 2],
@@ -95,7 +103,7 @@ impl Queue {
             lanes: Vec::new(),
             order: BTreeSet::new(),
             clock: 0,
-            head_start: k!("HEAD", 4.0) as u64 * config.quantum(),
+            head_start: HEAD_START_QUANTA * config.quantum(),
             by_weight: Default::default(),
             seated: Vec::new(),
             watches: BinaryHeap::new(),
@@ -189,7 +197,7 @@ impl Queue {
             .iter()
             .take_while(|&entry| first_light.is_none_or(|light| entry < light));
         let seated: Vec<Slot> = older
-            .take(k!("SEATS", 64.0) as usize - 1)
+            .take(SEATS - 1)
             .chain(first_light)
             .map(|entry| entry.1)
             .collect();
@@ -222,11 +230,11 @@ impl Queue {
 
     /// The precedence of a flow's bytes from `offset`. The flow and its coflow already have
     /// `pending` bytes lined up on this link.
-    pub fn key(&self, place: &Place, offset: u64, length: u64, pending: (u64, u64)) -> Key {
+    pub fn key(&self, place: &Place, offset: u64, length: u64, pending: Pending) -> Key {
         let lane = self.lane(place.slot);
         // Within a coflow, the flow that is furthest behind goes first.
         let flow_key = match self.policy {
-            Policy::Fair => self.start_time(place.clock) + pending.0,
+            Policy::Fair => self.start_time(place.clock) + pending.flow_bytes,
             // Equal flows are shuffled, or every host would start on the same peer.
             _ => {
                 let shuffle = place.handle.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 54;
@@ -239,7 +247,7 @@ impl Queue {
             }
         };
         (
-            self.coflow_key(lane, flow_key, pending.1),
+            self.coflow_key(lane, flow_key, pending.coflow_bytes),
             lane.ticket.salt,
             flow_key,
         )
@@ -247,14 +255,14 @@ impl Queue {
 
     /// Lets a flow wait for the link, in place of any earlier entry.
     pub fn push(&mut self, now: Nanos, place: &mut Place, offset: u64, length: u64) {
-        let flow_key = self.key(place, offset, length, (0, 0)).2;
+        let flow_key = self.key(place, offset, length, Pending::default()).2;
         let lane = self.lanes[place.slot].as_mut().expect("the coflow is open");
         if let Some(old) = place.listed.replace(flow_key) {
             lane.waiting.remove(&(old, place.handle));
         }
         lane.waiting.insert((flow_key, place.handle));
         if lane.watch.is_none() {
-            let due = now.max(lane.last_served + (k!("PATIENCE", 250.0) * 1e6) as Nanos);
+            let due = now.max(lane.last_served + PATIENCE);
             lane.watch = Some((now, due));
             self.watches.push(Reverse((due, place.slot)));
         }
@@ -334,7 +342,7 @@ impl Queue {
                 lane.watch = None;
                 continue;
             };
-            let starves_at = lane.last_served + (k!("PATIENCE", 250.0) * 1e6) as Nanos;
+            let starves_at = lane.last_served + PATIENCE;
             let next = if starves_at > now {
                 starves_at
             } else {

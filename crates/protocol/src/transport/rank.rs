@@ -1,9 +1,25 @@
 //! A coflow's rank. Every host computes it from the same carried fields and merged progress.
 
-use super::config::k;
 use super::progress::{Level, Progress};
 use super::{Config, Policy, Profile};
-use crate::{MICROSECOND, MILLISECOND};
+use crate::{MICROSECOND, MILLISECOND, Nanos};
+
+/// Under `fifo-lm`, a coflow is heavy once it has moved this much of one link.
+const HEAVY: Nanos = 10 * MILLISECOND;
+
+/// Under `fifo-tiers`, a second of bottleneck counts as arriving this many seconds later.
+const LATENESS: f64 = 128.0;
+
+/// A wide coflow delays more others than a narrow one with the same bottleneck. At 0 only the
+/// bottleneck counts, and at 1 only the total bytes.
+const WIDTH_EXPONENT: f64 = 0.4;
+
+/// A projection can fall short, so a coflow is taken to have at least this fraction of what it has
+/// moved still to go.
+const LEAST_LEFT_DIVISOR: u32 = 8;
+
+/// A coflow of unknown size starts as if it had this much bottleneck.
+const LEAST_GUESS: Nanos = MILLISECOND;
 
 /// A coflow's standing on every link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,66 +30,42 @@ pub(super) struct Rank {
     pub heavy: bool,
 }
 
-/// The part of the rank that is fixed at admission: how much each byte of bottleneck counts.
+/// The part of the rank that is fixed at admission: how much each second of bottleneck counts.
 pub(super) fn weight(profile: &Profile) -> f64 {
-    match profile.size {
-        Some(size) => {
-            let bottleneck = size.most_sent.max(size.most_received).max(1);
-            k!("ALPHA", 128.0)
-                * (size.total as f64 / bottleneck as f64)
-                    .max(1.0)
-                    .powf(k!("MIX", 0.4))
-        }
-        None => {
-            k!("BALPHA", 128.0)
-                * f64::from(profile.senders.min(profile.receivers).max(1)).powf(k!("BMIX", 0.3))
-        }
-    }
+    let width = match profile.size {
+        Some(size) => size.total as f64 / size.most_sent.max(size.most_received).max(1) as f64,
+        None => profile.senders.min(profile.receivers).into(),
+    };
+    LATENESS * width.max(1.0).powf(WIDTH_EXPONENT)
 }
 
 pub(super) fn rank(config: &Config, profile: &Profile, weight: f64, progress: &Progress) -> Rank {
-    let arrival = profile.ticket.micros;
+    let mut rank = Rank {
+        time: profile.ticket.micros,
+        heavy: false,
+    };
     match config.policy {
-        Policy::Fair => Rank {
-            time: arrival,
-            heavy: false,
-        },
-        Policy::FifoLm => {
-            let heavy = config.time_of(progress.projected().bytes())
-                > (k!("HEAVY", 10.0) * MILLISECOND as f64) as u64;
-            Rank {
-                time: arrival,
-                heavy,
-            }
-        }
+        Policy::Fair => {}
+        Policy::FifoLm => rank.heavy = config.time_of(progress.projected().bytes()) > HEAVY,
         Policy::FifoTiers => {
-            let guess = || {
-                let moved = progress.bottleneck_moved().bytes();
-                let floor =
-                    (moved as f64 / f64::from(progress.stride()).min(k!("BETA", 8.0))) as u64;
-                let left = progress
-                    .projected()
-                    .bytes()
-                    .saturating_sub((moved as f64 * k!("GAMMA", 1.0)) as u64)
-                    .max(floor);
-                let left = left + config.bytes_in((k!("PRIOR", 1.0) * 1e6) as u64);
-                if k!("BPOW2", 0.0) > 0.0 {
-                    left.next_power_of_two()
-                } else {
-                    left
-                }
-            };
-            let bytes = progress.bottleneck_left().map_or_else(guess, Level::bytes);
-            let bytes = if k!("POW2", 0.0) > 0.0 {
-                bytes.next_power_of_two()
-            } else {
-                bytes
-            };
-            let delay = (config.time_of(bytes) as f64 * weight) as u64 / MICROSECOND;
-            Rank {
-                time: arrival.saturating_add(delay),
-                heavy: false,
-            }
+            let left = progress.bottleneck_left();
+            let bytes = left.map_or_else(|| guess_left(config, progress), Level::bytes);
+            let delay = (config.time_of(bytes) as f64 * weight) as Nanos;
+            rank.time = rank.time.saturating_add(delay / MICROSECOND);
         }
     }
+    rank
+}
+
+/// The remaining bottleneck of a coflow whose size is unknown. With no pilots the projection is
+/// just what has moved, and the guess is that as much again is to come.
+fn guess_left(config: &Config, progress: &Progress) -> u64 {
+    let moved = progress.bottleneck_moved().bytes();
+    let least = moved / u64::from(progress.stride().min(LEAST_LEFT_DIVISOR));
+    progress
+        .projected()
+        .bytes()
+        .saturating_sub(moved)
+        .max(least)
+        + config.bytes_in(LEAST_GUESS)
 }

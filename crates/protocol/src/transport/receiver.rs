@@ -236,7 +236,7 @@ impl Receiver {
 
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, shared: &mut Shared) {
-        while self.window.has_room(now)
+        while self.window.opens_at().is_some_and(|at| at <= now)
             && let Some(handle) = shared.coflows.downlink.peek()
         {
             self.grant(now, shared, handle, false);

@@ -10,17 +10,25 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-use super::config::{PATIENCE, k};
+use super::config::PATIENCE;
+use super::hand::{Hand, Pending};
 use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
 use super::timing::{Pacer, Timeout};
 use super::wire::{DataHeader, Demand, Frame, Grant, Handle, Offer};
 use super::{Config, Event, Outgoing, Shared};
 use crate::io::{Burst, ENVELOPE_BYTES};
-use crate::{HostId, Nanos, SECOND};
+use crate::{FlowId, HostId, Nanos, SECOND};
 
 /// Offers that may await an answer at once.
 const MOST_UNANSWERED: usize = 64;
+
+/// A flow is offered while fewer quanta than this are in sight ahead of it.
+const OFFER_BELOW: u64 = 3;
+/// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
+/// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
+const GROW_BELOW: u64 = 2;
+const SHRINK_FROM: u64 = 4;
 
 /// The most grants that one flow asks to have outstanding.
 const MOST_GRANTS: u8 = 32;
@@ -43,22 +51,11 @@ struct Flow {
     refusals: u8,
 }
 
-/// A grant that has yet to be spent.
-#[derive(Clone, Copy)]
-struct Credit {
-    key: Key,
-    slot: Slot,
-    grant: Grant,
-    /// Bytes of other flows sent since it came.
-    passed: u64,
-}
-
 pub(super) struct Sender {
     flows: FxHashMap<Handle, Flow>,
-    /// Best first. Turns come before all.
-    held: Vec<Credit>,
+    hand: Hand,
     /// Credit from this host itself, which needs no link.
-    local: VecDeque<Credit>,
+    local: VecDeque<Grant>,
     unanswered: Vec<(Key, Handle, Nanos)>,
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     next_refresh: Option<Nanos>,
@@ -74,7 +71,7 @@ impl Sender {
     pub fn new(config: &Config) -> Self {
         Self {
             flows: FxHashMap::default(),
-            held: Vec::new(),
+            hand: Hand::default(),
             local: VecDeque::new(),
             unanswered: Vec::new(),
             retries: BinaryHeap::new(),
@@ -131,7 +128,7 @@ impl Sender {
             .coflows
             .uplink
             .leave(&mut flow.place, flow.spec.meta.length - flow.sent);
-        self.held.retain(|credit| credit.grant.sender != handle);
+        self.hand.discard(|grant| grant.sender == handle);
         self.unanswered.retain(|offer| offer.1 != handle);
         if self.flows.is_empty() {
             (self.flows, self.retries, self.next_refresh) = Default::default();
@@ -139,7 +136,7 @@ impl Sender {
         Some(flow)
     }
 
-    pub fn cancel(&mut self, shared: &mut Shared, slot: Slot, flow: crate::FlowId) {
+    pub fn cancel(&mut self, shared: &mut Shared, slot: Slot, flow: FlowId) {
         if let Some(handle) = shared.coflows.all[slot].outgoing.remove(&flow) {
             self.remove(shared, handle);
         }
@@ -172,7 +169,7 @@ impl Sender {
         let grants = if flow.spec.to == shared.host {
             MOST_GRANTS
         } else {
-            k!("START", 1.0) as u8
+            1
         };
         flow.demand = Demand {
             epoch: flow.demand.epoch.wrapping_add(1),
@@ -201,33 +198,15 @@ impl Sender {
     }
 
     /// Where a flow's next credit goes among the credit in hand.
-    fn key_for(&self, shared: &Shared, handle: Handle, offset: u64, turn: bool) -> Key {
+    fn key_for(&self, shared: &Shared, handle: Handle, offset: u64) -> Key {
         let flow = &self.flows[&handle];
-        // A flow's grants are spent in the order they came, or the receiver would see a loss.
-        let (mut pending, mut after) = ((0, 0), Key::default());
-        for held in self.held.iter().filter(|held| held.slot == flow.place.slot) {
-            pending.1 += u64::from(held.grant.length);
-            if held.grant.sender == handle {
-                pending.0 += u64::from(held.grant.length);
-                after = held.key;
-            }
-        }
-        if turn {
-            return after;
-        }
-        shared
+        let pending = self.hand.pending(flow.place.slot, handle);
+        let key = shared
             .coflows
             .uplink
-            .key(&flow.place, offset, flow.spec.meta.length, pending)
-            .max(after)
-    }
-
-    /// Credit in hand that goes before `key`.
-    fn ahead_of(&self, config: &Config, key: Key) -> u64 {
-        let ahead = self.held.iter().take_while(|credit| credit.key <= key);
-        ahead
-            .map(|credit| config.cost_of(credit.grant.length))
-            .sum()
+            .key(&flow.place, offset, flow.spec.meta.length, pending);
+        // A flow's grants are spent in the order they came, or the receiver would see a loss.
+        key.max(pending.last)
     }
 
     /// Offers the best parked flows, until there is enough work in sight that outranks the rest.
@@ -241,18 +220,16 @@ impl Sender {
         while self.unanswered.len() < MOST_UNANSWERED
             && let Some(handle) = shared.coflows.uplink.peek()
         {
-            let key = self.key_for(shared, handle, self.flows[&handle].sent, false);
-            // Most offers meet a busy receiver, so each counts as a fraction of a grant.
+            let key = self.key_for(shared, handle, self.flows[&handle].sent);
+            // Many offers meet a busy receiver, so each counts as half a grant.
             let quantum = shared.config.quantum();
             let hoped = self
                 .unanswered
                 .iter()
                 .filter(|offer| offer.0 <= key)
                 .count() as u64;
-            if self.ahead_of(&shared.config, key)
-                + (hoped as f64 * k!("HOPE", 0.5) * quantum as f64) as u64
-                >= (k!("LOW", 3.0) * quantum as f64) as u64
-            {
+            let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped * quantum / 2;
+            if in_sight >= OFFER_BELOW * quantum {
                 break;
             }
             self.offer(now, shared, key, handle, false);
@@ -353,9 +330,8 @@ impl Sender {
         from: HostId,
         mut grant: Grant,
     ) {
-        let end = grant.offset.saturating_add(grant.length.into());
         let flow = self.answered(now, from, grant.sender, grant.epoch);
-        let Some(flow) = flow.filter(|flow| end <= flow.spec.meta.length) else {
+        let Some(flow) = flow.filter(|flow| grant.end() <= flow.spec.meta.length) else {
             let demand = Demand {
                 epoch: grant.epoch,
                 grants: 0,
@@ -368,70 +344,44 @@ impl Sender {
         shared
             .coflows
             .hear(now, &mut flow.place, from, Side::Receives, grant.report);
+        // Credit that is granted again has lapsed, as when a source was slow to read.
         if from == shared.host {
-            return self.local.push_back(Credit {
-                key: Key::default(),
-                slot,
-                grant,
-                passed: 0,
-            });
+            self.local.retain(|held| !held.overlaps(&grant));
+            return self.local.push_back(grant);
         }
-        if starved && !grant.turn {
+        self.hand.discard(|held| held.overlaps(&grant));
+        if starved || grant.turn {
             // Only a turn's worth of an ordinary grant goes out of order.
-            let turn = grant.split_off(shared.config.turn_bytes());
-            self.hold(shared, slot, Grant { turn: true, ..turn });
+            let turn = grant.split_off(if grant.turn {
+                grant.length
+            } else {
+                shared.config.turn_bytes()
+            });
+            self.hand
+                .insert(Key::default(), slot, Grant { turn: true, ..turn });
         }
         if grant.length > 0 {
-            self.hold(shared, slot, grant);
+            self.hand.insert(
+                self.key_for(shared, grant.sender, grant.offset),
+                slot,
+                grant,
+            );
         }
         self.hand_back(now, shared);
     }
 
-    fn hold(&mut self, shared: &Shared, slot: Slot, grant: Grant) {
-        let key = self.key_for(shared, grant.sender, grant.offset, grant.turn);
-        let at = self.held.partition_point(|held| held.key <= key);
-        self.held.insert(
-            at,
-            Credit {
-                key,
-                slot,
-                grant,
-                passed: 0,
-            },
-        );
-    }
-
-    /// Returns the credit that other flows would keep waiting too long, so that its receiver can
-    /// give it to a sender that is free.
+    /// Returns stranded credit, so that its receiver can give it to a sender that is free.
     fn hand_back(&mut self, now: Nanos, shared: &mut Shared) {
-        let most = (k!("HOLD", 10.0) * shared.config.quantum() as f64) as u64;
-        let (mut at, mut ahead) = (0, 0);
-        while let Some(&Credit { grant, passed, .. }) = self.held.get(at) {
-            let cost = |credit: &Credit| shared.config.cost_of(credit.grant.length);
-            let own = || {
-                self.held[..at]
-                    .iter()
-                    .filter(|held| held.grant.sender == grant.sender)
-            };
-            if grant.turn
-                || passed + ahead <= most
-                || passed + ahead - own().map(cost).sum::<u64>() <= most
-            {
-                ahead += cost(&self.held[at]);
-                at += 1;
-                continue;
-            }
-            let kept = own().count() as u8;
-            self.held.remove(at);
+        while let Some((grant, kept)) = self.hand.take_stranded(&shared.config) {
             let flow = self
                 .flows
                 .get_mut(&grant.sender)
                 .expect("a flow with credit exists");
-            flow.demand.grants = flow.demand.grants.min(kept);
+            flow.demand.grants = usize::from(flow.demand.grants).min(kept) as u8;
             shared
                 .outbox
                 .push(flow.spec.to, grant.handed_back(flow.demand));
-            if kept == 0 {
+            if flow.demand.grants == 0 {
                 self.withdraw(now, shared, grant.sender);
             }
         }
@@ -447,101 +397,45 @@ impl Sender {
         if self.backlogged {
             return None;
         }
-        while let Some(credit) = self.local.pop_front() {
-            if self.has(credit.grant.sender) {
-                return Some(self.spend(now, shared, credit));
+        while let Some(grant) = self.local.pop_front() {
+            if self.has(grant.sender) {
+                return Some(self.spend(now, shared, grant));
             }
         }
-        if self.held.is_empty() || !self.pacer.is_open(now) {
+        if !self.pacer.is_open(now) {
             return None;
         }
-        // A receiver with a faster link grants more at a time than this one should commit to.
-        let grant = self.held[0].grant.split_off(shared.config.quantum_bytes);
-        let credit = Credit {
-            grant,
-            ..self.held[0]
-        };
-        if self.held[0].grant.length == 0 {
-            self.held.remove(0);
-        }
-        let cost = shared.config.cost_of(credit.grant.length);
-        for held in &mut self.held {
-            held.passed += if held.grant.sender == credit.grant.sender {
-                0
-            } else {
-                cost
-            };
-        }
-        let burst = self.spend(now, shared, credit);
-        let datagrams = burst.length.div_ceil(shared.config.payload_bytes()) as usize;
+        let grant = self.hand.take_best(&shared.config)?;
+        let mut burst = self.spend(now, shared, grant);
+        burst.header.demand = self.settle(now, shared, grant);
+        let datagrams = grant.length.div_ceil(shared.config.payload_bytes()) as usize;
         self.charge(
             now,
             &shared.config,
             datagrams,
-            burst.length as usize + datagrams * DataHeader::BYTES,
+            grant.length as usize + datagrams * DataHeader::BYTES,
         );
-        (self.last_served, self.stirred) = (credit.slot, true);
         self.hand_back(now, shared);
         Some(burst)
     }
 
-    fn spend(
-        &mut self,
-        now: Nanos,
-        shared: &mut Shared,
-        Credit { grant, slot, .. }: Credit,
-    ) -> Burst {
-        let mut flow = self
+    fn spend(&mut self, now: Nanos, shared: &mut Shared, grant: Grant) -> Burst {
+        let flow = self
             .flows
             .get_mut(&grant.sender)
             .expect("a flow with credit exists");
-        let new_bytes = (grant.offset + u64::from(grant.length)).saturating_sub(flow.sent);
+        let new_bytes = grant.end().saturating_sub(flow.sent);
         flow.sent += new_bytes;
-        let Outgoing {
-            to, source, meta, ..
-        } = flow.spec;
-        shared.coflows.uplink.served(now, slot, new_bytes);
+        let Outgoing { to, source, .. } = flow.spec;
+        shared
+            .coflows
+            .uplink
+            .served(now, flow.place.slot, new_bytes);
         shared
             .coflows
             .advance(&flow.place, Side::Sends, to, new_bytes);
         shared.counters.bytes_sent += u64::from(grant.length);
-        if to != shared.host {
-            shared
-                .coflows
-                .uplink
-                .charge(&mut flow.place, grant.length.into());
-            // Ask for more at a time while the link could take more of this flow, and for less
-            // while its credit would only wait.
-            let quantum = shared.config.quantum() as f64;
-            let key = shared
-                .coflows
-                .uplink
-                .key(&flow.place, flow.sent, meta.length, (0, 0));
-            let (grants, finished) = (flow.demand.grants, flow.sent == meta.length);
-            let ahead = self
-                .held
-                .iter()
-                .filter(|held| held.key <= key || held.grant.sender == grant.sender);
-            let ahead: u64 = ahead
-                .map(|held| shared.config.cost_of(held.grant.length))
-                .sum();
-            if ahead < (k!("PROMPT", 2.0) * quantum) as u64 && grants > 0 {
-                flow.demand.grants = (grants + 1).min(MOST_GRANTS);
-            } else if ahead >= (k!("PARK", 4.0) * quantum) as u64 {
-                flow.demand.grants = grants
-                    .saturating_sub(1)
-                    .max((finished || k!("KEEP", 0.0) > 0.0).into())
-                    .min(grants);
-            }
-            if flow.demand.grants == 0 {
-                self.withdraw(now, shared, grant.sender);
-                flow = self
-                    .flows
-                    .get_mut(&grant.sender)
-                    .expect("it was there above");
-            }
-        }
-        let report = shared.coflows.report(slot, Side::Sends);
+        let report = shared.coflows.report(flow.place.slot, Side::Sends);
         let header = DataHeader {
             handle: grant.receiver,
             offset: grant.offset,
@@ -554,6 +448,31 @@ impl Sender {
             source,
             length: grant.length,
         }
+    }
+
+    /// Charges a flow for its use of the link, and works out how much more credit it wants.
+    fn settle(&mut self, now: Nanos, shared: &mut Shared, spent: Grant) -> Demand {
+        let flow = self
+            .flows
+            .get_mut(&spent.sender)
+            .expect("a flow with credit exists");
+        (self.last_served, self.stirred) = (flow.place.slot, true);
+        let (uplink, length) = (&mut shared.coflows.uplink, flow.spec.meta.length);
+        uplink.charge(&mut flow.place, spent.length.into());
+        let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
+        let ahead = self.hand.ahead_of(&shared.config, key, spent.sender) / shared.config.quantum();
+        flow.demand.grants = match flow.demand.grants {
+            0 => 0,
+            grants if ahead < GROW_BELOW => (grants + 1).min(MOST_GRANTS),
+            // After its last byte a flow stays on offer, in case some were lost.
+            grants if ahead >= SHRINK_FROM => (grants - 1).max((flow.sent == length).into()),
+            grants => grants,
+        };
+        let demand = flow.demand;
+        if demand.grants == 0 {
+            self.withdraw(now, shared, spent.sender);
+        }
+        demand
     }
 
     /// Charges the uplink for `bytes` of unsealed datagrams.
@@ -618,7 +537,7 @@ impl Sender {
 
     pub fn deadlines(&self) -> [Option<Nanos>; 4] {
         [
-            (!self.held.is_empty() && !self.backlogged).then(|| self.pacer.deadline()),
+            (!self.hand.is_empty() && !self.backlogged).then(|| self.pacer.deadline()),
             self.unanswered.iter().map(|offer| offer.2).min(),
             self.retries.peek().map(|retry| retry.0.0),
             self.next_refresh,

@@ -1,7 +1,7 @@
 //! Round-trip estimates, and pacing of the uplink.
 
 use super::Config;
-use super::config::k;
+
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// How long to wait for an answer, from smoothed samples as in RFC 6298.
@@ -14,9 +14,7 @@ pub(super) struct Timeout {
 impl Timeout {
     pub fn new(config: &Config) -> Self {
         // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
-        let least = config
-            .time_of(k!("RTO", 32.0) as u64 * config.quantum())
-            .max(10 * MILLISECOND);
+        let least = config.time_of(32 * config.quantum()).max(10 * MILLISECOND);
         Self {
             mean: 0,
             deviation: 0,
@@ -45,7 +43,7 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(config: &Config) -> Self {
         let lead = config
-            .time_of((k!("LEAD", 2.0) * config.quantum() as f64) as u64)
+            .time_of(2 * config.quantum())
             .clamp(300 * MICROSECOND, 1500 * MICROSECOND);
         Self { idle_at: 0, lead }
     }

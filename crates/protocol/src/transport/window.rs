@@ -1,8 +1,26 @@
 //! How much credit a receiver may have outstanding: what its link, its socket and its disk can take.
 
 use super::Config;
-use super::config::k;
-use crate::{MILLISECOND, Nanos};
+use crate::{MICROSECOND, MILLISECOND, Nanos};
+
+/// Covers the round trip and a short wait at the senders.
+const BASE_QUANTA: u64 = 8;
+/// Covers late timers and threads too, with at most as many quanta again.
+const JITTER: Nanos = 6 * MILLISECOND;
+
+/// Enough unsynced bytes to ride out a slow sync. More would only queue, unranked, at the disk.
+const DISK_BUFFER: Nanos = 50 * MILLISECOND;
+const MOST_DISK_BUFFER_BYTES: u64 = 64 << 20;
+
+/// How far grants may run ahead of the link.
+const LEAD_QUANTA: u64 = 4;
+const LEAST_LEAD: Nanos = 500 * MICROSECOND;
+/// Grants are paced a little below the link's rate, so that a queue that has formed drains.
+const PACE_SLACK: f64 = 1.005;
+
+/// The window shrinks by this many bytes for each one lost. In proportion to loss, a lossy cable
+/// costs little and an overloaded core a lot.
+const CUT_PER_BYTE: u64 = 2;
 
 pub(super) struct Window {
     quantum: u64,
@@ -13,38 +31,34 @@ pub(super) struct Window {
     /// Bytes received and not yet synced, and the most that may be.
     unsynced: u64,
     disk_buffer: u64,
-    /// Paced credit: when the link will have carried all that was granted.
+    /// When the link will have carried all that was granted.
     idle_at: Nanos,
+    lead: Nanos,
     nanos_per_byte: f64,
 }
 
 impl Window {
     pub fn new(config: &Config) -> Self {
         let quantum = config.quantum();
-        let most = (k!("W", 8.0) as u64 * quantum
-            + config
-                .bytes_in(6 * MILLISECOND)
-                .min(k!("W2", 8.0) as u64 * quantum))
-        .min(config.receive_buffer_bytes)
-        .max(quantum);
-        // Enough to ride out a slow sync. More would only queue, first in first out, at the disk.
-        let disk_buffer = config
-            .bytes_in(50 * MILLISECOND)
-            .min(64 << 20)
-            .max(2 * most);
+        let base = BASE_QUANTA * quantum;
+        let most = (base + config.bytes_in(JITTER).min(base))
+            .min(config.receive_buffer_bytes)
+            .max(quantum);
+        let datagram_time =
+            config.time_of((config.datagram_bytes + config.framing_bytes).into()) as f64;
         Self {
             quantum,
             most,
             size: most,
             granted: 0,
             unsynced: 0,
+            disk_buffer: config
+                .bytes_in(DISK_BUFFER)
+                .min(MOST_DISK_BUFFER_BYTES)
+                .max(2 * most),
             idle_at: 0,
-            nanos_per_byte: k!("SLOW", 1.005)
-                * 1e9
-                * f64::from(config.datagram_bytes + config.framing_bytes)
-                / f64::from(config.payload_bytes())
-                / config.link_bytes_per_s as f64,
-            disk_buffer,
+            lead: config.time_of(LEAD_QUANTA * quantum).max(LEAST_LEAD),
+            nanos_per_byte: PACE_SLACK * datagram_time / f64::from(config.payload_bytes()),
         }
     }
 
@@ -57,21 +71,13 @@ impl Window {
         };
     }
 
-    pub fn paced_until(&self) -> Option<Nanos> {
-        let lead = (k!("PACE", 4.0)
-            * (self.quantum as f64 * self.nanos_per_byte).max(k!("PLEAD", 125.0) * 1e3))
-            as Nanos;
-        (lead > 0 && self.granted + self.quantum <= self.size && !self.is_disk_bound())
-            .then(|| self.idle_at.saturating_sub(lead))
+    /// When the next grant may go, unless it has to wait for data or for the disk.
+    pub fn opens_at(&self) -> Option<Nanos> {
+        let has_room = self.granted + self.quantum <= self.size && !self.is_disk_bound();
+        has_room.then(|| self.idle_at.saturating_sub(self.lead))
     }
 
-    pub fn has_room(&self, now: Nanos) -> bool {
-        self.paced_until().is_none_or(|at| at <= now)
-            && self.granted + self.quantum <= self.size
-            && !self.is_disk_bound()
-    }
-
-    /// Turns have a little room of their own, so that they never wait for the window.
+    /// Turns have room of their own, so that they never wait for the window.
     pub fn has_room_for_turn(&self) -> bool {
         self.granted < 2 * self.most && self.granted + self.unsynced < self.disk_buffer + self.most
     }
@@ -81,19 +87,19 @@ impl Window {
     }
 
     pub fn take(&mut self, now: Nanos, bytes: u64) {
-        self.idle_at = self.idle_at.max(now) + (bytes as f64 * self.nanos_per_byte) as Nanos;
+        self.idle_at = self.idle_at.max(now) + self.time_of(bytes);
         self.granted += bytes;
     }
 
+    /// Frees credit whose data has come, or is given up on.
     pub fn release(&mut self, bytes: u64) {
         self.granted -= bytes;
     }
 
+    /// Frees credit that was handed back, and so took none of the link's time.
     pub fn refund(&mut self, bytes: u64) {
-        self.idle_at = self
-            .idle_at
-            .saturating_sub((bytes as f64 * self.nanos_per_byte) as Nanos);
-        self.granted -= bytes;
+        self.idle_at = self.idle_at.saturating_sub(self.time_of(bytes));
+        self.release(bytes);
     }
 
     /// Grows the window by a quantum for each window's worth that arrives.
@@ -102,13 +108,16 @@ impl Window {
         self.size = (self.size + bytes * self.quantum / self.size).min(self.most);
     }
 
-    /// Shrinks it in proportion to loss: a lossy cable costs little, an overloaded core a lot.
     pub fn lost(&mut self, bytes: u64) {
-        let cut = (k!("CUT", 2.0) as u64 * bytes).min(self.size / 2);
+        let cut = (CUT_PER_BYTE * bytes).min(self.size / 2);
         self.size = (self.size - cut).max(self.quantum);
     }
 
     pub fn saved(&mut self, bytes: u64) {
         self.unsynced = self.unsynced.saturating_sub(bytes);
+    }
+
+    fn time_of(&self, bytes: u64) -> Nanos {
+        (bytes as f64 * self.nanos_per_byte) as Nanos
     }
 }

@@ -106,6 +106,15 @@ pub(super) struct Grant {
 }
 
 impl Grant {
+    /// Whether both are for some of the same bytes.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        self.sender == other.sender && self.offset < other.end() && other.offset < self.end()
+    }
+
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.length.into())
+    }
+
     /// Takes up to `most` bytes off the front.
     pub fn split_off(&mut self, most: u32) -> Self {
         let front = Self {
