@@ -326,3 +326,49 @@ fn levels_round_up_by_at_most_a_quarter() {
         );
     }
 }
+
+/// The flow that a sender serves first, given these grants of (flow, offset, turn).
+fn first_spent(grants: &[(usize, u64, bool)]) -> (u32, u64) {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    net.start(&[0], &[1], RATE);
+    net.start(&[0], &[1], 100 * RATE);
+    let sender = &mut net.hosts[0];
+    let Some(Transmit::Datagram { bytes, .. }) = sender.poll_transmit(0) else {
+        panic!("no offers")
+    };
+    let offers: Vec<_> = wire::frames(&bytes).collect();
+    for &(flow, offset, turn) in grants {
+        let Frame::Offer(wire::Offer {
+            sender: handle,
+            demand,
+            report,
+            ..
+        }) = offers[flow]
+        else {
+            panic!("not an offer")
+        };
+        let grant = wire::Grant {
+            sender: handle,
+            receiver: 0,
+            epoch: demand.epoch,
+            offset,
+            length: 1000,
+            turn,
+            report,
+        };
+        sender.handle_frame(0, 1, Frame::Grant(grant));
+    }
+    let Some(Transmit::Data(burst)) = sender.poll_transmit(0) else {
+        panic!("no data")
+    };
+    (burst.source.part, burst.header.offset)
+}
+
+#[test]
+fn a_turn_passes_all_credit_even_its_own_flows() {
+    assert_eq!(first_spent(&[(1, 0, false), (0, 0, false)]), (0, 0));
+    assert_eq!(
+        first_spent(&[(1, 0, false), (0, 0, false), (1, 1000, true)]),
+        (1, 1000)
+    );
+}
