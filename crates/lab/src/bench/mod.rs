@@ -5,6 +5,7 @@ mod baseline;
 mod bulk;
 mod disk;
 mod figures;
+mod live;
 mod rig;
 mod small;
 mod stage;
@@ -33,6 +34,8 @@ pub enum Scenario {
     SmallStage,
     /// The restart of a killed host that holds 100,000 flows
     Recovery,
+    /// 50,000 unreleased coflows, all on one host and then spread over 32
+    LiveIds,
     /// A daemon's memory and wake-ups when its work is done
     Idle,
     /// One host to another's disk with small socket buffers, without GSO, and without O_DIRECT
@@ -88,6 +91,7 @@ pub fn run(options: &Options, mut progress: impl FnMut(&Figures)) -> Result<Figu
                     SmallFlows => small::flows(bench, &mut figures).await,
                     SmallStage => small::stage(bench, &mut figures).await,
                     Recovery => small::recovery(bench, &mut figures).await,
+                    LiveIds => live::ids(bench, &mut figures).await,
                     Idle => small::idle(bench, &mut figures).await,
                 }
             });

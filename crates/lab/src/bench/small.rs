@@ -120,7 +120,7 @@ pub async fn stage(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
 }
 
 /// Milliseconds from submission to verdict.
-async fn small_stage(rig: &Rig) -> Result<f64> {
+pub async fn small_stage(rig: &Rig) -> Result<f64> {
     sleep(STAGE_GAP).await;
     let stage = Stage::listed(rig, [1, 2].map(|from| (from, 0, STAGE_FLOW_BYTES)));
     let took = stage.run(rig).await?.complete;

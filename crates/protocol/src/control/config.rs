@@ -65,7 +65,7 @@ impl Config {
 pub struct Quota {
     /// Received or reserved bytes of unreleased coflows.
     pub bytes: Option<u64>,
-    /// Unreleased coflows that the host takes part in.
+    /// Unreleased coflows that the host takes part in, and also that it is steward of.
     pub coflows: Option<u64>,
 }
 
@@ -78,7 +78,8 @@ pub struct Stats {
     pub coflows_kept: u64,
     /// Unreleased coflows that this host is steward of.
     pub coflows_stewarded: u64,
-    /// Registers that this host must pass on because the host list changed or it is draining.
+    /// Registers that must move because the host list changed, and peers that this host has yet to
+    /// catch up from.
     pub handovers_left: u64,
     pub calls_in_progress: u64,
     /// Disk space promised to coflows and not yet written.

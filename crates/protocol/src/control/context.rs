@@ -1,6 +1,6 @@
 //! What every role of the control plane shares: time, the host list, links, timers and the disk.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::Serialize;
 
@@ -45,6 +45,8 @@ pub struct Context {
     pub outputs: VecDeque<Output>,
     /// Requests whose clients are still waiting.
     pub requests: BTreeSet<RequestId>,
+    /// How many coflows of each tenant this host is steward of.
+    pub stewarded: BTreeMap<String, u64>,
     pub stats: Stats,
 }
 

@@ -1,7 +1,7 @@
 //! Hands each message, timer and link event to the roles that it concerns.
 
 use super::context::{Context, Timer};
-use super::keeper::Keeper;
+
 use super::message::{Answer, Ask, Message, Op, Route};
 use super::steward::{End, Steward};
 use super::{Control, disk, link};
@@ -13,6 +13,12 @@ impl Control {
     pub(super) fn on_message(&mut self, net: &mut Transport, from: HostId, message: Message) {
         let cx = &mut self.cx;
         match message {
+            // Past the cap a call is dropped, and its front gives up on it.
+            Message::Ask(..) if self.keeper.is_newcomer() => {
+                if self.deferred.len() < cx.config.max_calls {
+                    self.deferred.push_back((from, message));
+                }
+            }
             Message::Ask(id, ask) => self.on_ask(from, id, ask),
             Message::Answer(call, answer) => self.on_answer(net, from, call, answer),
             Message::Keeper(id, message) => self.keeper.handle(cx, from, id, message),
@@ -38,14 +44,8 @@ impl Control {
                 self.members.leave(cx, net, last.record.ticket);
                 self.with_steward(id, |steward, _| steward.stop(End::Released(last)));
             }
-            Message::Hello { list, catch_up } => self.keeper.on_hello(cx, from, list, catch_up),
-            Message::Welcome {
-                list,
-                mark,
-                caught_up,
-            } => {
-                self.keeper.on_welcome(cx, from, list, mark, caught_up);
-            }
+            Message::Hello { list, want } => self.keeper.on_hello(cx, from, list, want),
+            Message::Welcome(welcome) => self.keeper.on_welcome(cx, from, welcome),
         }
     }
 
@@ -183,7 +183,7 @@ impl Control {
                 }
             }
             Timer::Expiry => self.keeper.expire(cx),
-            Timer::PreviousList => Keeper::forget_previous_list(cx),
+            Timer::PreviousList => self.keeper.forget_previous_list(cx),
             Timer::Orphans => self.members.discard_orphans(cx),
         }
     }

@@ -31,14 +31,29 @@ pub enum Message {
     /// From a host that has just started, with the digest of its host list.
     Hello {
         list: u32,
-        catch_up: bool,
+        want: Want,
     },
-    /// Ends the answer to `Hello`. `list` is a host list that differs from the asker's.
-    Welcome {
-        list: Option<Arc<[HostId]>>,
-        mark: Mark,
-        caught_up: bool,
-    },
+    Welcome(Welcome),
+}
+
+/// What a host that has just started asks a peer for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Want {
+    Lists,
+    /// The released coflows that the asker should keep.
+    Released,
+    /// Those, and a copy of every other register.
+    Everything,
+}
+
+/// Ends the answer to `Hello`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Welcome {
+    pub want: Want,
+    /// A host list that still counts, other than the asker's.
+    pub list: Option<Arc<[HostId]>>,
+    pub mark: Mark,
+    pub has_released: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

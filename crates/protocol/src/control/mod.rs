@@ -36,6 +36,7 @@ use self::front::Front;
 use self::keeper::Keeper;
 use self::link::Link;
 use self::member::Members;
+use self::message::Message;
 use self::placement::Placement;
 use self::steward::{End, Steward};
 use self::timers::Timers;
@@ -54,6 +55,8 @@ pub(crate) struct Control {
     stewards: BTreeMap<CoflowId, Box<Steward>>,
     keeper: Keeper,
     members: Members,
+    /// Calls that came while this host was a newcomer.
+    deferred: VecDeque<(HostId, Message)>,
 }
 
 impl Control {
@@ -86,9 +89,10 @@ impl Control {
             local: VecDeque::new(),
             outputs: VecDeque::new(),
             requests: BTreeSet::new(),
+            stewarded: BTreeMap::new(),
             stats: Stats::default(),
         };
-        Keeper::store_lists(&mut cx);
+
         let members = Members::boot(&mut cx, &records, boot.flows);
         let mut keeper = Keeper::boot(&mut cx, records);
         keeper.greet(&mut cx, empty_disk);
@@ -101,6 +105,7 @@ impl Control {
             stewards: BTreeMap::new(),
             keeper,
             members,
+            deferred: VecDeque::new(),
         }
     }
 
@@ -114,7 +119,9 @@ impl Control {
     pub fn handle_datagram(&mut self, from: HostId, bytes: &[u8]) {
         let cx = &mut self.cx;
         cx.stats.bytes_received += (bytes.len() + ENVELOPE_BYTES) as u64;
-        if let Some(reading) = cx.link.receive(cx.now, from, bytes) {
+        if cx.placement.contains(from)
+            && let Some(reading) = cx.link.receive(cx.now, from, bytes)
+        {
             cx.clock.observe(cx.now, reading);
         }
     }
@@ -171,6 +178,10 @@ impl Control {
                 self.on_message(net, self.cx.host, message);
             } else if let Some(event) = self.cx.link.poll_event() {
                 self.on_link_event(net, event);
+            } else if !self.deferred.is_empty() && !self.keeper.is_newcomer() {
+                for (from, ask) in std::mem::take(&mut self.deferred) {
+                    self.on_message(net, from, ask);
+                }
             } else {
                 return;
             }

@@ -1,12 +1,14 @@
 //! The keeper's role: vote on registers, and take over a coflow whose steward has gone.
 
 mod archive;
+mod catch_up;
 mod copy;
 mod membership;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::archive::Archive;
+use self::catch_up::CatchUp;
 use self::copy::{RegisterCopy, StoredBatches};
 use super::context::{Context, Timer};
 use super::disk::{self, Key};
@@ -24,8 +26,7 @@ pub struct Keeper {
     unsynced: VecDeque<(u64, HostId, Message)>,
     last_token: u64,
     synced_token: u64,
-    /// In a cluster of three, the peers that have yet to send their copies since this boot.
-    behind: Option<Vec<HostId>>,
+    catch_up: CatchUp,
     /// Unreleased coflows whose keepers have changed, and that no term has written since.
     handovers: BTreeSet<CoflowId>,
 }
@@ -67,7 +68,7 @@ impl Keeper {
     }
 
     pub fn handovers(&self) -> usize {
-        self.handovers.len()
+        self.handovers.len() + self.catch_up.unanswered()
     }
 
     pub fn last(&self, id: CoflowId) -> Option<Final> {
@@ -276,6 +277,7 @@ impl Keeper {
     }
 
     pub fn on_silence(&mut self, cx: &mut Context) {
+        self.give_up_on_silent(cx);
         for (&id, copy) in &self.copies {
             if copy
                 .watched
@@ -295,7 +297,12 @@ impl Keeper {
         let at = cx.now + check_interval(cx);
         cx.timers.set(Timer::Keeper(id), at);
         match copy.watched {
-            Some(term) if copy.vacant || cx.link.is_suspect(term.host) => return true,
+            Some(term) if copy.vacant || cx.link.is_suspect(term.host) => {
+                // In case the attempt comes to nothing.
+                let again = cx.now + cx.rng.u64(2 * cx.link.patience()..6 * cx.link.patience());
+                cx.timers.set(Timer::Keeper(id), again);
+                return true;
+            }
             Some(term) => cx.send(term.host, Message::Check(id, term)),
             None => {
                 let (floor, age) = (copy.slot.promised.round, cx.config.retention);

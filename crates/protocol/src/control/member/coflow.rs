@@ -121,7 +121,7 @@ impl Member {
         (self.rejoin_at, self.reported, self.upto) = (None, None, 0);
         (self.serial, self.lease_ms) = (brief.serial, brief.lease_ms);
         self.key = self.key.or(brief.key);
-        self.check_at = cx.now + cx.config.host_timeout / 2;
+        self.check_at = cx.now + check_interval(cx);
         let undecided = brief.decision.is_none() && self.verdict.is_none();
         self.take_on(cx, all, net, share, undecided);
         if let Some(decision) = brief.decision {
@@ -141,6 +141,7 @@ impl Member {
         order: Order,
     ) {
         self.serial = serial;
+        self.check_at = self.check_at.min(cx.now + check_interval(cx));
         match order {
             Order::Add(share) => {
                 let more = share.parts.iter().filter(|part| !self.has(part));
@@ -351,7 +352,8 @@ impl Member {
             self.fetch_missing(cx);
         }
         if self.check_at <= cx.now {
-            self.check_at = cx.now + cx.config.host_timeout / 2;
+            let idle = !self.lacks_flows() && !self.sources.is_busy();
+            self.check_at = cx.now + if idle { 4 } else { 1 } * check_interval(cx);
             self.check(cx, net);
         }
         let rejoin = self.rejoin_at.is_some_and(|at| at <= cx.now);
@@ -439,6 +441,10 @@ impl Member {
         let ticket = self.ticket;
         FlowKey { ticket, flow }
     }
+}
+
+fn check_interval(cx: &Context) -> Nanos {
+    cx.config.host_timeout / 2
 }
 
 fn refetch_interval(cx: &Context) -> Nanos {

@@ -11,7 +11,7 @@ use crate::control::message::{Ask, Op};
 use crate::control::record::{Log, Record, Tip};
 use crate::control::shares;
 use crate::request::{Code, Error};
-use crate::{HostId, MILLISECOND, Nanos, Ticket};
+use crate::{HostId, Nanos, Ticket};
 
 /// A coflow whose bytes may be moving, but that no keeper has been told of.
 pub struct Draft {
@@ -92,6 +92,8 @@ impl Steward {
         } else if self.term.crowded {
             let message = "a keeper of this ID holds as many coflows as it may";
             Some(Error::new(Code::Overloaded, message).retry_after(1_000))
+        } else if let Some(error) = over_quota(cx, &draft.record.tenant) {
+            Some(error)
         } else {
             crew.fault.as_deref().cloned()
         };
@@ -105,12 +107,26 @@ impl Steward {
         {
             debug_assert_eq!(Tip::of(&self.term.value), Tip::default());
             cx.stats.admitted += 1;
-            self.lease_at = cx.now + draft.record.lease_ms * MILLISECOND;
+
             self.term.log = draft.log;
             self.term.value = Some(Arc::new(draft.record));
+            self.take_charge(cx);
             self.hold(from, call, Hold::Status);
         }
     }
+}
+
+/// Members count a tenant's coflows too, but an open one may have no members.
+fn over_quota(cx: &Context, tenant: &str) -> Option<Error> {
+    let most = cx.config.quota(tenant).coflows?;
+    let message = format!(
+        "host {} allows tenant {tenant:?} {most} unreleased coflows",
+        cx.host
+    );
+    let error = Error::new(Code::OverQuota, message)
+        .at(cx.host)
+        .retry_after(1_000);
+    (*cx.stewarded.get(tenant).unwrap_or(&0) >= most).then_some(error)
 }
 
 pub fn expired() -> Error {

@@ -185,7 +185,9 @@ impl Steward {
         }
     }
 
-    pub(super) fn fail(&mut self, cx: &mut Context, error: Error) {
+    pub(super) fn fail(&mut self, cx: &mut Context, mut error: Error) {
+        // A member's refusal may pass, but the failure that it causes does not.
+        error.retry_after_ms = None;
         self.decide(cx, Verdict::Failed(error));
     }
 

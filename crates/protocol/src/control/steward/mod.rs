@@ -113,9 +113,7 @@ impl Steward {
             // An earlier term may have told the draft's members that its ticket was dead.
             Turn::Prepared { used: true } => {
                 self.scrap_draft(cx);
-                if let Some(record) = &self.term.value {
-                    self.lease_at = cx.now + record.lease_ms * MILLISECOND;
-                }
+                self.take_charge(cx);
             }
             Turn::Prepared { used: false } => {}
             Turn::Deposed(by) if !self.raised && !self.term.is_prepared() => {
@@ -127,6 +125,14 @@ impl Steward {
             }
             Turn::Deposed(by) => self.stop(End::Deposed(by)),
             Turn::Expired => self.stop(End::Expired),
+        }
+    }
+
+    /// The term has admitted or found a coflow. Its lease starts afresh.
+    fn take_charge(&mut self, cx: &mut Context) {
+        if let Some(record) = &self.term.value {
+            self.lease_at = cx.now + record.lease_ms * MILLISECOND;
+            *cx.stewarded.entry(record.tenant.clone()).or_default() += 1;
         }
     }
 
@@ -244,7 +250,8 @@ impl Steward {
                 .for_each(|crew| crew.dismiss(cx, true));
         }
         self.answer_held(cx);
-        if self.term.value.is_none() && self.draft.is_none() && self.held.is_empty() {
+        let written = self.term.chosen.0 == self.term.latest_write();
+        if self.term.value.is_none() && self.draft.is_none() && written {
             self.stop(End::Resigned);
         }
     }
@@ -274,6 +281,14 @@ impl Steward {
     /// Tells the keepers, the members and every caller that the stewardship is over.
     pub fn close(mut self, cx: &mut Context, end: &End) {
         cx.timers.set(Timer::Steward(self.id), None);
+        if let Some(record) = &self.term.value
+            && let Some(count) = cx.stewarded.get_mut(&record.tenant)
+        {
+            *count -= 1;
+            if *count == 0 {
+                cx.stewarded.remove(&record.tenant);
+            }
+        }
         self.scrap_draft(cx);
         if let Some(crew) = self.crew.take() {
             crew.dismiss(cx, matches!(end, End::Released(_) | End::Expired));

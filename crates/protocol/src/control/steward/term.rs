@@ -216,7 +216,8 @@ impl Term {
         }
         (self.prepared, self.waiting, self.sent) = (true, None, self.log.len());
         // What was found may not be chosen yet, so it is written again before anyone hears of it.
-        self.dirty = value.is_some();
+        // Even nothing is written again, or a keeper with an older value would keep taking over.
+        self.dirty = used;
         self.value = value;
         Some(Turn::Prepared { used })
     }

@@ -1,0 +1,173 @@
+//! What a keeper asks its peers when it starts.
+//!
+//! Registers that are in use need nothing from here: their stewards notice the restart and write
+//! again. This covers what has no steward, and the cluster of three.
+
+use std::collections::BTreeSet;
+
+use super::Keeper;
+use crate::HostId;
+use crate::control::context::Context;
+use crate::control::link::Watch;
+use crate::control::message::{Message, ToKeeper, Want, Welcome};
+use crate::control::placement::{self, Placement};
+
+/// A newcomer asks one host from the first half of the list, one from the first quarter, and so
+/// on this many times. Added hosts have the higher numbers, so one of those is likely to be old.
+const GUIDES: u32 = 6;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// Questions that have not been answered.
+    asked: BTreeSet<(Want, HostId)>,
+    /// Whether the cluster has three hosts, and whether released coflows have been asked for.
+    three: bool,
+    restocked: bool,
+}
+
+impl CatchUp {
+    fn awaits(&self, want: Want) -> bool {
+        self.asked
+            .range((want, 0)..=(want, HostId::MAX))
+            .next()
+            .is_some()
+    }
+
+    pub fn unanswered(&self) -> usize {
+        self.asked.len()
+    }
+
+    fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
+        for &host in hosts {
+            if host != cx.host && self.asked.insert((want, host)) {
+                cx.rewatch(None, Some(host), Watch::Loose);
+                hello(cx, host, want);
+            }
+        }
+    }
+
+    fn forget(&mut self, cx: &mut Context, done: impl Fn(&Context, Want, HostId) -> bool) {
+        self.asked.retain(|&(want, host)| {
+            let done = done(cx, want, host);
+            cx.rewatch(done.then_some(host), None, Watch::Loose);
+            !done
+        });
+    }
+}
+
+fn hello(cx: &mut Context, to: HostId, want: Want) {
+    let list = cx.placement.digests().0;
+    cx.send(to, Message::Hello { list, want });
+}
+
+impl Keeper {
+    pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
+        let hosts = cx.placement.current().clone();
+        self.catch_up.restocked = !empty_disk;
+        for halvings in (0..=GUIDES).filter(|_| empty_disk) {
+            let first = &hosts[..hosts.len().div_ceil(1 << halvings)];
+            let guide = placement::best(first, u64::from(cx.host) << 32, 1);
+            self.catch_up.ask(cx, Want::Lists, &guide);
+        }
+        if empty_disk && hosts.len() <= 2 * GUIDES as usize {
+            self.catch_up.ask(cx, Want::Lists, &hosts);
+        }
+        self.catch_up_if_three(cx);
+        self.store_lists(cx);
+    }
+
+    /// One of three keepers needs the copies of both others before a pair is a quorum.
+    pub(super) fn catch_up_if_three(&mut self, cx: &mut Context) {
+        let hosts = cx.placement.current().clone();
+        self.catch_up
+            .forget(cx, |_, want, _| want == Want::Everything);
+        self.catch_up.three = hosts.len() == 3;
+        if self.catch_up.three {
+            self.catch_up.ask(cx, Want::Everything, &hosts);
+        }
+    }
+
+    /// Whether this keeper has caught up, and so is known to remember all its votes.
+    pub(super) fn is_sure(&self) -> bool {
+        self.catch_up.three && !self.catch_up.awaits(Want::Everything)
+    }
+
+    /// A host with an empty disk may have been added to a cluster whose registers are still with
+    /// their old keepers. It must not be a steward until it has had the chance to learn of those.
+    pub fn is_newcomer(&self) -> bool {
+        self.catch_up.awaits(Want::Lists)
+    }
+
+    /// The peer has restarted or come back, so a question to it may have been lost.
+    pub fn greet_again(&self, cx: &mut Context, peer: HostId) {
+        for want in [Want::Lists, Want::Released, Want::Everything] {
+            if self.catch_up.asked.contains(&(want, peer)) {
+                hello(cx, peer, want);
+            }
+        }
+    }
+
+    /// Stops waiting for silent peers, where that is safe. A late answer is still used.
+    pub(super) fn give_up_on_silent(&mut self, cx: &mut Context) {
+        let was_new = self.is_newcomer();
+        self.catch_up.forget(cx, |cx, want, host| match want {
+            Want::Lists => cx.link.is_suspect(host),
+            Want::Released => cx.is_lost(host),
+            Want::Everything => false,
+        });
+        if was_new && !self.is_newcomer() {
+            self.store_lists(cx);
+        }
+    }
+
+    pub fn on_hello(&self, cx: &mut Context, from: HostId, list: u32, want: Want) {
+        for (&id, copy) in self.copies.iter().filter(|_| want == Want::Everything) {
+            cx.tell_keeper(
+                from,
+                id,
+                ToKeeper::Copy(copy.slot.clone(), copy.log.since(0)),
+            );
+        }
+        for id in if want == Want::Lists {
+            Vec::new()
+        } else {
+            self.archive.ids()
+        } {
+            if cx.placement.keepers(id).hosts.contains(&from) {
+                self.pass_final(cx, id, from);
+            }
+        }
+        let same = list == cx.placement.digests().0;
+        let other = if same {
+            cx.placement.previous()
+        } else {
+            Some(cx.placement.current())
+        };
+        let welcome = Welcome {
+            want,
+            list: other.filter(|_| want == Want::Lists).cloned(),
+            mark: self.archive.mark(),
+            has_released: self.archive.len() > 0,
+        };
+        cx.send(from, Message::Welcome(welcome));
+    }
+
+    pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
+        self.archive.raise_mark(cx, welcome.mark);
+        if self.catch_up.asked.remove(&(welcome.want, from)) {
+            cx.rewatch(Some(from), None, Watch::Loose);
+        }
+        if welcome.want != Want::Lists {
+            return;
+        }
+        let hosts = cx.placement.current().clone();
+        if welcome.has_released && !std::mem::replace(&mut self.catch_up.restocked, true) {
+            // Any host may keep a released coflow together with this one.
+            self.catch_up.ask(cx, Want::Released, &hosts);
+        }
+        if welcome.list.is_some() && cx.placement.previous().is_none() {
+            cx.placement = Placement::new(hosts, welcome.list);
+        }
+        self.store_lists(cx);
+    }
+}

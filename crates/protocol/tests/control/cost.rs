@@ -1,0 +1,51 @@
+//! What the control plane costs in hops, syncs and bytes. Time here is virtual, so these are exact.
+
+use tagflow_protocol::SECOND;
+use tagflow_protocol::request::Call;
+
+use crate::cluster::*;
+
+#[test]
+fn admission_is_off_the_path_from_submission_to_verdict() {
+    let mut cluster = Cluster::new(20);
+    let start = cluster.now;
+    let id = cluster.submit(0, shuffle(&[1, 2], &[3]));
+    cluster.ok(0, id, Call::Wait);
+    // Share, offer, credit, data, sync, report; then the verdict's write, which finds the
+    // admission's in progress at worst.
+    assert!(
+        cluster.now - start <= 7 * HOP + 2 * SYNC,
+        "{}",
+        cluster.now - start
+    );
+}
+
+#[test]
+fn held_coflows_cost_probes_for_each_peer_and_little_else() {
+    let traffic = |coflows| {
+        let mut cluster = Cluster::new(6);
+        for _ in 0..coflows {
+            cluster.submit(0, shuffle(&[1], &[2]));
+        }
+        cluster.sleep(2 * SECOND);
+        let before = cluster.total(|stats| stats.bytes_sent);
+        cluster.sleep(240 * SECOND);
+        (cluster.total(|stats| stats.bytes_sent) - before) / 240
+    };
+    let (few, many) = (traffic(1), traffic(1_001));
+    assert!(
+        few < 1_000 && many - few < 10 * 1_000,
+        "{few} and {many} bytes a second"
+    );
+}
+
+#[test]
+fn a_wide_shuffle_is_admitted_in_a_few_bytes_a_flow() {
+    let mut cluster = Cluster::new(100);
+    let hosts: Vec<_> = (0..100).collect();
+    cluster.sleep(SECOND);
+    let before = cluster.hosts[&0].stats().bytes_sent;
+    cluster.submit(0, shuffle(&hosts, &hosts));
+    let sent = cluster.hosts[&0].stats().bytes_sent - before;
+    assert!(sent < 6 * 100 * 100, "{sent} bytes");
+}

@@ -1,0 +1,200 @@
+//! Refusals, leases and expiry.
+
+use tagflow_protocol::control::{Config, Quota};
+use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::{HostId, SECOND};
+
+use crate::cluster::*;
+
+/// Host 2 takes one flow, refuses a second, and takes that too once the first is released.
+#[track_caller]
+fn refuses_a_second(mut cluster: Cluster, code: Code) {
+    cluster.files.insert("data-1".into(), None);
+    let batch = |from: HostId| {
+        let mut batch = shuffle(&[from], &[2]);
+        batch.groups[0].senders[0].late = true;
+        batch
+    };
+    let (first, second) = (cluster.submit(0, batch(1)), cluster.id());
+    let error = cluster.refusal(4, second, whole(batch(3)));
+    assert_eq!(error.code, code);
+    assert!(error.retry_after_ms.is_some());
+    cluster.ok(0, first, Call::Release);
+    cluster.sleep(100 * SECOND);
+    let second = if code == Code::Overloaded {
+        cluster.id()
+    } else {
+        second
+    };
+    cluster.ok(4, second, whole(batch(3)));
+}
+
+#[test]
+fn space_is_reserved_on_admission() {
+    let mut cluster = Cluster::new(6);
+    cluster.on(2, |host, now| {
+        host.handle_free_space(now, FLOW_BYTES * 3 / 2)
+    });
+    refuses_a_second(cluster, Code::NoSpace);
+}
+
+#[test]
+fn quotas_bind_one_tenant() {
+    let bytes = Quota {
+        bytes: Some(FLOW_BYTES),
+        coflows: None,
+    };
+    let coflows = Quota {
+        bytes: None,
+        coflows: Some(1),
+    };
+    for quota in [bytes, coflows] {
+        let quotas = [("small".into(), quota)].into();
+        let mut cluster = Cluster::with(
+            6,
+            Config {
+                quotas,
+                ..Config::default()
+            },
+        );
+        cluster.submit(0, shuffle(&[4, 5], &[2]));
+        cluster.submit(0, shuffle(&[4, 5], &[2]));
+        cluster.caller.tenant = "small".into();
+        refuses_a_second(cluster, Code::OverQuota);
+    }
+}
+
+#[test]
+fn a_quota_counts_open_coflows_that_have_no_flows() {
+    let default_quota = Quota {
+        bytes: None,
+        coflows: Some(1),
+    };
+    let mut cluster = Cluster::with(
+        6,
+        Config {
+            default_quota,
+            ..Config::default()
+        },
+    );
+    let (first, second) = (cluster.id(), cluster.id());
+    cluster.ok(0, first, open());
+    assert_eq!(cluster.refusal(0, second, open()).code, Code::OverQuota);
+    cluster.ok(0, first, open());
+    cluster.ok(0, first, Call::Release);
+    cluster.ok(0, second, open());
+}
+
+#[test]
+fn undeclared_bytes_count_against_a_quota() {
+    let default_quota = Quota {
+        bytes: Some(FLOW_BYTES),
+        coflows: None,
+    };
+    let mut cluster = Cluster::with(
+        6,
+        Config {
+            default_quota,
+            ..Config::default()
+        },
+    );
+    let mut batch = shuffle(&[1, 3], &[2]);
+    batch.groups[0].senders[0].bytes = None;
+    batch.groups[0].receivers[0].bytes = None;
+    let id = cluster.id();
+    cluster.call(0, id, whole(batch));
+    let verdict = cluster.ok(0, id, Call::Wait).verdict;
+    assert!(matches!(verdict, Some(Verdict::Failed(e)) if e.code == Code::OverQuota));
+}
+
+#[test]
+fn a_full_host_refuses() {
+    let limits = Config {
+        max_host_flows: 1,
+        ..Config::default()
+    };
+    refuses_a_second(Cluster::with(6, limits), Code::Overloaded);
+    let limits = Config {
+        max_coflows: 1,
+        ..Config::default()
+    };
+    refuses_a_second(Cluster::with(6, limits), Code::Overloaded);
+}
+
+#[test]
+fn a_vanished_client_leaves_nothing_and_its_id_expires() {
+    let mut cluster = Cluster::new(8);
+    let baseline = cluster.disks[&2].records.len();
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.sleep(590 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.coflows_joined), 2);
+    cluster.sleep(20 * SECOND);
+    assert!(cluster.disks[&2].flows.is_empty());
+    assert_eq!(
+        cluster.ok(3, id, Call::Status).verdict,
+        Some(Verdict::Complete)
+    );
+    cluster.sleep(3_700 * SECOND);
+    assert_eq!(
+        cluster.total(|s| s.coflows_kept + s.coflows_joined + s.coflows_stewarded),
+        0
+    );
+    assert!(
+        cluster
+            .hosts
+            .values()
+            .all(|host| host.next_deadline().is_none())
+    );
+    // The low-water mark stays.
+    assert!(
+        cluster
+            .disks
+            .values()
+            .all(|disk| disk.records.len() <= baseline + 1)
+    );
+    (0..8).for_each(|host| cluster.boot(host));
+    assert_eq!(
+        cluster.refusal(0, id, whole(shuffle(&[1], &[2]))).code,
+        Code::Expired
+    );
+}
+
+#[test]
+fn waiting_or_reading_keeps_a_lease() {
+    let mut cluster = Cluster::with(
+        6,
+        Config {
+            lease: 4 * SECOND,
+            ..Config::default()
+        },
+    );
+    let (waited, read) = (cluster.id(), cluster.submit(0, shuffle(&[1], &[2])));
+    cluster.ok(0, waited, open());
+    cluster.start(3, waited, Call::Wait);
+    for _ in 0..20 {
+        cluster.call(2, read, locate(0, 0));
+        cluster.sleep(SECOND);
+    }
+    assert!(
+        [waited, read]
+            .iter()
+            .all(|&id| !cluster.ok(0, id, Call::Status).released)
+    );
+}
+
+#[test]
+fn clocks_that_jump_ahead_expire_nothing_early() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.ok(0, id, Call::Wait);
+    cluster.ok(0, id, Call::Release);
+    cluster.clock_jumps = (0..6).map(|host| (host, 365 * 86_400 * SECOND)).collect();
+    cluster.sleep(3_000 * SECOND);
+    assert_eq!(
+        cluster.ok(3, id, Call::Status).verdict,
+        Some(Verdict::Complete)
+    );
+    cluster.sleep(3_000 * SECOND);
+    cluster.clock_jumps.clear();
+    cluster.submit(0, shuffle(&[1], &[2]));
+}

@@ -1,0 +1,8 @@
+//! The control plane, one situation at a time. The simulator's soak covers them in combination.
+
+mod calls;
+mod cluster;
+mod cost;
+mod faults;
+mod limits;
+mod membership;

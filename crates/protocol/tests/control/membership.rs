@@ -1,0 +1,132 @@
+//! Draining, adding, removing and replacing hosts.
+
+use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
+
+use crate::cluster::*;
+
+/// Open coflows with a saved flow, half of them then completed and released.
+fn load(cluster: &mut Cluster) -> Vec<CoflowId> {
+    let one = |number: u16| {
+        let (id, home) = (
+            cluster.id(),
+            cluster.list[usize::from(number) % cluster.list.len()],
+        );
+        cluster.ok(home, id, open());
+        cluster.ok(
+            home,
+            id,
+            Call::Add {
+                number: 0,
+                batch: shuffle(&[0], &[1]),
+            },
+        );
+        if number.is_multiple_of(2) {
+            cluster.ok(home, id, Call::Seal);
+            cluster.ok(home, id, Call::Wait);
+            cluster.ok(home, id, Call::Release);
+        }
+        id
+    };
+    (0..60).map(one).collect()
+}
+
+#[track_caller]
+fn assert_all_complete(cluster: &mut Cluster, at: HostId, ids: &[CoflowId]) {
+    for &id in ids {
+        assert_eq!(cluster.ok(at, id, open()).flows, 1);
+        cluster.ok(at, id, Call::Seal);
+        assert_eq!(
+            cluster.ok(at, id, Call::Wait).verdict,
+            Some(Verdict::Complete)
+        );
+    }
+}
+
+fn change_list(cluster: &mut Cluster, list: impl IntoIterator<Item = HostId>) {
+    cluster.list = list.into_iter().collect();
+    let list = cluster.list.clone();
+    cluster.hosts.retain(|host, _| list.contains(host));
+    for &host in list.iter() {
+        if cluster.hosts.contains_key(&host) {
+            cluster
+                .on(host, |host, now| host.set_hosts(now, list.clone()))
+                .unwrap();
+        } else {
+            cluster.boot(host);
+        }
+    }
+}
+
+fn await_handovers(cluster: &mut Cluster) {
+    cluster.sleep(30 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+}
+
+#[test]
+fn a_cluster_can_grow_many_times_over() {
+    for size in [2, 3, 6] {
+        let mut cluster = Cluster::new(size);
+        let ids = load(&mut cluster);
+        change_list(&mut cluster, 0..40);
+        // A new host is asked at once, before anything has been handed over.
+        assert_all_complete(&mut cluster, 39, &ids);
+        await_handovers(&mut cluster);
+    }
+}
+
+#[test]
+fn verdicts_outlive_all_but_two_of_the_hosts_that_made_them() {
+    let mut cluster = Cluster::new(8);
+    let ids = load(&mut cluster);
+    change_list(&mut cluster, 0..16);
+    for first in [4, 6, 8] {
+        await_handovers(&mut cluster);
+        change_list(&mut cluster, (0..2).chain(first..16));
+    }
+    await_handovers(&mut cluster);
+    assert_all_complete(&mut cluster, 15, &ids);
+}
+
+#[test]
+fn every_host_can_be_replaced_in_turn() {
+    for size in [3, 4, 8] {
+        let mut cluster = Cluster::new(size);
+        let ids = load(&mut cluster);
+        for host in 0..size {
+            cluster.replace(host);
+            cluster.sleep(30 * SECOND);
+        }
+        assert_all_complete(&mut cluster, 0, &ids);
+    }
+}
+
+#[test]
+fn removing_too_many_hosts_at_once_is_refused() {
+    let mut cluster = Cluster::new(12);
+    let refusal = cluster.on(0, |host, now| host.set_hosts(now, (0..9).collect()));
+    assert_eq!(refusal.unwrap_err().code, Code::Conflict);
+}
+
+#[test]
+fn a_draining_host_finishes_its_coflows_and_takes_no_new_ones() {
+    let mut cluster = Cluster::new(6);
+    let (old, new) = (cluster.id(), cluster.id());
+    let add = |number| Call::Add {
+        number,
+        batch: shuffle(&[1], &[2]),
+    };
+    cluster.ok(0, old, open());
+    cluster.ok(0, old, add(0));
+    cluster.on(2, |host, _| host.set_draining(true));
+    cluster.boot(2);
+    cluster.ok(2, old, add(1));
+    let error = cluster.refusal(0, new, whole(shuffle(&[1], &[2])));
+    assert_eq!((error.code, error.host), (Code::Draining, Some(2)));
+    cluster.ok(2, new, whole(shuffle(&[1], &[3])));
+    cluster.ok(0, old, Call::Seal);
+    assert_eq!(
+        cluster.ok(0, old, Call::Wait).verdict,
+        Some(Verdict::Complete)
+    );
+}
