@@ -1,0 +1,115 @@
+//! The credit that a sender holds, in the order that it will spend it.
+
+use super::Config;
+use super::queue::{Key, Slot};
+use super::wire::{Grant, Handle};
+
+/// Credit that would wait behind more quanta of other flows than this is handed back. Less makes
+/// for more messages, and more strands a receiver's window.
+const HOLD_QUANTA: u64 = 10;
+
+struct Credit {
+    key: Key,
+    slot: Slot,
+    grant: Grant,
+    /// Bytes of other flows sent since it came. Waits are counted in bytes, not time, so that a
+    /// thread that was descheduled hands nothing back.
+    passed: u64,
+}
+
+/// What a flow already has in the hand.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pending {
+    pub flow_bytes: u64,
+    pub coflow_bytes: u64,
+    /// The key of the flow's last credit.
+    pub last: Key,
+}
+
+/// Best first. Handing back keeps it short.
+#[derive(Default)]
+pub(super) struct Hand(Vec<Credit>);
+
+impl Hand {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn insert(&mut self, key: Key, slot: Slot, grant: Grant) {
+        let at = self.0.partition_point(|held| held.key <= key);
+        self.0.insert(
+            at,
+            Credit {
+                key,
+                slot,
+                grant,
+                passed: 0,
+            },
+        );
+    }
+
+    pub fn discard(&mut self, unwanted: impl Fn(&Grant) -> bool) {
+        self.0.retain(|held| !unwanted(&held.grant));
+    }
+
+    pub fn pending(&self, slot: Slot, flow: Handle) -> Pending {
+        let mut pending = Pending::default();
+        for held in self.0.iter().filter(|held| held.slot == slot) {
+            pending.coflow_bytes += u64::from(held.grant.length);
+            if held.grant.sender == flow {
+                pending.flow_bytes += u64::from(held.grant.length);
+                pending.last = held.key;
+            }
+        }
+        pending
+    }
+
+    /// How much would go before a flow's next credit, if that had this key.
+    pub fn ahead_of(&self, config: &Config, key: Key, flow: Handle) -> u64 {
+        let ahead = self
+            .0
+            .iter()
+            .filter(|held| held.key <= key || held.grant.sender == flow);
+        ahead.map(|held| config.cost_of(held.grant.length)).sum()
+    }
+
+    /// Takes up to a quantum of the best credit. A receiver with a faster link grants more at a
+    /// time than this link should commit to.
+    pub fn take_best(&mut self, config: &Config) -> Option<Grant> {
+        let best = self.0.first_mut()?;
+        let grant = best.grant.split_off(config.quantum_bytes);
+        if best.grant.length == 0 {
+            self.0.remove(0);
+        }
+        for held in self
+            .0
+            .iter_mut()
+            .filter(|held| held.grant.sender != grant.sender)
+        {
+            held.passed += config.cost_of(grant.length);
+        }
+        Some(grant)
+    }
+
+    /// Takes a credit that other flows would keep waiting too long, and counts the earlier ones
+    /// that its flow keeps.
+    pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, usize)> {
+        let most = HOLD_QUANTA * config.quantum();
+        let cost = |held: &Credit| config.cost_of(held.grant.length);
+        let mut ahead = 0;
+        for (at, credit) in self.0.iter().enumerate() {
+            let own = || {
+                self.0[..at]
+                    .iter()
+                    .filter(|held| held.grant.sender == credit.grant.sender)
+            };
+            let wait = credit.passed + ahead;
+            if !credit.grant.turn && wait > most && wait - own().map(cost).sum::<u64>() > most {
+                let kept = own().count();
+                return Some((self.0.remove(at).grant, kept));
+            }
+            ahead += cost(credit);
+        }
+        None
+    }
+}
