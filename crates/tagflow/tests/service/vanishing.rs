@@ -13,39 +13,35 @@ const HOSTS: HostId = 4;
 const STEPS: usize = 8;
 const CLIENTS_AT_ONCE: usize = 32;
 const LEASE_MS: u64 = 1_000;
-const ROUNDS: usize = 5;
 
 #[test]
 fn a_thousand_clients_vanish() {
-    vanish(1_000);
+    vanish(2, 500);
 }
 
 #[test]
-#[ignore = "takes a minute"]
+#[ignore = "takes two minutes"]
 fn fifty_thousand_clients_vanish() {
-    vanish(50_000);
+    vanish(10, 5_000);
 }
 
-fn vanish(coflows: usize) {
+fn vanish(rounds: usize, coflows: usize) {
     let mut site = Site::new(HOSTS, 1.0);
     site.configure(|config| config.limits.retention_ms = 5_000);
     site.start_all();
     let baseline = usage(&site);
-    let mut settled = Vec::new();
-    for round in 0..ROUNDS {
-        block_on(abandon(&site, coflows / ROUNDS));
-        if round == 0 || round == ROUNDS - 1 {
-            settled.push(settle(&site, &baseline));
-        }
-    }
+    println!("at the start: {baseline:?}");
+    let round = |round| {
+        block_on(abandon(&site, coflows));
+        let usage = settle(&site, &baseline);
+        println!("after round {round}: {usage:?}");
+        usage
+    };
+    let settled: Vec<_> = (1..=rounds).map(round).collect();
     // The allocator keeps what the first round touched, so later rounds are judged against that.
-    println!(
-        "at the start {baseline:?}\nafter the first round {:?}\nat the end {:?}",
-        settled[0], settled[1]
-    );
-    for (first, last) in settled[0].iter().zip(&settled[1]) {
+    for (first, last) in settled[0].iter().zip(&settled[rounds - 1]) {
         assert!(
-            last.memory_kib < first.memory_kib + (16 << 10),
+            last.memory_kib < first.memory_kib + (8 << 10),
             "{first:?} grew to {last:?}"
         );
     }
