@@ -156,6 +156,11 @@ impl Host {
         self.control.coflow_of(ticket)
     }
 
+    /// The tenant of a coflow that this host sends or receives for.
+    pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
+        self.control.tenant_of(ticket)
+    }
+
     /// Counters and queues, for metrics.
     pub fn transport(&self) -> &Transport {
         &self.transport

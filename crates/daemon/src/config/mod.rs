@@ -183,6 +183,8 @@ pub struct Tenant {
     /// The user IDs that stand for this tenant on the Unix socket.
     #[serde(default)]
     pub users: Vec<u32>,
+    /// Narrows the host's roots for this tenant.
+    pub roots: Option<Vec<PathBuf>>,
     /// An operator may use any coflow, and drain or reload the host.
     #[serde(default)]
     pub operator: bool,
@@ -218,7 +220,12 @@ impl Config {
             &mut config.storage.dir,
             &mut config.api.socket,
         ];
-        for path in fixed.into_iter().chain(&mut config.roots) {
+        let narrowed = config
+            .tenants
+            .iter_mut()
+            .flat_map(|t| &mut t.roots)
+            .flatten();
+        for path in fixed.into_iter().chain(&mut config.roots).chain(narrowed) {
             *path = base.join(&path);
         }
         Ok(config)

@@ -22,7 +22,7 @@ use tagflow_store::{ReadError, Reader, Span};
 use tokio::sync::oneshot;
 
 use crate::config::{Config, HostList, PrivateKey};
-use crate::source::Roots;
+use crate::source::{Confined, Roots};
 use driver::Driver;
 pub(crate) use mail::{Mail, Mailer};
 pub use snapshot::{QueueEntry, SealingCounters, Snapshot, Traffic};
@@ -40,6 +40,8 @@ pub struct Engine {
 struct Shared {
     config_path: PathBuf,
     settings: RwLock<(Arc<Config>, HostList)>,
+    roots: Arc<Roots>,
+    confined: Arc<RwLock<Confined>>,
     mailer: Mailer,
     /// `None` while the disk is being recovered.
     reader: RwLock<Option<Reader>>,
@@ -60,18 +62,22 @@ impl Engine {
         std::fs::create_dir_all(data)
             .with_context(|| format!("cannot create {}", data.display()))?;
         let roots = Roots::new(&config.roots, &[config_path, &config.key_file, data])?;
+        let confined = Confined::new(&roots, &config.tenants)?;
+        let roots = Arc::new(roots);
 
         let (sender, mailbox) = mpsc::channel();
         let waker = Arc::new(Waker::new()?);
         let shared = Arc::new(Shared {
             config_path: config_path.to_owned(),
             settings: RwLock::new((Arc::new(config), hosts)),
+            roots: roots.clone(),
+            confined: Arc::new(RwLock::new(confined)),
             mailer: Mailer { sender, waker },
             reader: RwLock::default(),
             next_request: AtomicU64::new(0),
             thread: Mutex::default(),
         });
-        let run = Driver::start(shared.clone(), mailbox, key, address, Arc::new(roots))?;
+        let run = Driver::start(shared.clone(), mailbox, key, address, roots)?;
         let thread = thread::Builder::new().name("engine".into()).spawn(run)?;
         *shared.thread.lock().unwrap() = Some(thread);
         Ok(Self { shared })
@@ -147,11 +153,14 @@ impl Engine {
         ] {
             ensure!(same, "a change to {name} needs a restart");
         }
+        let confined = Confined::new(&self.shared.roots, &new.tenants)?;
         let (caller, answer) = mpsc::channel();
         self.shared
             .mailer
             .send(Mail::Reload(Arc::new(new), hosts, caller));
-        Ok(answer.recv().map_err(|_| self.resting())??)
+        answer.recv().map_err(|_| self.resting())??;
+        *self.shared.confined.write().unwrap() = confined;
+        Ok(())
     }
 
     pub fn set_draining(&self, draining: bool) {

@@ -1,6 +1,6 @@
 //! One boot of the protocol and its store. A failed write or sync ends it.
 
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 
 use anyhow::Result;
 use rustc_hash::FxHashMap;
@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use super::clock::{self, WallClock};
 use super::sources::Sources;
 use super::{Mail, Shared, random};
-use crate::source::{Opener, Roots, Wanted};
+use crate::source::{Confined, Opener, Roots, Wanted};
 
 pub struct Node {
     /// Tells this boot's mail from that of earlier ones.
@@ -23,6 +23,7 @@ pub struct Node {
     pub store: Store,
     pub sources: Sources,
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
+    confined: Arc<RwLock<Confined>>,
     events: Vec<Event>,
 }
 
@@ -82,6 +83,7 @@ impl Node {
             store,
             sources: Sources::new(opener),
             calls: FxHashMap::default(),
+            confined: shared.confined.clone(),
             events: Vec::new(),
         })
     }
@@ -128,7 +130,12 @@ impl Node {
                     parts,
                     late,
                 } => {
+                    // With no tenant, the coflow has been released since it asked.
+                    let Some(tenant) = self.host.tenant_of(ticket) else {
+                        continue;
+                    };
                     let wanted = Wanted {
+                        roots: self.confined.read().unwrap().get(tenant),
                         token,
                         source,
                         parts,

@@ -13,7 +13,7 @@ use tagflow_protocol::request::{Code, Error};
 pub use cursor::Cursor;
 pub use opened::Opened;
 pub use opener::{Opener, Wanted};
-pub use roots::Roots;
+pub use roots::{Confined, Roots};
 
 /// Whether a call may wait for a disk, or for room in a socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -34,7 +34,7 @@ pub struct Opened {
 
 impl Opened {
     pub(super) fn open(pins: &mut Pins, source: &Source, parts: u32) -> Result<Self, Fault> {
-        let roots = pins.roots;
+        let roots = &pins.roots.clone();
         let mut opened = Self {
             parts,
             ..Self::default()

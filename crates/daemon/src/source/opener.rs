@@ -29,6 +29,8 @@ pub struct Wanted {
     pub source: Source,
     pub parts: u32,
     pub late: bool,
+    /// The tenant's own roots, if it has any.
+    pub roots: Option<Arc<Roots>>,
 }
 
 enum Order {
@@ -135,8 +137,7 @@ impl Worker {
     }
 
     fn obey(&mut self, orders: Vec<Order>) {
-        let roots = self.roots.clone();
-        let mut pins = Pins::new(&roots);
+        let mut pins = Pins::new(self.roots.clone());
         for order in orders {
             match order {
                 Order::Open(wanted) => self.attempt(&mut pins, wanted, clock::now()),
@@ -160,7 +161,11 @@ impl Worker {
     }
 
     fn attempt(&mut self, pins: &mut Pins, wanted: Wanted, since: Nanos) {
-        let token = wanted.token;
+        let (token, roots) = (wanted.token, wanted.roots.as_ref().unwrap_or(&self.roots));
+        // A file pinned for one tenant may be closed to the next.
+        if !Arc::ptr_eq(roots, &pins.roots) {
+            *pins = Pins::new(roots.clone());
+        }
         match Opened::open(pins, &wanted.source, wanted.parts) {
             Ok(opened) => match wanted.source {
                 Source::Extents {

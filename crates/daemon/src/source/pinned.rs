@@ -36,13 +36,13 @@ pub(super) struct Pinned {
 
 /// Pins files for sources that were asked for together, each file once. A later request must not
 /// reuse these, because the client may have rewritten a file in between.
-pub(super) struct Pins<'a> {
-    pub roots: &'a Roots,
+pub(super) struct Pins {
+    pub roots: Arc<Roots>,
     files: FxHashMap<Box<str>, Arc<Pinned>>,
 }
 
-impl<'a> Pins<'a> {
-    pub fn new(roots: &'a Roots) -> Self {
+impl Pins {
+    pub fn new(roots: Arc<Roots>) -> Self {
         let files = FxHashMap::default();
         Self { roots, files }
     }
@@ -51,7 +51,7 @@ impl<'a> Pins<'a> {
         if let Some(pinned) = self.files.get(path) {
             return Ok(pinned.clone());
         }
-        let pinned = Pinned::open(self.roots, path)?.1;
+        let pinned = Pinned::open(&self.roots, path)?.1;
         if self.files.len() < MAX_PINS {
             self.files.insert(path.into(), pinned.clone());
         }

@@ -5,13 +5,16 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use rustc_hash::FxHashMap;
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 use tagflow_protocol::request::Code;
 
 use super::{Fault, Wait, error, unusable};
+use crate::config::Tenant;
 
 /// What tells one state of a file from another. The status-change time is left out, because
 /// renaming or linking a file changes that and not its bytes.
@@ -43,6 +46,37 @@ pub struct Roots {
     roots: Vec<Root>,
     /// The daemon's own files that lie under a root.
     private: Vec<PathBuf>,
+}
+
+/// The tenants that may send from only part of the host's roots.
+pub struct Confined(FxHashMap<String, Arc<Roots>>);
+
+impl Confined {
+    pub fn new(host: &Roots, tenants: &[Tenant]) -> Result<Self> {
+        let private: Vec<_> = host.private.iter().map(PathBuf::as_path).collect();
+        let mut confined = FxHashMap::default();
+        for Tenant { name, roots, .. } in tenants {
+            let Some(roots) = roots else { continue };
+            let own = Roots::new(roots, &private).with_context(|| format!("tenant {name:?}"))?;
+            // Sources are opened under the tenant's roots, and later read under the host's.
+            for Root { written, .. } in &own.roots {
+                let under = |root: &Root| {
+                    written.starts_with(&root.written) || written.starts_with(&root.real)
+                };
+                ensure!(
+                    host.roots.iter().any(under),
+                    "tenant {name:?} has the root {}, which is not under one of the host's",
+                    written.display()
+                );
+            }
+            confined.insert(name.clone(), Arc::new(own));
+        }
+        Ok(Self(confined))
+    }
+
+    pub fn get(&self, tenant: &str) -> Option<Arc<Roots>> {
+        self.0.get(tenant).cloned()
+    }
 }
 
 impl Roots {

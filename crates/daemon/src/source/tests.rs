@@ -73,6 +73,7 @@ impl Disk {
             source,
             parts,
             late,
+            roots: None,
         });
         self.opener.flush();
     }

@@ -259,6 +259,10 @@ impl Control {
         self.members.id_of(ticket)
     }
 
+    pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
+        self.members.tenant_of(ticket)
+    }
+
     pub fn stats(&self) -> Stats {
         Stats {
             coflows_joined: self.members.len() as u64,

@@ -6,6 +6,7 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tagflow_daemon::config::Tenant;
 
 use crate::site::{Site, until};
 
@@ -184,4 +185,46 @@ fn a_read_of_many_flows_survives_a_restart_in_the_middle_of_one() {
     site.start(1);
     output.read_to_end(&mut bytes).unwrap();
     assert!(read.wait().unwrap().success() && bytes == data.repeat(5));
+}
+
+#[test]
+fn a_tenant_with_its_own_roots_cannot_send_another_tenants_files() {
+    const TOKEN: &str = "a-token-for-one-tenant";
+    let mut site = Site::running(2, 1.0);
+    fs::create_dir(site.path("in/etl")).unwrap();
+    let own = site.source("etl/own", 1_000).1;
+    site.source("other", 2_000);
+    let confine = |site: &Site, root: &str| {
+        site.configure(|config| {
+            config.tenants = vec![Tenant {
+                name: "etl".into(),
+                token: Some(TOKEN.into()),
+                roots: Some(vec![root.into()]),
+                ..Tenant::default()
+            }];
+        });
+    };
+    confine(&site, "/usr");
+    assert_says(
+        &site.run(0, "reload").unwrap_err(),
+        &["etl", "not under one of the host's"],
+    );
+    confine(&site, site.path("in/etl").to_str().unwrap());
+    site.reload();
+    let run = |site: &Site, line: &str| site.run(1, &format!("{line} --token {TOKEN}"));
+
+    let id = run(&site, "submit --wait --flow 0:1:in/etl/own").unwrap();
+    run(&site, &format!("read {id} 0 -o copy")).unwrap();
+    assert_eq!(fs::read(site.path("copy")).unwrap(), own);
+    let manifest = json!({"flows": [{"from": 0, "to": 1, "path": "in/etl/link", "late": true}]});
+    fs::write(site.path("late.json"), manifest.to_string()).unwrap();
+    let late = run(&site, "submit late.json").unwrap();
+    // The sender must still know whose coflow it is after a restart.
+    site.stop(0, Signal::KILL);
+    std::os::unix::fs::symlink("../other", site.path("in/etl/link")).unwrap();
+    site.start(0);
+    for line in [&format!("wait {late}"), "submit --wait --flow 0:1:in/other"] {
+        assert_says(&run(&site, line).unwrap_err(), &["source_forbidden"]);
+    }
+    site.run(1, "submit --wait --flow 0:1:in/etl/link").unwrap();
 }

@@ -114,6 +114,10 @@ impl Members {
         self.all.ledger.reserved()
     }
 
+    pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
+        self.members.get(&ticket).map(|member| &*member.tenant)
+    }
+
     pub fn id_of(&self, ticket: Ticket) -> Option<CoflowId> {
         self.members.get(&ticket).map(|member| member.id)
     }
