@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::context::Timer;
 use super::link::Watch;
 use super::member::Lookup;
-use super::message::{Answer, Ask, Message, Op, Route};
+use super::message::{Answer, Ask, Message, Op, Route, Standing};
 use super::record::Entry;
 use super::register::Ballot;
 use super::{Control, shares};
@@ -73,7 +73,7 @@ impl Control {
         self.cx.requests.insert(request);
         let checked = self.check_load(&call).and_then(|()| self.op_for(id, call));
         match checked {
-            Ok(Op::Locate { flow, .. }) => self.read(net, request, id, caller, flow),
+            Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
             Ok(op) => self.start_call(id, caller, op, Origin::Client(request)),
             Err(error) => self.cx.reply(request, Response::Error(error)),
         }
@@ -138,10 +138,7 @@ impl Control {
             Call::Wait => Op::Wait,
             Call::Cancel => Op::Cancel,
             Call::Release => Op::Release,
-            Call::Locate { flow } => Op::Locate {
-                flow,
-                joined: false,
-            },
+            Call::Locate { flow } => Op::Locate(flow, Standing::Outside),
         })
     }
 
@@ -153,7 +150,7 @@ impl Control {
         caller: Caller,
         flow: FlowId,
     ) {
-        let Some(joined) = self.try_read(net, request, id, &caller, flow) else {
+        let Some(standing) = self.try_read(net, request, id, &caller, flow) else {
             return;
         };
         if let Some(parked) = self.front.parked.get_mut(&id) {
@@ -163,13 +160,13 @@ impl Control {
             self.start_call(
                 id,
                 caller,
-                Op::Locate { flow, joined },
+                Op::Locate(flow, standing),
                 Origin::Reader(request),
             );
         }
     }
 
-    /// Serves a reader from what this host knows. If it cannot, returns whether it has its share.
+    /// Serves a reader from what this host knows. If it cannot, returns how much that is.
     fn try_read(
         &mut self,
         net: &mut Transport,
@@ -177,7 +174,7 @@ impl Control {
         id: CoflowId,
         caller: &Caller,
         flow: FlowId,
-    ) -> Option<bool> {
+    ) -> Option<Standing> {
         if !self.cx.requests.contains(&request) {
             return None;
         }
@@ -185,7 +182,7 @@ impl Control {
             .members
             .locate(&mut self.cx, net, (request, caller), id, flow)
         {
-            Lookup::Unknown { joined } => return Some(joined),
+            Lookup::Unknown(standing) => return Some(standing),
             Lookup::Taken { renew: true } => {
                 self.start_call(id, caller.clone(), Op::Renew, Origin::Lease)
             }
@@ -237,7 +234,10 @@ impl Control {
             (cx.host, Route::Keeper { avoid })
         } else {
             let keepers = cx.placement.keepers(id).hosts;
-            let keeper = keepers.into_iter().find(|&host| usable(host));
+            let leaving = |host| cx.draining && host == cx.host;
+            let keeper = keepers
+                .into_iter()
+                .find(|&host| usable(host) && !leaving(host));
             (keeper.unwrap_or(cx.host), Route::Keeper { avoid })
         }
     }
@@ -371,19 +371,13 @@ impl Control {
         let unavailable = matches!(&response, Response::Error(e) if e.code == Code::Unavailable);
         if let Response::Error(_) = response {
             self.cx.reply(request, response.clone());
-        } else if let Op::Locate { flow, .. } = call.op
+        } else if let Op::Locate(flow, _) = call.op
             && self
                 .try_read(net, request, id, &call.caller, flow)
                 .is_some()
         {
             // The steward's word did not reach the member, which follows another term.
-            (call.op, call.target) = (
-                Op::Locate {
-                    flow,
-                    joined: false,
-                },
-                None,
-            );
+            (call.op, call.target) = (Op::Locate(flow, Standing::Outside), None);
             self.front.calls.insert(number, call);
             return self.retry_call(number);
         }

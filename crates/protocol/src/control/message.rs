@@ -102,15 +102,22 @@ pub enum Op {
     Wait,
     Cancel,
     Release,
-    /// Checks that the asking host receives this flow, and lets it serve readers. `joined` is
-    /// whether it has its share.
-    Locate {
-        flow: FlowId,
-        joined: bool,
-    },
+    /// Checks that the asking host receives this flow, and lets it serve readers.
+    Locate(FlowId, Standing),
     /// Asks for this ticket's share again.
     Rejoin(Ticket),
     Renew,
+}
+
+/// How much a host knows of a flow that a reader wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// It has no share of the coflow.
+    Outside,
+    /// It has a share without this flow.
+    Joined,
+    /// It receives the flow, and needs only to hear that the ticket was admitted.
+    Receives,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

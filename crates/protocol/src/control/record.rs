@@ -47,7 +47,7 @@ impl Record {
             Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
                 Error::new(Code::Conflict, "this ID is in use with another manifest"),
             ),
-            Op::Add(_) | Op::Locate { .. } | Op::Rejoin(_) if self.released => Err(released()),
+            Op::Add(_) | Op::Locate(..) | Op::Rejoin(_) if self.released => Err(released()),
             Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
             _ => Ok(()),
         }

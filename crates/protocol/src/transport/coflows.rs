@@ -28,6 +28,14 @@ pub(super) struct Coflow {
     pub saved_bytes: u64,
 }
 
+/// Removes a finished flow, and frees the table with the last: idle coflows are many.
+pub(super) fn unlist(flows: &mut FxHashMap<FlowId, Handle>, flow: FlowId) {
+    flows.remove(&flow);
+    if flows.is_empty() {
+        flows.shrink_to_fit();
+    }
+}
+
 pub(super) struct Coflows {
     host: HostId,
     config: Config,

@@ -167,6 +167,8 @@ impl Queue {
         lane.flows -= 1;
         lane.bytes_left -= bytes_left;
         if lane.flows == 0 {
+            // An emptied tree keeps its root, and idle coflows are many.
+            lane.waiting.clear();
             self.reseat(place.slot);
         }
     }

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
+use super::coflows::unlist;
 use super::progress::Side;
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
@@ -130,9 +131,10 @@ impl Receiver {
             .coflows
             .downlink
             .leave(&mut flow.place, flow.bytes_left);
-        shared.coflows.all[flow.place.slot]
-            .incoming
-            .remove(&flow.key.flow);
+        unlist(
+            &mut shared.coflows.all[flow.place.slot].incoming,
+            flow.key.flow,
+        );
         if flow.grants > 0 {
             let grants = self
                 .outstanding

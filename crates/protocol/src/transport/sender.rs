@@ -10,6 +10,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
+use super::coflows::unlist;
 use super::config::PATIENCE;
 use super::hand::{Hand, Pending};
 use super::progress::{Report, Side};
@@ -310,9 +311,7 @@ impl Sender {
                 ..
             }) = self.remove(shared, handle)
         {
-            shared.coflows.all[place.slot]
-                .outgoing
-                .remove(&spec.key.flow);
+            unlist(&mut shared.coflows.all[place.slot].outgoing, spec.key.flow);
             shared
                 .coflows
                 .advance(&place, Side::Sends, from, spec.meta.length - sent);

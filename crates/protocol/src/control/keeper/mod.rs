@@ -250,7 +250,10 @@ impl Keeper {
             cx.rewatch(old.map(|t| t.host), term.map(|t| t.host), Watch::Close);
             copy.vacant = false;
             let wait = term.map_or(Archive::least_retention(cx), |_| check_interval(cx));
-            cx.timers.set(Timer::Keeper(id), cx.now + wait);
+            // A steward on this host cannot end without a word.
+            let remote = term.is_none_or(|term| term.host != cx.host);
+            cx.timers
+                .set(Timer::Keeper(id), remote.then_some(cx.now + wait));
             if let Some((ballot, promised)) = old.zip(term) {
                 cx.tell_steward(ballot.host, id, ToSteward::Refused { ballot, promised });
             }
@@ -334,5 +337,6 @@ fn check_interval(cx: &Context) -> Nanos {
 fn turn(cx: &Context, id: CoflowId) -> Nanos {
     let keepers = cx.placement.keepers(id).hosts;
     let ahead = keepers.iter().take_while(|&&host| host != cx.host);
-    ahead.filter(|&&host| !cx.link.is_suspect(host)).count() as u64 * cx.link.patience()
+    let live = ahead.filter(|&&host| !cx.link.is_suspect(host)).count();
+    (live + if cx.draining { keepers.len() } else { 0 }) as u64 * cx.link.patience()
 }

@@ -1,6 +1,6 @@
 //! This host's part in one coflow.
 
-use std::collections::BTreeMap;
+use rustc_hash::FxHashMap;
 
 use super::Shared;
 use super::ledger::{self, Charge};
@@ -33,7 +33,7 @@ pub struct Member {
     pub renewed_at: Nanos,
     pub verdict: Option<Box<Verdict>>,
     /// The flows that this host receives, with what it has saved of each.
-    pub incoming: BTreeMap<FlowId, Option<FlowMeta>>,
+    pub incoming: FxHashMap<FlowId, Option<FlowMeta>>,
     saved: Tally,
     pub sources: Sources,
     charge: Charge,
@@ -62,7 +62,7 @@ impl Member {
             lease_ms: 0,
             renewed_at: 0,
             verdict: None,
-            incoming: BTreeMap::new(),
+            incoming: FxHashMap::default(),
             saved: Tally::default(),
             sources: Sources::new(ticket),
             charge: Charge::default(),

@@ -11,13 +11,15 @@ mod sources;
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
+
 use self::coflow::Member;
 use self::ledger::Ledger;
 use self::readers::Readers;
 use self::source::{Tokens, source_changed};
 use super::context::{Context, Timer};
 use super::disk::{self, Key};
-use super::message::{Brief, Report, Share, ToMember, ToSteward};
+use super::message::{Brief, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
 use crate::io::{Output, SourceInfo, StoredFlow};
@@ -39,15 +41,15 @@ struct Shared {
 pub enum Lookup {
     /// It is answered, or will be. With `renew`, the coflow's lease needs renewing.
     Taken { renew: bool },
-    /// The steward must be asked first. `joined` is whether this host has its share.
-    Unknown { joined: bool },
+    /// The steward must be asked first.
+    Unknown(Standing),
 }
 
 #[derive(Default)]
 pub struct Members {
     members: BTreeMap<Ticket, Box<Member>>,
     /// An ID has several tickets while admissions race.
-    tickets: BTreeMap<CoflowId, Vec<Ticket>>,
+    tickets: BTreeMap<CoflowId, SmallVec<[Ticket; 1]>>,
     all: Shared,
 }
 
@@ -90,9 +92,7 @@ impl Members {
 
     fn enrol(&mut self, id: CoflowId, ticket: Ticket) -> &mut Member {
         self.members.entry(ticket).or_insert_with(|| {
-            let tickets = self.tickets.entry(id).or_default();
-            tickets.reserve_exact(1);
-            tickets.push(ticket);
+            self.tickets.entry(id).or_default().push(ticket);
             Box::new(Member::new(id, ticket))
         })
     }
@@ -228,7 +228,7 @@ impl Members {
             return;
         };
         if let Some(tickets) = self.tickets.get_mut(&member.id) {
-            tickets.retain(|&other| other != ticket);
+            tickets.retain(|other| *other != ticket);
             if tickets.is_empty() {
                 self.tickets.remove(&member.id);
             }
@@ -369,8 +369,12 @@ impl Members {
             .filter(receives)
             .find_map(|m| Some((m.ticket, m.key?)));
         let Some((ticket, owner_key)) = ready else {
-            let joined = self.of(id).any(|member| member.term.is_some());
-            return Lookup::Unknown { joined };
+            let standing = |member: &Member| match member.term {
+                None => Standing::Outside,
+                Some(_) if receives(&member) => Standing::Receives,
+                Some(_) => Standing::Joined,
+            };
+            return Lookup::Unknown(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
         };
         let key = FlowKey { ticket, flow };
         let renew = self.with(cx, net, ticket, |member, cx, all, _| {

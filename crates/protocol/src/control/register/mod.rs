@@ -155,6 +155,7 @@ impl<V> Proposer<V> {
     pub fn require(&mut self, set: Keepers) -> Vec<HostId> {
         let known = |host: &HostId| self.votes.iter().any(|vote| vote.host == *host);
         let new: Vec<_> = set.hosts.iter().copied().filter(|h| !known(h)).collect();
+        self.votes.reserve_exact(new.len());
         self.votes.extend(new.iter().map(|&host| Vote {
             host,
             promised: None,
@@ -163,6 +164,7 @@ impl<V> Proposer<V> {
             accepted_sure: 0,
         }));
         if !self.sets.contains(&set) {
+            self.sets.reserve_exact(1);
             self.sets.push(set);
         }
         new

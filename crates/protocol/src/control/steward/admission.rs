@@ -55,7 +55,7 @@ impl Steward {
             sources: Vec::new(),
             released: false,
         };
-        let mut crew = Crew::new(self.id, self.term.ballot(), &record, batch.as_ref());
+        let mut crew = Crew::new(cx, self.id, self.term.ballot(), &record, batch.as_ref());
         match (batch, whole) {
             (Some(batch), _) => crew.share(cx, &record, false, (0, batch)),
             (None, Some(entry)) => _ = crew.unpack(entry),

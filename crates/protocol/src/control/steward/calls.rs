@@ -1,6 +1,7 @@
 //! Clients' calls at the steward. Each changes the record at once, and is answered only when the
 //! keepers have chosen that change.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Steward;
@@ -8,7 +9,7 @@ use super::admission::expired;
 use super::crew::Crew;
 use crate::control::config::{MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::Context;
-use crate::control::message::{Answer, Ask, Op};
+use crate::control::message::{Answer, Ask, Op, Standing};
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
 use crate::request::{Code, Error, Status, Verdict};
@@ -37,10 +38,7 @@ pub enum Hold {
     Verdict {
         until: Nanos,
     },
-    Locate {
-        flow: FlowId,
-        joined: bool,
-    },
+    Locate(FlowId, Standing),
     Rejoin,
 }
 
@@ -111,7 +109,7 @@ impl Steward {
                 let until = cx.now + cx.link.pace().timeout().max(50 * MILLISECOND);
                 return Ok(Hold::Progress { until });
             }
-            Op::Locate { flow, joined } => return Ok(Hold::Locate { flow, joined }),
+            Op::Locate(flow, standing) => return Ok(Hold::Locate(flow, standing)),
             Op::Rejoin(_) => return Ok(Hold::Rejoin),
             Op::Seal if record.verdict.is_none() => self.change(|record| record.sealed = true),
             Op::Cancel => self.fail(cx, Error::new(Code::Cancelled, "the coflow was cancelled")),
@@ -198,6 +196,7 @@ impl Steward {
 
     /// Answers the held calls that can be.
     pub(super) fn answer_held(&mut self, cx: &mut Context) {
+        self.share_with_rejoiners(cx);
         let mut checked = None;
         let mut calls = std::mem::take(&mut self.held);
         calls.retain(|held| {
@@ -211,6 +210,18 @@ impl Steward {
         });
         if !calls.is_empty() {
             self.held = calls;
+        }
+    }
+
+    /// After a power cut every member asks at once, and one pass over the log serves them all.
+    fn share_with_rejoiners(&mut self, cx: &mut Context) {
+        let (write, record) = &self.term.chosen;
+        let due = |held: &&Held| matches!(held.hold, Hold::Rejoin) && held.write <= *write;
+        let hosts: BTreeSet<_> = self.held.iter().filter(due).map(|held| held.from).collect();
+        if let (Some(crew), Some(record), false) = (&mut self.crew, record, hosts.is_empty()) {
+            crew.share_again(cx, &self.term.log, record, true, |host| {
+                hosts.contains(&host)
+            });
         }
     }
 
@@ -238,13 +249,13 @@ impl Steward {
                 (settled && crew.fault.is_none()).then_some(Ok(()))?
             }
             (Hold::Added { .. }, _) => record.failure().cloned().map_or(Ok(()), Err),
-            (Hold::Locate { .. } | Hold::Rejoin, _) if record.released => Err(record::released()),
-            (Hold::Locate { flow, joined }, _) => {
-                self.locate(cx, &record, held.from, *flow, *joined)
-            }
-            (Hold::Rejoin, Some(crew)) => {
-                crew.share_again(cx, &self.term.log, &record, true, |host| host == held.from);
+            (Hold::Locate(..) | Hold::Rejoin, _) if record.released => Err(record::released()),
+            (Hold::Locate(_, Standing::Receives), Some(crew)) => {
+                crew.confirm(cx, &record, held.from);
                 Ok(())
+            }
+            (Hold::Locate(flow, standing), _) => {
+                self.locate(cx, &record, held.from, *flow, *standing == Standing::Joined)
             }
             _ => Ok(()),
         };

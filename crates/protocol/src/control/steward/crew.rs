@@ -81,10 +81,17 @@ pub struct Crew {
     pub fault: Option<Box<Error>>,
     announced: bool,
     polled_at: Option<Nanos>,
+    gathered_at: Nanos,
 }
 
 impl Crew {
-    pub fn new(id: CoflowId, ballot: Ballot, record: &Record, whole: Option<&Batch>) -> Self {
+    pub fn new(
+        cx: &Context,
+        id: CoflowId,
+        ballot: Ballot,
+        record: &Record,
+        whole: Option<&Batch>,
+    ) -> Self {
         Self {
             id,
             ballot,
@@ -94,6 +101,7 @@ impl Crew {
             fault: None,
             announced: false,
             polled_at: None,
+            gathered_at: cx.now,
         }
     }
 
@@ -101,7 +109,7 @@ impl Crew {
     pub fn resume(cx: &mut Context, id: CoflowId, term: &Term, record: &Record) -> Self {
         let first = (record.whole.is_some() && term.log.len() > 0).then(|| term.log.get(0));
         let whole = first.and_then(Entry::unpack);
-        let mut crew = Self::new(id, term.ballot(), record, whole.as_ref());
+        let mut crew = Self::new(cx, id, term.ballot(), record, whole.as_ref());
         crew.shared = record.tip.len;
         crew.announced = record.verdict.is_some();
         crew.share_again(cx, &term.log, record, true, |_| true);
@@ -309,6 +317,11 @@ impl Crew {
 
     /// Fails the coflow if it is waiting for a host that has been silent too long.
     pub fn on_silence(&mut self, cx: &Context) {
+        // The fault may be on this side. A live member that cannot reach its steward gets another
+        // well within this time.
+        if cx.now < self.gathered_at + 8 * cx.link.patience() {
+            return;
+        }
         if let Some(seat) = self
             .seats
             .iter()

@@ -48,7 +48,7 @@ pub struct Steward {
     parked: VecDeque<(HostId, Ask)>,
     held: Vec<Held>,
     lease_at: Nanos,
-    end: Option<End>,
+    end: Option<Box<End>>,
 }
 
 impl Steward {
@@ -171,7 +171,7 @@ impl Steward {
     }
 
     pub fn stop(&mut self, end: End) {
-        self.end = Some(end);
+        self.end = Some(Box::new(end));
     }
 
     /// Does all that the last event made possible. Returns the end, if the stewardship is over.
@@ -193,7 +193,7 @@ impl Steward {
         if self.end.is_none() {
             cx.timers.set(Timer::Steward(self.id), self.deadline(cx));
         }
-        self.end.clone()
+        self.end.as_deref().cloned()
     }
 
     /// Passes on to the members what the keepers have chosen.

@@ -162,6 +162,7 @@ impl Term {
                     self.chosen = write;
                     self.waiting = self.unchosen.front().map(|_| (cx.now, cx.now));
                 }
+                self.unchosen.shrink_to(2 * self.unchosen.len());
             }
             ToSteward::Behind { version, have } if version.ballot == ours => {
                 // Writes that were already on their way are refused too, and one repair serves all.
