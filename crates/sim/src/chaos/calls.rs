@@ -4,7 +4,7 @@ use tagflow_measure::history::{Cause, Coflow, Content, Event, Outcome};
 use tagflow_protocol::request::{
     Caller, Code, Error, Request, RequestId, Response, Status, Verdict,
 };
-use tagflow_protocol::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
+use tagflow_protocol::{FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
 
 use super::job::{Ask, Pauses, Phase, spread};
 use super::recorder::flow;
@@ -12,6 +12,8 @@ use super::{Alarm, Chaos};
 use crate::world::{Input, World};
 
 const LONGEST_RETRY_PAUSE: Nanos = 200 * MILLISECOND;
+/// How long a call may wait in a healed cluster while its coflow makes no progress.
+const LONGEST_WAIT: Nanos = 10 * SECOND;
 
 pub struct Pending {
     job: usize,
@@ -340,6 +342,33 @@ impl Chaos<'_> {
         self.recorder.record(
             now,
             Event::Wrong {
+                coflow: call.job as Coflow,
+                what,
+            },
+        );
+        true
+    }
+
+    /// Records a call that has waited too long. Returns whether there was one.
+    pub(super) fn record_long_wait(&mut self, now: Nanos) -> bool {
+        let calm = self.healed.max(self.operator.calm_since());
+        let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
+        let Some(call) = self
+            .calls
+            .values()
+            .find(|call| now > since(call) + LONGEST_WAIT)
+        else {
+            return false;
+        };
+        let what = format!(
+            "{:?} at host {} since {} ms",
+            call.ask,
+            call.host,
+            since(call) / MILLISECOND
+        );
+        self.recorder.record(
+            now,
+            Event::Stuck {
                 coflow: call.job as Coflow,
                 what,
             },

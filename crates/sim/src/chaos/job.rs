@@ -8,6 +8,7 @@ use tagflow_protocol::request::{Call, Estimate, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos};
 
 use crate::shuffle;
+use crate::world::nanos;
 
 /// A wide stage has only a sample of its flows read back. The disks show the rest.
 const MOST_READS: usize = 64;
@@ -74,6 +75,8 @@ pub struct Job<'a> {
     pub verdict: Option<(Nanos, Verdict)>,
     /// When the latest call that surely renewed the lease was made.
     pub renewed: Nanos,
+    /// When a piece was last saved, or the last source is ready if that is later.
+    pub advanced: Nanos,
     /// The client has done, or failed to do, something that lets the coflow be deleted.
     pub left: bool,
 }
@@ -117,6 +120,12 @@ impl<'a> Job<'a> {
             refusal: None,
             verdict: None,
             renewed: 0,
+            advanced: stage
+                .senders
+                .iter()
+                .map(|sender| nanos(stage.arrival_ms + sender.ready_ms))
+                .max()
+                .unwrap_or(0),
             left: false,
         }
     }

@@ -140,7 +140,7 @@ fn budget(rng: &mut Rng, workload: &Workload, limits: &control::Config) -> Budge
         hosts: workload.hosts as HostId,
         duration_ms,
         faults: rng.usize(3..=30) * (1 + duration_ms as usize / 10_000),
-        longest_ms: (limits.host_timeout / MILLISECOND) << rng.u32(..5) >> 2,
+        longest_ms: (limits.host_timeout.min(4 * SECOND) / MILLISECOND) << rng.u32(..5) >> 2,
         clock_offset_ms: 10i64.pow(rng.u32(2..=7)),
         forgetful_hosts: usize::from(workload.hosts >= 3),
         kinds: rng.choose_multiple(FaultKind::ALL, kinds),
@@ -217,6 +217,10 @@ impl<'a> Chaos<'a> {
 
     /// Ends the run some time after the last client, or when it is stuck.
     fn audit(&mut self, world: &mut World) {
+        if self.record_long_wait(world.now) {
+            self.ended = true;
+            return;
+        }
         let limits = &self.limits;
         if self.jobs.iter().all(|job| job.phase == Phase::Gone) && !self.operator.is_busy() {
             let made = self
@@ -339,6 +343,10 @@ impl Scenario for Chaos<'_> {
             }
             Notice::Written(written) => {
                 self.latest_progress = self.latest_progress.max(world.now);
+                if let Some(origin) = written.append.origin {
+                    let job = &mut self.jobs[origin.coflow as usize];
+                    job.advanced = job.advanced.max(world.now);
+                }
                 self.recorder.written(world.now, host, written);
             }
             Notice::Discarded(ticket, only) => {

@@ -35,10 +35,14 @@ pub struct Operator {
 }
 
 impl Operator {
-    /// Draws the deadlines, limits and spares of a run. Deadlines are short enough that faults
-    /// often outlast them.
+    /// Draws the deadlines, limits and spares of a run. Most have deadlines short enough that
+    /// faults often outlast them. The rest have the default, so that a recovery which leans on a
+    /// deadline shows as a long wait.
     pub fn new(rng: &mut Rng, setup: &mut Setup) -> Self {
-        let host_timeout = rng.u64(2..=4) * SECOND;
+        let host_timeout = match rng.u32(..5) {
+            0 => control::Config::default().host_timeout,
+            _ => rng.u64(2..=4) * SECOND,
+        };
         setup.control = control::Config {
             host_timeout,
             call_timeout: host_timeout / 2,
@@ -72,6 +76,10 @@ impl Operator {
         }
     }
 
+    pub fn calm_since(&self) -> Nanos {
+        self.unsettled_at.unwrap_or(0)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.changes_left > 0 || self.untold > 0
     }
@@ -101,7 +109,7 @@ impl Chaos<'_> {
                 if self.operator.untold > 0 || !self.operator.list.iter().all(settled) {
                     self.operator.unsettled_at = self.operator.unsettled_at.and(Some(world.now));
                 }
-                let calm = |since| world.now >= since + self.limits.host_timeout / 2;
+                let calm = |since| world.now >= since + 10 * SECOND;
                 if self.operator.unsettled_at.is_none_or(calm) {
                     self.change_list(world);
                 }
