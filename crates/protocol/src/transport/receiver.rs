@@ -223,6 +223,12 @@ impl Receiver {
         shared
             .coflows
             .hear(now, &mut flow.place, from, Side::Sends, report);
+        // Offers under two handles may have swapped places. If the displaced one is the live one,
+        // its sender must offer it again.
+        if let Some((host, sender)) = flow.sender.filter(|&old| old != (from, sender)) {
+            let epoch = flow.demand.epoch;
+            shared.outbox.push(host, Frame::Later { sender, epoch });
+        }
         // Even a stale offer is believed: needless credit comes back, while a missed offer stalls.
         flow.demand = demand;
         if flow.sender.replace((from, sender)).is_none() {
