@@ -51,7 +51,10 @@ impl Pair {
         let hosts = [(0, addresses[0]), (1, addresses[1])];
         let configs = provision(dir.path(), &hosts, |config| {
             config.roots = vec![dir.path().to_owned()];
-            config.link = link.clone();
+            config.link = Link {
+                realtime: false,
+                ..link.clone()
+            };
         });
         let start = |path: &std::path::PathBuf| Engine::start(path).unwrap();
         let engines = configs.unwrap().iter().map(start).collect();

@@ -70,6 +70,8 @@ pub struct Link {
     /// The socket buffer to ask for in each direction.
     #[serde(deserialize_with = "within::<_, _, 65_536, { 1 << 30 }>")]
     pub socket_buffer_bytes: usize,
+    /// Whether the threads that move bytes ask for real-time priority.
+    pub realtime: bool,
 }
 
 impl Default for Link {
@@ -83,6 +85,7 @@ impl Default for Link {
             lanes: 0,
             offload: true,
             socket_buffer_bytes: 16 << 20,
+            realtime: true,
         }
     }
 }

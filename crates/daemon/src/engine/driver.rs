@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver as Mailbox, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -16,6 +15,7 @@ use tagflow_protocol::{HostId, Nanos};
 use super::clock::{self, WallClock};
 use super::limits::Limits;
 use super::node::Node;
+use super::tuning::{self, Trimmer};
 use super::{Mail, QueueEntry, Shared, Snapshot, random};
 use crate::config::{Config, HostList, Link, PrivateKey};
 use crate::net::{Job, Lanes, Receiver, Route, Sockets};
@@ -34,7 +34,6 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 pub struct Driver {
     shared: Arc<Shared>,
-    mailbox: Mailbox<Mail>,
     host: HostId,
     relay: Option<SocketAddr>,
     transport: transport::Config,
@@ -74,17 +73,23 @@ fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transpo
     config
 }
 
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.shared.mailer.close();
+    }
+}
+
 impl Driver {
-    /// Starts everything but the engine's own thread, and returns what that should run.
+    /// Call it on the engine's thread, whose priority the others inherit, and then call its result.
     pub fn start(
         shared: Arc<Shared>,
-        mailbox: Mailbox<Mail>,
         key: PrivateKey,
         address: SocketAddr,
         roots: Arc<Roots>,
-    ) -> Result<impl FnOnce() + Send + 'static> {
+    ) -> Result<impl FnOnce()> {
         let (config, hosts) = shared.settings.read().unwrap().clone();
         let (link, rate) = (&config.link, config.link.bytes_per_s());
+        let realtime = tuning::be_prompt(link.realtime);
         let sockets = Arc::new(Sockets::bind(address, link)?);
         let transport = transport_for(link, &sockets, address);
         let mut wall = WallClock::new(&config.storage.dir);
@@ -95,12 +100,11 @@ impl Driver {
         let (lanes, receiver) = (lanes_for(link), Receiver::new(sockets.clone()));
         let driver = Self {
             lanes: Lanes::start(lanes, &sockets, &roots, &shared.mailer)?,
-            limits: Limits::new(&config),
+            limits: Limits::new(&config, realtime),
             host: config.host,
             relay: link.relay,
             disk_failures: 0,
             shared,
-            mailbox,
             transport,
             wall,
             roots,
@@ -115,8 +119,6 @@ impl Driver {
     }
 
     fn run(mut self, mut node: Node, mut receiver: Receiver) {
-        // By default the kernel may end each sleep 50 us late.
-        let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
         while let End::DiskFailed(error) = self.serve(&mut node, &mut receiver) {
             tracing::error!(%error, "the disk failed; recovering it");
             self.disk_failures += 1;
@@ -136,11 +138,12 @@ impl Driver {
         let (mut pause, mut draining) = (FIRST_PAUSE, None);
         loop {
             let until = Instant::now() + pause;
-            while let Some(left) = until.checked_duration_since(Instant::now()) {
-                match self.mailbox.recv_timeout(left) {
-                    Ok(Mail::Stop) | Err(RecvTimeoutError::Disconnected) => return None,
-                    Ok(Mail::Drain(wanted)) => draining = Some(wanted),
-                    Ok(_) | Err(RecvTimeoutError::Timeout) => {}
+            while Instant::now() < until {
+                match self.shared.mailer.take() {
+                    Some(Mail::Stop) => return None,
+                    Some(Mail::Drain(wanted)) => draining = Some(wanted),
+                    Some(_) => {}
+                    None => std::thread::sleep(FIRST_PAUSE),
                 }
             }
             match Node::boot(&self.shared, &self.roots, &self.transport, &mut self.wall) {
@@ -155,7 +158,7 @@ impl Driver {
     }
 
     fn serve(&mut self, node: &mut Node, receiver: &mut Receiver) -> End {
-        let mut readable = true;
+        let (mut readable, mut trimmer) = (true, Trimmer::default());
         loop {
             let mut now = clock::now();
             node.host.handle_wall_clock(now, self.wall.unix_nanos(now));
@@ -164,7 +167,7 @@ impl Driver {
             }
             let mut mail = 0;
             while mail < MAIL_PER_TURN
-                && let Ok(next) = self.mailbox.try_recv()
+                && let Some(next) = self.shared.mailer.take()
             {
                 mail += 1;
                 if let Mail::Stop = next {
@@ -191,7 +194,11 @@ impl Driver {
             self.flush(clock::now(), node);
             node.store.commit();
 
-            let deadlines = [node.host.next_deadline(), self.peers.next_deadline()];
+            let deadlines = [
+                node.host.next_deadline(),
+                self.peers.next_deadline(),
+                trimmer.turn(now),
+            ];
             let deadline = deadlines.into_iter().flatten().min();
             let timeout = deadline.map(|due| due.saturating_sub(clock::now()));
             let busy = readable || mail == MAIL_PER_TURN || timeout == Some(0);

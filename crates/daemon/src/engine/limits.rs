@@ -13,6 +13,7 @@ pub struct Limits {
     /// A receive buffer that holds a millisecond of the link.
     buffer_needed: usize,
     buffer_asked: usize,
+    realtime_refused: bool,
     wants_offload: bool,
     wants_direct_io: bool,
     pub wrong_versions: u64,
@@ -20,10 +21,11 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, realtime: bool) -> Self {
         Self {
             buffer_needed: config.link.bytes_per_s() as usize / 1_000,
             buffer_asked: config.link.socket_buffer_bytes,
+            realtime_refused: config.link.realtime && !realtime,
             wants_offload: config.link.offload,
             wants_direct_io: config.storage.direct_io,
             wrong_versions: 0,
@@ -61,6 +63,13 @@ impl Limits {
                 "the socket's receive buffer of {granted} bytes limits credit: raise {setting} to \
                  at least {needed}"
             ));
+        }
+        if self.realtime_refused {
+            met.push(
+                "real-time priority was refused, so other programs that keep the cores busy will \
+                 slow the link: raise RLIMIT_RTPRIO to 1 (systemd: LimitRTPRIO=1)"
+                    .into(),
+            );
         }
         if !sockets.has_offload() {
             met.push(

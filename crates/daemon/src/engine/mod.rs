@@ -7,6 +7,7 @@ mod mail;
 mod node;
 mod snapshot;
 mod sources;
+pub(crate) mod tuning;
 mod waker;
 
 use std::path::{Path, PathBuf};
@@ -65,20 +66,27 @@ impl Engine {
         let confined = Confined::new(&roots, &config.tenants)?;
         let roots = Arc::new(roots);
 
-        let (sender, mailbox) = mpsc::channel();
-        let waker = Arc::new(Waker::new()?);
         let shared = Arc::new(Shared {
             config_path: config_path.to_owned(),
             settings: RwLock::new((Arc::new(config), hosts)),
             roots: roots.clone(),
             confined: Arc::new(RwLock::new(confined)),
-            mailer: Mailer { sender, waker },
+            mailer: Mailer::new(Waker::new()?),
             reader: RwLock::default(),
             next_request: AtomicU64::new(0),
             thread: Mutex::default(),
         });
-        let run = Driver::start(shared.clone(), mailbox, key, address, roots)?;
+        let (report, started) = mpsc::channel();
+        let engine = shared.clone();
+        let run = move || match Driver::start(engine, key, address, roots) {
+            Ok(serve) => {
+                let _ = report.send(Ok(()));
+                serve();
+            }
+            Err(error) => drop(report.send(Err(error))),
+        };
         let thread = thread::Builder::new().name("engine".into()).spawn(run)?;
+        started.recv()??;
         *shared.thread.lock().unwrap() = Some(thread);
         Ok(Self { shared })
     }

@@ -15,7 +15,7 @@ use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::pinned::Pins;
 use super::{Cursor, Fault, Opened, Roots, Wait, error};
-use crate::engine::clock;
+use crate::engine::{clock, tuning};
 
 /// A late source is looked for again after a quarter of the time it has waited, within these.
 const MIN_POLL: Nanos = 20 * MILLISECOND;
@@ -112,6 +112,7 @@ struct Worker {
 
 impl Worker {
     fn run(mut self, inbox: &Receiver<Vec<Order>>) {
+        tuning::be_ordinary();
         loop {
             let next_look = self.schedule.first().map(|&(due, _)| due);
             let orders = match (!self.checks.is_empty()).then_some(0).or(next_look) {

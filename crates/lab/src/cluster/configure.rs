@@ -53,6 +53,8 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
 /// What all hosts' configurations have in common.
 fn template(options: &Options, layout: &Layout) -> Result<Config> {
     let mut config = Config::new(0);
+    // So many real-time threads would starve the fabric and everything else on the machine.
+    config.link.realtime = false;
     config.link.gbps = options.link_gbps;
     config.link.datagram_bytes = options.datagram_bytes;
     config.link.policy = options.policy;
