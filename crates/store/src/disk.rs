@@ -2,6 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io;
+use std::num::NonZero;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -20,6 +21,10 @@ pub const BLOCK: usize = 4096;
 pub trait Disk: Send + Sync {
     fn list(&self) -> io::Result<Vec<String>>;
     fn open(&self, name: &str, create: bool) -> io::Result<Box<dyn File>>;
+    /// Opens a file to read it through the page cache.
+    fn open_cached(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open(name, false)
+    }
     fn remove(&self, name: &str) -> io::Result<()>;
     /// Makes created and removed names durable.
     fn sync(&self) -> io::Result<()>;
@@ -32,6 +37,8 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     /// Returns less than `buffer.len()` only at the end of the file.
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Starts to bring a range into the page cache.
+    fn prefetch(&self, _offset: u64, _length: u64) {}
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Makes the contents durable. Later reads see what the disk holds, not what a cache does.
     fn sync(&self) -> io::Result<()>;
@@ -151,6 +158,16 @@ impl Disk for Directory {
         }))
     }
 
+    fn open_cached(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let file = fs::File::open(self.path.join(name))?;
+        // The reader chooses what to prefetch. The kernel would guess at megabytes.
+        rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        Ok(Box::new(RealFile {
+            file,
+            direct: false,
+        }))
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))
     }
@@ -188,6 +205,11 @@ impl File for RealFile {
             }
         }
         Ok(filled)
+    }
+
+    fn prefetch(&self, offset: u64, length: u64) {
+        // Only advice: the read that follows reports any error.
+        let _ = rustix::fs::fadvise(&self.file, offset, NonZero::new(length), Advice::WillNeed);
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -142,6 +142,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         }))
     }
 
+    fn open_cached(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.disk.open_cached(name)
+    }
+
     fn remove(&self, name: &str) -> io::Result<()> {
         self.disk.remove(name)
     }

@@ -15,7 +15,14 @@ use crate::shared::Shared;
 use crate::{frame, segment, worker};
 
 /// Reading through a gap of this size is quicker than a second read.
-const MOST_GAP: usize = 64 << 10;
+const MOST_GAP: usize = 16 << 10;
+
+/// Flows that arrive together lie interleaved, and a disk runs out of operations long before it
+/// runs out of bytes. So a call that needs several reads, of under this size on average, brings
+/// whole neighbourhoods into the page cache, where the calls for the other flows find them.
+const LEAST_DIRECT_READ: usize = 160 << 10;
+const LEAST_SCATTERED_READS: usize = 4;
+const NEIGHBOURHOOD: usize = 512 << 10;
 
 /// A read that brings this many wanted bytes is handed over as it is. Less is copied out, so that
 /// scattered extents do not each hold a buffer.
@@ -113,54 +120,65 @@ impl Reader {
         chunks
     }
 
-    /// Reads in the order of the disk, with neighbours joined.
     fn fetch(&self, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
         let mut order: Vec<usize> = (0..needs.len()).collect();
         order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
+        let runs = join_neighbours(needs, &order);
+        let bytes: usize = runs.iter().map(|run| run.blocks.len()).sum();
+        let scattered =
+            runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
         let mut answer = Answer::new(&self.shared.pool, needs);
-        let (mut open, mut spare) = (None, None);
-        let mut rest = &order[..];
-        while let Some(&first) = rest.first() {
-            let (count, blocks) = neighbours(rest.iter().map(|&i| &needs[i]));
-            let run;
-            (run, rest) = rest.split_at(count);
-            let wanted: usize = run.iter().map(|&i| needs[i].wanted.len()).sum();
-            let dense = wanted >= LEAST_UNCOPIED;
-            let take = || self.shared.pool.take(BUFFER_BYTES, dense);
-            let mut buffer = spare.take_if(|_| !dense).unwrap_or_else(take);
-            let file = self.segment(&mut open, needs[first].extent.segment);
-            let window = &mut buffer[..blocks.len()];
-            let filled = file.and_then(|file| file.read_at(window, blocks.start as u64));
-            let filled = filled.map_err(|error| needs[first].unreadable(error))?;
-            self.shared
-                .meters
-                .bytes_read
-                .fetch_add(filled as u64, Relaxed);
-            let check = |&i: &usize| Ok((i, needs[i].check(&buffer[..filled], blocks.start)?));
-            let places = run.iter().map(check).collect::<Result<Vec<_>, _>>()?;
-            if dense {
-                answer.keep(buffer, places);
+        for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
+            let (disk, name) = (&self.shared.disk, segment::name(runs[0].segment));
+            let file = if scattered {
+                disk.open_cached(&name)
             } else {
-                places
-                    .into_iter()
-                    .for_each(|(i, place)| answer.copy(i, &buffer[place]));
-                spare = Some(buffer);
+                disk.open(&name, false)
+            };
+            let file = file.map_err(|error| needs[runs[0].needs[0]].unreadable(error))?;
+            if scattered {
+                prefetch(&*file, runs);
             }
+            runs.iter()
+                .try_for_each(|run| self.read_run(&*file, run, needs, &mut answer))?;
         }
+        self.shared
+            .meters
+            .bytes_read
+            .fetch_add(bytes as u64, Relaxed);
         Ok(answer.into_chunks())
     }
 
-    /// Opens a segment, unless `open` has it already.
-    fn segment<'a>(
+    fn read_run(
         &self,
-        open: &'a mut Option<(SegmentId, Box<dyn File>)>,
-        id: SegmentId,
-    ) -> io::Result<&'a dyn File> {
-        let file = match open.take() {
-            Some((known, file)) if known == id => file,
-            _ => self.shared.disk.open(&segment::name(id), false)?,
-        };
-        Ok(&*open.insert((id, file)).1)
+        file: &dyn File,
+        run: &Run,
+        needs: &[Need],
+        answer: &mut Answer,
+    ) -> Result<(), ReadError> {
+        let wanted: usize = run.needs.iter().map(|&i| needs[i].wanted.len()).sum();
+        let dense = wanted >= LEAST_UNCOPIED;
+        let mut buffer = self.shared.pool.take(BUFFER_BYTES, dense);
+        let filled = file.read_at(&mut buffer[..run.blocks.len()], run.blocks.start as u64);
+        if run.needs.len() > 1 && filled.as_ref().is_err_and(frame::is_bad_sector) {
+            // Only the flows that lie on the sector are damaged.
+            let mut singles = run
+                .needs
+                .chunks(1)
+                .flat_map(|one| join_neighbours(needs, one));
+            return singles.try_for_each(|single| self.read_run(file, &single, needs, answer));
+        }
+        let filled = filled.map_err(|error| needs[run.needs[0]].unreadable(error))?;
+        let check = |&i: &usize| Ok((i, needs[i].check(&buffer[..filled], run.blocks.start)?));
+        let places = run.needs.iter().map(check).collect::<Result<Vec<_>, _>>()?;
+        if dense {
+            answer.keep(buffer, places);
+        } else {
+            places
+                .into_iter()
+                .for_each(|(i, place)| answer.copy(i, &buffer[place]));
+        }
+        Ok(())
     }
 }
 
@@ -257,22 +275,45 @@ fn plan(index: &Index, spans: &[Span]) -> Result<Vec<Need>, ReadError> {
     Ok(needs)
 }
 
-/// How many of the leading `needs` one read can serve, and the blocks that it covers.
-fn neighbours<'a>(mut needs: impl Iterator<Item = &'a Need>) -> (usize, Range<usize>) {
-    let Some(first) = needs.next() else {
-        return (0, 0..0);
-    };
-    let (mut count, mut blocks) = (1, first.blocks());
-    for need in needs {
-        let next = need.blocks();
-        if need.extent.segment != first.extent.segment
-            || next.start > blocks.end + MOST_GAP
-            || next.end > blocks.start + BUFFER_BYTES
-        {
-            break;
+/// One read, and the needs that it serves.
+struct Run<'a> {
+    segment: SegmentId,
+    blocks: Range<usize>,
+    needs: &'a [usize],
+}
+
+/// `order` lists the needs as they lie on the disk.
+fn join_neighbours<'a>(needs: &[Need], order: &'a [usize]) -> Vec<Run<'a>> {
+    let mut runs: Vec<Run> = Vec::new();
+    for (at, &i) in order.iter().enumerate() {
+        let (segment, blocks) = (needs[i].extent.segment, needs[i].blocks());
+        match runs.last_mut() {
+            Some(run)
+                if run.segment == segment
+                    && blocks.start <= run.blocks.end + MOST_GAP
+                    && blocks.end <= run.blocks.start + BUFFER_BYTES =>
+            {
+                run.blocks.end = run.blocks.end.max(blocks.end);
+                run.needs = &order[at - run.needs.len()..=at];
+            }
+            _ => runs.push(Run {
+                segment,
+                blocks,
+                needs: &order[at..=at],
+            }),
         }
-        count += 1;
-        blocks.end = blocks.end.max(next.end);
     }
-    (count, blocks)
+    runs
+}
+
+/// Starts reading the neighbourhoods of `runs`, all at once.
+fn prefetch(file: &dyn File, runs: &[Run]) {
+    let mut next = 0;
+    for Run { blocks, .. } in runs {
+        let end = blocks.end.div_ceil(NEIGHBOURHOOD);
+        for number in next.max(blocks.start / NEIGHBOURHOOD)..end {
+            file.prefetch((number * NEIGHBOURHOOD) as u64, NEIGHBOURHOOD as u64);
+        }
+        next = end;
+    }
 }

@@ -36,6 +36,8 @@ pub struct Ledger {
     pub unjournaled_data_bytes: u64,
     /// How many records and discards are synced.
     pub changes_synced: u64,
+    /// Tidyings since holes first waited to be punched.
+    pub holes_age: u32,
     /// By first piece. Frames are indexed in that order, whichever lane finishes first.
     pub written: BTreeMap<u64, Written>,
 }

@@ -1,6 +1,7 @@
 //! Which parts of the segments are in use, and which can go back to the file system.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::ops::Range;
 
 use rangemap::RangeSet;
@@ -45,8 +46,12 @@ impl Segment {
 #[derive(Default)]
 pub struct Space {
     segments: BTreeMap<SegmentId, Segment>,
-    /// Segments that may have something to reclaim.
+    /// Segments that have lost bytes or been closed since the last look.
     changed: BTreeSet<SegmentId>,
+    /// Segments that are still needed, and may have holes to punch.
+    thinned: BTreeSet<SegmentId>,
+    /// The bytes that have fallen out of use since holes were last punched.
+    pub vacated_bytes: u64,
     pub held_bytes: u64,
 }
 
@@ -80,16 +85,17 @@ impl Space {
         self.changed.insert(id);
     }
 
-    /// Closes the segment if it is indexed up to `end` and nothing in it is in use.
-    pub fn close_if_unused(&mut self, id: SegmentId, end: u32) -> bool {
-        let unused = self
-            .segments
-            .get(&id)
-            .is_some_and(|s| s.end == end && s.live.is_empty());
-        if unused {
+    /// Closes the segment if it is indexed up to `end`, and has nothing in use or is about to be
+    /// punched, which would hold up its writes.
+    pub fn retire(&mut self, id: SegmentId, end: u32, punching: bool) -> bool {
+        let Some(segment) = self.segments.get(&id).filter(|segment| segment.end == end) else {
+            return false;
+        };
+        let retired = segment.live.is_empty() || (punching && self.thinned.contains(&id));
+        if retired {
             self.close(id);
         }
-        unused
+        retired
     }
 
     pub fn occupy(&mut self, extent: &Extent) {
@@ -104,6 +110,7 @@ impl Space {
         if let Some(segment) = self.segments.get_mut(&extent.segment) {
             segment.live.remove(extent.place());
             self.changed.insert(extent.segment);
+            self.vacated_bytes += u64::from(extent.length);
         }
     }
 
@@ -111,33 +118,53 @@ impl Space {
         let held = self.segments.remove(&id).unwrap_or_default().held;
         self.held_bytes -= held.iter().map(|range| range.len() as u64).sum::<u64>();
         self.changed.remove(&id);
+        self.thinned.remove(&id);
     }
 
     pub fn has_changed(&self) -> bool {
         !self.changed.is_empty()
     }
 
-    /// Lists what has fallen out of use since the last call, and counts it as free.
-    pub fn take_reclaims(&mut self) -> Vec<Reclaim> {
+    pub fn may_have_holes(&self) -> bool {
+        !self.thinned.is_empty()
+    }
+
+    /// Lists the segments that have fallen out of use, and with `punch` the unused parts of the
+    /// others. It counts them all as free.
+    pub fn take_reclaims(&mut self, punch: bool) -> Vec<Reclaim> {
         let mut reclaims = Vec::new();
-        for id in std::mem::take(&mut self.changed) {
-            let Some(segment) = self.segments.get_mut(&id) else {
-                continue;
-            };
-            if segment.live.is_empty() && !segment.open {
+        for id in take(&mut self.changed) {
+            if self
+                .segments
+                .get(&id)
+                .is_some_and(|s| s.live.is_empty() && !s.open)
+            {
                 self.forget(id);
                 reclaims.push(Reclaim::Remove(id));
-                continue;
-            }
-            let holes = segment.holes();
-            for hole in &holes {
-                segment.held.remove(hole.clone());
-                self.held_bytes -= hole.len() as u64;
-            }
-            if !holes.is_empty() {
-                reclaims.push(Reclaim::Punch(id, holes));
+            } else {
+                self.thinned.insert(id);
             }
         }
+        if punch {
+            reclaims.extend(
+                take(&mut self.thinned)
+                    .into_iter()
+                    .filter_map(|id| self.punch(id)),
+            );
+        }
+        if self.thinned.is_empty() {
+            self.vacated_bytes = 0;
+        }
         reclaims
+    }
+
+    fn punch(&mut self, id: SegmentId) -> Option<Reclaim> {
+        let segment = self.segments.get_mut(&id)?;
+        let holes = segment.holes();
+        for hole in &holes {
+            segment.held.remove(hole.clone());
+            self.held_bytes -= hole.len() as u64;
+        }
+        (!holes.is_empty()).then_some(Reclaim::Punch(id, holes))
     }
 }

@@ -27,6 +27,11 @@ const MOST_WORKERS: usize = LANES + 2;
 const INDEX_LINGER: Duration = Duration::from_secs(1);
 const MOST_UNJOURNALED_BYTES: u64 = 128 << 20;
 
+/// A punch is slow and holds up the file's other I/O. So holes wait this many tidyings, in which
+/// most merge or go with their whole segment, unless they are this fraction of the free space.
+const HOLE_TIDYINGS: u32 = 4;
+const HOLE_SHARE: u64 = 32;
+
 /// How often a write that waits for space tries again.
 const FULL_RETRY: Duration = Duration::from_millis(20);
 
@@ -187,7 +192,7 @@ impl Worker {
 
     fn commit(&self, mut journal: Journal, changes: Changes) -> Result<(), Error> {
         let shared = &self.0;
-        let count = changes.list.len() as u64;
+        let (count, free_bytes) = (changes.list.len() as u64, shared.free_bytes());
         let mut ledger = shared.ledger.lock();
         changes
             .list
@@ -205,7 +210,12 @@ impl Worker {
             Some(Update::Snapshot(ledger.catalog.snapshot()))
         };
         // Taken now, because only what is unused in the state being synced may go.
-        let reclaims = ledger.catalog.space.take_reclaims();
+        let punch = ledger.holes_age >= HOLE_TIDYINGS
+            || ledger.catalog.space.vacated_bytes >= free_bytes / HOLE_SHARE;
+        let reclaims = ledger.catalog.space.take_reclaims(punch);
+        if !ledger.catalog.space.may_have_holes() {
+            ledger.holes_age = 0;
+        }
         drop(ledger);
 
         if let Some(update) = update {
@@ -297,27 +307,34 @@ impl Worker {
         shared.queue.lock().reclaiming = false;
     }
 
-    /// Lets go of spare memory and emptied segments, and looks at the free space.
+    /// Lets go of spare memory and unused space, and looks at the free space.
     fn tidy(&self, mut lanes: Vec<Lane>) {
         let shared = &self.0;
-        let mut closed = false;
         let mut ledger = shared.ledger.lock();
+        let holes = ledger.catalog.space.may_have_holes();
+        ledger.holes_age += u32::from(holes);
+        let punching = ledger.holes_age >= HOLE_TIDYINGS;
+        let mut retired = false;
         for lane in &mut lanes {
-            closed |= lane
-                .take_if(|w| ledger.catalog.space.close_if_unused(w.id, w.end))
+            retired |= lane
+                .take_if(|w| ledger.catalog.space.retire(w.id, w.end, punching))
                 .is_some();
         }
         drop(ledger);
         {
             let mut queue = shared.queue.lock();
             queue.lanes.extend(lanes);
-            if closed {
+            if retired || punching {
                 queue.commit_within(Duration::ZERO);
             }
             schedule(shared, &mut queue);
         }
         shared.report(Vec::new());
-        if shared.pool.trim() || shared.free_bytes() < LOW_SPACE {
+        let low = shared
+            .disk
+            .available_bytes()
+            .is_ok_and(|bytes| bytes < LOW_SPACE);
+        if shared.pool.trim() || holes || low {
             shared.queue.lock().tidy_soon();
         }
     }

@@ -70,6 +70,7 @@ pub async fn durable(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
         figures.add("durable_gbps", rate);
         figures.add("cpu_s_per_gb", cpu);
         for (key, streams) in [("read_gbps", READ_STREAMS), ("read_one_stream_gbps", 1)] {
+            rig.evict(0)?;
             figures.add(key, gbps(stage.bytes(), stage.check(&rig, streams).await?));
         }
         let (parts, bytes) = (stage.parts.clone(), stage.bytes());

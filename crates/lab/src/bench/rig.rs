@@ -1,5 +1,6 @@
 //! A cluster with source bytes to send, and what the kernel knows of its daemons.
 
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -118,11 +119,32 @@ impl Rig {
         self.processes()?.iter().map(of_process).collect()
     }
 
+    fn segments(&self, host: HostId) -> Result<impl Iterator<Item = PathBuf>> {
+        let entries = fs::read_dir(self.cluster.disk_path(host))?.flatten();
+        let segments =
+            entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"segment"));
+        Ok(segments.map(|entry| entry.path()))
+    }
+
+    /// Makes the next read of a host's saved bytes come from its disk.
+    pub fn evict(&self, host: HostId) -> Result<()> {
+        for file in self.segments(host)?.flat_map(fs::File::open) {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+
     /// Waits until released bytes have left the disks, so that deleting them slows no later run.
     pub async fn settle(&self) -> Result<()> {
         let start = Instant::now();
         for host in self.cluster.options().local_hosts() {
-            while segment_bytes(&self.cluster.disk_path(host))? > 1 << 20 {
+            while self
+                .segments(host)?
+                .flat_map(fs::metadata)
+                .map(|file| file.blocks() * 512)
+                .sum::<u64>()
+                > 1 << 20
+            {
                 ensure!(
                     start.elapsed().as_secs() < 60,
                     "host {host} keeps released bytes"
@@ -147,14 +169,4 @@ impl Rig {
 pub fn cpu_seconds(process: &Process) -> Result<f64> {
     let stat = process.stat()?;
     Ok((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
-}
-
-/// The space that a host's flow data takes.
-fn segment_bytes(directory: &Path) -> Result<u64> {
-    let segments = std::fs::read_dir(directory)?
-        .flatten()
-        .filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"segment"));
-    Ok(segments
-        .filter_map(|entry| Some(entry.metadata().ok()?.blocks() * 512))
-        .sum())
 }

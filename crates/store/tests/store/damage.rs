@@ -1,7 +1,7 @@
 //! Flipped bits and files that are cut short or gone.
 
 use tagflow_store::disk::{BLOCK, Disk};
-use tagflow_store::{Options, ReadError};
+use tagflow_store::{Options, ReadError, Span};
 
 use crate::memory::MemoryDisk;
 use crate::{Flow, Host, eventually};
@@ -176,4 +176,23 @@ fn a_removed_segment_that_comes_back_brings_no_flow_back() {
     drop(host);
     disk.state().names.insert(SEGMENT.into(), file);
     assert_eq!(Host::on(&disk, Options::default()).found.flows, []);
+}
+
+#[test]
+fn a_bad_sector_is_blamed_on_the_flow_that_lies_on_it() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let flows = [0, 1, 2].map(|index| Flow::new(1, index, 20_000));
+    flows.iter().for_each(|flow| host.append(*flow, 0..20_000));
+    host.wait_for_pieces();
+    disk.state().bad_sector = Some(30_000);
+    let spans = flows.map(|flow| Span {
+        key: flow.key,
+        offset: 0,
+        length: 20_000,
+    });
+    let read = host.store.reader().read(&spans);
+    assert!(matches!(read, Err(ReadError::Damaged { key, .. }) if key == flows[1].key));
+    drop(host);
+    Host::on(&disk, Options::default());
 }

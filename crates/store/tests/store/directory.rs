@@ -93,3 +93,19 @@ fn writes_resume_when_another_program_frees_space() {
     host.assert_holds(flow);
     assert!(host.free_space.last() > Some(&0));
 }
+
+#[test]
+fn interleaved_flows_read_right_while_their_segment_grows() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    let flows: Vec<_> = (0..6).map(|index| Flow::new(1, index, 300_000)).collect();
+    for end in (10_000..=300_000).step_by(10_000) {
+        flows
+            .iter()
+            .for_each(|flow| host.append(*flow, end - 10_000..end));
+        host.wait_for_pieces();
+        // This fills the page cache up to the file's end, where the next direct write starts.
+        assert!(host.read(flows[5], 0..end).unwrap() == flows[5].bytes(0..end));
+    }
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
+}

@@ -34,6 +34,8 @@ pub struct State {
     pub bad_sync: Option<u32>,
     /// Syncs of files whose names start with this wait.
     held: Option<&'static str>,
+    /// Reads that cover this byte of a segment fail.
+    pub bad_sector: Option<u64>,
     pub bytes_read: usize,
 }
 
@@ -201,6 +203,10 @@ impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         assert_aligned(buffer, offset);
         let mut state = self.disk.state();
+        let covered = |at| (offset..offset + buffer.len() as u64).contains(&at);
+        if self.name.starts_with("segment") && state.bad_sector.is_some_and(covered) {
+            return Err(Errno::IO.into());
+        }
         let rest = state.files[self.number]
             .cached
             .get(offset as usize..)
