@@ -165,7 +165,9 @@ def main() -> None:
     tpch = install.tpch(args.scale)
     try:
         with network.capped(5, gbps) as hosts, testbed(spark, tagflow, hosts) as bed:
-            bed.start_tagflow(gbps, "--policy", args.policy)
+            # As an installed daemon has it. A local cluster does not by default.
+            realtime = ["--set", "link.realtime=true"]
+            bed.start_tagflow(gbps, "--policy", args.policy, *realtime)
             bed.start_spark()
             timings = load(bed, tpch, args.rounds, args.seed)
     except Failure as failure:
