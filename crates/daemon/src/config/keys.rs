@@ -8,7 +8,6 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use aws_lc_rs::agreement;
 use hex::FromHex;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,11 +48,7 @@ impl PrivateKey {
     }
 
     pub fn public(&self) -> PublicKey {
-        let public = agreement::PrivateKey::from_private_key(&agreement::X25519, &self.0)
-            .ok()
-            .and_then(|private| private.compute_public_key().ok())
-            .and_then(|public| public.as_ref().try_into().ok());
-        PublicKey(public.expect("any 32 bytes are an X25519 key"))
+        PublicKey(crate::seal::key_pair(&self.0).1)
     }
 
     /// Reads a key file, which only its owner may be able to read.

@@ -3,6 +3,7 @@
 use snow::{Builder, HandshakeState};
 use tagflow_protocol::HostId;
 
+use super::curve::Resolver;
 use super::envelope::{HEADER_BYTES, Header, Kind, TAG_BYTES};
 use crate::config::{HostEntry, PrivateKey};
 
@@ -65,7 +66,7 @@ impl Identity {
 
     /// The `Hello`'s header is the prologue, which binds the keys to both hosts and the version.
     fn begin(&self, peer: &HostEntry, prologue: &[u8], initiator: bool) -> Option<HandshakeState> {
-        let builder = Builder::new(PATTERN.parse().ok()?)
+        let builder = Builder::with_resolver(PATTERN.parse().ok()?, Box::new(Resolver))
             .local_private_key(&self.key.0)
             .and_then(|builder| builder.remote_public_key(&peer.key.0))
             .and_then(|builder| builder.prologue(prologue))
