@@ -36,10 +36,11 @@ pub fn run(config_path: &Path) -> Result<()> {
 }
 
 async fn serve(config_path: &Path) -> Result<()> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    // A start can wait long for disk space, so until it is over these two simply end the process.
+    let engine = Engine::start(config_path)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut hangup = signal(SignalKind::hangup())?;
-    let engine = Engine::start(config_path)?;
     let server = crate::http::Server::bind(engine.clone())?;
     let mut api = std::pin::pin!(server.run());
     let result = loop {

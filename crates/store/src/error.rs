@@ -32,7 +32,7 @@ impl Error {
     }
 
     /// Whether trying again can succeed once space is freed.
-    pub(crate) fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         matches!(self, Self::Io { cause, .. } if is_full(cause))
     }
 }

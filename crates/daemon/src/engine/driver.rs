@@ -93,7 +93,19 @@ impl Driver {
         let sockets = Arc::new(Sockets::bind(address, link)?);
         let transport = transport_for(link, &sockets, address);
         let mut wall = WallClock::new(&config.storage.dir);
-        let node = Node::boot(&shared, &roots, &transport, &mut wall)?;
+        let node = loop {
+            match Node::boot(&shared, &roots, &transport, &mut wall) {
+                Err(error)
+                    if error
+                        .downcast_ref()
+                        .is_some_and(tagflow_store::Error::is_full) =>
+                {
+                    tracing::error!("waiting for disk space: {error:#}");
+                    std::thread::sleep(Duration::from_millis(500));
+                }
+                booted => break booted?,
+            }
+        };
 
         let settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
         let peers = Peers::new(settings, key, hosts, random() as u32);

@@ -196,6 +196,28 @@ async fn a_peer_that_slows_freezes_and_dies_holds_no_link_and_no_client() {
     cluster.check().unwrap();
 }
 
+#[tokio::test]
+async fn a_new_host_on_a_full_disk_serves_once_there_is_space() {
+    let cluster = start(0.2, &[]);
+    let disk = cluster.disk(1);
+    cluster.kill(1).unwrap();
+    disk.erase().unwrap();
+    disk.switches().unwrap().set_full(true).unwrap();
+    cluster.begin_restart(1).unwrap();
+    let log = || std::fs::read_to_string(cluster.log_path(1)).unwrap();
+    let begun = Instant::now();
+    while !log().contains("waiting for disk space") {
+        cluster.check().unwrap();
+        assert!(begun.elapsed() < HANG);
+        sleep(Duration::from_millis(5)).await;
+    }
+    disk.switches().unwrap().set_full(false).unwrap();
+    let receiver = client(&cluster, 1);
+    let (flow, bytes) = flow(&cluster, 0, 1, 1, 100_000);
+    let id = submit(&receiver, flow).await;
+    assert_saved(&receiver, id, 0, &bytes).await;
+}
+
 #[test]
 fn a_replay_with_seeded_faults_keeps_every_promise() {
     let dir = tempfile::tempdir().unwrap();
