@@ -1,0 +1,55 @@
+# Sealing datagrams between thousands of strangers
+
+## The problem
+
+In a cluster of 4,000 hosts most flows are between two that have never spoken, and many are only a
+few datagrams long. So the handshake is on the common path: its round trips add to small stages, its
+bytes count against links as slow as 2 Mbps in a scaled run, and its state is multiplied by every
+peer. A host may also come back from a crash with an old disk and a wrong clock, and must still never
+reuse a nonce.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| One cluster key, with pair keys derived from it | No round trip, but one stolen host opens everything, and nonces need a counter or a clock that survives a restored disk. Nothing does. |
+| TLS 1.3 with exported keys | Needs a reliable stream under it, so a second transport, and certificates of a kilobyte each way. Not built. |
+| Noise KK | Kept. The host list already has every public key. One round trip of 68 bytes each way, and fresh randomness from both ends in every key. |
+
+WireGuard rejects a replayed first message by its timestamp. That would lock out a host whose clock
+went back. Here the responder keeps the new keys aside until a datagram arrives under them, which a
+replay cannot produce.
+
+## Decisions, and what they were measured against
+
+**The curve.** `snow`'s own X25519 took 626 us for a handshake, both ends together (best of 300, one
+core). Meeting 4,000 peers would stop a host's engine for over a second in all. Giving `snow` the
+X25519 of `aws-lc-rs`, which was already linked for AES-GCM, brought that to 247 us.
+
+**No handshake timer.** The protocol already repeats whatever gets no answer. Each repeat that finds
+no keys repeats the `Hello`, so the protocol's back-off is the only one, and an idle host has no
+timer for it.
+
+**A peer that restarted.** It gets a datagram under keys that it does not know, and starts a
+handshake at once, so the restart costs one lost datagram. The first rule drafted held back from that
+while the peer had lately been heard under other keys, to blunt forged datagrams. On paper it
+deadlocks: a late confirmation can leave A sending under keys that B has lost while B's own still
+work, and then B never acts. The rule is now only "not within 100 ms of the last handshake", and a
+property test runs random losses, delays and restarts and demands that both directions heal.
+
+**The data header goes last.** With it first, the plaintext of adjacent datagrams has a header
+between each two runs of flow bytes. With it last, each datagram decrypts over the previous one's
+header, so a batch becomes one run, one call into the protocol and one copy into the log.
+
+**Path MTU.** A probe after each handshake would cost 9 KB for each peer, 36 ms of a 2 Mbps link. So
+the data is the probe: a sender that keeps sending large datagrams asks, in 32 bytes, for the largest
+size that arrived, and pads only when the answer is bad. Six bad answers in a row lower the size.
+Messages are capped at 1,200 bytes, so they pass on any path and need no reassembly. Checked in
+network namespaces with MTUs of 1500 and 1280 on both ends, and with 9000 facing 1500, where the
+loss is silent: 300 MB arrived intact each time, and the daemon named the limit.
+
+## Fuzzing
+
+`crates/protocol/tests/fuzz.rs` mutates the datagrams of a live coflow, so that they reach state that
+random bytes never would. 60,000 seeds with overflow checks on found no crash or hang. It is not
+guided by coverage.
