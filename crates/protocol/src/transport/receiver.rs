@@ -223,11 +223,13 @@ impl Receiver {
         shared
             .coflows
             .hear(now, &mut flow.place, from, Side::Sends, report);
-        // Offers under two handles may have swapped places. If the displaced one is the live one,
-        // its sender must offer it again.
-        if let Some((host, sender)) = flow.sender.filter(|&old| old != (from, sender)) {
-            let epoch = flow.demand.epoch;
-            shared.outbox.push(host, Frame::Later { sender, epoch });
+        // Handles count up, so this offer was overtaken by the one that stands. Should it be from a
+        // new boot after all, the standing one is withdrawn as soon as its credit comes back.
+        let newer = |(_, standing): (HostId, Handle)| {
+            (1..1 << 32).contains(&(standing.wrapping_sub(sender) & FIELD_MASK))
+        };
+        if flow.demand.grants > 0 && flow.sender.is_some_and(newer) {
+            return;
         }
         // Even a stale offer is believed: needless credit comes back, while a missed offer stalls.
         flow.demand = demand;

@@ -97,15 +97,18 @@ impl Sender {
         }
         // A new handle tells the receiver to start afresh, and makes old answers harmless.
         let old = coflow.outgoing.remove(&spec.key.flow);
-        let sent = old
+        // Data names no sender's handle, so epochs run on, or late data could withdraw the new offer.
+        let (sent, epoch) = old
             .and_then(|old| self.remove(shared, old))
-            .map_or(0, |old| old.sent.min(spec.meta.length));
+            .map_or((0, 0), |old| {
+                (old.sent.min(spec.meta.length), old.demand.epoch)
+            });
         shared.coflows.all[slot]
             .outgoing
             .insert(spec.key.flow, handle);
         let place = shared.coflows.place(slot, handle, spec.key.flow);
         shared.coflows.uplink.join(&place, spec.meta.length - sent);
-        let demand = Demand::default();
+        let demand = Demand { epoch, grants: 0 };
         self.flows.insert(
             handle,
             Flow {
