@@ -107,6 +107,9 @@ impl Roots {
             Some((root, under(&root.written).or(under(&root.real))?))
         });
         let (root, relative) = inside.ok_or_else(|| forbidden("is not under a configured root"))?;
+        if relative.as_os_str().is_empty() {
+            return Err(forbidden("is not a regular file"));
+        }
         let directory = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         // Without NONBLOCK, opening a pipe would wait for a writer.
         let reading = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;

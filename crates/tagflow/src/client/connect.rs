@@ -14,7 +14,7 @@ const FIRST_ANSWER: Duration = Duration::from_secs(20);
 /// Any call but a wait takes milliseconds, unless hosts are down.
 pub const SLOW_ANSWER: Duration = Duration::from_secs(2);
 pub const STALLED: &str =
-    "no answer yet: the daemon is restarting, or too many of the coflow's keepers are down";
+    "no answer yet: this daemon, or too many of the coflow's keepers, are down";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]

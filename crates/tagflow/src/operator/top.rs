@@ -33,15 +33,13 @@ pub fn run(args: Args) -> Result<()> {
         let client = session.client.with_patience(Duration::ZERO);
         if args.json {
             let host = client.host_with_queues(limits::QUEUE_ENTRIES).await?;
-            println!("{}", serde_json::to_string_pretty(&host)?);
-            return Ok(());
+            return print(&(serde_json::to_string_pretty(&host)? + "\n"));
         }
         let terminal = Term::buffered_stdout();
         let mut before = client.host().await?;
         tokio::time::sleep(PERIOD).await;
         if args.once || !terminal.is_term() {
-            print!("{}", frame(&before, &client.host_with_queues(20).await?));
-            return Ok(());
+            return print(&frame(&before, &client.host_with_queues(20).await?));
         }
         terminal.clear_screen()?;
         loop {
@@ -65,6 +63,14 @@ pub fn run(args: Args) -> Result<()> {
             tokio::time::sleep(PERIOD).await;
         }
     })
+}
+
+/// `print!` would panic when piped into `head`.
+fn print(text: &str) -> Result<()> {
+    Ok(std::io::Write::write_all(
+        &mut std::io::stdout(),
+        text.as_bytes(),
+    )?)
 }
 
 /// Rates are over the time from `before` to `now`.

@@ -114,6 +114,7 @@ fn bad_sources_are_named() {
         ("0:1:in/absent", &["in/absent", "source_missing"][..]),
         ("0:1:addresses", &["addresses", "source_forbidden"]),
         ("0:1:in/link", &["in/link", "source_forbidden"]),
+        ("0:1:in", &["not a regular file"]),
         ("0:9:in/link", &["host 9"]),
         ("0:in/link", &["0:1:part.bin"]),
     ] {
