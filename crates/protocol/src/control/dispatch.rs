@@ -54,8 +54,11 @@ impl Control {
             if let Some(answer) = self.answer_without_steward(id, &ask) {
                 return self.cx.answer(from, ask.call, answer);
             }
-            let steward = Steward::start(&mut self.cx, id, self.keeper.known(id));
-            self.stewards.insert(id, Box::new(steward));
+            let avoided = match ask.route {
+                Route::Keeper { avoid: Some(term) } => term.round,
+                _ => 0,
+            };
+            self.take_over(id, avoided);
         }
         self.with_steward(id, |steward, cx| steward.on_ask(cx, from, ask));
     }

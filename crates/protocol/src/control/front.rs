@@ -267,7 +267,13 @@ impl Control {
         let Some(call) = self.front.calls.get_mut(&number) else {
             return;
         };
-        if call.hops < EAGER_HOPS {
+        let cleans_up = matches!(call.op, Op::Cancel | Op::Release);
+        if matches!(call.origin, Origin::Client(id) if !cleans_up && !self.cx.requests.contains(&id))
+        {
+            // Its client may be asking elsewhere, and must not be surprised by this call later.
+            self.take_call(number);
+            return;
+        } else if call.hops < EAGER_HOPS {
             return self.send_call(number);
         }
         let cx = &mut self.cx;
@@ -317,11 +323,7 @@ impl Control {
             Answer::Error(error) if current => self.end_call(net, number, Response::Error(error)),
             Answer::Waiting if current => {
                 (call.hops, call.deadline) = (0, self.cx.now + self.cx.config.call_timeout);
-                if matches!(call.origin, Origin::Client(id) if self.cx.requests.contains(&id)) {
-                    self.send_call(number);
-                } else {
-                    self.take_call(number);
-                }
+                self.retry_call(number);
             }
             Answer::Redirect(term) if current => {
                 call.via = Some(term);

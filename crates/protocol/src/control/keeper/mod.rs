@@ -78,7 +78,7 @@ impl Keeper {
     /// The latest term that this keeper knows of.
     pub fn promised(&self, id: CoflowId) -> Option<Ballot> {
         let copy = self.copies.get(&id)?;
-        Some(copy.slot.promised).filter(|ballot| ballot.host != HostId::MAX)
+        Some(copy.slot.promised).filter(|ballot| !ballot.is_floor())
     }
 
     /// What a new term on this host starts from: a round to beat, and the log at hand.
@@ -142,6 +142,12 @@ impl Keeper {
         ballot: Ballot,
         (have, lists): (Tip, (u32, u32)),
     ) -> ToSteward {
+        // A first round comes from a host that knows nothing of the ID, such as one where a client
+        // repeats its submission. It is sent to the steward that there is, and deposes no one.
+        let promised = copy.slot.promised;
+        if ballot.round == 1 && ![Ballot::default(), ballot].contains(&promised) {
+            return ToSteward::Refused { ballot, promised };
+        }
         if let Err(promised) = copy.slot.promise(ballot) {
             return ToSteward::Refused { ballot, promised };
         }

@@ -44,6 +44,8 @@ pub struct Member {
     reported: Option<u32>,
     report_at: Option<Nanos>,
     fetch_at: Option<Nanos>,
+    /// It has asked for flows again, and does not have them all yet.
+    fetching: bool,
     check_at: Nanos,
     /// Whether a flow was delivered since the last check, and the bytes stored by then.
     delivered: bool,
@@ -72,6 +74,7 @@ impl Member {
             reported: None,
             report_at: None,
             fetch_at: None,
+            fetching: false,
             check_at: Nanos::MAX,
             delivered: false,
             stored_bytes: 0,
@@ -101,7 +104,8 @@ impl Member {
         brief: Brief,
         share: Share,
     ) {
-        if self.term.is_none() {
+        let fresh = self.term.is_none();
+        if fresh {
             self.tenant = brief.tenant;
             all.ledger.update(&self.tenant, None, Some(self.charge));
             net.open(cx.now, brief.profile, brief.load);
@@ -127,7 +131,8 @@ impl Member {
         if let Some(decision) = brief.decision {
             self.learn(cx, all, net, decision);
         }
-        if brief.again {
+        // A new steward changes nothing between members, unless a request died with the old one.
+        if (brief.again && fresh) || self.fetching {
             self.fetch_missing(cx);
         }
     }
@@ -259,7 +264,7 @@ impl Member {
         if unreserved && let Err(error) = all.ledger.check_bytes(cx, &self.tenant, 0) {
             self.fail(error);
         } else if !self.lacks_flows() {
-            self.report_at = Some(cx.now);
+            (self.report_at, self.fetching) = (Some(cx.now), false);
         }
     }
 
@@ -328,6 +333,7 @@ impl Member {
     fn fetch(&mut self, cx: &mut Context, flows: Vec<FlowId>) {
         if let Some(term) = self.term.filter(|_| self.failure().is_none()) {
             cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
+            self.fetching = true;
             self.fetch_at = self.is_complete().then(|| cx.now + refetch_interval(cx));
             self.report_at = Some(cx.now);
         }

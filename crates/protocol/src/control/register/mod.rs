@@ -21,6 +21,13 @@ pub struct Ballot {
     pub nonce: u32,
 }
 
+impl Ballot {
+    /// Whether it stands for the promises of expired copies, and so is no one's.
+    pub fn is_floor(self) -> bool {
+        self.host == HostId::MAX && self.nonce == u32::MAX
+    }
+}
+
 /// Orders all writes to a register. A term numbers its writes from 1.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -116,7 +116,7 @@ impl Steward {
                 self.take_charge(cx);
             }
             Turn::Prepared { used: false } => {}
-            Turn::Deposed(by) if !self.raised && !self.term.is_prepared() => {
+            Turn::Deposed(by) if self.may_outbid(by) => {
                 self.raised = true;
                 self.scrap_draft(cx);
                 self.term.end(cx, None);
@@ -126,6 +126,13 @@ impl Steward {
             Turn::Deposed(by) => self.stop(End::Deposed(by)),
             Turn::Expired => self.stop(End::Expired),
         }
+    }
+
+    /// A term that has callers sends them to the other steward instead. If that one is dead, they
+    /// come back with its ballot.
+    fn may_outbid(&self, by: Ballot) -> bool {
+        let callers = self.draft.is_some() || !self.parked.is_empty();
+        !self.raised && !self.term.is_prepared() && (!callers || by.is_floor())
     }
 
     /// The term has admitted or found a coflow. Its lease starts afresh.
