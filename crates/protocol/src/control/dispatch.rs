@@ -2,7 +2,7 @@
 
 use super::context::{Context, Timer};
 
-use super::message::{Answer, Ask, Message, Op, Route};
+use super::message::{Answer, Ask, Message, Op, Route, ToMember};
 use super::steward::{End, Steward};
 use super::{Control, disk, link};
 use crate::request::{Code, Error};
@@ -144,8 +144,11 @@ impl Control {
     /// Restarts and silences are rare, so they scan every coflow instead of keeping indexes.
     pub(super) fn on_link_event(&mut self, net: &mut Transport, event: link::Event) {
         match event {
-            link::Event::Message(from, bytes) => {
-                if let Some(message) = disk::decode(&bytes) {
+            link::Event::Message(from, bytes, replayed) => {
+                if let Some(mut message) = disk::decode(&bytes) {
+                    if let Message::Member(_, ToMember::Join(brief, _)) = &mut message {
+                        brief.replayed = replayed;
+                    }
                     self.on_message(net, from, message);
                 }
             }

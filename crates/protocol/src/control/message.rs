@@ -237,6 +237,9 @@ pub struct Brief {
     pub decision: Option<Decision>,
     /// The member may have had this share before, so it may not refuse it.
     pub again: bool,
+    /// Set on arrival, if an earlier boot of the member may have acted on this very message.
+    #[serde(skip)]
+    pub replayed: bool,
 }
 
 /// The verdict, as one member is told it.

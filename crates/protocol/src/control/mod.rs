@@ -78,6 +78,7 @@ impl Control {
             draining: find(Key::Draining).is_some(),
             clock: Clock::new(boot.now, boot.unix_nanos),
             link: Link::new(
+                boot.now,
                 rng.u32(..),
                 net.link_bytes_per_s,
                 net.datagram_bytes,

@@ -7,7 +7,7 @@
 mod pace;
 mod stream;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,8 @@ const LINGER_TICKS: u32 = 12;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
-    Message(HostId, Vec<u8>),
+    /// With `true`, an earlier boot of this host may have had it too.
+    Message(HostId, Vec<u8>, bool),
     /// The peer restarted, or messages to or from it were dropped.
     Reset(HostId),
     /// A tick has passed, and some peer is suspect.
@@ -110,6 +111,10 @@ pub struct Link {
     segment_bytes: u64,
     /// Past every offset of a forgotten link, so that a peer which remembers one moves on.
     fresh_offset: u64,
+    /// Peers that were forgotten with messages undelivered, and must be told so.
+    wronged: BTreeSet<HostId>,
+    /// Until then a peer may be repeating what it sent before this host started.
+    replays_until: Nanos,
     tick: Nanos,
     tick_at: Option<Nanos>,
     forget_ticks: u32,
@@ -118,7 +123,13 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn new(boot: u32, bytes_per_s: u64, datagram_bytes: u32, host_timeout: Nanos) -> Self {
+    pub fn new(
+        now: Nanos,
+        boot: u32,
+        bytes_per_s: u64,
+        datagram_bytes: u32,
+        host_timeout: Nanos,
+    ) -> Self {
         const MAX_HEADER_BYTES: u64 = 40;
         // Small enough for any path, whatever the configured size.
         let room = u64::from(datagram_bytes.min(1200)) - ENVELOPE_BYTES as u64;
@@ -131,6 +142,8 @@ impl Link {
             pace: Pace::new(bytes_per_s),
             segment_bytes: room - MAX_HEADER_BYTES,
             fresh_offset: 0,
+            wronged: BTreeSet::new(),
+            replays_until: now + 2 * host_timeout,
             tick: 0,
             tick_at: None,
             forget_ticks: 0,
@@ -239,12 +252,15 @@ impl Link {
         }
         if let Some((base, skip)) = header.segment.filter(|segment| segment.0 < 1 << 62) {
             let offset = base + u64::from(skip);
+            let replayed = header.repeat && now < self.replays_until;
             let in_order = peer
                 .inbound
                 .receive(base, offset, bytes, |frame| match frame {
                     PROBE => {}
                     GAP => self.events.push_back(Event::Reset(from)),
-                    _ => self.events.push_back(Event::Message(from, frame.to_vec())),
+                    _ => self
+                        .events
+                        .push_back(Event::Message(from, frame.to_vec(), replayed)),
                 });
             peer.owed += bytes.len() as u64;
             peer.got_repeat = header.repeat;
@@ -387,6 +403,7 @@ impl Link {
             let keep = !done && peer.silent <= self.forget_ticks;
             if !keep {
                 self.fresh_offset = self.fresh_offset.max(peer.outbound.end());
+                self.wronged.extend((!done).then_some(host));
                 self.backlog -= peer.outbound.len();
                 self.timers.set(host, None);
             }
@@ -404,9 +421,16 @@ impl Link {
 
     fn peer(&mut self, now: Nanos, host: HostId) -> &mut Peer {
         self.tick_at.get_or_insert(now + self.tick);
-        self.peers.entry(host).or_insert_with(|| Peer {
-            outbound: Outbound::starting_at(self.fresh_offset),
-            ..Peer::default()
+        self.peers.entry(host).or_insert_with(|| {
+            let mut outbound = Outbound::starting_at(self.fresh_offset);
+            if self.wronged.remove(&host) {
+                outbound.push(GAP);
+                self.backlog += outbound.len();
+            }
+            Peer {
+                outbound,
+                ..Peer::default()
+            }
         })
     }
 

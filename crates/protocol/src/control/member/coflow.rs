@@ -132,7 +132,7 @@ impl Member {
             self.learn(cx, all, net, decision);
         }
         // A new steward changes nothing between members, unless a request died with the old one.
-        if (brief.again && fresh) || self.fetching {
+        if (fresh && (brief.again || brief.replayed)) || self.fetching {
             self.fetch_missing(cx);
         }
     }

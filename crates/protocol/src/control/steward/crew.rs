@@ -224,6 +224,7 @@ impl Crew {
             lease_ms: record.lease_ms,
             decision: record.decision_for(host),
             again,
+            replayed: false,
         };
         let upto = self.shared;
         cx.tell_member(
