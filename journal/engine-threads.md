@@ -16,8 +16,8 @@ sealed and sent every burst, and sent a flow's bursts in strict turn. The guess 
 copying and AES-GCM would be the cost, and had to be spread over cores.
 
 That was wrong. AES-GCM was a tenth of the profile. The largest items were `finish_task_switch` and
-the unlock inside a wake-up: in a VM, waking a thread on another core costs about as much as
-sealing and sending 60 KB.
+the unlock inside a wake-up: in a VM, waking a thread on another core is dear. Together
+they were a quarter of it.
 
 ## 1. A wake-up for every small burst
 
@@ -29,7 +29,9 @@ The engine now sends up to 64 KiB a turn by itself when that cannot block: the p
 goes to a lane. Lanes went from 15% of that workload's CPU to 0.01%.
 
 Two traps: tmpfs refuses `RWF_NOWAIT`, so it is recognised by type; and a file's first read may write
-its access time through the journal, so the thread that opens sources makes that read.
+its access time through the journal, so the thread that opens sources makes that read. A
+third is only narrowed: `RWF_NOWAIT` does not wait for the bytes, but it does start readahead, and
+that can block on a saturated disk. So after a file's first miss the engine leaves it to the lanes.
 
 ## 2. The receive thread
 
@@ -38,7 +40,8 @@ its access time through the journal, so the thread that opens sources makes that
 | Receive thread | 15.3, 13.2, 15.8, 11.6, 14.4, 16.5 | 0.93 to 1.67 |
 | The engine receives | 24.3, 24.5, 13.3, 13.3, 24.5, 24.6 | 0.67 to 1.23 |
 
-It added a wake-up to each batch and moved every byte between two cores' caches. It was removed in
+Both rows still had the strict turns of the next section, and the slow pair of runs was one in which
+the store's cost tripled. The thread added a wake-up to each batch and moved every byte between two cores' caches. It was removed in
 `6eba01c`, and with it the lock on the session table. The price is that one core bounds a host's
 receiving, at about 0.3 to 0.35 CPU-s/GB on this machine when it is quiet.
 
@@ -73,7 +76,7 @@ Sources that are asked for together now share what was learned of a file. A long
 be wrong: a client may rewrite a file between two coflows.
 
 No descriptor is kept for a source. Each lane holds the one file that it is reading, so a million
-live sources need no cache and no limit. Reopening costs about 3 us.
+live sources need no cache and no limit.
 
 ## 6. Busy cores
 

@@ -60,11 +60,21 @@ impl Cursor {
     ) -> Result<(), Fault> {
         while !buffer.is_empty() {
             let run = &source.runs[source.runs.partition_point(|run| run.end <= at)];
+            if self.wait == Wait::Never && !run.file.seems_cached() {
+                return Err(Fault::Busy);
+            }
             let left = run.end - at;
             let (now, later) = buffer.split_at_mut(left.min(buffer.len() as u64) as usize);
-            let open = match self.open.take().filter(|(pinned, _)| *pinned == run.file) {
+            let open = match self
+                .open
+                .take()
+                .filter(|(pinned, _)| pinned.is_same_file(&run.file))
+            {
                 Some(open) => open,
-                None => (run.file.clone(), run.file.reopen(&self.roots, self.wait)?),
+                None => (
+                    run.file.clone(),
+                    self.roots.open(&run.file.path, self.wait)?.0,
+                ),
             };
             run.file
                 .read(&open.1, run.range.end - left, now, self.wait)?;

@@ -4,6 +4,8 @@ use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashMap;
 use rustix::io::{ReadWriteFlags, preadv2};
@@ -27,11 +29,14 @@ enum Medium {
     Other,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub(super) struct Pinned {
     pub path: Box<str>,
     pub version: Version,
     medium: Medium,
+    /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
+    /// them, which can block, so no other is tried.
+    cold: AtomicBool,
 }
 
 /// Pins files for sources that were asked for together, each file once. A later request must not
@@ -74,15 +79,19 @@ impl Pinned {
             path: path.into(),
             version,
             medium,
+            cold: AtomicBool::new(false),
         };
         Ok((file, Arc::new(pinned)))
     }
 
-    pub fn reopen(&self, roots: &Roots, wait: Wait) -> Result<File, Fault> {
-        if wait == Wait::Never && self.medium == Medium::Other {
-            return Err(Fault::Busy);
-        }
-        Ok(roots.open(&self.path, wait)?.0)
+    /// Whether a descriptor opened for `other` serves for this too.
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        (&self.path, self.version) == (&other.path, other.version)
+    }
+
+    /// Whether a caller that may not wait can try to open and read the file.
+    pub fn seems_cached(&self) -> bool {
+        self.medium != Medium::Other && !self.cold.load(Relaxed)
     }
 
     /// Reads from `file`, which was opened at this path. A writer moves the file's modification
@@ -93,6 +102,7 @@ impl Pinned {
         } else if read_cached(file, at, buffer).is_ok_and(|read| read == buffer.len()) {
             Ok(())
         } else {
+            self.cold.store(true, Relaxed);
             return Err(Fault::Busy);
         };
         let fault = |cause| io_fault(&self.path, cause);
