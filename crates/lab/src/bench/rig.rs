@@ -42,19 +42,17 @@ impl Bench<'_> {
 
     /// Starts `hosts` hosts under `root`, to send runs of up to `longest` bytes.
     pub fn start(self, hosts: HostId, root: &Path, longest: u64, settings: &[&str]) -> Result<Rig> {
-        let settings = settings.iter().map(ToString::to_string);
+        // A local cluster turns this off, but it is what a real host runs with. Another binary may
+        // not know the key.
+        let shipped = self.options.program.is_none().then_some("link.realtime = true").into_iter();
+        let given = self.options.settings.iter().map(String::as_str);
+        let settings = shipped.chain(given).chain(settings.iter().copied());
         let cluster = Cluster::start(cluster::Options {
             link_gbps: self.options.link_gbps,
             datagram_bytes: self.mtu - HEADER_BYTES,
             fabric: false,
             data_root: root.into(),
-            settings: self
-                .options
-                .settings
-                .iter()
-                .cloned()
-                .chain(settings)
-                .collect(),
+            settings: settings.map(String::from).collect(),
             program: self.options.program.clone(),
             ..cluster::Options::new(hosts)
         })?;
