@@ -247,6 +247,11 @@ impl Transport {
                 let Some(silent) = shared.silence.clear(from) else {
                     return;
                 };
+                // Without this, a round trip longer than the timeouts would never be measured.
+                if silent.pings > 1 {
+                    sending.timeout.back_off();
+                    receiving.timeout.back_off();
+                }
                 if silent.pings <= 2 {
                     receiving.window.lost(silent.lapsed_bytes);
                 }

@@ -62,7 +62,7 @@ pub(super) struct Receiver {
     outstanding: VecDeque<Outstanding>,
     answers: Vec<Handle>,
     pub window: Window,
-    timeout: Timeout,
+    pub timeout: Timeout,
     pub last_served: Slot,
 }
 
@@ -394,7 +394,7 @@ impl Receiver {
         flow.claimed.insert(new.clone());
         flow.bytes_left -= new_bytes;
         if new_bytes == 0 && std::mem::take(&mut flow.lapsed) {
-            self.timeout.sample(2 * self.timeout.get());
+            self.timeout.back_off();
         }
 
         // A sender spends a flow's grants in order, so whatever this data overtook is likely lost.

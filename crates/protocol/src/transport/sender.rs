@@ -60,7 +60,7 @@ pub(super) struct Sender {
     unanswered: Vec<(Key, Handle, Nanos)>,
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     next_refresh: Option<Nanos>,
-    timeout: Timeout,
+    pub timeout: Timeout,
     pacer: Pacer,
     /// Something has changed that may call for another offer.
     stirred: bool,

@@ -21,6 +21,7 @@ struct Net {
     hosts: Vec<Transport>,
     /// Chance of loss, and of a copy that comes late.
     noise: f64,
+    delay: Nanos,
     dead: Vec<HostId>,
     wire: BTreeMap<(Nanos, u64), (HostId, HostId, Packet)>,
     downlinks: Vec<Nanos>,
@@ -41,6 +42,7 @@ impl Net {
                 .collect(),
             config,
             noise: 0.0,
+            delay: 50 * MICROSECOND,
             dead: Vec::new(),
             wire: BTreeMap::new(),
             downlinks: vec![0; hosts.into()],
@@ -148,7 +150,7 @@ impl Net {
                 };
                 let idle_at = &mut self.downlinks[usize::from(to)];
                 *idle_at =
-                    (*idle_at).max(self.now + 50 * MICROSECOND) + self.config.time_of(bytes.into());
+                    (*idle_at).max(self.now + self.delay) + self.config.time_of(bytes.into());
                 self.deepest_queue = self.deepest_queue.max(*idle_at - self.now);
                 let due = *idle_at + copy as u64 * self.rng.u64(..100 * MILLISECOND);
                 self.wire
@@ -284,6 +286,16 @@ fn a_restarted_receiver_asks_only_for_what_it_lacks() {
     net.hosts[0].send(net.now, flow);
     net.run_until(1100 * MILLISECOND);
     net.assert_each_byte_stored_once();
+}
+
+#[test]
+fn a_round_trip_longer_than_the_timeouts_is_learned() {
+    let mut net = Net::new(Policy::FifoTiers, 9, 1);
+    net.delay = 50 * MILLISECOND;
+    net.start(&[1, 2, 3, 4, 5, 6, 7, 8], &[0], 1_000_000);
+    net.run_until(15 * SECOND);
+    assert_eq!(net.saved_at.len(), 8);
+    assert!(net.hosts[0].counters().grants_lapsed < 50);
 }
 
 #[test]

@@ -27,6 +27,11 @@ impl Timeout {
         self.mean = (7 * self.mean + took) / 8;
     }
 
+    /// An answer came after it was given up on, so it gave no sample.
+    pub fn back_off(&mut self) {
+        self.sample(2 * self.get());
+    }
+
     pub fn get(&self) -> Nanos {
         (self.mean + 4 * self.deviation).min(SECOND).max(self.least)
     }
