@@ -3,8 +3,8 @@
 use anyhow::Result;
 use tagflow_lab::cluster;
 use tagflow_lab::replay::{Options, replay};
-use tagflow_measure::report::{bytes, count, duration};
-use tagflow_measure::workload::{Scale, Shape};
+use tagflow_measure::report::{Report, bytes, count, duration};
+use tagflow_measure::workload::{Scale, Shape, Workload};
 use tagflow_protocol::transport::Policy;
 
 use crate::run_args::OutputArgs;
@@ -19,6 +19,9 @@ const SHAPE: Shape = Shape {
     width: 16,
     undeclared: 0.0,
 };
+
+/// A quiet machine stays within a few percent of the simulator.
+const STARVED: f64 = 1.25;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,5 +80,26 @@ pub fn run(args: Args) -> Result<()> {
         Policy::default(),
         duration(default.alone_mean_ms)
     );
+    for (report, policy) in reports.iter().zip([Policy::Fair, Policy::default()]) {
+        warn_if_starved(&workload, report, policy);
+    }
     Ok(())
+}
+
+/// A busy machine can slow either run, and so fake a gain or hide one. The simulator runs the same
+/// protocol with no lack of CPU or disk.
+fn warn_if_starved(workload: &Workload, real: &Report, policy: Policy) {
+    let options = tagflow_sim::Options {
+        policy,
+        ..Default::default()
+    };
+    let simulated =
+        tagflow_sim::stages::simulate(workload, real.conditions.clone(), &options, |_| {});
+    let expected_ms = simulated.summary().mean_ms;
+    if real.summary().mean_ms > STARVED * expected_ms {
+        println!(
+            "Do not trust the gain: simulated, {policy} takes {}, so this machine was too busy to keep the links full.",
+            duration(expected_ms)
+        );
+    }
 }
