@@ -42,7 +42,7 @@ bytes is a switch in 18662e4, removed in f16104c.
 | | 50 ms | 4.60, 0.28% | 1.16, 2.7% |
 | | 500 ms | 4.62, 0.61% | 1.20, 6.7% |
 
-The test does detect divergence: ranking from local bytes disagrees 8 to 30 times as often, and costs
+The test does detect divergence: ranking from local bytes disagrees 8 to 33 times as often, and costs
 17 to 19%.
 
 **Our guess was wrong about why the order holds.** We expected tiers to be what resists staleness, and
