@@ -20,7 +20,7 @@ const MOST_GAP: usize = 16 << 10;
 /// Flows that arrive together lie interleaved, and a disk runs out of operations long before it
 /// runs out of bytes. So a call that needs several reads, of under this size on average, brings
 /// whole neighbourhoods into the page cache, where the calls for the other flows find them.
-const LEAST_DIRECT_READ: usize = 160 << 10;
+const LEAST_DIRECT_READ: usize = 96 << 10;
 const LEAST_SCATTERED_READS: usize = 4;
 const NEIGHBOURHOOD: usize = 512 << 10;
 
@@ -185,6 +185,7 @@ impl Reader {
 /// The wanted bytes, gathered in any order.
 struct Answer<'a> {
     pool: &'a Pool,
+    large: bool,
     /// First those that copies go to, each taken when it is first needed, then those kept whole.
     buffers: Vec<Option<Buffer>>,
     /// For each need, its buffer and its place there. Copies lie in the order of the answer.
@@ -204,6 +205,7 @@ impl<'a> Answer<'a> {
         let places = needs.iter().map(place).collect();
         Self {
             pool,
+            large: number > 0 || used >= LEAST_UNCOPIED,
             buffers: (0..=number).map(|_| None).collect(),
             places,
         }
@@ -212,7 +214,7 @@ impl<'a> Answer<'a> {
     fn copy(&mut self, need: usize, bytes: &[u8]) {
         let (number, place) = self.places[need].clone();
         let buffer =
-            self.buffers[number].get_or_insert_with(|| self.pool.take(BUFFER_BYTES, false));
+            self.buffers[number].get_or_insert_with(|| self.pool.take(BUFFER_BYTES, self.large));
         buffer[place].copy_from_slice(bytes);
     }
 
