@@ -293,9 +293,10 @@ fn a_round_trip_longer_than_the_timeouts_is_learned() {
     let mut net = Net::new(Policy::FifoTiers, 9, 1);
     net.delay = 50 * MILLISECOND;
     net.start(&[1, 2, 3, 4, 5, 6, 7, 8], &[0], 1_000_000);
-    net.run_until(15 * SECOND);
+    // At one window a round trip, the bytes take 6 s.
+    net.run_until(9 * SECOND);
     assert_eq!(net.saved_at.len(), 8);
-    assert!(net.hosts[0].counters().grants_lapsed < 50);
+    assert!(net.hosts[0].counters().grants_lapsed <= 16);
 }
 
 #[test]

@@ -33,7 +33,9 @@ impl Timeout {
     }
 
     pub fn get(&self) -> Nanos {
-        (self.mean + 4 * self.deviation).min(SECOND).max(self.least)
+        // On a steady path the deviation falls to nothing, and any jitter would be a timeout.
+        let margin = (4 * self.deviation).max(self.mean / 2);
+        (self.mean + margin).min(SECOND).max(self.least)
     }
 }
 
