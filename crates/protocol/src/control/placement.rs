@@ -41,6 +41,14 @@ impl Placement {
         self.current.binary_search(&host).is_ok()
     }
 
+    pub fn has_left(&self, host: HostId) -> bool {
+        !self.contains(host)
+            && self
+                .previous
+                .as_ref()
+                .is_some_and(|list| list.binary_search(&host).is_ok())
+    }
+
     pub fn keepers(&self, id: CoflowId) -> Keepers {
         self.keepers_among(&self.current, id)
     }

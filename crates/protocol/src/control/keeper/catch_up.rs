@@ -20,8 +20,9 @@ const GUIDES: u32 = 6;
 pub struct CatchUp {
     /// Questions that have not been answered.
     asked: BTreeSet<(Want, HostId)>,
-    /// Whether the cluster has three hosts, and whether released coflows have been asked for.
+    /// Whether, since it started, this host has asked for everything in a cluster of three.
     three: bool,
+    /// Whether it has its released coflows, or has asked for them.
     restocked: bool,
 }
 
@@ -79,10 +80,11 @@ impl Keeper {
     /// One of three keepers needs the copies of both others before a pair is a quorum.
     pub(super) fn catch_up_if_three(&mut self, cx: &mut Context) {
         let hosts = cx.placement.current().clone();
+        // Peers that still have the list of three count on a keeper that was sure to stay so.
+        self.catch_up.three = hosts.len() == 3 || self.is_sure();
         self.catch_up
             .forget(cx, |_, want, _| want == Want::Everything);
-        self.catch_up.three = hosts.len() == 3;
-        if self.catch_up.three {
+        if hosts.len() == 3 {
             self.catch_up.ask(cx, Want::Everything, &hosts);
         }
     }

@@ -186,7 +186,8 @@ impl Term {
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Turn> {
         self.crowded |= promise.full;
-        for set in promise.sets {
+        for mut set in promise.sets {
+            set.hosts.retain(|&host| !cx.placement.has_left(host));
             self.require(cx, set);
         }
         let Slot {
