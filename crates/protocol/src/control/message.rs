@@ -40,10 +40,10 @@ pub enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Want {
     Lists,
-    /// The released coflows that the asker should keep.
-    Released,
-    /// Those, and a copy of every other register.
-    Everything,
+    /// The registers that the asker should keep, because its disk is empty.
+    Restock,
+    /// The same, because it is one of three keepers and is not trusted until it has them.
+    Trust,
 }
 
 /// Ends the answer to `Hello`.
@@ -53,7 +53,8 @@ pub struct Welcome {
     /// A host list that still counts, other than the asker's.
     pub list: Option<Arc<[HostId]>>,
     pub mark: Mark,
-    pub has_released: bool,
+    /// The answering host keeps some coflow.
+    pub in_use: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! What a keeper asks its peers when it starts.
 //!
-//! Registers that are in use need nothing from here: their stewards notice the restart and write
-//! again. This covers what has no steward, and the cluster of three.
+//! Stewards write again to a keeper that restarted, whatever its disk holds. This is for what they
+//! do not cover: released coflows, the previous host list, and knowing when the repair is done.
 
 use std::collections::BTreeSet;
 
@@ -20,9 +20,9 @@ const GUIDES: u32 = 6;
 pub struct CatchUp {
     /// Questions that have not been answered.
     asked: BTreeSet<(Want, HostId)>,
-    /// Whether, since it started, this host has asked for everything in a cluster of three.
+    /// Whether, since it started, this host has asked to catch up in a cluster of three.
     three: bool,
-    /// Whether it has its released coflows, or has asked for them.
+    /// Whether it started with its registers, or has asked for them.
     restocked: bool,
 }
 
@@ -82,16 +82,15 @@ impl Keeper {
         let hosts = cx.placement.current().clone();
         // Peers that still have the list of three count on a keeper that was sure to stay so.
         self.catch_up.three = hosts.len() == 3 || self.is_sure();
-        self.catch_up
-            .forget(cx, |_, want, _| want == Want::Everything);
+        self.catch_up.forget(cx, |_, want, _| want == Want::Trust);
         if hosts.len() == 3 {
-            self.catch_up.ask(cx, Want::Everything, &hosts);
+            self.catch_up.ask(cx, Want::Trust, &hosts);
         }
     }
 
     /// Whether this keeper has caught up, and so is known to remember all its votes.
     pub(super) fn is_sure(&self) -> bool {
-        self.catch_up.three && !self.catch_up.awaits(Want::Everything)
+        self.catch_up.three && !self.catch_up.awaits(Want::Trust)
     }
 
     /// A host with an empty disk may have been added to a cluster whose registers are still with
@@ -102,7 +101,7 @@ impl Keeper {
 
     /// The peer has restarted or come back, so a question to it may have been lost.
     pub fn greet_again(&self, cx: &mut Context, peer: HostId) {
-        for want in [Want::Lists, Want::Released, Want::Everything] {
+        for want in [Want::Lists, Want::Restock, Want::Trust] {
             if self.catch_up.asked.contains(&(want, peer)) {
                 hello(cx, peer, want);
             }
@@ -114,8 +113,8 @@ impl Keeper {
         let was_new = self.is_newcomer();
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link.is_suspect(host),
-            Want::Released => cx.is_lost(host),
-            Want::Everything => false,
+            Want::Restock => cx.is_lost(host),
+            Want::Trust => false,
         });
         if was_new && !self.is_newcomer() {
             self.store_lists(cx);
@@ -123,21 +122,8 @@ impl Keeper {
     }
 
     pub fn on_hello(&self, cx: &mut Context, from: HostId, list: u32, want: Want) {
-        for (&id, copy) in self.copies.iter().filter(|_| want == Want::Everything) {
-            cx.tell_keeper(
-                from,
-                id,
-                ToKeeper::Copy(copy.slot.clone(), copy.log.since(0)),
-            );
-        }
-        for id in if want == Want::Lists {
-            Vec::new()
-        } else {
-            self.archive.ids()
-        } {
-            if cx.placement.keepers(id).hosts.contains(&from) {
-                self.pass_final(cx, id, from);
-            }
+        if want != Want::Lists {
+            self.restock(cx, from);
         }
         let same = list == cx.placement.digests().0;
         let other = if same {
@@ -149,9 +135,33 @@ impl Keeper {
             want,
             list: other.filter(|_| want == Want::Lists).cloned(),
             mark: self.archive.mark(),
-            has_released: self.archive.len() > 0,
+            in_use: self.kept() > 0,
         };
         cx.send(from, Message::Welcome(welcome));
+    }
+
+    /// Sends a peer every register that it should keep.
+    fn restock(&self, cx: &mut Context, peer: HostId) {
+        let keeps = |cx: &Context, id| {
+            cx.placement
+                .sets(id)
+                .iter()
+                .any(|set| set.hosts.contains(&peer))
+        };
+        for (&id, copy) in &self.copies {
+            if keeps(cx, id) {
+                cx.tell_keeper(
+                    peer,
+                    id,
+                    ToKeeper::Copy(copy.slot.clone(), copy.log.since(0)),
+                );
+            }
+        }
+        for id in self.archive.ids() {
+            if keeps(cx, id) {
+                self.pass_final(cx, id, peer);
+            }
+        }
     }
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
@@ -163,9 +173,9 @@ impl Keeper {
             return;
         }
         let hosts = cx.placement.current().clone();
-        if welcome.has_released && !std::mem::replace(&mut self.catch_up.restocked, true) {
-            // Any host may keep a released coflow together with this one.
-            self.catch_up.ask(cx, Want::Released, &hosts);
+        if welcome.in_use && !std::mem::replace(&mut self.catch_up.restocked, true) {
+            // Any host may keep a coflow together with this one.
+            self.catch_up.ask(cx, Want::Restock, &hosts);
         }
         if welcome.list.is_some() && cx.placement.previous().is_none() {
             cx.placement = Placement::new(hosts, welcome.list);

@@ -81,6 +81,7 @@ impl<V> Slot<V> {
     /// Catches up with another keeper's copy. This is not a vote.
     pub fn merge(&mut self, other: Self) {
         self.promised = self.promised.max(other.promised);
+        self.blank |= other.blank && self.accepted.is_none();
         if let Some((version, value)) = other.accepted {
             self.adopt(version, value);
         }
@@ -139,6 +140,18 @@ struct Vote {
     accepted_sure: u32,
 }
 
+impl Vote {
+    fn new(host: HostId) -> Self {
+        Self {
+            host,
+            promised: None,
+            blank: false,
+            accepted: 0,
+            accepted_sure: 0,
+        }
+    }
+}
+
 /// Counts the votes of one term. While the host list changes, every list's keepers must agree.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Proposer<V> {
@@ -163,13 +176,7 @@ impl<V> Proposer<V> {
         let known = |host: &HostId| self.votes.iter().any(|vote| vote.host == *host);
         let new: Vec<_> = set.hosts.iter().copied().filter(|h| !known(h)).collect();
         self.votes.reserve_exact(new.len());
-        self.votes.extend(new.iter().map(|&host| Vote {
-            host,
-            promised: None,
-            blank: false,
-            accepted: 0,
-            accepted_sure: 0,
-        }));
+        self.votes.extend(new.iter().map(|&host| Vote::new(host)));
         if !self.sets.contains(&set) {
             self.sets.reserve_exact(1);
             self.sets.push(set);
@@ -219,6 +226,14 @@ impl<V> Proposer<V> {
             if sure {
                 vote.accepted_sure = vote.accepted_sure.max(write);
             }
+        }
+    }
+
+    /// The keeper restarted, so it must vote again. That keeps one long term from counting on
+    /// several keepers that lost their disks in turn.
+    pub fn on_restart(&mut self, host: HostId) {
+        if let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == host) {
+            *vote = Vote::new(host);
         }
     }
 

@@ -145,9 +145,7 @@ impl Steward {
 
     /// The peer restarted, or messages to or from it were lost.
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
-        if self.term.has_keeper(peer) {
-            self.term.repeat_to(cx, peer);
-        }
+        self.term.on_reset(cx, peer);
         let Some(crew) = self.crew.as_mut().filter(|crew| crew.has(peer)) else {
             return;
         };

@@ -131,8 +131,15 @@ impl Term {
         cx.tell_keeper(keeper, self.id, accept);
     }
 
+    pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
+        if self.has_keeper(peer) {
+            self.proposer.on_restart(peer);
+            self.repeat_to(cx, peer);
+        }
+    }
+
     /// Sends a keeper the term's last word again. This also repairs one that lost its disk.
-    pub fn repeat_to(&mut self, cx: &mut Context, keeper: HostId) {
+    fn repeat_to(&mut self, cx: &mut Context, keeper: HostId) {
         self.repaired.retain(|repair| repair.0 != keeper);
         if !self.prepared {
             let prepare = ToKeeper::Prepare {
