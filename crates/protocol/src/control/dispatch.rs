@@ -13,12 +13,6 @@ impl Control {
     pub(super) fn on_message(&mut self, net: &mut Transport, from: HostId, message: Message) {
         let cx = &mut self.cx;
         match message {
-            // Past the cap a call is dropped, and its front gives up on it.
-            Message::Ask(..) if self.keeper.is_newcomer() => {
-                if self.deferred.len() < cx.config.max_calls {
-                    self.deferred.push_back((from, message));
-                }
-            }
             Message::Ask(id, ask) => self.on_ask(from, id, ask),
             Message::Answer(call, answer) => self.on_answer(net, from, call, answer),
             Message::Keeper(id, message) => self.keeper.handle(cx, from, id, message),
@@ -72,7 +66,7 @@ impl Control {
                 permitted.map_or_else(Answer::Error, |()| Answer::Status(last.record.status())),
             );
         }
-        let Route::Keeper { avoid } = ask.route else {
+        let (Route::Keeper { avoid }, false) = (ask.route, self.keeper.is_newcomer()) else {
             return Some(Answer::NotSteward);
         };
         let other = self.keeper.promised(id).filter(|&term| {

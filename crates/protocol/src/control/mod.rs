@@ -36,7 +36,7 @@ use self::front::Front;
 use self::keeper::Keeper;
 use self::link::Link;
 use self::member::Members;
-use self::message::Message;
+
 use self::placement::Placement;
 use self::steward::{End, Steward};
 use self::timers::Timers;
@@ -55,8 +55,6 @@ pub(crate) struct Control {
     stewards: BTreeMap<CoflowId, Box<Steward>>,
     keeper: Keeper,
     members: Members,
-    /// Calls that came while this host was a newcomer.
-    deferred: VecDeque<(HostId, Message)>,
 }
 
 impl Control {
@@ -106,7 +104,6 @@ impl Control {
             stewards: BTreeMap::new(),
             keeper,
             members,
-            deferred: VecDeque::new(),
         }
     }
 
@@ -179,10 +176,6 @@ impl Control {
                 self.on_message(net, self.cx.host, message);
             } else if let Some(event) = self.cx.link.poll_event() {
                 self.on_link_event(net, event);
-            } else if !self.deferred.is_empty() && !self.keeper.is_newcomer() {
-                for (from, ask) in std::mem::take(&mut self.deferred) {
-                    self.on_message(net, from, ask);
-                }
             } else {
                 return;
             }

@@ -72,6 +72,8 @@ impl Keeper {
         }
         if empty_disk && hosts.len() <= 2 * GUIDES as usize {
             self.catch_up.ask(cx, Want::Lists, &hosts);
+            self.catch_up.ask(cx, Want::Restock, &hosts);
+            self.catch_up.restocked = true;
         }
         self.catch_up_if_three(cx);
         self.store_lists(cx);
@@ -99,6 +101,11 @@ impl Keeper {
         self.catch_up.awaits(Want::Lists)
     }
 
+    /// Whether a restart now should start the repair again.
+    pub(super) fn is_empty_disk(&self) -> bool {
+        self.is_newcomer() || self.catch_up.awaits(Want::Restock)
+    }
+
     /// The peer has restarted or come back, so a question to it may have been lost.
     pub fn greet_again(&self, cx: &mut Context, peer: HostId) {
         for want in [Want::Lists, Want::Restock, Want::Trust] {
@@ -110,13 +117,14 @@ impl Keeper {
 
     /// Stops waiting for silent peers, where that is safe. A late answer is still used.
     pub(super) fn give_up_on_silent(&mut self, cx: &mut Context) {
-        let was_new = self.is_newcomer();
+        let was_empty = self.is_empty_disk();
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link.is_suspect(host),
-            Want::Restock => cx.is_lost(host),
+            // In a larger cluster some other keeper has all that this peer has to give.
+            Want::Restock => cx.is_lost(host) && cx.placement.current().len() > 3,
             Want::Trust => false,
         });
-        if was_new && !self.is_newcomer() {
+        if was_empty && !self.is_empty_disk() {
             self.store_lists(cx);
         }
     }
@@ -169,9 +177,7 @@ impl Keeper {
         if self.catch_up.asked.remove(&(welcome.want, from)) {
             cx.rewatch(Some(from), None, Watch::Loose);
         }
-        if welcome.want != Want::Lists {
-            return;
-        }
+
         let hosts = cx.placement.current().clone();
         if welcome.in_use && !std::mem::replace(&mut self.catch_up.restocked, true) {
             // Any host may keep a coflow together with this one.

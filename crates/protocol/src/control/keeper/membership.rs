@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Keeper;
 use crate::control::context::{Context, Timer};
-use crate::control::disk::Key;
+use crate::control::disk::{self, Key};
 use crate::control::message::Message;
 use crate::control::placement::Placement;
 use crate::{CoflowId, HostId};
@@ -45,20 +45,25 @@ impl Keeper {
     }
 
     /// Every register made under the previous list has moved or expired by now.
-    pub fn forget_previous_list(&self, cx: &mut Context) {
+    pub fn forget_previous_list(&mut self, cx: &mut Context) {
         cx.placement = Placement::new(cx.placement.current().clone(), None);
         self.store_lists(cx);
     }
 
     /// Stores the host lists, and starts the time for which the previous one counts. A disk
-    /// without them is an empty one, so a newcomer stores none.
-    pub(super) fn store_lists(&self, cx: &mut Context) {
+    /// without them is an empty one, so they wait for the end of its repair.
+    pub(super) fn store_lists(&mut self, cx: &mut Context) {
         let lists = (
             cx.placement.current().clone(),
             cx.placement.previous().cloned(),
         );
-        if !self.is_newcomer() {
-            cx.store(Key::Hosts, &lists);
+        if !self.is_empty_disk() {
+            self.lists_token = self.next_token();
+            cx.persist(
+                Key::Hosts,
+                Some(disk::encode(&lists)),
+                Some(self.lists_token),
+            );
         }
         let wait = cx.config.retention.max(10 * cx.config.host_timeout);
         cx.timers

@@ -26,6 +26,8 @@ pub struct Keeper {
     unsynced: VecDeque<(u64, HostId, Message)>,
     last_token: u64,
     synced_token: u64,
+    /// The write of the host lists, which follows those of any repair.
+    lists_token: u64,
     catch_up: CatchUp,
     /// Unreleased coflows whose keepers have changed, and that no term has written since.
     handovers: BTreeSet<CoflowId>,
@@ -68,7 +70,8 @@ impl Keeper {
     }
 
     pub fn handovers(&self) -> usize {
-        self.handovers.len() + self.catch_up.unanswered()
+        let unsynced = usize::from(self.synced_token < self.lists_token);
+        self.handovers.len() + self.catch_up.unanswered() + unsynced
     }
 
     pub fn last(&self, id: CoflowId) -> Option<Final> {
