@@ -25,6 +25,9 @@ use inbox::Inbox;
 use switch::Switch;
 use worker::Worker;
 
+/// One thread stands for the network of many hosts, so on a busy machine it goes before them.
+const RELAY_NICENESS: i32 = -10;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
@@ -113,7 +116,11 @@ impl Relay {
         for thread in threads {
             let worker = Worker::new(Arc::clone(&relay.shared), thread)?;
             let builder = std::thread::Builder::new().name(format!("relay-{thread}"));
-            relay.threads.push(builder.spawn(|| worker.run())?);
+            relay.threads.push(builder.spawn(|| {
+                // Without the privilege the relay still works, and is late more often.
+                let _ = rustix::process::setpriority_process(None, RELAY_NICENESS);
+                worker.run();
+            })?);
         }
         Ok(relay)
     }

@@ -75,7 +75,7 @@ impl Transport {
             shared: Shared {
                 host,
                 coflows: Coflows::new(host, config.clone()),
-                silence: Silence::default(),
+                silence: Silence::new(&config),
                 outbox: Outbox::new(config.datagram_bytes as usize - ENVELOPE_BYTES),
                 events: VecDeque::new(),
                 counters: Counters::default(),
@@ -302,6 +302,11 @@ impl Transport {
                 shared.outbox.push(peer, Frame::Ping);
             }
         }
+    }
+
+    /// Whether the peer has left an offer or a grant unanswered, and every ping since.
+    pub fn suspects(&self, peer: HostId) -> bool {
+        self.shared.silence.has(peer)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -29,6 +29,9 @@ const GAP: &[u8] = &[0xff];
 /// Ticks between probes for each kind of [`Watch`].
 const PROBE_TICKS: [u32; 2] = [2, 10];
 const LINGER_TICKS: u32 = 12;
+/// A repeat is paced as if it were this many times its size. Each peer backs off by itself, but
+/// repeats to thousands of them could still fill the link, and so keep each other from arriving.
+const REPEAT_COST: usize = 10;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -312,10 +315,17 @@ impl Link {
     pub fn poll_transmit(&mut self, now: Nanos, clock: &Clock) -> Option<(HostId, Vec<u8>)> {
         while self.can_transmit(now) {
             let host = self.ready.pop_front()?;
+            let retransmits = self.retransmits;
             let datagram = self.cut(now, host, clock.reading(now));
             self.schedule(now, host);
             if let Some(datagram) = datagram {
-                self.pace.charge(now, datagram.len() + ENVELOPE_BYTES);
+                let cost = if self.retransmits > retransmits {
+                    REPEAT_COST
+                } else {
+                    1
+                };
+                self.pace
+                    .charge(now, cost * (datagram.len() + ENVELOPE_BYTES));
                 return Some((host, datagram));
             }
         }

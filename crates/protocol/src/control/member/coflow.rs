@@ -383,7 +383,8 @@ impl Member {
             for receiver in self.sources.awaited() {
                 if cx.is_lost(receiver) {
                     self.fail(host_lost(cx, receiver));
-                } else if receiver != cx.host {
+                } else if receiver != cx.host && net.suspects(receiver) {
+                    // Probing every receiver of every waiting coflow would grow with the backlog.
                     cx.link.probe(cx.now, receiver);
                 }
             }
