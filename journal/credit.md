@@ -49,6 +49,10 @@ one that matters: too small idles the link, and too large is a standing queue th
 message and small stage waits in. Where a quantum takes milliseconds, 8 was better than 16 (p99
 slowdown 3.7 against 6.9 on a small fleet in 8 MiB chunks). Hence 8 quanta plus 6 ms.
 
+Coarse chunks hid one thing. At 25 Gbps with its real quantum, a round trip is several quanta long, and
+crowd took 1.24 s where 1 MiB chunks had said 1.16. Of 14 changes tried there only the window mattered:
+1.18 s at 20 quanta, and 1.17 at 24. The cap is 20, which leaves a third of a standard queue free.
+
 On loss the window shrinks in proportion to the bytes lost. At 1% random loss, cutting 2, 4 and 8
 bytes for each gave 0.635, 0.685 and 0.735 s. With 4:1 oversubscribed racks all gave 3.6 s, so we took 2.
 

@@ -29,7 +29,7 @@ ones gives it up when it turns heavy.
 
 ## Seats under `fifo-tiers`
 
-There is no seat count. The best-ranked flow that can take credit gets it, and the window (8 to 16
+There is no seat count. The best-ranked flow that can take credit gets it, and the window (8 to 20
 quanta, each grant counting at least an eighth of one) bounds how many hold credit at once. A cap on
 which coflows may be served at all would only idle a link whose best coflows are held up elsewhere.
 

@@ -44,7 +44,12 @@ impl Bench<'_> {
     pub fn start(self, hosts: HostId, root: &Path, longest: u64, settings: &[&str]) -> Result<Rig> {
         // A local cluster turns this off, but it is what a real host runs with. Another binary may
         // not know the key.
-        let shipped = self.options.program.is_none().then_some("link.realtime = true").into_iter();
+        let shipped = self
+            .options
+            .program
+            .is_none()
+            .then_some("link.realtime = true")
+            .into_iter();
         let given = self.options.settings.iter().map(String::as_str);
         let settings = shipped.chain(given).chain(settings.iter().copied());
         let cluster = Cluster::start(cluster::Options {

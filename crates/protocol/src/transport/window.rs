@@ -5,8 +5,9 @@ use crate::{MICROSECOND, MILLISECOND, Nanos};
 
 /// Covers the round trip and a short wait at the senders.
 const BASE_QUANTA: u64 = 8;
-/// Covers late timers and threads too, with at most as many quanta again.
+/// Covers late timers and threads too, as far as a switch port's queue of about 30 quanta allows.
 const JITTER: Nanos = 6 * MILLISECOND;
+const MOST_QUANTA: u64 = 20;
 
 /// Enough unsynced bytes to ride out a slow sync. More would only queue, unranked, at the disk.
 const DISK_BUFFER: Nanos = 50 * MILLISECOND;
@@ -40,8 +41,8 @@ pub(super) struct Window {
 impl Window {
     pub fn new(config: &Config) -> Self {
         let quantum = config.quantum();
-        let base = BASE_QUANTA * quantum;
-        let most = (base + config.bytes_in(JITTER).min(base))
+        let most = (BASE_QUANTA * quantum + config.bytes_in(JITTER))
+            .min(MOST_QUANTA * quantum)
             .min(config.receive_buffer_bytes)
             .max(quantum);
         let datagram_time =
