@@ -42,8 +42,8 @@ that can block on a saturated disk. So after a file's first miss the engine leav
 
 Both rows still had the strict turns of the next section, and the slow pair of runs was one in which
 the store's cost tripled. The thread added a wake-up to each batch and moved every byte between two cores' caches. It was removed in
-`6eba01c`, and with it the lock on the session table. The price is that one core bounds a host's
-receiving, at about 0.3 to 0.35 CPU-s/GB on this machine when it is quiet.
+`6eba01c`. The price is that one core bounds a host's
+receiving, at about 0.3 to 0.35 CPU-s/GB on this machine when it is quiet: see section 7.
 
 ## 3. Sending in strict turn
 
@@ -95,3 +95,23 @@ A larger window would hide the wait, and would also lengthen every queue that a 
 in. So the engine, lanes and disk threads ask for the lowest real-time priority, and take the short
 slice if that is refused. The engine's mailbox became a locked queue for this: the standard channel
 spins on a sender that was preempted, and the engine may now be what preempted it.
+
+## 7. One core for all receiving
+
+Both directions at once, and 32 senders into one, then stopped near 20 Gbps with the engine's core
+full: 31% receiving, 25% decrypting, 12% copying into the log, and 9 to 23% sending grants. Bringing
+back the receive thread would not have helped, because by itself it had used as much of a core as the
+engine does for everything.
+
+So a second thread reads the *same* socket, and only while the engine has gone 640 KiB without
+finding it empty. Neither thread is asleep then, so no batch costs a wake-up, and a link that one core
+can serve never pays for it.
+
+| 32-core VM, tmpfs, links set to 50 Gbps; three runs | Engine alone, Gbps | With relief, Gbps |
+|---|---|---|
+| One way | 27.8, 18.4, 24.1 | 29.3, 31.0, 36.6 |
+| Both ways, each | 18.2, 19.4, 18.7 | 22.4, 25.8, 30.1 |
+| 32 senders | 19.5, 22.2, 27.1 | 27.0, 33.9, 35.7 |
+
+The right column also sends grants after every third batch while more are waiting, where the left
+sends them after each. Alone, that change was within the noise. CPU for each byte rose by up to a tenth.

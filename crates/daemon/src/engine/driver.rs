@@ -28,6 +28,8 @@ const GRANTS_PER_BUFFER: usize = 3;
 /// The most work of each kind in one turn, so that no kind starves the others.
 const MAIL_PER_TURN: usize = 256;
 const BATCHES_PER_TURN: usize = 16;
+/// While more is waiting, the grants of several batches share a datagram.
+const BATCHES_PER_FLUSH: usize = 3;
 /// The pauses between attempts to recover a failed disk.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
@@ -109,7 +111,9 @@ impl Driver {
 
         let settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
         let peers = Peers::new(settings, key, hosts, random() as u32);
-        let (lanes, receiver) = (lanes_for(link), Receiver::new(sockets.clone()));
+        let lanes = lanes_for(link);
+        let to_wake = (lanes > 1).then(|| shared.mailer.clone());
+        let receiver = Receiver::start(&sockets, peers.unsealer(), to_wake)?;
         let driver = Self {
             lanes: Lanes::start(lanes, &sockets, &roots, &shared.mailer)?,
             limits: Limits::new(&config, realtime),
@@ -188,14 +192,14 @@ impl Driver {
                 self.handle_mail(now, node, next);
             }
             // What has arrived is taken before timers fire, or a late wake-up would look like loss.
-            for _ in 0..BATCHES_PER_TURN {
+            for batch in 1..=BATCHES_PER_TURN {
+                now = clock::now();
+                readable = receiver.receive(readable);
+                self.handle_batch(now, node, &mut receiver.batch);
                 if !readable {
                     break;
                 }
-                now = clock::now();
-                readable = receiver.receive(self.peers.unsealer());
-                self.handle_batch(now, node, &mut receiver.batch);
-                if readable {
+                if batch % BATCHES_PER_FLUSH == 0 {
                     self.flush(now, node);
                 }
             }

@@ -50,7 +50,7 @@ pub struct Mailer {
 }
 
 impl Mailer {
-    pub(super) fn new(waker: Waker) -> Self {
+    pub fn new(waker: Waker) -> Self {
         Self {
             queue: Arc::new(Mutex::new(Some(VecDeque::new()))),
             waker: Arc::new(waker),

@@ -1,8 +1,8 @@
 //! Turns received datagrams into authenticated plaintext.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLock};
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::HostId;
@@ -68,6 +68,11 @@ impl Inbound {
         self.used = 0;
     }
 
+    /// The size of the plaintext.
+    pub fn bytes(&self) -> usize {
+        self.used
+    }
+
     /// Keeps `length` flow bytes that were just decrypted.
     fn keep_data(&mut self, from: HostId, header: DataHeader, length: usize) {
         let start = self.used;
@@ -94,26 +99,39 @@ impl Inbound {
     }
 }
 
+/// Every session that may receive, by this host's number for it.
+type Sessions = FxHashMap<u32, Arc<Session>>;
+
+#[derive(Clone)]
 pub struct Unsealer {
     pub(super) host: HostId,
-    /// Every session that may receive, by this host's number for it.
-    pub(super) sessions: FxHashMap<u32, Arc<Session>>,
+    pub(super) sessions: Arc<RwLock<Sessions>>,
 }
 
 impl Unsealer {
-    /// Adds one datagram to `batch`. Returns how many flow bytes it had.
-    pub fn open(&self, datagram: &[u8], batch: &mut Inbound) -> usize {
-        match self.try_open(datagram, batch) {
-            Ok(flow_bytes) => flow_bytes,
-            Err(item) => {
-                batch.items.push(item);
-                0
-            }
+    /// Adds datagrams to `batch`, and tells `count` each one's size and whether it had flow bytes.
+    pub fn open<'a>(
+        &self,
+        datagrams: impl Iterator<Item = &'a [u8]>,
+        batch: &mut Inbound,
+        mut count: impl FnMut(usize, bool),
+    ) {
+        let sessions = self.sessions.read().unwrap();
+        for datagram in datagrams {
+            let opened = self.try_open(&sessions, datagram, batch);
+            count(datagram.len(), matches!(opened, Ok(1..)));
+            batch.items.extend(opened.err());
         }
     }
 
+    /// Returns how many flow bytes the datagram had.
     /// The error is the item to report for a datagram that is not sealed under a known key.
-    fn try_open(&self, datagram: &[u8], batch: &mut Inbound) -> Result<usize, Item> {
+    fn try_open(
+        &self,
+        sessions: &Sessions,
+        datagram: &[u8],
+        batch: &mut Inbound,
+    ) -> Result<usize, Item> {
         let refused = |replayed| Item::Signal(Signal::Refused { replayed });
         let header = match Header::decode(datagram) {
             Ok(header) if header.to == self.host => header,
@@ -128,10 +146,7 @@ impl Unsealer {
             return Err(Item::Signal(Signal::Handshake(header, message)));
         }
         let from = header.from;
-        let session = self
-            .sessions
-            .get(&header.session)
-            .filter(|s| s.peer == from);
+        let session = sessions.get(&header.session).filter(|s| s.peer == from);
         let session = session.ok_or(Item::Signal(Signal::UnknownSession(from)))?;
 
         let bytes = batch.used..batch.used + datagram.len() - ENVELOPE_BYTES;

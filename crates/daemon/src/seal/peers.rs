@@ -110,7 +110,7 @@ impl Peers {
             peers: FxHashMap::default(),
             unsealer: Unsealer {
                 host,
-                sessions: FxHashMap::default(),
+                sessions: Arc::default(),
             },
             next_id: seed,
             ready: VecDeque::new(),
@@ -171,7 +171,7 @@ impl Peers {
     fn retain(&mut self, keep: impl Fn(HostId, &Peer) -> bool) {
         self.peers.retain(|&host, peer| keep(host, peer));
         self.held = self.peers.values().map(|peer| peer.held.len()).sum();
-        let sessions = &mut self.unsealer.sessions;
+        let mut sessions = self.unsealer.sessions.write().unwrap();
         sessions.retain(|_, session| self.peers.contains_key(&session.peer));
     }
 
@@ -262,7 +262,13 @@ impl Peers {
     fn fresh_id(&mut self) -> u32 {
         loop {
             self.next_id = self.next_id.wrapping_add(1);
-            if !self.unsealer.sessions.contains_key(&self.next_id) {
+            if !self
+                .unsealer
+                .sessions
+                .read()
+                .unwrap()
+                .contains_key(&self.next_id)
+            {
                 return self.next_id;
             }
         }
@@ -299,7 +305,7 @@ impl Peers {
                 let id = self.fresh_id();
                 let (agreed, welcome) = self.identity.respond(&entry, id, &hello)?;
                 let session = Arc::new(Session::new(&self.settings, from, id, agreed));
-                let sessions = &mut self.unsealer.sessions;
+                let mut sessions = self.unsealer.sessions.write().unwrap();
                 sessions.insert(id, session.clone());
                 let peer = self.peers.entry(from).or_default();
                 peer.used_at = now;
@@ -332,7 +338,11 @@ impl Peers {
         peer.initiation = None;
         let session = Arc::new(Session::new(&self.settings, from, id, agreed));
         session.confirmed.store(true, Relaxed);
-        self.unsealer.sessions.insert(id, session.clone());
+        self.unsealer
+            .sessions
+            .write()
+            .unwrap()
+            .insert(id, session.clone());
         self.adopt(now, session.clone());
         // The peer does not use the keys until something arrives under them.
         if session.datagrams_sealed() == 0 {
@@ -361,7 +371,7 @@ impl Peers {
         }
         if peer.sessions.len() == MAX_SESSIONS {
             let oldest = peer.sessions.remove(0);
-            self.unsealer.sessions.remove(&oldest.id);
+            self.unsealer.sessions.write().unwrap().remove(&oldest.id);
         }
         peer.sessions.push(session);
         (peer.agreed_at, peer.used_at) = (now, now);

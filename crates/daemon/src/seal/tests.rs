@@ -112,9 +112,10 @@ impl Pair {
 
     fn deliver(&mut self, to: usize, datagrams: &[Vec<u8>]) {
         let mut batch = Inbound::new(1 << 16);
-        for datagram in datagrams.iter().filter(|d| d.len() <= self.mtu) {
-            self.hosts[to].unsealer().open(datagram, &mut batch);
-        }
+        let carried = datagrams.iter().filter(|d| d.len() <= self.mtu);
+        self.hosts[to]
+            .unsealer()
+            .open(carried.map(Vec::as_slice), &mut batch, |_, _| {});
         for item in batch.items {
             match item {
                 Item::Message { bytes, .. } => self.messages[to].push(batch.plain[bytes].to_vec()),
