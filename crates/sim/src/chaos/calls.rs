@@ -379,7 +379,7 @@ impl Chaos<'_> {
     /// Records the jobs that have not come to an end.
     pub(super) fn record_stuck(&mut self, now: Nanos) {
         if self.operator.is_busy() {
-            let what = "handovers that hold up the next host list".into();
+            let what = "handovers that hold up the operator".into();
             self.recorder.record(now, Event::Leftover { host: 0, what });
         }
         for (number, job) in self.jobs.iter().enumerate() {

@@ -1,4 +1,5 @@
-//! What an operator does meanwhile: sets tight limits, drains hosts, and changes the host list.
+//! What an operator does meanwhile: sets tight limits, drains hosts, replaces them, and changes
+//! the host list.
 //!
 //! The hosts that come and go are spares, which no job names. They still keep coflows and take
 //! calls, so the registers must move.
@@ -6,7 +7,7 @@
 use std::sync::Arc;
 
 use fastrand::Rng;
-use tagflow_measure::history::Event;
+use tagflow_measure::history::{Disk, Event, Fault};
 use tagflow_protocol::control::{self, Quota};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
@@ -17,6 +18,8 @@ use crate::world::{Input, Setup, World};
 pub enum Task {
     /// Adds or removes a spare, once the last change has settled.
     ChangeList,
+    /// Gives a host an empty disk, once the last one has been repaired.
+    Replace,
     /// One host gets the new list.
     Tell(HostId),
     Drain(HostId, bool),
@@ -31,6 +34,7 @@ pub struct Operator {
     /// When the last change was last seen to be under way.
     unsettled_at: Option<Nanos>,
     changes_left: u32,
+    pub replacements_left: u32,
     rationed: bool,
 }
 
@@ -72,8 +76,21 @@ impl Operator {
             untold: 0,
             unsettled_at: None,
             changes_left: spares.into(),
+            replacements_left: if spares == 0 && first_spare > 1 && rng.u32(..6) == 0 {
+                rng.u32(2..=8)
+            } else {
+                0
+            },
             rationed,
         }
+    }
+
+    fn has_settled(&self, world: &World) -> bool {
+        let settled = |&host: &HostId| {
+            let host = world.node(host).running();
+            host.is_some_and(|host| host.stats().handovers_left == 0)
+        };
+        self.untold == 0 && self.list.iter().all(settled)
     }
 
     pub fn calm_since(&self) -> Nanos {
@@ -81,7 +98,7 @@ impl Operator {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.changes_left > 0 || self.untold > 0
+        self.changes_left > 0 || self.replacements_left > 0 || self.untold > 0
     }
 }
 
@@ -89,6 +106,7 @@ impl Chaos<'_> {
     pub(super) fn start_operator(&mut self, world: &mut World, span: Nanos) {
         let start = self.rng.u64(..=span);
         self.later(world, start, Alarm::Operator(Task::ChangeList));
+        self.later(world, start, Alarm::Operator(Task::Replace));
         if self.operator.rationed {
             self.recorder.record(0, Event::Rationed);
             let host = self.rng.u16(..self.operator.first_spare);
@@ -102,11 +120,7 @@ impl Chaos<'_> {
             Task::Drain(host, draining) => world.input(host, Input::Drain(draining)),
             Task::ChangeList if self.operator.changes_left == 0 => {}
             Task::ChangeList => {
-                let settled = |&host: &HostId| {
-                    let host = world.node(host).running();
-                    host.is_some_and(|host| host.stats().handovers_left == 0)
-                };
-                if self.operator.untold > 0 || !self.operator.list.iter().all(settled) {
+                if !self.operator.has_settled(world) {
                     self.operator.unsettled_at = self.operator.unsettled_at.and(Some(world.now));
                 }
                 let calm = |since| world.now >= since + 10 * SECOND;
@@ -114,6 +128,18 @@ impl Chaos<'_> {
                     self.change_list(world);
                 }
                 self.later(world, 300 * MILLISECOND, Alarm::Operator(Task::ChangeList));
+            }
+            Task::Replace if self.operator.replacements_left == 0 => {}
+            Task::Replace => {
+                if self.operator.has_settled(world) {
+                    self.operator.replacements_left -= 1;
+                    self.healed = self.healed.max(world.now);
+                    let host = self.any_host();
+                    self.inject(world, Fault::Crash(host));
+                    self.inject(world, Fault::Restart(host, Disk::Empty));
+                }
+                let pause = MILLISECOND + spread(&mut self.rng, SECOND);
+                self.later(world, pause, Alarm::Operator(Task::Replace));
             }
             Task::Tell(host) => {
                 self.operator.untold -= 1;
