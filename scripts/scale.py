@@ -3,12 +3,10 @@
 
 import argparse
 import json
-import os
 import random
 import statistics
 import subprocess
 import tempfile
-import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -46,15 +44,12 @@ class Simulator:
         """The report of a run in which every stage completed, and every piece was right."""
         report = self.folder / "report.json"
         command = [self.program, "sim", workload, "--json", report, *flags]
-        started = time.monotonic()
-        child = subprocess.Popen(
-            list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE
+        run = subprocess.run(
+            list(map(str, command)), check=False, capture_output=True, text=True
         )
-        _, status, usage = os.wait4(child.pid, 0)
-        if status != 0 and child.stderr:
-            raise SystemExit(child.stderr.read().decode())
-        cost = {"seconds": time.monotonic() - started, "gib": usage.ru_maxrss / 2**20}
-        return dict(json.loads(report.read_text())) | cost
+        if run.returncode != 0:
+            raise SystemExit(run.stdout + run.stderr)
+        return dict(json.loads(report.read_text()))
 
 
 def stage(
@@ -78,35 +73,36 @@ def shares(report: Json) -> str:
 
 
 def live_ids(sim: Simulator) -> Iterator[str]:
-    """50,000 coflows come in 20 s and wait 70 s for their senders, while host 0's link is full."""
-    for place, hosts in [("spread over 4,000 hosts", 4000), ("all on host 0", 200)]:
+    """50,000 coflows each wait 70 s for their senders, while host 0's link is full."""
+    for hosts, arrive_s in [(4000, 20), (200, 20), (200, 65)]:
+        place = "spread over 4,000 hosts" if hosts == 4000 else "all on host 0"
         rng = random.Random(1)
-        busy = 95 * LINK_BYTES_PER_S
+        busy = (arrive_s + 75) * LINK_BYTES_PER_S
         stages = [stage(0, [1, 2], [0], busy), stage(0, [0], [3, 4], busy / 2)]
         for _ in range(50_000):
             *senders, receiver = rng.sample(range(1, hosts), 3)
             receivers = [receiver if hosts == 4000 else 0]
-            arrival = rng.uniform(0, 20_000)
+            arrival = rng.uniform(0, 1000 * arrive_s)
             stages.append(stage(arrival, senders, receivers, 256 << 10, 70_000))
         workload = sim.write(hosts, stages)
         for size in (JUMBO, STANDARD):
             report = sim.run(workload, "--datagram-bytes", size, *REAL_QUANTUM)
             live = report["figures"]["peak_active_stages"]
-            yield f"{live:.0f} live, {place}, datagrams of {size}: {shares(report)}"
+            yield f"{live:.0f} in {arrive_s} s, {place}, size {size}: {shares(report)}"
 
 
 def wait(sim: Simulator) -> Iterator[str]:
     """1,000 coflows of 2 to 40 MB are backlogged at once."""
     rng = random.Random(1)
-    for place, ends in {
+    paths: dict[str, Callable[[], tuple[Iterable[int], Iterable[int]]]] = {
         "one downlink": lambda: ([rng.randrange(1, 100)], [0]),
         "one uplink": lambda: ([0], [rng.randrange(1, 100)]),
         "both ends of one path": lambda: ([1], [0]),
         "all links of 4 by 4 hosts": lambda: (range(4), range(4, 8)),
-    }.items():
-        ends_of: Callable[[], tuple[Iterable[int], Iterable[int]]] = ends
+    }
+    for place, ends in paths.items():
         stages = [
-            stage(rng.uniform(0, 20), *ends_of(), rng.uniform(2e6, 40e6))
+            stage(rng.uniform(0, 20), *ends(), rng.uniform(2e6, 40e6))
             for _ in range(1000)
         ]
         workload = sim.write(100, stages)
