@@ -31,7 +31,9 @@ impl Chaos<'_> {
             Some(first) if first < number => self.jobs[first].id,
             _ => world.coflow_id(host),
         };
-        self.jobs[number].renewed = world.now;
+        let job = &mut self.jobs[number];
+        job.renewed = world.now;
+        job.welcome = world.now > self.healed && job.rival.is_none() && !self.operator.rationed;
         for entry in 0..self.jobs[number].files.len() {
             self.record_file(world.now, number, entry);
         }
@@ -300,7 +302,7 @@ impl Chaos<'_> {
                 | Code::Expired
                 | Code::Conflict,
                 Ask::Submit,
-            ) if !call.after_admission => {
+            ) if !call.after_admission && !job.welcome => {
                 job.refusal = Some(error.message);
                 return true;
             }

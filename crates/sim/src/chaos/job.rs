@@ -70,6 +70,8 @@ pub struct Job<'a> {
     pub files: Vec<File>,
     pub phase: Phase,
     pub unanswered: usize,
+    /// It began in a sound cluster with room to spare, which has no reason to refuse it.
+    pub welcome: bool,
     pub admitted: bool,
     pub refusal: Option<String>,
     pub verdict: Option<(Nanos, Verdict)>,
@@ -116,6 +118,7 @@ impl<'a> Job<'a> {
             files: vec![File::default(); entries],
             phase: Phase::Unborn,
             unanswered: 0,
+            welcome: false,
             admitted: false,
             refusal: None,
             verdict: None,

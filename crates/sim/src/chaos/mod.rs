@@ -86,7 +86,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let mut rng = Rng::with_seed(options.seed);
     let mut setup = options.setup(workload);
     (setup.shards, setup.bug) = (1, bug);
-    let operator = Operator::new(&mut rng, &mut setup);
+    let operator = Operator::new(&mut rng, &mut setup, workload.stages.len());
     let plan_seed = rng.u64(..);
     let mut budget = budget(&mut rng, workload, &setup.control);
     if operator.replacements_left > 0 {
@@ -153,7 +153,8 @@ fn budget(rng: &mut Rng, workload: &Workload, limits: &control::Config) -> Budge
 }
 
 impl<'a> Chaos<'a> {
-    /// Makes a job for each stage, in order, and then the rivals.
+    /// Makes a job for each stage, in order, then the rivals, and last one that comes when all is
+    /// healed, to show that service has returned.
     fn hire(&mut self, world: &mut World, workload: &'a Workload) {
         for stage in &workload.stages {
             self.jobs
@@ -172,6 +173,14 @@ impl<'a> Chaos<'a> {
                 let start = arrival + job::spread(&mut self.rng, self.short / 4);
                 self.later(world, start, Alarm::Start(self.jobs.len() - 1));
             }
+        }
+        if let Some(stage) = workload.stages.first() {
+            self.jobs.push(Job::new(stage, true, &mut self.rng));
+            self.later(
+                world,
+                self.healed + SECOND,
+                Alarm::Start(self.jobs.len() - 1),
+            );
         }
     }
 

@@ -35,14 +35,14 @@ pub struct Operator {
     unsettled_at: Option<Nanos>,
     changes_left: u32,
     pub replacements_left: u32,
-    rationed: bool,
+    pub rationed: bool,
 }
 
 impl Operator {
     /// Draws the deadlines, limits and spares of a run. Most have deadlines short enough that
     /// faults often outlast them. The rest have the default, so that a recovery which leans on a
     /// deadline shows as a long wait.
-    pub fn new(rng: &mut Rng, setup: &mut Setup) -> Self {
+    pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize) -> Self {
         let host_timeout = match rng.u32(..5) {
             0 => control::Config::default().host_timeout,
             _ => rng.u64(2..=4) * SECOND,
@@ -56,11 +56,12 @@ impl Operator {
         };
         let rationed = rng.u32(..8) == 0;
         if rationed {
-            setup.control.max_coflows = rng.usize(4..40);
-            setup.control.max_calls = rng.usize(16..200);
+            let scale = 1 + stages / 40;
+            setup.control.max_coflows = scale * rng.usize(4..40);
+            setup.control.max_calls = scale * rng.usize(16..200);
             setup.control.default_quota = Quota {
-                bytes: Some(setup.transport.link_bytes_per_s / rng.u64(1..10)),
-                coflows: Some(rng.u64(2..20)),
+                bytes: Some(scale as u64 * setup.transport.link_bytes_per_s / rng.u64(1..10)),
+                coflows: Some(scale as u64 * rng.u64(2..20)),
             };
         }
         let first_spare = setup.hosts.len() as HostId;
