@@ -84,7 +84,9 @@ impl Keeper {
         let hosts = cx.placement.current().clone();
         // Peers that still have the list of three count on a keeper that was sure to stay so.
         self.catch_up.three = hosts.len() == 3 || self.is_sure();
-        self.catch_up.forget(cx, |_, want, _| want == Want::Trust);
+        self.catch_up.forget(cx, |cx, want, host| {
+            want == Want::Trust || !cx.placement.contains(host)
+        });
         if hosts.len() == 3 {
             self.catch_up.ask(cx, Want::Trust, &hosts);
         }

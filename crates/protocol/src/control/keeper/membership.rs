@@ -12,8 +12,8 @@ use crate::{CoflowId, HostId};
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, hosts: Arc<[HostId]>) {
         cx.placement = Placement::new(hosts, Some(cx.placement.current().clone()));
-        self.store_lists(cx);
         self.catch_up_if_three(cx);
+        self.store_lists(cx);
         self.hand_over(cx);
     }
 
