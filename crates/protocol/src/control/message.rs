@@ -44,6 +44,8 @@ pub enum Want {
     Restock,
     /// The same, because it is one of three keepers and is not trusted until it has them.
     Trust,
+    /// Only the answer, which shows that the registers sent before the question have arrived.
+    Receipt,
 }
 
 /// Ends the answer to `Hello`.

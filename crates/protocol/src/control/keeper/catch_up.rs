@@ -16,6 +16,9 @@ use crate::control::placement::{self, Placement};
 /// on this many times. Added hosts have the higher numbers, so one of those is likely to be old.
 const GUIDES: u32 = 6;
 
+/// In a cluster this small, it is simpler to ask everyone.
+pub const FEW_HOSTS: usize = 12;
+
 #[derive(Default)]
 pub struct CatchUp {
     /// Questions that have not been answered.
@@ -38,7 +41,7 @@ impl CatchUp {
         self.asked.len()
     }
 
-    fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
+    pub fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
         for &host in hosts {
             if host != cx.host && self.asked.insert((want, host)) {
                 cx.rewatch(None, Some(host), Watch::Loose);
@@ -70,7 +73,7 @@ impl Keeper {
             let guide = placement::best(first, u64::from(cx.host) << 32, 1);
             self.catch_up.ask(cx, Want::Lists, &guide);
         }
-        if empty_disk && hosts.len() <= 2 * GUIDES as usize {
+        if empty_disk && hosts.len() <= FEW_HOSTS {
             self.catch_up.ask(cx, Want::Lists, &hosts);
             self.catch_up.ask(cx, Want::Restock, &hosts);
             self.catch_up.restocked = true;
@@ -110,8 +113,11 @@ impl Keeper {
 
     /// The peer has restarted or come back, so a question to it may have been lost.
     pub fn greet_again(&self, cx: &mut Context, peer: HostId) {
-        for want in [Want::Lists, Want::Restock, Want::Trust] {
+        for want in [Want::Lists, Want::Restock, Want::Trust, Want::Receipt] {
             if self.catch_up.asked.contains(&(want, peer)) {
+                if want == Want::Receipt {
+                    self.restock(cx, peer);
+                }
                 hello(cx, peer, want);
             }
         }
@@ -123,7 +129,7 @@ impl Keeper {
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link.is_suspect(host),
             // In a larger cluster some other keeper has all that this peer has to give.
-            Want::Restock => cx.is_lost(host) && cx.placement.current().len() > 3,
+            Want::Restock | Want::Receipt => cx.is_lost(host) && cx.placement.current().len() > 3,
             Want::Trust => false,
         });
         if was_empty && !self.is_empty_disk() {
@@ -132,7 +138,7 @@ impl Keeper {
     }
 
     pub fn on_hello(&self, cx: &mut Context, from: HostId, list: u32, want: Want) {
-        if want != Want::Lists {
+        if matches!(want, Want::Restock | Want::Trust) {
             self.restock(cx, from);
         }
         let same = list == cx.placement.digests().0;
