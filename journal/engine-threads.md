@@ -115,3 +115,12 @@ can serve never pays for it.
 
 The right column also sends grants after every third batch while more are waiting, where the left
 sends them after each. Alone, that change was within the noise. CPU for each byte rose by up to a tenth.
+
+## What is left
+
+From a file to a synced disk the two ends together still use about 1.2 CPU-seconds for each GB on
+this VM, against a target of 1.0. The profile is flat: wake-ups 19%, AES-GCM 15%, the kernel's three
+copies 11%, the log's checksum 4% and its copy 4%, and a long tail in the kernel's UDP path. Two
+savings were considered and not built. Decrypting straight into the log's buffers saves that 4%, but
+the protocol only says afterwards whether the bytes are new. Mapping sources saves 5%, but a client
+that truncates its file would then crash the daemon.

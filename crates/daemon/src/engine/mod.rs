@@ -1,4 +1,12 @@
 //! Runs one host: its protocol state, sockets, store and sources.
+//!
+//! | Thread | Job |
+//! |---|---|
+//! | `engine` | Owns the protocol. Receives, and sends messages and small cached bursts. |
+//! | `lane` | Reads, seals and sends the other bursts. One for each 10 Gbps. |
+//! | `relief` | On a fast link, receives while the engine is behind. |
+//! | `sources` | Opens sources, waits for late ones, and checks their checksums. |
+//! | `store` | Writes and syncs. They exist only while there is work. |
 
 pub(crate) mod clock;
 mod driver;
