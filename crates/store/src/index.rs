@@ -108,6 +108,9 @@ impl Index {
                 .partition_point(|other| other.offset <= extent.offset);
             flow.extents.insert(place, *extent);
         }
+        if extents.last().is_some_and(|last| last.end() == meta.length) {
+            flow.extents.shrink_to_fit();
+        }
         self.extent_count += extents.len() as u64;
     }
 

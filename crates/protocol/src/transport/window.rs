@@ -11,7 +11,7 @@ const MOST_QUANTA: u64 = 20;
 
 /// Enough unsynced bytes to ride out a slow sync. More would only queue, unranked, at the disk.
 const DISK_BUFFER: Nanos = 50 * MILLISECOND;
-const MOST_DISK_BUFFER_BYTES: u64 = 64 << 20;
+const MOST_DISK_BUFFER_BYTES: u64 = 32 << 20;
 
 /// How far grants may run ahead of the link.
 const LEAD_QUANTA: u64 = 4;
