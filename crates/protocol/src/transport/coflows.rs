@@ -109,7 +109,12 @@ impl Coflows {
     }
 
     pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId) -> Place {
-        Place::new(slot, handle, self.all[slot].progress.is_pilot(flow))
+        Place::new(
+            slot,
+            handle,
+            flow.batch,
+            self.all[slot].progress.is_pilot(flow),
+        )
     }
 
     /// Takes in the report of a peer on `side`.

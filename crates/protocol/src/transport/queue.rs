@@ -8,7 +8,7 @@ use super::config::PATIENCE;
 use super::hand::Pending;
 use super::progress::Report;
 use super::rank::Rank;
-use super::wire::Handle;
+use super::wire::{FIELD_MASK, Handle};
 use super::{Config, Policy, Queued};
 use crate::{Nanos, Ticket};
 
@@ -28,11 +28,20 @@ const SEATS: usize = 64;
 /// busy ones. Without it, one that is held up at its other end would also get less than its share.
 const HEAD_START_QUANTA: u64 = 4;
 
+/// What a flow's key has left for a count of bytes, beside a batch number.
+const COARSE_BITS: u32 = 21;
+
+/// A count of bytes in `COARSE_BITS` bits, in the same order to within 0.02%.
+fn coarse(bytes: u64) -> u64 {
+    ((bytes as f32).to_bits() >> (31 - COARSE_BITS)).into()
+}
+
 /// What the queue needs to know of a flow. The flow's owner keeps it.
 #[derive(Debug)]
 pub(super) struct Place {
     pub slot: Slot,
     pub handle: Handle,
+    batch: u32,
     /// It runs ahead of its coflow's other flows, as a sample of their sizes.
     pub pilot: bool,
     /// The peer's latest report on this flow. Most repeat it, and are then skipped.
@@ -44,10 +53,11 @@ pub(super) struct Place {
 }
 
 impl Place {
-    pub fn new(slot: Slot, handle: Handle, pilot: bool) -> Self {
+    pub fn new(slot: Slot, handle: Handle, batch: u32, pilot: bool) -> Self {
         Self {
             slot,
             handle,
+            batch,
             pilot,
             heard: None,
             clock: 0,
@@ -234,16 +244,19 @@ impl Queue {
     /// `pending` bytes lined up on this link.
     pub fn key(&self, place: &Place, offset: u64, length: u64, pending: Pending) -> Key {
         let lane = self.lane(place.slot);
-        // Within a coflow, the flow that is furthest behind goes first.
+        // Within a coflow, batches go in order, so that a reader can use one while the next moves.
+        // Within a batch, the flow that is furthest behind goes first.
         let flow_key = match self.policy {
             Policy::Fair => self.start_time(place.clock) + pending.flow_bytes,
             // Equal flows are shuffled, or every host would start on the same peer.
             _ => {
                 let shuffle = place.handle.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 54;
-                let progress = if lane.declared {
-                    !(length - offset)
-                } else {
-                    u64::from(!place.pilot) << 48 | offset
+                let later_batch = 1 << 53 | u64::from(place.batch) << COARSE_BITS;
+                let progress = match (place.batch, lane.declared) {
+                    (0, true) => FIELD_MASK.saturating_sub(length - offset),
+                    (0, false) => u64::from(!place.pilot) << 48 | offset,
+                    (_, true) => later_batch | (coarse(u64::MAX) - coarse(length - offset)),
+                    (_, false) => later_batch | coarse(offset),
                 };
                 progress << 10 | shuffle
             }

@@ -23,6 +23,8 @@ struct Net {
     noise: f64,
     delay: Nanos,
     dead: Vec<HostId>,
+    /// Each new flow is a batch of its own.
+    batch_per_flow: bool,
     wire: BTreeMap<(Nanos, u64), (HostId, HostId, Packet)>,
     downlinks: Vec<Nanos>,
     deepest_queue: Nanos,
@@ -44,6 +46,7 @@ impl Net {
             noise: 0.0,
             delay: 50 * MICROSECOND,
             dead: Vec::new(),
+            batch_per_flow: false,
             wire: BTreeMap::new(),
             downlinks: vec![0; hosts.into()],
             deepest_queue: 0,
@@ -84,7 +87,10 @@ impl Net {
                 let index = self.flows.len() as u32;
                 let key = FlowKey {
                     ticket,
-                    flow: FlowId { batch: 0, index },
+                    flow: FlowId {
+                        batch: index * u32::from(self.batch_per_flow),
+                        index,
+                    },
                 };
                 let source = SourceRef {
                     token: 0,
@@ -237,6 +243,18 @@ fn a_light_coflow_passes_a_heavy_one_only_under_tiers() {
     });
     // A fifth of the link as one flow of five, half as one coflow of two, then all of it.
     assert_eq!(finish_ms, [1000, 400, 200]);
+}
+
+#[test]
+fn a_coflows_batches_finish_one_after_another() {
+    let mut net = Net::new(Policy::FifoTiers, 4, 1);
+    net.batch_per_flow = true;
+    net.start(&[0, 1, 2], &[3], RATE / 10);
+    net.run_until(SECOND);
+    // Each takes a tenth of a second alone, and they would all end together if they shared.
+    let tenths = |at: &Nanos| (at + 50 * MILLISECOND) / (100 * MILLISECOND);
+    let saved: Vec<_> = net.saved_at.values().map(tenths).collect();
+    assert_eq!(saved, [1, 2, 3]);
 }
 
 #[test]
