@@ -78,7 +78,7 @@ def in_turn(number: int) -> list[str]:
 
 def idle(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
     """One job at a time."""
-    bench = Bench(bed, tpch, applications=1, cores=4)
+    bench = Bench(bed, tpch, applications=1, cores=2)
     jobs = [*QUERIES, ("bulk_sort", 1200)]
     bench.warm_up([jobs])
     return [

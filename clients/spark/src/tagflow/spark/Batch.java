@@ -13,31 +13,23 @@ import tagflow.spark.Read.Block;
 
 /** The flows of one read, one from each executor that holds some of its blocks. */
 record Batch(Coflow coflow, int number, List<Flow> flows) {
+  static final int SEATS = 1 << 16;
+  static final int PER_SEAT = 1 << 15;
+
+  /**
+   * Tagflow serves a coflow's lower batch numbers first. These numbers put each executor's earlier
+   * reads first, so that one task computes while the next one's input moves.
+   */
+  static int number(int seat, int batchesBefore) {
+    return batchesBefore * SEATS + seat;
+  }
 
   /**
    * Partitions {@code first} up to {@code end} of some maps' outputs. For each map the sender's
    * daemon sends that part of the index and then that part of the data.
    */
   record Flow(Site sender, List<List<Block>> byMap, int first, int end) {
-    /** Cuts an executor's blocks into flows of whole maps, each of about {@code bytesMax}. */
-    static List<Flow> cut(Site sender, List<Block> blocks, long bytesMax) {
-      List<Flow> flows = new ArrayList<>();
-      int start = 0;
-      long bytes = 0;
-      for (int end = 1; end <= blocks.size(); end++) {
-        Block last = blocks.get(end - 1);
-        bytes += last.size();
-        if (end == blocks.size()
-            || bytes >= bytesMax && blocks.get(end).mapIndex() != last.mapIndex()) {
-          flows.add(of(sender, blocks.subList(start, end)));
-          start = end;
-          bytes = 0;
-        }
-      }
-      return flows;
-    }
-
-    private static Flow of(Site sender, List<Block> blocks) {
+    static Flow of(Site sender, List<Block> blocks) {
       Map<Long, List<Block>> byMap = new LinkedHashMap<>();
       var partitions = new IntSummaryStatistics();
       for (Block block : blocks) {

@@ -32,7 +32,6 @@ import tagflow.spark.Messages.StageAttempt;
 final class DriverAgent implements DriverPlugin {
   private static final Logger LOG = LoggerFactory.getLogger(DriverAgent.class);
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final int BATCHES_PER_JOIN = 4096;
 
   /** After this many have failed, the rest of a stage attempt uses stock shuffle. */
   private static final int COFLOWS_PER_STAGE_MAX = 3;
@@ -46,7 +45,7 @@ final class DriverAgent implements DriverPlugin {
   private static final class Stage {
     final List<Coflow> coflows = new ArrayList<>();
     final Set<String> reasonsLogged = new HashSet<>();
-    int nextBatch;
+    int seatsTaken;
     String declined;
   }
 
@@ -108,6 +107,9 @@ final class DriverAgent implements DriverPlugin {
         stage.declined = e.getMessage();
       }
     }
+    if (stage.seatsTaken == Batch.SEATS) {
+      stage.declined = "executors have joined this stage " + Batch.SEATS + " times";
+    }
     if (stage.declined != null) {
       return new Declined(stage.declined);
     }
@@ -117,9 +119,7 @@ final class DriverAgent implements DriverPlugin {
         changed.add(each.site);
       }
     }
-    int first = stage.nextBatch;
-    stage.nextBatch = Math.addExact(first, BATCHES_PER_JOIN);
-    return new Joined(last(stage), first, stage.nextBatch, changed, sitesVersion);
+    return new Joined(last(stage), stage.seatsTaken++, changed, sitesVersion);
   }
 
   private synchronized Stage running(StageAttempt attempt) {
@@ -137,7 +137,7 @@ final class DriverAgent implements DriverPlugin {
     Set<Integer> shuffles = new HashSet<>(listener.shufflesRead(join.stage()));
     shuffles.add(join.shuffle());
     long hosts = sites.values().stream().map(each -> each.site.host()).distinct().count();
-    Estimate estimate = Estimate.of(shuffles, (int) hosts);
+    Estimate estimate = Estimate.of(shuffles, join.tasks(), (int) hosts);
     var coflow = new Coflow(newId(), key);
     daemon.open(coflow, estimate, settings.lease());
     coflowsOpened.inc();

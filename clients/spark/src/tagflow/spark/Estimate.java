@@ -13,7 +13,7 @@ record Estimate(long total, long bottleneck) {
   private static final long BLOCKS_MAX = 2_000_000;
 
   /** {@code hosts} is how many can run the stage's tasks. */
-  static Estimate of(Collection<Integer> shuffles, int hosts) {
+  static Estimate of(Collection<Integer> shuffles, int tasks, int hosts) {
     var tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
     Map<String, Long> held = new HashMap<>();
     long largestPartition = 0;
@@ -43,7 +43,10 @@ record Estimate(long total, long bottleneck) {
     }
     long total = held.values().stream().mapToLong(Long::longValue).sum();
     long mostHeld = held.values().stream().mapToLong(Long::longValue).max().orElse(0);
-    long bottleneck = Math.max(mostHeld, largestPartition);
+    // Adaptive execution can leave fewer tasks than hosts, or a few more.
+    double busiestShare = Math.ceil((double) tasks / Math.max(1, hosts)) / tasks;
+    long mostRead = Math.max(largestPartition, (long) (total * busiestShare));
+    long bottleneck = Math.max(mostHeld, mostRead);
     // A task finds about one part in `hosts` on its own host, and that uses no link.
     double crossing = 1 - 1.0 / Math.max(2, hosts);
     return new Estimate((long) (total * crossing), (long) (bottleneck * crossing));

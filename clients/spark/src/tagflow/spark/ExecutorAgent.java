@@ -38,7 +38,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   /** This executor's share of a stage's coflow, fetched once for all its tasks. */
   private static final class Membership {
     Object answer;
-    int nextBatch;
+    int batchesAdded;
     Coflow failed;
   }
 
@@ -52,7 +52,6 @@ final class ExecutorAgent implements ExecutorPlugin {
   private volatile Site own;
   private PluginContext context;
   private Daemon daemon;
-  private int pieces;
 
   /** Null if the plugin is not loaded. */
   static ExecutorAgent current() {
@@ -62,7 +61,6 @@ final class ExecutorAgent implements ExecutorPlugin {
   @Override
   public void init(PluginContext context, Map<String, String> fromDriver) {
     this.context = context;
-    pieces = context.conf().getInt("spark.tagflow.pieces", 16);
     daemon = new Daemon(Settings.of(context.conf()));
     // No task runs before this returns, so the driver knows the site of every map output.
     announce();
@@ -139,13 +137,11 @@ final class ExecutorAgent implements ExecutorPlugin {
       int receiver = usable(own, context.executorID()).host();
       Slot slot = slot(read);
       List<Batch.Flow> flows = new ArrayList<>();
-      long total = remote.stream().flatMap(List::stream).mapToLong(Block::size).sum();
-      long flowBytes = Math.max(1 << 20, total / pieces);
       for (var each = remote.iterator(); each.hasNext(); ) {
         List<Block> blocks = each.next();
         String executor = blocks.get(0).address().executorId();
         try {
-          flows.addAll(Batch.Flow.cut(usable(sites.get(executor), executor), blocks, flowBytes));
+          flows.add(Batch.Flow.of(usable(sites.get(executor), executor), blocks));
         } catch (Unserved e) {
           reportFallback(read.task(), e.getMessage());
           stock.addAll(blocks);
@@ -186,16 +182,22 @@ final class ExecutorAgent implements ExecutorPlugin {
     synchronized (stage) {
       if (stage.answer == null
           || stage.answer instanceof Joined joined
-              && (stage.nextBatch == joined.endBatch() || joined.coflow().equals(stage.failed))) {
+              && (stage.batchesAdded == Batch.PER_SEAT || joined.coflow().equals(stage.failed))) {
         stage.answer =
-            ask(new Join(attempt, read.dependency().shuffleId(), stage.failed, sitesSeen));
+            ask(
+                new Join(
+                    attempt,
+                    read.task().numPartitions(),
+                    read.dependency().shuffleId(),
+                    stage.failed,
+                    sitesSeen));
         if (stage.answer instanceof Joined joined) {
-          stage.nextBatch = joined.firstBatch();
+          stage.batchesAdded = 0;
           learn(joined);
         }
       }
       if (stage.answer instanceof Joined joined) {
-        return new Slot(joined.coflow(), stage.nextBatch++);
+        return new Slot(joined.coflow(), Batch.number(joined.seat(), stage.batchesAdded++));
       }
       throw new Unserved(((Declined) stage.answer).reason());
     }

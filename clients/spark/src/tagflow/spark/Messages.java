@@ -41,12 +41,11 @@ final class Messages {
    * @param failed a coflow of this stage that can take no more flows, or null
    * @param sitesSeen {@link Joined#sitesVersion} of the executor's last answer
    */
-  record Join(StageAttempt stage, int shuffle, Coflow failed, long sitesSeen)
+  record Join(StageAttempt stage, int tasks, int shuffle, Coflow failed, long sitesSeen)
       implements Serializable {}
 
-  /** The executor may add batches from {@code firstBatch} up to {@code endBatch}. */
-  record Joined(
-      Coflow coflow, int firstBatch, int endBatch, List<Site> changedSites, long sitesVersion)
+  /** The executor numbers its batches with {@link Batch#number(int, int)} and this seat. */
+  record Joined(Coflow coflow, int seat, List<Site> changedSites, long sitesVersion)
       implements Serializable {}
 
   record Declined(String reason) implements Serializable {}
