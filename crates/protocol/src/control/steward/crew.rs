@@ -360,12 +360,28 @@ impl Crew {
         Some(Verdict::Complete)
     }
 
+    /// What each sender sent. For one silent sender, that is what the others leave unexplained.
     pub fn sources(&self) -> Vec<(HostId, u32)> {
-        let senders = self
+        let heard = self
             .seats
             .iter()
-            .filter(|seat| seat.sends > 0 && seat.has_opened());
-        senders.map(|seat| (seat.host, seat.opened.sum)).collect()
+            .filter(|seat| seat.has_opened())
+            .map(|seat| seat.opened);
+        let rest = self
+            .seats
+            .iter()
+            .map(|seat| seat.saved)
+            .sum::<Tally>()
+            .minus(heard.sum());
+        let sum = |seat: &Seat| match seat.has_opened() {
+            true => Some((seat.host, seat.opened.sum)),
+            false => (seat.sends == rest.flows).then_some((seat.host, rest.sum)),
+        };
+        self.seats
+            .iter()
+            .filter(|seat| seat.sends > 0)
+            .filter_map(sum)
+            .collect()
     }
 
     /// How many of the log's batches every member that answers has checked.
