@@ -35,7 +35,7 @@ pub struct Copy {
 /// Copies `parts` of the rig's pool to its disk, and checks them afterwards.
 pub fn copy(rig: &Rig, parts: &[Part]) -> Result<Copy> {
     let directory = tempfile::tempdir_in(rig.cluster.source_root())?;
-    let (source, (client, server)) = (File::open(rig.pool_path())?, configure()?);
+    let (source, (client, server)) = (File::open(&rig.pool_path)?, configure()?);
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
     let (address, myself) = (listener.local_addr()?, Process::myself()?);
     let before = cpu_seconds(&myself)?;
@@ -59,8 +59,7 @@ pub fn copy(rig: &Rig, parts: &[Part]) -> Result<Copy> {
     let cpu_seconds = cpu_seconds(&myself)? - before;
     for (number, part) in parts.iter().enumerate() {
         let saved = std::fs::read(directory.path().join(number.to_string()))?;
-        let right =
-            saved.len() as u64 == part.length && rig.pool.mismatches(part.offset, &saved) == 0;
+        let right = saved.len() as u64 == part.length && rig.expected.has(part.offset, &saved);
         ensure!(right, "the baseline's copy of flow {number} is wrong");
     }
     Ok(Copy { took, cpu_seconds })

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -61,15 +62,23 @@ impl Bench<'_> {
             program: self.options.program.clone(),
             ..cluster::Options::new(hosts)
         })?;
-        let rig = Rig {
-            clients: (0..hosts).map(|host| cluster.client(host)).collect(),
-            pool: Pool {
-                seed: fastrand::u64(..),
-            },
-            cluster,
+        let pool = Pool {
+            seed: fastrand::u64(..),
         };
-        rig.pool.write(&rig.pool_path(), longest)?;
-        Ok(rig)
+        let pool_path = cluster.source_root().join("pool");
+        pool.write(&pool_path, longest)?;
+        let expected = fs::read(&pool_path)?;
+        ensure!(
+            pool.mismatches(0, &expected) == 0,
+            "the source file reads wrong"
+        );
+        Ok(Rig {
+            clients: (0..hosts).map(|host| cluster.client(host)).collect(),
+            cluster,
+            pool,
+            pool_path,
+            expected: Expected(expected.into()),
+        })
     }
 }
 
@@ -77,15 +86,25 @@ pub struct Rig {
     pub cluster: Cluster,
     pub clients: Vec<Client>,
     pub pool: Pool,
+    pub pool_path: PathBuf,
+    pub expected: Expected,
+}
+
+/// The pool's bytes in memory. Drawing them afresh would be slower than the reads being timed.
+#[derive(Clone)]
+pub struct Expected(Arc<Vec<u8>>);
+
+impl Expected {
+    pub fn has(&self, offset: u64, bytes: &[u8]) -> bool {
+        self.0
+            .get(offset as usize..)
+            .is_some_and(|rest| rest.starts_with(bytes))
+    }
 }
 
 impl Rig {
     pub fn client(&self, host: HostId) -> &Client {
         &self.clients[usize::from(host)]
-    }
-
-    pub fn pool_path(&self) -> PathBuf {
-        self.cluster.source_root().join("pool")
     }
 
     fn processes(&self) -> Result<Vec<Process>> {

@@ -9,8 +9,7 @@ use tagflow_api::{
 };
 use tokio::task::JoinSet;
 
-use super::rig::{LONGEST_FLOW, Rig};
-use crate::replay::pool::Pool;
+use super::rig::{Expected, LONGEST_FLOW, Rig};
 
 /// Calls that read one host's flows back at once.
 pub const READ_STREAMS: usize = 4;
@@ -43,7 +42,7 @@ pub struct Timing {
 impl Stage {
     /// A manifest that lists each flow, given as (from, to, length).
     pub fn listed(rig: &Rig, flows: impl IntoIterator<Item = (HostId, HostId, u64)>) -> Self {
-        let (path, draw) = (rig.pool_path().display().to_string(), fastrand::usize(..));
+        let (path, draw) = (rig.pool_path.display().to_string(), fastrand::usize(..));
         let mut stage = Self::empty();
         for (number, (from, to, length)) in flows.into_iter().enumerate() {
             let offset = rig.pool.start(draw, number);
@@ -86,7 +85,7 @@ impl Stage {
         width: u64,
         length: u64,
     ) -> Result<Self> {
-        let (path, draw) = (rig.pool_path().display().to_string(), fastrand::usize(..));
+        let (path, draw) = (rig.pool_path.display().to_string(), fastrand::usize(..));
         let bytes = Some(width * length);
         let mut stage = Self {
             home: to,
@@ -165,7 +164,12 @@ impl Stage {
             let numbered = (0..).zip(self.parts.iter().copied());
             let flows: Vec<_> = numbered.filter(|(_, part)| part.to == host).collect();
             for share in flows.chunks(flows.len().div_ceil(streams).max(1)) {
-                let read = read(client.clone(), self.id, rig.pool, share.to_vec());
+                let read = read(
+                    client.clone(),
+                    self.id,
+                    rig.expected.clone(),
+                    share.to_vec(),
+                );
                 reads.spawn(tokio::time::timeout(PATIENCE, read));
             }
         }
@@ -180,7 +184,7 @@ impl Stage {
         read(
             client,
             self.id,
-            rig.pool,
+            rig.expected.clone(),
             vec![(index as u32, self.parts[index])],
         )
         .await
@@ -192,7 +196,12 @@ impl Stage {
     }
 }
 
-async fn read(client: Client, id: CoflowId, pool: Pool, flows: Vec<(u32, Part)>) -> Result<()> {
+async fn read(
+    client: Client,
+    id: CoflowId,
+    expected: Expected,
+    flows: Vec<(u32, Part)>,
+) -> Result<()> {
     let name = |index| FlowId { batch: 0, index };
     let ranges: Vec<_> = (flows.chunk_by(|a, b| a.0 + 1 == b.0))
         .map(|run| FlowRange {
@@ -214,10 +223,7 @@ async fn read(client: Client, id: CoflowId, pool: Pool, flows: Vec<(u32, Part)>)
             "asked for flow {index} and got {found:?}"
         );
         while let Some(chunk) = reader.chunk().await? {
-            ensure!(
-                pool.mismatches(offset, &chunk) == 0,
-                "flow {index} has wrong bytes"
-            );
+            ensure!(expected.has(offset, &chunk), "flow {index} has wrong bytes");
             offset += chunk.len() as u64;
         }
     }
