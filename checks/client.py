@@ -1,0 +1,132 @@
+"""The HTTP calls of docs/api.md. Every try is recorded, answered or not."""
+
+import http.client
+import json
+import random
+import socket
+import struct
+import time
+import uuid
+from dataclasses import replace
+
+from .record import Call, Json, Recorder
+from .sources import digest
+
+ROUTES = {
+    "submit": "PUT /v1/coflows/{id}",
+    "add": "PUT /v1/coflows/{id}/batches/{batch}",
+    "seal": "POST /v1/coflows/{id}/seal",
+    "status": "GET /v1/coflows/{id}",
+    "wait": "GET /v1/coflows/{id}?wait_ms=2000",
+    "cancel": "POST /v1/coflows/{id}/cancel",
+    "release": "DELETE /v1/coflows/{id}",
+    "ready": "POST /v1/coflows/{id}/ready",
+    "read": "GET /v1/coflows/{id}/flows/{batch}/{index}?offset={offset}",
+    "read_many": "POST /v1/coflows/{id}/read",
+    "host": "GET /v1/host?queue=100",
+}
+UNREADABLE = 2**64 - 1
+
+
+def new_id() -> str:
+    bits = int(time.time() * 1000) << 80 | 7 << 76 | random.getrandbits(12) << 64
+    return str(uuid.UUID(int=bits | 2 << 62 | random.getrandbits(62)))
+
+
+class Client:
+    def __init__(self, apis: list[str], recorder: Recorder, token: str = "") -> None:
+        """`apis` holds each host's socket path or HOST:PORT, or NEW,OLD if it will be replaced."""
+        self.apis, self.recorder, self.token = apis, recorder, token
+        self.hosts = list(range(len(apis)))
+        self.give_up = float("inf")
+
+    def once(self, call: Call, timeout: float = 25.0) -> Call:
+        call = replace(call, start=time.time(), got=[])
+        connection = http.client.HTTPConnection("localhost")
+        try:
+            connection.sock = self._connect(self.apis[call.host], timeout)
+            self._exchange(connection, call)
+        except (OSError, http.client.HTTPException):
+            call.broken = True
+        finally:
+            connection.close()
+        call.end = time.time()
+        self.recorder.write("call", call)
+        return call
+
+    def settle(self, call: Call, roam: bool = True) -> Call:
+        """Repeats a call until it is answered. An impatient first try leaves its effect in doubt."""
+        timeout = random.choice([0.002, 0.02]) if random.random() < 0.08 else 4.0
+        while True:
+            result = self.once(call, timeout)
+            if result.settled or time.time() > self.give_up:
+                return result
+            time.sleep(random.uniform(0, 0.3))
+            timeout = random.choice([4.0, 4.0, 25.0])
+            if roam:
+                call = replace(call, host=random.choice(self.hosts))
+
+    def ask(
+        self, op: str, coflow: str, request: Json | None = None, batch: int = 0
+    ) -> Call:
+        return self.settle(
+            Call(op, random.choice(self.hosts), coflow, batch, request or {})
+        )
+
+    @staticmethod
+    def _connect(api: str, timeout: float) -> socket.socket:
+        if "," in api:
+            successor, _, predecessor = api.partition(",")
+            try:
+                return Client._connect(successor, timeout)
+            except ConnectionRefusedError:
+                return Client._connect(predecessor, timeout)
+        if not api.startswith("/"):
+            name, _, port = api.rpartition(":")
+            return socket.create_connection((name, int(port)), timeout)
+        unix = socket.socket(socket.AF_UNIX)
+        unix.settimeout(timeout)
+        unix.connect(api)
+        return unix
+
+    def _exchange(self, connection: http.client.HTTPConnection, call: Call) -> None:
+        method, path = ROUTES[call.op].split()
+        headers = {"Content-Type": "application/json"}
+        headers["Tagflow-Key"] = ("another-" if call.stranger else "owner-") + call.id
+        if self.token:
+            headers["Authorization"] = f"Bearer {self.token}"
+        body = (
+            json.dumps(call.request)
+            if call.op in ("submit", "add", "read_many")
+            else None
+        )
+        place = call.request if call.op == "read" else {}
+        connection.request(
+            method, path.format(id=call.id, batch=call.batch, **place), body, headers
+        )
+        response = connection.getresponse()
+        if response.status == 200 and call.op == "read_many":
+            call.http = 200
+            self._frames(response, call)
+            return
+        data = response.read()
+        call.http = response.status
+        if response.status == 200 and call.op == "read":
+            call.got.append([call.batch, place["index"], len(data), digest(data)])
+        elif data:
+            call.answer = json.loads(data)
+
+    @staticmethod
+    def _frames(response: http.client.HTTPResponse, call: Call) -> None:
+        while header := response.read(16):
+            if len(header) < 16:
+                raise http.client.IncompleteRead(header)
+            batch, index, length = struct.unpack(">IIQ", header)
+            if length == UNREADABLE:
+                call.answer = json.loads(response.read()) | {"flow": [batch, index]}
+                return
+            data = response.read(length)
+            if len(data) < length:
+                raise http.client.IncompleteRead(data)
+            call.got.append([batch, index, length, digest(data)])
+        call.broken = len(call.got) < len(call.asked)

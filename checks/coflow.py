@@ -1,0 +1,98 @@
+"""One coflow's calls, and the facts that the rules draw from them."""
+
+from collections.abc import Iterator
+
+from .record import Call, Json, Record
+from .sources import BRIEF_S, flows_of
+
+NEVER = float("inf")
+# Between the clocks of the clients' machine and the senders'.
+SKEW_S = 0.5
+STATUS_OPS = ("submit", "add", "seal", "status", "wait", "cancel", "release")
+Finding = tuple[Call | None, str]
+Findings = Iterator[Finding]
+
+
+class Coflow:
+    def __init__(self, calls: list[Call], record: Record) -> None:
+        self.record = record
+        self.strangers = [call for call in calls if call.stranger]
+        self.calls = sorted(
+            (call for call in calls if not call.stranger), key=lambda c: c.end
+        )
+        self.statuses = [c for c in self.calls if c.http == 200 and c.op in STATUS_OPS]
+        self.verdicts = [
+            c for c in self.statuses if c.answer["state"] in ("complete", "failed")
+        ]
+        self.reads = [
+            c for c in self.calls if c.op.startswith("read_") or c.op == "read"
+        ]
+        self.accepted = [c for c in self.statuses if c.op in ("submit", "add")]
+        self.flows: dict[tuple[int, int], Json] = {}
+        for call in self.accepted:
+            for index, flow in enumerate(flows_of(call.request)):
+                self.flows.setdefault((call.batch, index), flow)
+        self.admitted_at = self.statuses[0].end if self.statuses else NEVER
+        self.completed_at = min(
+            (c.end for c in self.verdicts if c.answer["state"] == "complete"),
+            default=NEVER,
+        )
+        self.born = min(call.start for call in calls)
+
+    def tries(self, *ops: str) -> list[Call]:
+        return [call for call in self.calls if call.op in ops]
+
+    def tried(self, before: float, *ops: str) -> bool:
+        return any(call.start < before for call in self.tries(*ops))
+
+    def suffered(self, host: int, before: float, *kinds: str) -> bool:
+        """Whether the host had such a fault in this coflow's life. Damage waits on a disk."""
+        return any(
+            fault.kind in kinds
+            and host in fault.hosts
+            and fault.start < before
+            and fault.end > self.born
+            for fault in self.record.faults
+        )
+
+    def source_may_be_gone(self, at: float, sender: int | None = None) -> bool:
+        for call in self.tries("submit", "add"):
+            for flow in flows_of(call.request):
+                if sender not in (None, flow["from"]):
+                    continue
+                if self.suffered(flow["from"], at, "machine"):
+                    return True
+                for extent in flow.get("extents", [flow]):
+                    kind, _, second = (
+                        extent.get("path", "").rpartition("/")[2].partition("-")
+                    )
+                    if (
+                        kind == "changing"
+                        or kind == "brief"
+                        and at > int(second) + BRIEF_S - SKEW_S
+                    ):
+                        return True
+        return False
+
+    def impossible(self) -> bool:
+        paths = [
+            f.get("path", "") for c in self.tries("submit") for f in flows_of(c.request)
+        ]
+        return any(path.endswith(("/impossible", ".outside")) for path in paths)
+
+    def lease_may_be_over(self, at: float) -> bool:
+        """Whether a whole lease fits between two calls that surely renewed it."""
+        lease = (
+            min(float(call.request["lease_ms"]) for call in self.tries("submit")) / 1000
+        )
+        renewed = self.born
+        for call in self.statuses:
+            if call.end >= at or call.answer["released"]:
+                break
+            if call.end - renewed >= lease:
+                return True
+            renewed = max(renewed, call.start)
+        return at - renewed >= lease
+
+    def may_be_released(self, at: float) -> bool:
+        return self.tried(at, "release") or self.lease_may_be_over(at)

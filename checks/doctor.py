@@ -1,0 +1,207 @@
+"""Tests the judge: it falsifies a clean record in one way at a time, and each must be caught."""
+
+import argparse
+import copy
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from .coflow import NEVER, Coflow
+from .judge import COFLOW_RULES, RECORD_RULES, coflows_of, judge
+from .record import Call, Record, read_record
+
+Forgery = Callable[[Record], object]
+
+
+def plain(record: Record, opened: bool = False) -> Coflow:
+    """A complete coflow with lasting sources, whose flows were read."""
+    for coflow in coflows_of(record):
+        if (
+            coflow.completed_at < NEVER
+            and bool(coflow.accepted[0].request.get("open")) == opened
+            and not coflow.source_may_be_gone(NEVER)
+            and not coflow.tries("cancel")
+            and not coflow.tried(coflow.completed_at, "release")
+            and all(call.http == 200 for call in coflow.tries("submit"))
+            and any(len(c.got) > 1 and not c.request["any_order"] for c in coflow.reads)
+        ):
+            return coflow
+    raise LookupError("the record is too short")
+
+
+def full_read(record: Record) -> Call:
+    return next(
+        c for c in plain(record).reads if len(c.got) > 1 and not c.request["any_order"]
+    )
+
+
+def last_status(record: Record) -> Call:
+    return plain(record).statuses[-1]
+
+
+def tagged(record: Record, start: str) -> list[Call]:
+    return [
+        call for call in record.calls if call.tag.startswith(start) and call.http == 200
+    ]
+
+
+def wrong_byte(record: Record) -> None:
+    full_read(record).got[0][3] = "0" * 16
+
+
+def short_flow(record: Record) -> None:
+    full_read(record).got[0][2] -= 1
+
+
+def flow_twice(record: Record) -> None:
+    call = full_read(record)
+    call.got.insert(0, call.got[0])
+
+
+def second_verdict(record: Record) -> None:
+    last_status(record).answer |= {"state": "failed", "failure": {"code": "cancelled"}}
+
+
+def verdict_undone(record: Record) -> None:
+    last_status(record).answer["state"] = "running"
+
+
+def complete_with_a_flow_unsaved(record: Record) -> None:
+    plain(record).verdicts[0].answer["flows_saved"] -= 1
+
+
+def complete_before_the_seal(record: Record) -> None:
+    plain(record, opened=True).statuses[0].answer["state"] = "complete"
+
+
+def saved_flow_lost(record: Record) -> None:
+    call = full_read(record)
+    call.got, call.answer = [], {"code": "data_lost"}
+
+
+def flow_restarted_from_zero(record: Record) -> None:
+    tagged(record, "resume 1")[-1].answer["counters"]["wire_bytes_received"] += 16 << 20
+
+
+def flow_stored_twice(record: Record) -> None:
+    tagged(record, "resume 0")[-1].answer["stored_bytes"] += 16 << 20
+
+
+def coflow_starved(record: Record) -> None:
+    calls = tagged(record, "crowd")
+    for call in calls:
+        call.answer["downlink"] = calls[0].answer["downlink"]
+
+
+def coflow_never_ends(record: Record) -> None:
+    for call in plain(record).verdicts:
+        call.answer["state"] = "running"
+
+
+def call_never_answered(record: Record) -> None:
+    for call in plain(record).tries("release"):
+        call.http, call.answer = 0, {}
+
+
+def refusal_without_a_hint(record: Record) -> None:
+    call = next(c for c in record.calls if c.op == "submit" and c.http == 429)
+    del call.answer["retry_after_ms"]
+
+
+def refused_yet_admitted(record: Record) -> None:
+    for call in plain(record).tries("submit"):
+        call.http, call.answer = 409, {"code": "source_missing"}
+
+
+def second_ticket(record: Record) -> None:
+    last_status(record).answer["ticket"]["micros"] += 1
+
+
+def both_manifests_accepted(record: Record) -> None:
+    call = plain(record).accepted[0]
+    record.calls.append(copy.deepcopy(call))
+    call.request["lease_ms"] += 1
+
+
+def coflow_forgotten(record: Record) -> None:
+    call = last_status(record)
+    call.http, call.answer = 404, {"code": "not_found"}
+
+
+def live_host_blamed(record: Record) -> None:
+    record.faults = []
+    for call in plain(record).verdicts:
+        call.answer |= {"state": "failed", "failure": {"code": "host_lost", "host": 0}}
+
+
+def release_undone(record: Record) -> None:
+    call = last_status(record)
+    call.start, call.end = call.start + 60, call.end + 60
+    call.answer["released"] = False
+
+
+def released_early(record: Record) -> None:
+    plain(record).statuses[0].answer["released"] = True
+
+
+def stranger_let_in(record: Record) -> None:
+    next(call for call in record.calls if call.stranger).answer = {"state": "open"}
+
+
+def bytes_left_behind(record: Record) -> None:
+    tagged(record, "end")[-1].answer["stored_bytes"] = 1
+
+
+FORGERIES: dict[str, list[Forgery]] = {
+    "right_bytes": [wrong_byte, short_flow],
+    "each_flow_once": [flow_twice],
+    "one_verdict": [second_verdict, verdict_undone],
+    "complete_is_whole": [complete_with_a_flow_unsaved, complete_before_the_seal],
+    "saved_stays_readable": [saved_flow_lost],
+    "resumes": [flow_restarted_from_zero, flow_stored_twice],
+    "nobody_starves": [coflow_starved],
+    "everything_ends": [coflow_never_ends, call_never_answered],
+    "clear_refusals": [refusal_without_a_hint, refused_yet_admitted],
+    "one_admission": [second_ticket, both_manifests_accepted],
+    "never_forgotten": [coflow_forgotten],
+    "failures_have_causes": [live_host_blamed],
+    "release_is_final": [release_undone, released_early],
+    "keys_keep_out": [stranger_let_in],
+    "hosts_end_clean": [bytes_left_behind],
+}
+
+
+def sample(record: Record) -> Record:
+    """The few coflows that the forgeries touch, so that judging each copy is quick."""
+    ids = {"", plain(record).calls[0].id, plain(record, opened=True).calls[0].id}
+    ids.add(next(call.id for call in record.calls if call.stranger))
+    ids.add(
+        next(
+            call.id for call in record.calls if call.op == "submit" and call.http == 429
+        )
+    )
+    return Record(
+        record.host_timeout, [c for c in record.calls if c.id in ids], record.faults
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record", type=Path, help="of a run of checks.local")
+    clean = sample(read_record([parser.parse_args().record]))
+    if judge(clean):
+        sys.exit("The record already breaks a rule.")
+    assert set(FORGERIES) == {rule.__name__ for rule in [*COFLOW_RULES, *RECORD_RULES]}
+    missed = 0
+    for rule, forgeries in FORGERIES.items():
+        for forge in forgeries:
+            record = copy.deepcopy(clean)
+            forge(record)
+            caught = rule in judge(record)
+            missed += not caught
+            print(f"{'caught' if caught else 'MISSED'}  {forge.__name__}  ({rule})")
+    sys.exit(missed)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,156 @@
+"""Faults on a local cluster, within the budget of docs/guarantees.md."""
+
+import json
+import random
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from .client import Client
+from .record import Call, Fault
+
+
+class Cluster:
+    def __init__(self, binary: str, name: str) -> None:
+        self.binary, self.name = binary, name
+
+    def __call__(self, *words: object) -> str:
+        command = [self.binary, "cluster", *map(str, words), "--name", self.name]
+        return subprocess.run(
+            command, check=True, stdout=subprocess.PIPE, text=True
+        ).stdout.strip()
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, client: Client, data: Path, seed: int) -> None:
+        self.cluster, self.client, self.data = cluster, client, data
+        self.rng = random.Random(seed)
+        # An old or damaged disk uses up the allowance for the rest of the run, so one host has all.
+        self.victim = self.rng.choice(client.hosts)
+        self.backup = data / "backup"
+        self.wipes_until = 0.0
+
+    def run(self, end: float) -> None:
+        self.wipes_until = (time.time() + end) / 2
+        faults = [
+            self.kill,
+            self.pause,
+            self.cut,
+            self.lose_disk,
+            self.lose_disk,
+            self.mangle,
+        ]
+        time.sleep(1)
+        self.kill([self.victim])
+        while time.time() < end:
+            time.sleep(self.rng.uniform(0, 2.5))
+            self.note_exits()
+            count = self.rng.choice([1, 1, 1, 2, 2, 3, len(self.client.hosts)])
+            hosts = self.rng.sample(
+                self.client.hosts, min(count, len(self.client.hosts))
+            )
+            self.rng.choice(faults)(hosts)
+        self.note_exits()
+
+    def outage(self) -> None:
+        time.sleep(self.rng.choice([0.01, 0.3, 1.5, 3, 7]) * self.rng.uniform(0.7, 1))
+
+    def note(self, kind: str, hosts: list[int], start: float, how: str) -> None:
+        self.client.recorder.write("fault", Fault(kind, hosts, start, time.time(), how))
+
+    def note_exits(self) -> None:
+        for host, state in json.loads(self.cluster("status", "--json"))["processes"][
+            "hosts"
+        ].items():
+            if "running" not in state:
+                self.client.recorder.write("exit", f"host {host}: {state}")
+                self.cluster("restart", host)
+
+    def disk(self, host: int) -> Path:
+        return next(self.data.glob(f"*.data/disk-{host}"))
+
+    def kill(self, hosts: list[int]) -> None:
+        start = time.time()
+        self.cluster("kill", *hosts)
+        if self.victim in hosts and (
+            not self.backup.exists() or self.rng.random() < 0.3
+        ):
+            shutil.rmtree(self.backup, ignore_errors=True)
+            shutil.copytree(self.disk(self.victim), self.backup)
+        self.outage()
+        self.cluster("restart", *hosts)
+        self.note("down", hosts, start, "kill")
+
+    def pause(self, hosts: list[int]) -> None:
+        start = time.time()
+        self.cluster("pause", *hosts)
+        self.outage()
+        self.cluster("resume", *hosts)
+        self.note("down", hosts, start, "pause")
+
+    def cut(self, hosts: list[int]) -> None:
+        start, one_way = time.time(), self.rng.random() < 0.5
+        hosts = hosts[: len(self.client.hosts) - 1]
+        self.cluster("partition", *hosts, *(["--one-way"] if one_way else []))
+        self.overlap()
+        self.cluster("heal")
+        self.note("cut", hosts, start, "one-way cut" if one_way else "cut")
+
+    def mangle(self, hosts: list[int]) -> None:
+        start = time.time()
+        self.cluster(
+            "fault", "--loss=8%", "--duplicate=10%", "--reorder=20%", "--corrupt=2%"
+        )
+        self.overlap()
+        self.cluster("heal")
+        self.note("network", self.client.hosts, start, "loss")
+
+    def overlap(self) -> None:
+        """Lets a network fault last, at times with another fault inside it."""
+        if self.rng.random() < 0.4:
+            self.rng.choice([self.kill, self.pause])(
+                [self.rng.choice(self.client.hosts)]
+            )
+        self.outage()
+
+    def lose_disk(self, hosts: list[int]) -> None:
+        """One host loses state, while one other may be restarting."""
+        start, wiping = time.time(), time.time() < self.wipes_until
+        host = hosts[0] if wiping else self.victim
+        how = (
+            "empty"
+            if wiping
+            else self.rng.choice(["old", "old", "corrupt", "corrupt", "empty"])
+        )
+        down = sorted({host, *hosts[1:2]})
+        self.cluster("kill", *down)
+        disk = self.disk(host)
+        if how == "corrupt":
+            self.corrupt(disk)
+        else:
+            for file in disk.iterdir():
+                file.unlink()
+            if how == "old":
+                shutil.copytree(self.backup, disk, dirs_exist_ok=True)
+        self.outage()
+        self.cluster("restart", *down)
+        self.note("disk", [host], start, f"{how} disk")
+        self.note("down", down, start, "kill")
+        while wiping and time.time() < self.client.give_up:
+            if self.client.once(Call("host", host)).answer.get("handovers_left") == 0:
+                break
+            time.sleep(0.2)
+
+    def corrupt(self, disk: Path) -> None:
+        for path in disk.iterdir():
+            size = path.stat().st_size
+            with path.open("r+b") as file:
+                for _ in range(self.rng.choice([0, 1, 30]) if size else 0):
+                    place = self.rng.randrange(size)
+                    file.seek(place)
+                    flipped = file.read(1)[0] ^ 1 << self.rng.randrange(8)
+                    file.seek(place)
+                    file.write(bytes([flipped]))
+                if self.rng.random() < 0.1:
+                    file.truncate(self.rng.randint(0, size))

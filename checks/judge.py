@@ -1,0 +1,154 @@
+"""Checks a record against the promises. It sees nothing but the record."""
+
+import argparse
+import sys
+from collections import Counter
+from collections.abc import Callable
+from pathlib import Path
+
+from . import rules
+from .coflow import Coflow, Finding, Findings
+from .record import Call, Json, Record, read_record
+
+# Bytes that were in flight or unsynced at a crash may be sent again.
+RESENT_BYTES = 4 << 20
+LONGEST_WAIT_S = 1.0
+
+
+def resumes(record: Record) -> Findings:
+    probes: dict[tuple[int, int], dict[str, Call]] = {}
+    for call in record.calls:
+        if call.tag.startswith("resume") and call.http == 200:
+            _, victim, size, moment = call.tag.split()
+            probes.setdefault((int(victim), int(size)), {})[moment] = call
+    for (restarted, total), calls in probes.items():
+        start, kill, end = (
+            calls[moment].answer["counters"] for moment in ("start", "kill", "end")
+        )
+        left = total - (kill["bytes_saved"] - start["bytes_saved"])
+        # A restart of the receiver (host 1) sets its counters to zero.
+        came = end["wire_bytes_received"] - (
+            0 if restarted == 1 else kill["wire_bytes_received"]
+        )
+        if came > left + RESENT_BYTES:
+            yield (
+                calls["end"],
+                f"{came} bytes came after a restart, with {left} left to save",
+            )
+        stored = (
+            calls["end"].answer["stored_bytes"] - calls["start"].answer["stored_bytes"]
+        )
+        if stored > total + RESENT_BYTES:
+            yield calls["end"], f"{stored} bytes stored for a flow of {total}"
+
+
+def nobody_starves(record: Record) -> Findings:
+    since: dict[tuple[str, int], float] = {}
+    for call in record.calls:
+        queue: list[Json] = (
+            call.answer.get("downlink", []) if call.tag == "crowd" else []
+        )
+        for entry in queue:
+            waited = call.start - since.setdefault(
+                (str(entry["ticket"]), entry["bytes_left"]), call.end
+            )
+            if waited > LONGEST_WAIT_S:
+                yield call, f"{entry['coflow']} did not move for {waited:.1f} s"
+                return
+
+
+def hosts_end_clean(record: Record) -> Findings:
+    for line in record.exits:
+        yield None, f"a daemon exited unasked: {line}"
+    last = {call.host: call for call in record.calls if call.tag == "end"}
+    if not last:
+        yield None, "the run did not reach its end"
+    for call in last.values():
+        left = [call.answer.get(name) for name in ("live_coflows", "stored_bytes")]
+        if left != [0, 0]:
+            yield call, f"coflows and bytes left after the last release: {left}"
+
+
+COFLOW_RULES: list[Callable[[Coflow], Findings]] = [
+    rules.right_bytes,
+    rules.each_flow_once,
+    rules.one_verdict,
+    rules.complete_is_whole,
+    rules.saved_stays_readable,
+    rules.everything_ends,
+    rules.clear_refusals,
+    rules.one_admission,
+    rules.never_forgotten,
+    rules.failures_have_causes,
+    rules.release_is_final,
+    rules.keys_keep_out,
+]
+RECORD_RULES: list[Callable[[Record], Findings]] = [
+    resumes,
+    nobody_starves,
+    hosts_end_clean,
+]
+
+
+def coflows_of(record: Record) -> list[Coflow]:
+    calls: dict[str, list[Call]] = {}
+    for call in record.calls:
+        if call.id:
+            calls.setdefault(call.id, []).append(call)
+    return [Coflow(group, record) for group in calls.values()]
+
+
+def judge(record: Record) -> dict[str, list[Finding]]:
+    """Each broken rule's findings, at most one for a coflow."""
+    found = {rule.__name__: list(rule(record)) for rule in RECORD_RULES}
+    coflows = coflows_of(record)
+    for rule in COFLOW_RULES:
+        firsts = (next(rule(coflow), None) for coflow in coflows)
+        found[rule.__name__] = [finding for finding in firsts if finding]
+    return {name: findings for name, findings in found.items() if findings}
+
+
+def report(record: Record) -> int:
+    """Prints what ran and what broke, and returns the exit code."""
+    coflows = coflows_of(record)
+    verdicts = [coflow.verdicts[0].answer for coflow in coflows if coflow.verdicts]
+    lengths = [entry[2] for call in record.calls for entry in call.got]
+    print(f"{len(coflows)} coflows, {len(record.calls)} calls,", end=" ")
+    print(f"{len(lengths)} flows read, {sum(lengths)} bytes read")
+    print(
+        "verdicts:",
+        dict(Counter(v.get("failure", {}).get("code", "complete") for v in verdicts)),
+    )
+    print(
+        "errors:",
+        dict(
+            Counter(c.code or "no answer" for c in record.calls if c.code or c.broken)
+        ),
+    )
+    print(
+        "faults:",
+        dict(Counter(fault.how for fault in record.faults for _ in fault.hosts)),
+    )
+    found = judge(record)
+    for name, findings in found.items():
+        print(f"BROKEN {name}: {len(findings)}")
+        for call, text in findings[:3]:
+            where = (
+                f"{call.id} {call.op} at host {call.host}, {call.end:.3f}: "
+                if call
+                else ""
+            )
+            print(f"  {where}{text}")
+    if not found:
+        print("No promise broken.")
+    return int(bool(found))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", type=Path, nargs="+", help="the files of one run")
+    sys.exit(report(read_record(parser.parse_args().records)))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,104 @@
+"""Runs many stories at once, then audits what is left and waits for the hosts to empty."""
+
+import argparse
+import os
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from .client import Client
+from .record import Call, Recorder
+from .stories import Story, together
+
+# After the last fault is mended, everything has this long to end.
+DRAIN_S = 180
+HOLD_S = 10
+HELD_TO_THE_END = 0.15
+
+
+class Load:
+    def __init__(self, client: Client, root: str, seed: int) -> None:
+        self.client, self.root, self.seed = client, root, seed
+        self.stories: list[Story] = []
+        self.held: list[tuple[float, Story]] = []
+        self.lock = threading.Lock()
+
+    def run(
+        self, clients: int, seconds: float, faults: Callable[[float], None]
+    ) -> None:
+        """`faults` runs beside the load, and has mended everything when it returns."""
+        end = time.time() + seconds
+        self.client.give_up = end + DRAIN_S
+        together(
+            partial(faults, end), *[partial(self.work, n, end) for n in range(clients)]
+        )
+        self.client.give_up = time.time() + DRAIN_S
+        with ThreadPoolExecutor(clients) as pool:
+            list(pool.map(Story.finish, [story for _, story in self.held]))
+            self.await_empty_hosts()
+            list(pool.map(lambda story: story.ask_around(2), self.stories))
+
+    def work(self, number: int, end: float) -> None:
+        turn = 0
+        while time.time() < end:
+            turn += 1
+            story = Story(self.client, self.root, f"{self.seed}/{number}/{turn}")
+            self.stories.append(story)
+            story.run()
+            forever = story.rng.random() < HELD_TO_THE_END
+            with self.lock:
+                until = (
+                    float("inf")
+                    if forever
+                    else time.time() + story.rng.uniform(0, HOLD_S)
+                )
+                self.held.append((until, story))
+            while due := self.take_due():
+                due.finish()
+
+    def take_due(self) -> Story | None:
+        with self.lock:
+            now = time.time()
+            for place, (until, _) in enumerate(self.held):
+                if until < now:
+                    return self.held.pop(place)[1]
+        return None
+
+    def await_empty_hosts(self) -> None:
+        deadline = time.time() + 90
+        for host in self.client.hosts:
+            while True:
+                answer = self.client.once(Call("host", host, tag="end")).answer
+                if answer.get("live_coflows") == answer.get("stored_bytes") == 0:
+                    break
+                if time.time() > deadline:
+                    break
+                time.sleep(1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description="Load a running cluster, and record every call."
+    )
+    parser.add_argument(
+        "apis", nargs="+", help="each host's socket path or HOST:PORT, in order"
+    )
+    parser.add_argument(
+        "--root", required=True, help="where checks.sources runs on every host"
+    )
+    parser.add_argument("--record", type=Path, required=True)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--clients", type=int, default=32)
+    parser.add_argument("--seed", type=int, default=1)
+    args = parser.parse_args()
+    client = Client(
+        args.apis, Recorder(args.record), os.environ.get("TAGFLOW_TOKEN", "")
+    )
+    Load(client, args.root, args.seed).run(args.clients, args.seconds, lambda _: None)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,69 @@
+"""The whole check on one machine: probes, load under faults, and the judge."""
+
+import argparse
+import multiprocessing
+import os
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import judge, probes, sources
+from .client import Client
+from .faults import Cluster, Faults
+from .load import DRAIN_S, Load
+from .record import Recorder, read_record
+
+
+def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
+    root, hosts = data / "sources", list(range(args.hosts))
+    sources.prepare(root, hosts)
+    publisher = multiprocessing.Process(
+        target=sources.follow, args=(root, hosts), daemon=True
+    )
+    publisher.start()
+    timeout = f"limits.host_timeout_ms={int(args.host_timeout * 1000)}"
+    size = [f"--hosts={args.hosts}", "--link-gbps=0.1"]
+    cluster("start", *size, "--root", root, "--data-root", data, "--set", timeout)
+    apis = [cluster("socket", host) for host in hosts]
+    try:
+        client = Client(apis, Recorder(args.record))
+        client.recorder.write("host_timeout", args.host_timeout)
+        client.give_up = time.time() + DRAIN_S
+        probes.resume(cluster, client, str(root), 0)
+        probes.resume(cluster, client, str(root), 1)
+        probes.crowd(client, str(root))
+        faults = Faults(cluster, client, data, args.seed)
+        Load(client, str(root), args.seed).run(args.clients, args.seconds, faults.run)
+        faults.note_exits()
+    finally:
+        with args.record.with_suffix(".log").open("w") as log:
+            for host, api in enumerate(apis):
+                log.write(f"== host {host}\n{Path(api).with_name('log').read_text()}")
+        cluster("stop")
+        publisher.kill()
+        publisher.join()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=shutil.which)
+    parser.add_argument(
+        "--record", type=Path, required=True, help="the hosts' logs go beside it"
+    )
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--hosts", type=int, default=8)
+    parser.add_argument("--clients", type=int, default=32)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--host-timeout", type=float, default=60)
+    args = parser.parse_args()
+    if args.binary is None or args.hosts < 2:
+        parser.error("the check needs the tagflow binary, and two hosts or more")
+    with tempfile.TemporaryDirectory(prefix="check-") as data:
+        run(args, Cluster(args.binary, f"check{os.getpid()}"), Path(data))
+    sys.exit(judge.report(read_record([args.record])))
+
+
+if __name__ == "__main__":
+    main()

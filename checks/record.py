@@ -1,0 +1,91 @@
+"""The record of a run: one JSON object a line, for each call and each fault."""
+
+import json
+import threading
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+
+@dataclass
+class Call:
+    """One HTTP exchange. `http` is 0 if no answer came."""
+
+    op: str
+    host: int
+    id: str = ""
+    batch: int = 0
+    request: Json = field(default_factory=dict)
+    stranger: bool = False
+    tag: str = ""
+    start: float = 0.0
+    end: float = 0.0
+    http: int = 0
+    answer: Json = field(default_factory=dict)
+    # Of a read: the [batch, index] asked for, and the [batch, index, length, hash] that came whole.
+    asked: list[list[int]] = field(default_factory=list)
+    got: list[list[Any]] = field(default_factory=list)
+    broken: bool = False
+
+    @property
+    def code(self) -> str:
+        return str(self.answer.get("code", ""))
+
+    @property
+    def settled(self) -> bool:
+        """False if the documents tell the client to repeat the call."""
+        return (
+            self.http != 0
+            and not self.broken
+            and self.code not in ("unavailable", "overloaded")
+        )
+
+
+@dataclass
+class Fault:
+    """`down`: killed or paused. `cut`: partitioned. `disk`: lost state. `machine`: sources too."""
+
+    kind: str
+    hosts: list[int]
+    start: float
+    end: float
+    how: str = ""
+
+
+@dataclass
+class Record:
+    host_timeout: float = 60.0
+    calls: list[Call] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    exits: list[str] = field(default_factory=list)
+
+
+class Recorder:
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("w", buffering=1)
+        self.lock = threading.Lock()
+
+    def write(self, kind: str, entry: object) -> None:
+        line = json.dumps({kind: entry}, default=vars, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+
+def read_record(paths: list[Path]) -> Record:
+    record = Record()
+    for path in paths:
+        for line in path.read_text().splitlines():
+            [(kind, entry)] = json.loads(line).items()
+            if kind == "call":
+                record.calls.append(Call(**entry))
+            elif kind == "fault":
+                record.faults.append(Fault(**entry))
+            elif kind == "exit":
+                record.exits.append(entry)
+            elif kind == "host_timeout":
+                record.host_timeout = entry
+            else:
+                raise ValueError(f"{path}: unknown entry {kind}")
+    return record

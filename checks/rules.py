@@ -1,0 +1,235 @@
+"""The rules about one coflow. README.md says which sentence of the documents each one checks."""
+
+import json
+
+from .coflow import NEVER, Coflow, Findings
+from .record import Call
+from .sources import VERSIONS, digest, expected
+
+SOURCE_CODES = ("source_missing", "source_changed")
+# The time for a release to reach every host that is up.
+SPREAD_S = 10
+
+
+def right_bytes(coflow: Coflow) -> Findings:
+    known: dict[tuple[int, int, int], list[list[object]]] = {}
+    first: dict[tuple[int, int, int], str] = {}
+    for call in coflow.reads:
+        for batch, index, length, hashed in call.got:
+            flow, key = (
+                coflow.flows.get((batch, index)),
+                (batch, index, call.request.get("offset", 0)),
+            )
+            if flow is None:
+                yield call, f"flow {batch}/{index} was never admitted"
+                continue
+            if key not in known:
+                count = VERSIONS if flow.get("path", "").endswith("/changing") else 1
+                versions = [
+                    expected(flow, version)[key[2] :] for version in range(count)
+                ]
+                known[key] = [[len(data), digest(data)] for data in versions]
+            if [length, hashed] not in known[key]:
+                yield (
+                    call,
+                    f"flow {batch}/{index} gave {length} bytes that are not its source's",
+                )
+            if (
+                call.start > coflow.completed_at
+                and first.setdefault(key, hashed) != hashed
+            ):
+                yield call, f"flow {batch}/{index} changed after the verdict"
+
+
+def each_flow_once(coflow: Coflow) -> Findings:
+    for call in coflow.reads:
+        got, asked = [entry[:2] for entry in call.got], call.asked
+        if call.request.get("any_order"):
+            if any(place not in asked or got.count(place) > 1 for place in got):
+                yield call, "a flow came twice, or unasked"
+        elif got != asked[: len(got)]:
+            yield call, "flows came twice, unasked or out of order"
+
+
+def one_verdict(coflow: Coflow) -> Findings:
+    def verdict(call: Call) -> tuple[str, str]:
+        return call.answer["state"], call.answer.get("failure", {}).get("code", "")
+
+    if coflow.verdicts:
+        first = coflow.verdicts[0]
+        for call in coflow.statuses:
+            if (call.start > first.end or call in coflow.verdicts) and verdict(
+                call
+            ) != verdict(first):
+                yield (
+                    call,
+                    f"{verdict(call)}, but host {first.host} said {verdict(first)}",
+                )
+
+
+def complete_is_whole(coflow: Coflow) -> Findings:
+    if coflow.completed_at == NEVER or not coflow.accepted:
+        return
+    opened = coflow.accepted[0].request.get("open")
+    if opened and not coflow.tried(coflow.completed_at, "seal"):
+        yield coflow.verdicts[0], "complete before any seal"
+    flows, size = (
+        len(coflow.flows),
+        sum(len(expected(flow)) for flow in coflow.flows.values()),
+    )
+    for call in coflow.verdicts:
+        seen = [
+            call.answer.get(name) for name in ("flows", "flows_saved", "bytes_saved")
+        ]
+        if call.answer["state"] == "complete" and seen != [flows, flows, size]:
+            yield (
+                call,
+                f"flows, flows saved and bytes saved are {seen}, not {flows} and {size}",
+            )
+
+
+def saved_stays_readable(coflow: Coflow) -> Findings:
+    read_at: dict[tuple[int, int], float] = {}
+    for call in coflow.reads:
+        for batch, index, _, _ in call.got:
+            read_at.setdefault((batch, index), call.end)
+        if not call.code or not call.settled or coflow.may_be_released(call.end):
+            continue
+        places = [call.answer["flow"]] if "flow" in call.answer else call.asked
+        lost = coflow.suffered(call.host, call.end, "disk", "machine")
+        senders = [coflow.flows[batch, index]["from"] for batch, index in places]
+        if lost and any(
+            coflow.source_may_be_gone(call.end, sender) for sender in senders
+        ):
+            continue
+        was_read = all(
+            read_at.get((batch, index), NEVER) < call.start for batch, index in places
+        )
+        # A failed coflow's senders have stopped, so only the saved copy counts.
+        if coflow.completed_at < NEVER or was_read and not lost:
+            yield call, f"a saved flow cannot be read: {call.answer}"
+
+
+def everything_ends(coflow: Coflow) -> Findings:
+    if coflow.statuses and not coflow.verdicts:
+        yield coflow.calls[-1], "admitted, and never given a verdict"
+    last = {
+        json.dumps([c.op, c.batch, sorted(c.asked)]): c
+        for c in coflow.calls
+        if c.op != "ready"
+    }
+    for call in last.values():
+        # Of two racing calls, the one that ends last may be an abandoned try.
+        others = [c for c in coflow.tries(call.op) if c.settled and c.end > call.start]
+        if not call.settled and not others:
+            yield call, "no answer, however often it was repeated"
+
+
+def clear_refusals(coflow: Coflow) -> Findings:
+    submits = coflow.tries("submit")
+    for call in submits:
+        if call.http == 429 and not (
+            call.answer.get("retry_after_ms") and call.answer["message"]
+        ):
+            yield call, "a refusal without a reason and a retry hint"
+    for call in coflow.statuses:
+        earlier = [submit for submit in submits if submit.start < call.end]
+        if all(submit.settled and submit.http != 200 for submit in earlier):
+            yield call, "every submission was refused, yet the coflow exists"
+
+
+def one_admission(coflow: Coflow) -> Findings:
+    for call in coflow.statuses:
+        if call.answer.get("ticket") != coflow.statuses[0].answer.get("ticket"):
+            yield call, "a second ticket"
+    first: dict[tuple[str, int], Call] = {}
+    for call in coflow.accepted:
+        if first.setdefault((call.op, call.batch), call).request != call.request:
+            yield call, "two different manifests were both accepted"
+    for call in coflow.tries("submit", "add"):
+        winner = first.get((call.op, call.batch))
+        if (
+            winner
+            and winner.request == call.request
+            and call.code in ("conflict", "sealed")
+        ):
+            yield call, f"{call.code} for the manifest that was accepted"
+    sealed = min((c.end for c in coflow.statuses if c.op == "seal"), default=NEVER)
+    for call in coflow.accepted:
+        if all(
+            c.start > sealed for c in coflow.tries(call.op) if c.batch == call.batch
+        ):
+            yield call, "a batch was accepted after the seal"
+
+
+def never_forgotten(coflow: Coflow) -> Findings:
+    for call in coflow.calls:
+        if call.start < coflow.admitted_at or call.op == "ready":
+            continue
+        if call.code in (
+            "not_found",
+            "expired",
+            "forbidden",
+            "unauthorized",
+            "wrong_host",
+        ):
+            yield call, f"an admitted coflow gave {call.answer}"
+
+
+def failures_have_causes(coflow: Coflow) -> Findings:
+    def out_of_reach(host: int, at: float) -> bool:
+        # A partition makes both sides silent to each other, and outages that touch add up.
+        patience = coflow.record.host_timeout
+        spans = [
+            min(fault.end, at) - fault.start
+            for fault in coflow.record.faults
+            if fault.start < at and fault.end > coflow.born - patience
+            if host in fault.hosts or fault.kind == "cut"
+        ]
+        return sum(spans) >= 0.9 * patience
+
+    failures = [
+        (c, c.answer["failure"]) for c in coflow.verdicts[:1] if "failure" in c.answer
+    ]
+    refusals = [
+        (c, c.answer) for c in coflow.tries("submit") if c.settled and c.http != 200
+    ]
+    for call, failure in failures + refusals:
+        code, at = failure["code"], call.end
+        if code in ("cancelled", "released"):
+            fair = coflow.tried(at, "cancel", "release")
+        elif code == "lease_expired":
+            fair = coflow.lease_may_be_over(at)
+        elif code == "host_lost":
+            fair = "host" in failure and out_of_reach(failure["host"], at)
+        elif code == "conflict":
+            fair = any(
+                other.request != call.request for other in coflow.tries("submit")
+            )
+        elif code in SOURCE_CODES:
+            fair = coflow.impossible() or coflow.source_may_be_gone(at)
+        else:
+            fair = code in ("no_space", "source_forbidden") and coflow.impossible()
+        if not fair:
+            yield call, f"nothing that happened explains {failure}"
+
+
+def release_is_final(coflow: Coflow) -> Findings:
+    released = min(
+        (c.end for c in coflow.statuses if c.answer["released"]), default=NEVER
+    )
+    for call in coflow.statuses:
+        if call.answer["released"] and not coflow.may_be_released(call.end):
+            yield call, "released unasked, before the lease was over"
+        # A host that is cut off still gives the outcome that it holds, so the flag may lag.
+        faults = [f for f in coflow.record.faults if f.start < call.end]
+        lagging = any(fault.end + SPREAD_S > call.start for fault in faults)
+        stale = call.start > released + SPREAD_S and not lagging
+        if not call.answer["released"] and (stale or call.op == "release"):
+            yield call, "not released, after a release"
+
+
+def keys_keep_out(coflow: Coflow) -> Findings:
+    for call in coflow.strangers:
+        if call.got or "state" in call.answer:
+            yield call, "another application's key was let in"

@@ -1,0 +1,207 @@
+"""What one application does with one coflow. It judges nothing, and only leaves a record."""
+
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from .client import Client, new_id
+from .manifests import Manifests
+from .record import Call, Json
+from .sources import expected, flows_of
+
+LONG_LEASE = {"lease_ms": 3_600_000}
+SHORT_LEASE_S = 3
+
+
+def together(*steps: Callable[[], object]) -> None:
+    with ThreadPoolExecutor(len(steps)) as pool:
+        for future in [pool.submit(step) for step in steps]:
+            future.result()
+
+
+class Story:
+    def __init__(self, client: Client, root: str, seed: str) -> None:
+        self.client, self.id, self.rng = client, new_id(), random.Random(seed)
+        self.make = Manifests(root, client.hosts, self.rng)
+        self.flows: dict[int, list[Json]] = {}
+        self.admitted = self.abandoned = False
+
+    def run(self) -> None:
+        plots = {
+            self.whole: 5,
+            self.brief: 6,
+            self.in_batches: 4,
+            self.twice: 2,
+            self.cancelled: 2,
+            self.visited: 1,
+            self.refused: 1,
+            self.changing: 1,
+            self.leased: 0.3,
+        }
+        self.rng.choices(list(plots), list(plots.values()))[0]()
+        if self.admitted and not self.abandoned:
+            together(self.wait, self.read if self.rng.random() < 0.3 else self.wait)
+            self.ask_around(2)
+            # Most flows are first read later, so that nothing but the verdict vouches for them.
+            if self.rng.random() < 0.3:
+                self.read()
+
+    def finish(self) -> None:
+        """Reads everything again, releases, and tries to bring the coflow back."""
+        if self.abandoned:
+            return
+        self.read()
+        self.ask_around(1)
+        together(lambda: self.client.ask("release", self.id), lambda: self.read(most=1))
+        if self.admitted and self.rng.random() < 0.2:
+            self.read(most=1)
+            self.client.ask("submit", self.id, self.manifest)
+
+    def whole(self) -> None:
+        self.submit(self.make.batch())
+
+    def brief(self) -> None:
+        self.submit(self.make.brief())
+
+    def changing(self) -> None:
+        self.submit(self.make.changing())
+
+    def twice(self) -> None:
+        first = self.make.batch()
+        second = self.rng.choice([first, self.make.batch()])
+        together(lambda: self.submit(first), lambda: self.submit(second))
+
+    def in_batches(self) -> None:
+        self.submit(
+            {
+                "open": True,
+                "estimate": {"total_bytes": 1 << 20, "bottleneck_bytes": 1 << 18},
+            }
+        )
+        if not self.admitted:
+            return
+        for number in self.rng.sample(range(6), self.rng.randint(0, 3)):
+            self.add(number)
+        if self.rng.random() < 0.3:
+            together(lambda: self.add(7), lambda: self.add(7))
+        if self.rng.random() < 0.3:
+            self.read()
+            self.ask_around(1)
+        together(lambda: self.add(8), lambda: self.client.ask("seal", self.id))
+        if self.rng.random() < 0.3:
+            self.add(9)
+
+    def cancelled(self) -> None:
+        self.whole()
+
+        def cancel() -> None:
+            time.sleep(self.rng.choice([0, 0.003, 0.01, 0.05]) * self.rng.random())
+            self.client.ask(self.rng.choice(["cancel", "cancel", "release"]), self.id)
+
+        together(cancel, self.wait, self.wait)
+
+    def visited(self) -> None:
+        """Another application tries each call on this one's coflow."""
+        self.submit({"open": True})
+        if not self.admitted:
+            return
+        self.add(0)
+        self.visit(
+            [
+                "submit",
+                "add",
+                "seal",
+                "cancel",
+                "release",
+                "status",
+                "read",
+                "read_many",
+            ]
+        )
+        self.client.ask("seal", self.id)
+        self.wait()
+        self.visit(["wait", "read", "release"])
+
+    def refused(self) -> None:
+        self.submit(self.make.impossible())
+        if self.admitted or self.client.ask("status", self.id).http == 200:
+            self.client.ask("cancel", self.id)
+        else:
+            self.whole()
+
+    def leased(self) -> None:
+        self.submit(self.make.batch() | {"lease_ms": SHORT_LEASE_S * 1000})
+        for _ in range(2):
+            time.sleep(SHORT_LEASE_S * 0.7)
+            self.client.ask("status", self.id)
+        self.abandoned = True
+
+    def submit(self, batch: Json) -> None:
+        manifest = LONG_LEASE | batch
+        if self.client.ask("submit", self.id, manifest).http == 200:
+            self.admitted, self.manifest = True, manifest
+            self.flows[0] = flows_of(manifest)
+
+    def add(self, number: int) -> None:
+        batch = self.make.batch()
+        if self.client.ask("add", self.id, batch, number).http == 200:
+            self.flows[number] = flows_of(batch)
+
+    def wait(self) -> None:
+        while time.time() < self.client.give_up:
+            call = self.client.ask("wait", self.id)
+            if call.answer.get("state") not in ("open", "running"):
+                return
+            for holdup in call.answer.get("holdups", []):
+                if holdup["cause"] == "late_source":
+                    self.client.once(Call("ready", holdup["host"], self.id), 1.0)
+
+    def ask_around(self, count: int) -> None:
+        for host in self.rng.sample(
+            self.client.hosts, min(count, len(self.client.hosts))
+        ):
+            self.client.settle(Call("status", host, self.id))
+
+    def read(self, most: int | None = None) -> None:
+        """Reads every flow at its receiver, or those of the first `most` receivers."""
+        places: dict[int, list[list[int]]] = {}
+        for number, flows in self.flows.items():
+            for index, flow in enumerate(flows):
+                places.setdefault(flow["to"], []).append([number, index])
+        for host, asked in list(places.items())[:most]:
+            if len(asked) == 1 or self.rng.random() < 0.3:
+                self.read_one(host, *asked.pop(self.rng.randrange(len(asked))))
+            if asked:
+                self.rng.shuffle(asked)
+                ranges = [{"batch": batch, "index": index} for batch, index in asked]
+                request = {"flows": ranges, "any_order": self.rng.random() < 0.5}
+                call = Call("read_many", host, self.id, request=request, asked=asked)
+                self.client.settle(call, roam=False)
+
+    def read_one(self, host: int, batch: int, index: int) -> None:
+        flow, offset = self.flows[batch][index], 0
+        if "extents" in flow and self.rng.random() < 0.3:
+            offset = self.rng.randint(0, len(expected(flow)))
+        request = {"index": index, "offset": offset}
+        call = Call("read", host, self.id, batch, request, asked=[[batch, index]])
+        self.client.settle(call, roam=False)
+
+    def visit(self, ops: list[str]) -> None:
+        if not self.flows.get(0):
+            return
+        requests: dict[str, Json] = {
+            "submit": self.manifest,
+            "add": self.make.batch(),
+            "read": {"index": 0, "offset": 0},
+            "read_many": {"flows": [{"index": 0}]},
+        }
+        for op in ops:
+            reads = op.startswith("read")
+            host = (
+                self.flows[0][0]["to"] if reads else self.rng.choice(self.client.hosts)
+            )
+            call = Call(
+                op, host, self.id, int(op == "add"), requests.get(op, {}), stranger=True
+            )
+            self.client.once(call, 2.0)
