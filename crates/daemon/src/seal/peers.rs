@@ -72,7 +72,7 @@ struct Peer {
     offers: Vec<Offer>,
     initiation: Option<Box<Initiation>>,
     next_hello: Nanos,
-    held: VecDeque<(Nanos, Transmit)>,
+    held: VecDeque<(Nanos, Vec<u8>)>,
     used_at: Nanos,
     path: PathCheck,
 }
@@ -175,7 +175,8 @@ impl Peers {
         sessions.retain(|_, session| self.peers.contains_key(&session.peer));
     }
 
-    /// Seals `transmit` for `to`, or holds it until there are keys.
+    /// Seals `transmit` for `to`. Until there are keys a message is held, and a burst is dropped:
+    /// by then its token could name another source, of a later boot.
     pub fn send(&mut self, now: Nanos, to: HostId, transmit: Transmit) {
         if !self.peers.contains_key(&to) && self.hosts.get(to).is_none() {
             return;
@@ -183,11 +184,13 @@ impl Peers {
         let peer = self.peers.entry(to).or_default();
         peer.used_at = now;
         let Some(session) = peer.sessions.last().cloned() else {
-            let full = peer.held.len() >= MAX_HELD || self.held >= MAX_HELD_IN_ALL;
-            if !full || peer.held.pop_front().is_none() {
-                self.held += 1;
+            if let Transmit::Datagram { bytes, .. } = transmit {
+                let full = peer.held.len() >= MAX_HELD || self.held >= MAX_HELD_IN_ALL;
+                if !full || peer.held.pop_front().is_none() {
+                    self.held += 1;
+                }
+                peer.held.push_back((now, bytes));
             }
-            peer.held.push_back((now, transmit));
             return self.greet(now, to);
         };
         let worn = session.datagrams_sealed() >= self.settings.rotate_datagrams
@@ -377,8 +380,8 @@ impl Peers {
         (peer.agreed_at, peer.used_at) = (now, now);
         let held = std::mem::take(&mut peer.held);
         self.held -= held.len();
-        for (_, transmit) in held.into_iter().filter(|(since, _)| now < since + HOLD) {
-            self.send(now, to, transmit);
+        for (_, bytes) in held.into_iter().filter(|(since, _)| now < since + HOLD) {
+            self.send(now, to, Transmit::Datagram { to, bytes });
         }
     }
 }

@@ -154,6 +154,8 @@ fn hosts_that_greet_each_other_at_once_both_get_through() {
 #[test]
 fn adjacent_datagrams_open_as_one_run() {
     let mut pair = Pair::new(1_000);
+    // With no keys yet, the first burst only starts the handshake.
+    pair.burst(0, 5);
     pair.burst(5, 30_000);
     assert_eq!(pair.runs, [(5, 30_000)]);
 }
@@ -257,6 +259,7 @@ fn datagrams_shrink_to_fit_a_path_that_drops_large_ones_in_silence() {
     ] {
         let mut pair = Pair::new(1_000);
         pair.mtu = mtu;
+        assert!(pair.say(0, b"offer"));
         for _ in 0..3 {
             pair.now += 10 * MILLISECOND;
             pair.runs.clear();
