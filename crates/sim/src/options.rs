@@ -182,7 +182,7 @@ fn useful_threads(workload: &Workload, wire: &Wire, window: Nanos) -> usize {
 /// Real datagrams if they are few. Otherwise chunks of up to 1 MiB, or 8 MiB for the largest runs.
 fn chunk_for(bytes: u64, transport: &transport::Config) -> Option<u32> {
     const FEW: u64 = 4_000_000;
-    const TOO_MANY: u64 = 200_000_000;
+    const TOO_MANY: u64 = 50_000_000;
     if bytes / u64::from(transport.payload_bytes()) <= FEW {
         None
     } else if bytes >> 20 > TOO_MANY {
