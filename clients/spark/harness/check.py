@@ -103,6 +103,7 @@ def check(bed: Testbed, tpch: Path, short: bool, only: list[str]) -> None:
                 [faults.retry_and_speculation],
             ),
             ("impatient", SETTINGS | faults.IMPATIENCE, faults.FALLBACKS),
+            ("orphan", SETTINGS, [faults.no_daemon_at_start]),
             ("doomed", SETTINGS | {"spark.tagflow.lease": "3s"}, [faults.driver_dies]),
         ]
     (bed.folder / GATE).mkdir()
@@ -142,7 +143,7 @@ def main() -> None:
             with testbed(install.spark(version), tagflow, network.loopback(4)) as bed:
                 if args.short:
                     bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
-                bed.start_tagflow(LINK_GBPS)
+                bed.start_tagflow(LINK_GBPS, "--set", "limits.host_timeout_ms=20000")
                 bed.start_spark()
                 check(bed, tpch, args.short, args.only)
         except Failure as failure:

@@ -169,7 +169,32 @@ def drivers_daemon_is_absent(judge: Judge) -> None:
     await_return(judge)
 
 
-def daemon_refuses(judge: Judge) -> None:
+def quota_refuses(judge: Judge) -> None:
+    config = judge.bed.config_file(2)
+    before = config.read_text()
+    config.write_text(before.replace("[limits]", "[limits]\ntenant_bytes = 1_000_000"))
+    judge.bed.command(2, "reload")
+    fell_back(judge, judge.run(BULK), "over_quota")
+    config.write_text(before)
+    judge.bed.command(2, "reload")
+    judge.on_tagflow(judge.run(BULK))
+
+
+def one_daemon_dies(judge: Judge) -> None:
+    """Its own tasks give up after the patience, and the others' when the coflow fails."""
+
+    def kill() -> None:
+        judge.await_transfer()
+        judge.bed.daemon("kill", 2)
+
+    fell_back(judge, judge.run(BULK, kill), "host_lost")
+    events = judge.undisturbed(judge.run(BULK)).events
+    require(events.tagflow_bytes, "the hosts that are left do not use Tagflow")
+    judge.bed.daemon("restart", 2)
+    await_return(judge)
+
+
+def daemon_drains(judge: Judge) -> None:
     judge.bed.command(2, "drain")
     fell_back(judge, judge.run(("skewed_join",)), "draining")
     judge.bed.command(2, "drain", "--cancel")
@@ -177,11 +202,28 @@ def daemon_refuses(judge: Judge) -> None:
 
 
 FALLBACKS: list[Callable[[Judge], None]] = [
-    daemon_refuses,
+    quota_refuses,
+    daemon_drains,
+    one_daemon_dies,
     daemon_dies_inside_a_block,
     daemons_freeze,
     drivers_daemon_is_absent,
 ]
+
+
+def no_daemon_at_start(judge: Judge) -> None:
+    """The daemons go while the application's JVMs are still starting."""
+    everyone = range(len(judge.bed.hosts))
+    for host in everyone:
+        judge.bed.daemon("kill", host)
+    outcome = judge.run(("skewed_join",))
+    fell_back(judge, outcome, "no daemon answers")
+    require(
+        "Repeating" not in outcome.log, "it waited for a daemon that it had never seen"
+    )
+    for host in everyone:
+        judge.bed.daemon("restart", host)
+    await_return(judge)
 
 
 def driver_dies(judge: Judge) -> None:

@@ -62,36 +62,29 @@ class Jobs:
             key.alias("k"), f.xxhash64("id")
         )
 
-    def _dimension(self) -> DataFrame:
-        return self.spark.range(0, 5000, 1, 6).select(
-            f.col("id").alias("k"), f.hash("id")
-        )
-
-    def skewed_join(self) -> list[str]:
-        settings = {
+    def _join(self, maps: int, settings: dict[str, str]) -> list[str]:
+        shuffled = {
             "autoBroadcastJoinThreshold": "-1",
-            "adaptive.skewJoin.skewedPartitionThresholdInBytes": "100k",
-            "adaptive.advisoryPartitionSizeInBytes": "100k",
+            "adaptive.advisoryPartitionSizeInBytes": "50k",
             "adaptive.coalescePartitions.minPartitionSize": "10k",
         }
-        with self._sql_settings(settings):
-            return sorted(self._collect(self._facts().join(self._dimension(), "k")))
+        keys = self.spark.range(0, 5000, 1, 6).select(
+            f.col("id").alias("k"), f.hash("id")
+        )
+        with self._sql_settings(shuffled | settings):
+            return sorted(self._collect(self._facts(maps).join(keys, "k")))
+
+    def skewed_join(self) -> list[str]:
+        return self._join(
+            12, {"adaptive.skewJoin.skewedPartitionThresholdInBytes": "100k"}
+        )
 
     def local_reads(self) -> list[str]:
         """A join that becomes a broadcast join only after both sides are shuffled.
 
         With fewer maps than hosts, some of the "local" reads must cross hosts.
         """
-        settings = {
-            "autoBroadcastJoinThreshold": "-1",
-            "adaptive.autoBroadcastJoinThreshold": "500k",
-            "adaptive.advisoryPartitionSizeInBytes": "50k",
-            "adaptive.coalescePartitions.minPartitionSize": "10k",
-        }
-        with self._sql_settings(settings):
-            return sorted(
-                self._collect(self._facts(maps=2).join(self._dimension(), "k"))
-            )
+        return self._join(2, {"adaptive.autoBroadcastJoinThreshold": "500k"})
 
     def many_partitions(self) -> list[str]:
         """Above 2,000 partitions Spark reports only average block sizes."""

@@ -140,6 +140,9 @@ class Testbed:
             [self._tagflow, *arguments], env=variables, check=True, capture_output=True
         )
 
+    def config_file(self, host: int) -> Path:
+        return Path(self._sockets[host]).with_name("tagflow.toml")
+
     def call(
         self, host: int, method: str, path: str, key: str | None = None
     ) -> tuple[int, Any]:
