@@ -50,12 +50,13 @@ async fn hold(
         count as f64 / start.elapsed().as_secs_f64(),
     );
 
+    figures.add(format!("{name}_held_mib"), rig.memory_mib()?.0);
     let watch = WATCH.mul_f64(bench.options.scale.min(1.0));
     let (before, cpu) = (control_bytes(rig).await?, rig.cpu_seconds()?);
     tokio::time::sleep(watch).await;
     let sent = control_bytes(rig).await?.into_iter().zip(before);
     let most = sent.map(|(now, then)| now - then).max().unwrap_or(0);
-    figures.add(format!("{name}_held_gbps"), super::gbps(most, watch));
+    figures.add(format!("{name}_held_mbps"), 1e3 * super::gbps(most, watch));
     let cores = (rig.cpu_seconds()? - cpu) / watch.as_secs_f64();
     figures.add(format!("{name}_held_cores"), cores);
 
@@ -75,7 +76,7 @@ async fn hold(
     for client in &rig.clients {
         worst = worst.max(client.host().await?.counters.control_share_max);
     }
-    figures.add(format!("{name}_control_share_max"), worst);
+    figures.add(format!("{name}_control_percent"), 100.0 * worst);
     figures.add(format!("{name}_peak_mib"), rig.memory_mib()?.1);
     rig.cluster.check()
 }

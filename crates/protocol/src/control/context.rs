@@ -8,12 +8,16 @@ use super::clock::Clock;
 use super::disk::{self, Key};
 use super::link::{Link, Watch};
 use super::message::{Answer, Message, ToKeeper, ToMember, ToSteward};
+use super::packed::Packed;
 use super::placement::Placement;
 use super::timers::Timers;
 use super::{Config, Stats};
 use crate::io::Output;
 use crate::request::{RequestId, Response};
 use crate::{CoflowId, HostId, Nanos, Ticket};
+
+/// A share that fits one datagram is not worth compressing.
+const PACK_OVER_BYTES: usize = 1_024;
 
 /// Every timer of the control plane, apart from those of its links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,7 +59,11 @@ impl Context {
         if to == self.host {
             self.local.push_back(message);
         } else {
-            self.link.send(self.now, to, &disk::encode(&message));
+            let mut bytes = disk::encode(&message);
+            if matches!(message, Message::Member(..)) && bytes.len() > PACK_OVER_BYTES {
+                bytes = disk::encode(&Message::Packed(Packed::new(&bytes)));
+            }
+            self.link.send(self.now, to, &bytes);
         }
     }
 

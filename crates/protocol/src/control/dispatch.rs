@@ -38,6 +38,7 @@ impl Control {
                 self.members.leave(cx, net, last.record.ticket);
                 self.with_steward(id, |steward, _| steward.stop(End::Released(last)));
             }
+            Message::Packed(_) => {}
             Message::Hello { list, want } => self.keeper.on_hello(cx, from, list, want),
             Message::Welcome(welcome) => self.keeper.on_welcome(cx, from, welcome),
         }
@@ -139,7 +140,11 @@ impl Control {
     pub(super) fn on_link_event(&mut self, net: &mut Transport, event: link::Event) {
         match event {
             link::Event::Message(from, bytes, replayed) => {
-                if let Some(mut message) = disk::decode(&bytes) {
+                let message = match disk::decode(&bytes) {
+                    Some(Message::Packed(packed)) => packed.unpack(),
+                    plain => plain,
+                };
+                if let Some(mut message) = message {
                     if let Message::Member(_, ToMember::Join(brief, _)) = &mut message {
                         brief.replayed = replayed;
                     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::packed::Packed;
 use super::record::{Entry, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Slot, Version};
 use super::shares::Part;
@@ -34,6 +35,8 @@ pub enum Message {
         want: Want,
     },
     Welcome(Welcome),
+    /// A long `Member` message.
+    Packed(Packed),
 }
 
 /// What a host that has just started asks a peer for.

@@ -17,6 +17,7 @@ mod keeper;
 mod link;
 mod member;
 mod message;
+mod packed;
 mod placement;
 mod record;
 mod register;

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
+
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::config::{MAX_BATCH_BYTES, MAX_MANIFEST_BYTES};
 use super::disk;
 use super::message::{Decision, Op};
+use super::packed::Packed;
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
 use crate::{HostId, Ticket};
@@ -125,7 +126,7 @@ impl Tip {
 pub struct Entry {
     pub number: u32,
     pub digest: u64,
-    body: Arc<ByteBuf>,
+    body: Arc<Packed>,
 }
 
 impl Entry {
@@ -138,19 +139,16 @@ impl Entry {
             );
             return Err(Error::new(Code::TooLarge, message));
         }
-        let mut body = lz4_flex::block::compress_prepend_size(&plain);
-        body.shrink_to_fit();
+
         Ok(Self {
             number,
             digest: xxh3_64(&plain),
-            body: Arc::new(ByteBuf::from(body)),
+            body: Arc::new(Packed::new(&plain)),
         })
     }
 
     pub fn unpack(&self) -> Option<Batch> {
-        let (size, packed) = lz4_flex::block::uncompressed_size(&self.body).ok()?;
-        let plain = lz4_flex::block::decompress(packed, size.min(MAX_BATCH_BYTES)).ok()?;
-        disk::decode(&plain)
+        self.body.unpack()
     }
 }
 

@@ -1,13 +1,15 @@
 //! Checks a batch, sizes it up, and cuts it into one part for each host.
 
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::sync::Arc;
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::config::MAX_FLOWS;
 use super::placement::Placement;
-use crate::manifest::{Batch, Group, Source};
+use crate::manifest::{Batch, Group, Receiver, Source};
 use crate::request::{Code, Error, Estimate};
 use crate::transport::{Level, Load, Profile, Size};
 use crate::{HostId, Ticket};
@@ -22,7 +24,7 @@ pub struct Part {
     pub reserve: u64,
 }
 
-/// One host's sources in one group.
+/// One host's sources that go to the same targets.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sends {
     pub targets: Arc<Targets>,
@@ -154,31 +156,25 @@ impl Survey {
     }
 
     fn measure_shape(&mut self, batch: &Batch) {
-        let senders = |group: &Group| distinct(group.senders.iter().map(|s| s.host));
-        let receivers = |group: &Group| distinct(group.receivers.iter().map(|r| r.host));
-        let sides: Vec<_> = groups(batch)
-            .map(|(_, group)| (senders(group), receivers(group)))
-            .collect();
-        let from = distinct(sides.iter().flat_map(|side| side.0.iter().copied())).len();
-        let to = distinct(sides.iter().flat_map(|side| side.1.iter().copied())).len();
-        self.profile.senders = from as u32;
-        self.profile.receivers = to as u32;
-        self.profile.mesh = match &sides[..] {
-            [_] => true,
-            sides => {
-                let pairs = sides.iter().flat_map(|(from, to)| {
-                    from.iter().flat_map(|a| to.iter().map(move |b| (*a, *b)))
-                });
-                distinct(pairs).len() == from * to
-            }
-        };
+        let groups = || groups(batch).map(|(_, group)| group);
+        let from = distinct(groups().flat_map(|group| group.senders.iter().map(|s| s.host)));
+        let to = distinct(groups().flat_map(|group| group.receivers.iter().map(|r| r.host)));
+        let pairs = groups().flat_map(|group| {
+            group
+                .senders
+                .iter()
+                .flat_map(|s| group.receivers.iter().map(|r| (s.host, r.host)))
+        });
+        (self.profile.senders, self.profile.receivers) = (from as u32, to as u32);
+        self.profile.mesh = groups().count() == 1 || distinct(pairs) == from * to;
     }
 
     fn measure_loads(&mut self, batch: &Batch) {
         let mut loads: BTreeMap<HostId, Load> = BTreeMap::new();
+        let mut gross: FxHashMap<HostId, (u64, u64)> = FxHashMap::default();
         for (_, group) in groups(batch) {
             let total = total(group).unwrap_or(0);
-            let mut gross: BTreeMap<HostId, (u64, u64)> = BTreeMap::new();
+
             for sender in &group.senders {
                 let sum = &mut gross.entry(sender.host).or_default().0;
                 *sum = sum.saturating_add(declared(sender.bytes, total, group.senders.len()));
@@ -187,7 +183,7 @@ impl Survey {
                 let sum = &mut gross.entry(receiver.host).or_default().1;
                 *sum = sum.saturating_add(declared(receiver.bytes, total, group.receivers.len()));
             }
-            for (host, (sends, receives)) in gross {
+            for (host, (sends, receives)) in gross.drain() {
                 // A flow is taken to be in proportion to the totals of its two ends.
                 let local = u128::from(sends) * u128::from(receives) / u128::from(total.max(1));
                 let local = local.min(sends.min(receives).into()) as u64;
@@ -216,7 +212,9 @@ impl Survey {
         wanted: impl Fn(HostId) -> bool,
     ) -> BTreeMap<HostId, Part> {
         let mut parts: BTreeMap<HostId, Part> = BTreeMap::new();
-        let mut first = 0;
+        // Where a host's sources for some targets are listed. Lone flows to one host share a list.
+        let mut listed = FxHashMap::default();
+        let mut first = 0u32;
         for group in batch.groups.into_iter().filter(|group| width(group) > 0) {
             let total = total(&group).unwrap_or(0);
             let (stride, count) = (group.receivers.len() as u32, group.senders.len() as u32);
@@ -232,36 +230,48 @@ impl Survey {
                     });
                 }
             }
-            let targets = Arc::new(self.targets(&group));
-            for sender in group.senders {
-                if wanted(sender.host) {
-                    let (source, late) = (sender.source, sender.late);
-                    let feed = Feed {
-                        first,
-                        source,
-                        late,
-                    };
-                    let sends = &mut parts.entry(sender.host).or_default().sends;
-                    match sends.last_mut() {
-                        Some(last) if Arc::ptr_eq(&last.targets, &targets) => last.feeds.push(feed),
-                        _ => sends.push(Sends {
-                            targets: targets.clone(),
-                            feeds: vec![feed],
-                        }),
-                    }
+            let same = match &group.receivers[..] {
+                [only] => (true, only.host.into()),
+                _ => (false, first),
+            };
+            let mut targets = None;
+            for (sender, first) in group
+                .senders
+                .into_iter()
+                .zip((first..).step_by(stride as usize))
+            {
+                if !wanted(sender.host) {
+                    continue;
                 }
-                first += stride;
+                let sends = &mut parts.entry(sender.host).or_default().sends;
+                let at = *listed.entry((sender.host, same)).or_insert_with(|| {
+                    let targets = targets
+                        .get_or_insert_with(|| self.targets(&group.receivers))
+                        .clone();
+                    sends.push(Sends {
+                        targets,
+                        feeds: Vec::new(),
+                    });
+                    sends.len() - 1
+                });
+                let (source, late) = (sender.source, sender.late);
+                sends[at].feeds.push(Feed {
+                    first,
+                    source,
+                    late,
+                });
             }
+            first += stride * count;
         }
         parts.values_mut().for_each(|part| part.batch = number);
         parts
     }
 
-    fn targets(&self, group: &Group) -> Targets {
-        let hosts: Vec<_> = group.receivers.iter().map(|r| r.host).collect();
+    fn targets(&self, receivers: &[Receiver]) -> Arc<Targets> {
+        let hosts: Vec<_> = receivers.iter().map(|r| r.host).collect();
         let level = |&host| self.load(host).map(|load| Level::of(load.receives));
         let loads = hosts.iter().map_while(level).collect();
-        Targets { hosts, loads }
+        Arc::new(Targets { hosts, loads })
     }
 }
 
@@ -291,9 +301,8 @@ fn declared(bytes: Option<u64>, total: u64, entries: usize) -> u64 {
     bytes.unwrap_or(total / entries as u64)
 }
 
-fn distinct<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
-    let mut items: Vec<_> = items.collect();
-    items.sort_unstable();
-    items.dedup();
-    items
+fn distinct<T: Eq + Hash>(items: impl Iterator<Item = T>) -> usize {
+    let mut seen = FxHashSet::default();
+    items.for_each(|item| _ = seen.insert(item));
+    seen.len()
 }
