@@ -87,12 +87,10 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let mut setup = options.setup(workload);
     (setup.shards, setup.bug) = (1, bug);
     let operator = Operator::new(&mut rng, &mut setup, workload.stages.len());
-    let plan_seed = rng.u64(..);
-    let mut budget = budget(&mut rng, workload, &setup.control);
-    if operator.replacements_left > 0 {
-        budget.forgetful_hosts = 0;
-    }
-    let plan = Plan::draw(plan_seed, &budget);
+    let plan = Plan::draw(
+        rng.u64(..),
+        &budget(&mut rng, workload, &setup.control, &operator),
+    );
     let link = workload.link_bytes_per_s();
     let alone = workload.stages.iter().map(|stage| stage.alone_ms(link));
     let mut chaos = Chaos {
@@ -137,7 +135,12 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     shard.scenario.finish(&shard.world, workload)
 }
 
-fn budget(rng: &mut Rng, workload: &Workload, limits: &control::Config) -> Budget {
+fn budget(
+    rng: &mut Rng,
+    workload: &Workload,
+    limits: &control::Config,
+    operator: &Operator,
+) -> Budget {
     // Runs with few kinds of fault reach states that the other kinds would disturb.
     let kinds = rng.usize(1..=FaultKind::ALL.len() + 4);
     let duration_ms = workload.span_ms() as u64 + 200;
@@ -147,7 +150,7 @@ fn budget(rng: &mut Rng, workload: &Workload, limits: &control::Config) -> Budge
         faults: rng.usize(3..=30) * (1 + duration_ms as usize / 10_000),
         longest_ms: (limits.host_timeout.min(4 * SECOND) / MILLISECOND) << rng.u32(..5) >> 2,
         clock_offset_ms: 10i64.pow(rng.u32(2..=7)),
-        forgetful_hosts: usize::from(workload.hosts >= 2),
+        forgetful_hosts: usize::from(operator.may_lose_disks()),
         kinds: rng.choose_multiple(FaultKind::ALL, kinds),
     }
 }

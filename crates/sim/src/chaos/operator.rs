@@ -34,7 +34,7 @@ pub struct Operator {
     /// When the last change was last seen to be under way.
     unsettled_at: Option<Nanos>,
     changes_left: u32,
-    pub replacements_left: u32,
+    replacements_left: u32,
     pub rationed: bool,
 }
 
@@ -84,6 +84,13 @@ impl Operator {
             },
             rationed,
         }
+    }
+
+    /// Whether a fault may take a host's synced state. The operator uses up that allowance by
+    /// replacing hosts, and by removing one of three or fewer, which may hold one of two copies.
+    pub fn may_lose_disks(&self) -> bool {
+        let shrinks = self.list.len() > usize::from(self.first_spare);
+        self.replacements_left == 0 && self.first_spare >= if shrinks { 3 } else { 2 }
     }
 
     fn has_settled(&self, world: &World) -> bool {
