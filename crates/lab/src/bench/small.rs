@@ -21,6 +21,8 @@ const SMALL_FLOW_BYTES: u64 = 64 << 10;
 const BASELINE_SAMPLE: usize = 5;
 
 const STAGES: u64 = 300;
+/// On a slow machine few stages fit beside each giant, and the scenario makes do with fewer.
+const MOST_GIANTS: usize = 6;
 const STAGE_FLOW_BYTES: u64 = 512 << 10;
 /// The gap between small stages, so that each finds the hosts asleep or the giant at full rate.
 const STAGE_GAP: Duration = Duration::from_millis(5);
@@ -96,7 +98,10 @@ pub async fn stage(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
             alone.push(small_stage(&rig).await?);
         }
         let mut beside = Vec::new();
-        while beside.len() < count {
+        for _ in 0..MOST_GIANTS {
+            if beside.len() >= count {
+                break;
+            }
             let giant = Stage::bulk(&rig, &[(1, 0), (2, 0)], giant_bytes);
             let running = Cell::new(true);
             let run_giant = async { giant.run(&rig).await.map(|_| running.set(false)) };
@@ -111,6 +116,7 @@ pub async fn stage(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
             giant.release(&rig).await?;
             rig.settle().await?;
         }
+        figures.add("beside_giant_stages", beside.len() as f64);
         for (name, times) in [("small_stage", alone), ("beside_giant", beside)] {
             figures.add(format!("{name}_p50_ms"), quantile(&times, 0.5));
             figures.add(format!("{name}_p99_ms"), quantile(&times, 0.99));
