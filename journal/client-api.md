@@ -64,6 +64,23 @@ A manifest of 400,000 separate flows (46 MB of JSON) took 4.4 s to submit from P
 admitting daemon to 362 MiB and the sender to 637 MiB. A shuffle entry describes as many flows in a
 few kilobytes, so the body limit stayed at 64 MiB and its refusal points to shuffles.
 
+## Admitting 40,000 listed flows
+
+The benchmark admitted 40,000 flows in 10 ms as a shuffle, but 155 ms when they were listed one by one.
+I suspected the JSON. It was an eighth of the admitting daemon's samples; three quarters were the
+engine, and the largest part of that was `malloc` and `free`, for the small vectors that each flow's
+own group needs. Five real daemons on a machine with a load near 40, ten submissions a run, alternating:
+
+| Change | Median of each run, ms | Without it | Memory kept afterwards |
+|---|---|---|---|
+| glibc without fast bins | 223, 222 | 191, 232 | 21 to 23 MiB, against 25 to 28 |
+| mimalloc | 166, 142 | 191, 232 | 39 to 44 MiB, and 1 MiB more when idle |
+| No scratch collections for a one-by-one group, and one list of targets for each receiver | 176, 158, 150 | 263, 206, 216 | no more |
+
+The last gains as much as mimalloc, without its memory. The shipped form of it (656dc08) also
+compresses long shares, so it is not quite the code timed here. What is left is that a batch is
+encoded, decoded and cut up as 40,000 separate groups. Removing that needs a flat form for listed flows.
+
 ## Sizes that the user leaves out
 
 A declared size ranks a coflow from its first byte, and people typing `--flow 0:1:a.bin` will never

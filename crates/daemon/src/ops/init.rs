@@ -45,6 +45,10 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
                 "host {host} is at {}, not {address}: keep each host's number, or pass --replace {host}",
                 entry.address
             ),
+            // A host that starts with an empty disk asks low-numbered ones about the previous list.
+            None if known.last().is_some_and(|last| last.host > host) => {
+                bail!("host {host} is new, and needs a higher number than every host in the list")
+            }
             None => new.push((host, address)),
         }
     }
@@ -208,6 +212,11 @@ mod tests {
             1_472
         );
 
+        assert!(
+            run(dir, "3 127.0.0.9", None)
+                .unwrap_err()
+                .contains("higher number")
+        );
         let moved = "127.0.0.1\n127.0.0.5";
         assert!(run(dir, moved, None).unwrap_err().contains("--replace 1"));
         assert_eq!(run(dir, moved, Some(1)), Ok(vec![1]));
