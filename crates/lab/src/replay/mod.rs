@@ -135,10 +135,10 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     cluster.check()?;
 
     let history = std::mem::take(&mut *context.history.lock().expect("no task panics"));
-    report.violations = history::check(&history)
-        .iter()
-        .map(ToString::to_string)
-        .collect();
+    let broken = history::check(&history);
+    report
+        .violations
+        .extend(broken.iter().map(ToString::to_string));
     report
         .violations
         .append(&mut context.complaints.lock().expect("no task panics"));

@@ -87,7 +87,7 @@ impl<'a> Run<'a> {
             }
         })?;
         healed()?;
-        self.meet(0)?;
+        let met = self.meet(0);
 
         let counters = self
             .timing
@@ -101,6 +101,15 @@ impl<'a> Run<'a> {
         };
         report.timeline = link.map(|link| link.finish(&context.workload.stages, failed));
         report.stages = ended.iter().map(|ended| self.result(ended)).collect();
+        let named = |(name, value): (&str, f64)| (name.into(), value);
+        report.figures.extend(figures.into_iter().map(named));
+        if let Err(error) = met {
+            // The times are still worth having, to find out what went wrong.
+            report
+                .violations
+                .push(format!("no byte was checked: {error:#}"));
+            return Ok(());
+        }
 
         let admitted = ended
             .iter()
@@ -109,15 +118,11 @@ impl<'a> Run<'a> {
             .filter(|&number| number < self.put_off || self.is_kept(number))
             .collect();
         let checked = self.checking.block_on(self.check_the_rest(ended))?;
-        figures.extend([
+        let totals = [
             ("checked_bytes", checked.bytes as f64),
             ("checked_flows", checked.flows as f64),
-        ]);
-        report.figures.extend(
-            figures
-                .into_iter()
-                .map(|(name, value)| (name.into(), value)),
-        );
+        ];
+        report.figures.extend(totals.map(named));
         if context.faulty && self.machines() == 1 {
             self.checking.block_on(self.release_the_rest(&held))?;
         }
