@@ -39,7 +39,7 @@ impl Control {
                 self.with_steward(id, |steward, _| steward.stop(End::Released(last)));
             }
             Message::Packed(_) => {}
-            Message::Hello { list, want } => self.keeper.on_hello(cx, from, list, want),
+            Message::Hello(hello) => self.keeper.on_hello(cx, from, hello),
             Message::Welcome(welcome) => self.keeper.on_welcome(cx, from, welcome),
         }
     }

@@ -29,17 +29,21 @@ pub enum Message {
     Vacant(CoflowId, Ballot),
     /// The coflow is released, and this record will never change.
     Final(CoflowId, Final),
-    /// From a host that has just started, with the digest of its host list.
-    Hello {
-        list: u32,
-        want: Want,
-    },
+    Hello(Hello),
     Welcome(Welcome),
     /// A long `Member` message.
     Packed(Packed),
 }
 
-/// What a host that has just started asks a peer for.
+/// A question from a keeper that has just started, or has a new host list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub want: Want,
+    pub number: u32,
+    /// The digest of its host list.
+    pub list: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Want {
     Lists,
@@ -55,6 +59,7 @@ pub enum Want {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Welcome {
     pub want: Want,
+    pub number: u32,
     /// A host list that still counts, other than the asker's.
     pub list: Option<Arc<[HostId]>>,
     pub mark: Mark,

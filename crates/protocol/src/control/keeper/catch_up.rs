@@ -3,13 +3,13 @@
 //! Stewards write again to a keeper that restarted, whatever its disk holds. This is for what they
 //! do not cover: released coflows, the previous host list, and knowing when the repair is done.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use super::Keeper;
 use crate::HostId;
 use crate::control::context::Context;
 use crate::control::link::Watch;
-use crate::control::message::{Message, ToKeeper, Want, Welcome};
+use crate::control::message::{Hello, Message, ToKeeper, Want, Welcome};
 use crate::control::placement::{self, Placement};
 
 /// A newcomer asks one host from the first half of the list, one from the first quarter, and so
@@ -21,8 +21,9 @@ pub const FEW_HOSTS: usize = 12;
 
 #[derive(Default)]
 pub struct CatchUp {
-    /// Questions that have not been answered.
-    asked: BTreeSet<(Want, HostId)>,
+    /// Questions that have not been answered, each with its latest number. An answer to an earlier
+    /// asking proves nothing: what came before it may have gone to an earlier boot.
+    asked: BTreeMap<(Want, HostId), u32>,
     /// Whether, since it started, this host has asked to catch up in a cluster of three.
     three: bool,
     /// Whether it started with its registers, or has asked for them.
@@ -43,15 +44,17 @@ impl CatchUp {
 
     pub fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
         for &host in hosts {
-            if host != cx.host && self.asked.insert((want, host)) {
-                cx.rewatch(None, Some(host), Watch::Loose);
-                hello(cx, host, want);
+            if host != cx.host {
+                let (list, number) = (cx.placement.digests().0, cx.rng.u32(..));
+                let new = self.asked.insert((want, host), number).is_none();
+                cx.rewatch(None, new.then_some(host), Watch::Loose);
+                cx.send(host, Message::Hello(Hello { want, number, list }));
             }
         }
     }
 
     fn forget(&mut self, cx: &mut Context, done: impl Fn(&Context, Want, HostId) -> bool) {
-        self.asked.retain(|&(want, host)| {
+        self.asked.retain(|&(want, host), _| {
             let done = done(cx, want, host);
             cx.rewatch(done.then_some(host), None, Watch::Loose);
             !done
@@ -59,24 +62,22 @@ impl CatchUp {
     }
 }
 
-fn hello(cx: &mut Context, to: HostId, want: Want) {
-    let list = cx.placement.digests().0;
-    cx.send(to, Message::Hello { list, want });
-}
-
 impl Keeper {
     pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
         let hosts = cx.placement.current().clone();
         self.catch_up.restocked = !empty_disk;
-        for halvings in (0..=GUIDES).filter(|_| empty_disk) {
-            let first = &hosts[..hosts.len().div_ceil(1 << halvings)];
-            let guide = placement::best(first, u64::from(cx.host) << 32, 1);
-            self.catch_up.ask(cx, Want::Lists, &guide);
-        }
         if empty_disk && hosts.len() <= FEW_HOSTS {
             self.catch_up.ask(cx, Want::Lists, &hosts);
             self.catch_up.ask(cx, Want::Restock, &hosts);
             self.catch_up.restocked = true;
+        } else if empty_disk {
+            let guide = |halvings: u32| {
+                let first = &hosts[..hosts.len().div_ceil(1 << halvings)];
+                placement::best(first, u64::from(cx.host) << 32, 1)
+            };
+            let mut guides: Vec<_> = (0..=GUIDES).flat_map(guide).collect();
+            guides.dedup();
+            self.catch_up.ask(cx, Want::Lists, &guides);
         }
         self.catch_up_if_three(cx);
         self.store_lists(cx);
@@ -112,13 +113,13 @@ impl Keeper {
     }
 
     /// The peer has restarted or come back, so a question to it may have been lost.
-    pub fn greet_again(&self, cx: &mut Context, peer: HostId) {
+    pub fn greet_again(&mut self, cx: &mut Context, peer: HostId) {
         for want in [Want::Lists, Want::Restock, Want::Trust, Want::Receipt] {
-            if self.catch_up.asked.contains(&(want, peer)) {
+            if self.catch_up.asked.contains_key(&(want, peer)) {
                 if want == Want::Receipt {
                     self.restock(cx, peer);
                 }
-                hello(cx, peer, want);
+                self.catch_up.ask(cx, want, &[peer]);
             }
         }
     }
@@ -137,7 +138,8 @@ impl Keeper {
         }
     }
 
-    pub fn on_hello(&self, cx: &mut Context, from: HostId, list: u32, want: Want) {
+    pub fn on_hello(&self, cx: &mut Context, from: HostId, hello: Hello) {
+        let Hello { want, number, list } = hello;
         if matches!(want, Want::Restock | Want::Trust) {
             self.restock(cx, from);
         }
@@ -149,6 +151,7 @@ impl Keeper {
         };
         let welcome = Welcome {
             want,
+            number,
             list: other.filter(|_| want == Want::Lists).cloned(),
             mark: self.archive.mark(),
             in_use: self.kept() > 0,
@@ -182,7 +185,9 @@ impl Keeper {
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
         self.archive.raise_mark(cx, welcome.mark);
-        if self.catch_up.asked.remove(&(welcome.want, from)) {
+        let question = (welcome.want, from);
+        if self.catch_up.asked.get(&question) == Some(&welcome.number) {
+            self.catch_up.asked.remove(&question);
             cx.rewatch(Some(from), None, Watch::Loose);
         }
 

@@ -360,6 +360,10 @@ impl Crew {
         Some(Verdict::Complete)
     }
 
+    pub fn senders(&self) -> usize {
+        self.seats.iter().filter(|seat| seat.sends > 0).count()
+    }
+
     /// What each sender sent. For one silent sender, that is what the others leave unexplained.
     pub fn sources(&self) -> Vec<(HostId, u32)> {
         let heard = self

@@ -21,7 +21,7 @@ use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::record::Log;
 use super::register::Ballot;
-use crate::request::{Code, Error};
+use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
 /// Fronts number their calls from 1.
@@ -240,6 +240,16 @@ impl Steward {
                 && let Some(verdict) = crew.verdict(cx)
             {
                 self.decide(cx, verdict);
+            }
+        } else if let Some(crew) = &self.crew
+            && record.verdict == Some(Verdict::Complete)
+            && record.sources.len() < crew.senders()
+            && crew.verdict(cx) == Some(Verdict::Complete)
+        {
+            // Senders that were silent at the verdict have since said what they sent.
+            let sources = crew.sources();
+            if sources.len() == crew.senders() {
+                self.change(|record| record.sources = sources);
             }
         }
     }
