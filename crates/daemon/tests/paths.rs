@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::net::{SocketAddr, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use tagflow_daemon::Engine;
@@ -81,31 +82,8 @@ impl Pair {
             .unwrap();
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
 
-        let extent = Extent {
-            path: path.to_str().unwrap().into(),
-            offset: 0,
-            length: None,
-        };
-        let sender = Sender {
-            host: 0,
-            source: Source::Extents {
-                extents: vec![extent],
-                crc32c: None,
-            },
-            late: false,
-            bytes: None,
-        };
-        let groups = vec![Group {
-            senders: vec![sender],
-            receivers: [0, 1].map(|host| Receiver { host, bytes: None }).into(),
-        }];
         let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
-        let submit = Call::Submit {
-            whole: Some(Batch { groups }),
-            estimate: None,
-            lease_ms: None,
-        };
-        self.call(0, coflow, submit).await;
+        self.call(0, coflow, submission(&path)).await;
         match self.call(0, coflow, Call::Wait).await {
             Response::Status(status) => assert_eq!(status.verdict, Some(Verdict::Complete)),
             other => panic!("{other:?}"),
@@ -137,6 +115,33 @@ impl Pair {
 impl Drop for Pair {
     fn drop(&mut self) {
         self.engines.iter().for_each(Engine::shutdown);
+    }
+}
+
+/// Sends a file from host 0 to both hosts.
+fn submission(path: &std::path::Path) -> Call {
+    let extent = Extent {
+        path: path.to_str().unwrap().into(),
+        offset: 0,
+        length: None,
+    };
+    let sender = Sender {
+        host: 0,
+        source: Source::Extents {
+            extents: vec![extent],
+            crc32c: None,
+        },
+        late: false,
+        bytes: None,
+    };
+    let groups = vec![Group {
+        senders: vec![sender],
+        receivers: [0, 1].map(|host| Receiver { host, bytes: None }).into(),
+    }];
+    Call::Submit {
+        whole: Some(Batch { groups }),
+        estimate: None,
+        lease_ms: None,
     }
 }
 
@@ -205,4 +210,19 @@ async fn altered_and_repeated_datagrams_are_counted_and_change_nothing() {
     let [_, receiver] = Pair::start(slow(), Some(noisy)).transfer().await;
     assert!(receiver.sealing.rejected > 300 && receiver.sealing.replayed > 300);
     assert_met(&receiver, "host 0 and wire version 3");
+}
+
+#[tokio::test]
+async fn a_new_data_directory_is_closed_to_other_users_and_to_clients() {
+    let pair = Pair::start(slow(), None);
+    let data = pair.engines[0].config().storage.dir.clone();
+    assert_eq!(data.metadata().unwrap().permissions().mode() & 0o077, 0);
+    let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
+    let answer = pair
+        .call(0, coflow, submission(&data.join("format-1")))
+        .await;
+    assert!(
+        format!("{answer:?}").contains("one of the daemon's own files"),
+        "{answer:?}"
+    );
 }

@@ -68,8 +68,6 @@ impl Engine {
             format!("host {host} is not in the host list {list}")
         })?;
         let data = &config.storage.dir;
-        std::fs::create_dir_all(data)
-            .with_context(|| format!("cannot create {}", data.display()))?;
         let roots = Roots::new(&config.roots, &[config_path, &config.key_file, data])?;
         let confined = Confined::new(&roots, &config.tenants)?;
         let roots = Arc::new(roots);

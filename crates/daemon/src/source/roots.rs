@@ -93,7 +93,7 @@ impl Roots {
         let mut roots = roots.iter().map(resolve).collect::<Result<Vec<_>>>()?;
         // Of nested roots the outer one comes first, and so allows links between them.
         roots.sort_by(|a, b| a.real.cmp(&b.real));
-        let private = private.iter().filter_map(|path| path.canonicalize().ok());
+        let private = private.iter().filter_map(|path| real_path(path));
         let exposed = |path: &PathBuf| roots.iter().any(|root| path.starts_with(&root.real));
         let private = private.filter(exposed).collect();
         Ok(Self { roots, private })
@@ -142,6 +142,16 @@ impl Roots {
         }
         Ok((file, Version::from(&meta)))
     }
+}
+
+/// Resolves the links in a path whose end may not exist yet, as the store's does not at first.
+fn real_path(path: &Path) -> Option<PathBuf> {
+    let path = std::path::absolute(path).ok()?;
+    path.ancestors().find_map(|start| {
+        let mut real = start.canonicalize().ok()?;
+        real.extend(path.strip_prefix(start).ok()?);
+        Some(real)
+    })
 }
 
 pub(super) fn io_fault(path: &str, cause: io::Error) -> Fault {
