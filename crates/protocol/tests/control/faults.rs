@@ -126,6 +126,18 @@ fn a_cut_between_two_live_members_ends_in_a_verdict() {
 }
 
 #[test]
+fn a_steward_that_is_cut_off_does_not_pretend_to_renew_a_lease() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.ok(0, id, Call::Wait);
+    cluster
+        .cuts
+        .extend((1..6).flat_map(|host| [(0, host), (host, 0)]));
+    cluster.sleep(2 * SECOND);
+    assert_eq!(cluster.refusal(0, id, Call::Status).code, Code::Unavailable);
+}
+
+#[test]
 fn heavy_loss_fails_nothing() {
     let mut cluster = Cluster::new(8);
     cluster.loss = 0.3;
@@ -174,7 +186,13 @@ fn a_reader_hears_when_the_only_other_copy_is_on_a_dead_host() {
     cluster.kill(1);
     cluster.replace(2);
     let error = cluster.refusal(2, id, locate(0, 0));
-    assert_eq!((error.code, error.host), (Code::DataLost, Some(1)));
+    assert_eq!((error.code, error.host), (Code::HostLost, Some(1)));
+    cluster.boot(1);
+    cluster.sleep(SECOND);
+    assert!(matches!(
+        cluster.call(2, id, locate(0, 0)),
+        Response::Located { .. }
+    ));
 }
 
 #[test]

@@ -245,7 +245,13 @@ impl Members {
             .is_some_and(|member| member.is_complete())
         {
             let message = format!("host {} lost its copy of the flow, and {cause}", cx.host);
-            let mut error = Error::new(Code::DataLost, message);
+            // A silent sender may yet come back with its source.
+            let code = if cause.code == Code::HostLost {
+                Code::HostLost
+            } else {
+                Code::DataLost
+            };
+            let mut error = Error::new(code, message);
             error.host = cause.host;
             self.all.readers.refuse(cx, key, &error);
         }

@@ -101,7 +101,7 @@ impl Steward {
         if let Some(error) = refusal {
             self.scrap_draft(cx);
             self.parked.pop_front();
-            self.hold(from, call, Hold::Error(error));
+            self.hold(cx, from, call, Hold::Error(error));
         } else if (draft.until <= cx.now || crew.checked(cx) == crew.shared)
             && let Some(draft) = self.draft.take()
         {
@@ -111,7 +111,7 @@ impl Steward {
             self.term.log = draft.log;
             self.term.value = Some(Arc::new(draft.record));
             self.take_charge(cx);
-            self.hold(from, call, Hold::Status);
+            self.hold(cx, from, call, Hold::Status);
         }
     }
 }

@@ -55,18 +55,20 @@ impl Held {
 }
 
 impl Steward {
-    /// Holds a call. Unless there is a verdict, a new write must show that this term still leads.
-    pub(super) fn hold(&mut self, from: HostId, call: u64, hold: Hold) {
-        let decided = self
-            .term
-            .chosen
-            .1
-            .as_ref()
-            .is_some_and(|r| r.verdict.is_some());
-        let write = match hold {
-            Hold::Verdict { .. } => self.term.latest_write(),
-            _ if decided => self.term.latest_write(),
-            _ => self.term.touch(),
+    /// Holds a call, behind a new write if one is needed to show that this term still leads. A
+    /// verdict cannot change, but an answer also tells the owner that its lease is renewed.
+    pub(super) fn hold(&mut self, cx: &Context, from: HostId, call: u64, hold: Hold) {
+        let trusted_for = match (&self.term.chosen.1, &hold) {
+            (Some(record), _) if record.verdict.is_some() => super::lease_slack(record),
+            (Some(record), Hold::Verdict { .. }) => record.lease_ms * MILLISECOND / 4,
+            (None, Hold::Verdict { .. }) => Nanos::MAX,
+            _ => 0,
+        };
+        let trusted = cx.now - self.term.confirmed_at < trusted_for;
+        let write = if trusted {
+            self.term.latest_write()
+        } else {
+            self.term.touch()
         };
         self.held.push(Held {
             from,
@@ -84,7 +86,7 @@ impl Steward {
             None if matches!(ask.op, Op::Submit { .. }) => return self.draft(cx, from, ask),
             None => Err(record::not_found()),
         };
-        self.hold(from, call, outcome.unwrap_or_else(Hold::Error));
+        self.hold(cx, from, call, outcome.unwrap_or_else(Hold::Error));
     }
 
     fn apply_to(&mut self, cx: &mut Context, record: &Record, ask: Ask) -> Result<Hold, Error> {

@@ -19,13 +19,19 @@ use self::term::{Term, Turn};
 use super::context::{Context, Timer};
 use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
-use super::record::Log;
+use super::record::{Log, Record};
 use super::register::Ballot;
 use crate::request::{Code, Error, Verdict};
-use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 /// Fronts number their calls from 1.
 const NO_CALL: u64 = 0;
+
+/// How long after its last write a term may answer for a decided coflow on its own. The next term
+/// adds as much to the lease, so a renewal by a deposed steward still holds.
+fn lease_slack(record: &Record) -> Nanos {
+    (record.lease_ms * MILLISECOND / 8).min(SECOND)
+}
 
 /// Why a stewardship ends.
 #[derive(Clone, Debug)]
@@ -138,7 +144,7 @@ impl Steward {
     /// The term has admitted or found a coflow. Its lease starts afresh.
     fn take_charge(&mut self, cx: &mut Context) {
         if let Some(record) = &self.term.value {
-            self.lease_at = cx.now + record.lease_ms * MILLISECOND;
+            self.lease_at = cx.now + record.lease_ms * MILLISECOND + lease_slack(record);
             *cx.stewarded.entry(record.tenant.clone()).or_default() += 1;
         }
     }
@@ -153,7 +159,7 @@ impl Steward {
         match &self.draft {
             Some(draft) => crew.share_again(cx, &draft.log, &draft.record, false, |h| h == peer),
             // The peer may have lost its disk, so it must not be told anything stale.
-            None => self.hold(peer, NO_CALL, Hold::Rejoin),
+            None => self.hold(cx, peer, NO_CALL, Hold::Rejoin),
         }
     }
 

@@ -32,9 +32,11 @@ pub struct Term {
     last_write: u32,
     /// How much of the log was sent with it.
     sent: u32,
-    unchosen: VecDeque<(u32, Value)>,
+    unchosen: VecDeque<(u32, Value, Nanos)>,
     /// The latest write that is chosen, and its value.
     pub chosen: (u32, Value),
+    /// When that was sent. The term still led then.
+    pub confirmed_at: Nanos,
     /// Since when the term has waited for its keepers, and when it last repeated itself.
     waiting: Option<(Nanos, Nanos)>,
     /// Keepers that were sent the log again, and with which write.
@@ -60,6 +62,7 @@ impl Term {
             sent: 0,
             unchosen: VecDeque::new(),
             chosen: (0, None),
+            confirmed_at: cx.now,
             waiting: Some((cx.now, cx.now)),
             repaired: Vec::new(),
         };
@@ -110,7 +113,7 @@ impl Term {
         }
         self.last_write += 1;
         self.unchosen
-            .push_back((self.last_write, self.value.clone()));
+            .push_back((self.last_write, self.value.clone(), cx.now));
         self.waiting.get_or_insert((cx.now, cx.now));
         let from = std::mem::replace(&mut self.sent, self.log.len());
         for keeper in self.proposer.keepers() {
@@ -166,7 +169,7 @@ impl Term {
                 self.proposer.on_accepted(from, version.write, sure);
                 let proposer = &self.proposer;
                 while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.0)) {
-                    self.chosen = write;
+                    (self.chosen, self.confirmed_at) = ((write.0, write.1), write.2);
                     self.waiting = self.unchosen.front().map(|_| (cx.now, cx.now));
                 }
                 self.unchosen.shrink_to(2 * self.unchosen.len());
