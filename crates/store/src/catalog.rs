@@ -2,7 +2,7 @@
 //! and a recovering one change it through the same [`Catalog::apply`].
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::io::Write;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -11,6 +11,7 @@ use tagflow_protocol::{FlowKey, FlowMeta};
 
 use crate::frame::HEADER_BYTES;
 use crate::index::{Extent, Index, SegmentId, Target};
+use crate::records::Records;
 use crate::space::Space;
 
 /// A piece in a frame's table. The pieces' bytes lie end to end, in the table's order.
@@ -68,15 +69,14 @@ pub enum Change<'a> {
 }
 
 impl Change<'_> {
-    pub fn encode(&self, out: &mut Vec<u8>) {
-        postcard::to_io(self, out).expect("changes have no part that postcard cannot encode");
+    pub fn encode(&self, out: impl Write) {
+        postcard::to_io(self, out).expect("changes can be encoded, and are given room");
     }
 }
 
 #[derive(Default)]
 pub struct Catalog {
-    pub records: BTreeMap<Bytes, Bytes>,
-    record_bytes: u64,
+    pub records: Records,
     pub index: Index,
     pub space: Space,
     /// Discards that overtook pieces on their way to the disk, and must still catch them.
@@ -89,7 +89,7 @@ pub struct Catalog {
 impl Catalog {
     pub fn apply(&mut self, change: Change) {
         match change {
-            Change::Record { key, value } => self.set_record(key, value),
+            Change::Record { key, value } => self.records.set(&key, value.as_deref()),
             Change::Discard { target, before } => {
                 self.remove(target);
                 if before > self.next_piece {
@@ -109,8 +109,7 @@ impl Catalog {
     }
 
     /// Changes that build this catalog from an empty one.
-    pub fn snapshot(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(self.snapshot_bytes() as usize);
+    pub fn snapshot(&self, mut out: impl Write) {
         Change::Counters {
             next_piece: self.next_piece,
             next_segment: self.next_segment,
@@ -122,12 +121,12 @@ impl Catalog {
         for (id, end) in self.space.ends() {
             Change::Segment { id, end }.encode(&mut out);
         }
-        for (key, value) in &self.records {
-            Change::Record {
-                key: key.clone(),
-                value: Some(value.clone()),
-            }
-            .encode(&mut out);
+        for (key, value) in self.records.iter() {
+            let (key, value) = (
+                Bytes::copy_from_slice(key),
+                Some(Bytes::copy_from_slice(value)),
+            );
+            Change::Record { key, value }.encode(&mut out);
         }
         for (key, flow) in self.index.flows() {
             let extents = Cow::Borrowed(&flow.extents[..]);
@@ -138,14 +137,13 @@ impl Catalog {
             }
             .encode(&mut out);
         }
-        out
     }
 
-    /// Roughly how large a snapshot would be.
+    /// The most that a snapshot could take, with every integer at its longest.
     pub fn snapshot_bytes(&self) -> u64 {
-        let small = self.records.len() as u64 + self.space.segment_count();
-        let large = self.index.flow_count + self.tombstones.len() as u64;
-        self.record_bytes + 8 * small + 40 * large + 20 * self.index.extent_count
+        let small = 1 + self.records.iter().len() as u64 + self.space.segment_count();
+        let large = self.index.flow_count() + self.tombstones.len() as u64;
+        self.records.bytes + 16 * small + 64 * large + 32 * self.index.extent_count
     }
 
     /// Moves on past the pieces that a crash lost, so that no old discard catches a new piece.
@@ -157,17 +155,6 @@ impl Catalog {
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {
         self.space.extend(id, end);
         self.next_segment = self.next_segment.max(id.saturating_add(1));
-    }
-
-    fn set_record(&mut self, key: Bytes, value: Option<Bytes>) {
-        let key_bytes = key.len();
-        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, |v| key_bytes + v.len()) as u64;
-        self.record_bytes += size(&value);
-        let old = match value {
-            Some(value) => self.records.insert(key, value),
-            None => self.records.remove(&key),
-        };
-        self.record_bytes -= size(&old);
     }
 
     fn remove(&mut self, target: Target) {

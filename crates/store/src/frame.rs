@@ -60,14 +60,16 @@ pub fn frame_bytes(data_bytes: usize, table_bytes: usize) -> usize {
     (HEADER_BYTES + data_bytes + table_bytes).next_multiple_of(BLOCK)
 }
 
-/// Completes the frame around flow bytes that are already in `buffer`, and returns all of it.
-pub fn seal<'a>(
-    buffer: &'a mut [u8],
+/// Completes the frame around the flow bytes and the table that are already in `buffer`, and
+/// returns all of it.
+pub fn seal(
+    buffer: &mut [u8],
     stream: u64,
     sequence: u64,
     data_bytes: usize,
-    table: &[u8],
-) -> &'a [u8] {
+    table_bytes: usize,
+) -> &[u8] {
+    let table = &buffer[HEADER_BYTES + data_bytes..][..table_bytes];
     let mut header = Header {
         magic: MAGIC,
         stream: stream.into(),
@@ -80,9 +82,7 @@ pub fn seal<'a>(
     header.checksum = header.expected_checksum().into();
     let frame = &mut buffer[..header.frame_bytes()];
     frame[..HEADER_BYTES].copy_from_slice(header.as_bytes());
-    let (place, padding) = frame[HEADER_BYTES + data_bytes..].split_at_mut(table.len());
-    place.copy_from_slice(table);
-    padding.fill(0);
+    frame[HEADER_BYTES + data_bytes + table_bytes..].fill(0);
     frame
 }
 

@@ -1,6 +1,7 @@
 //! Where each flow's bytes are.
 
-use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
@@ -71,37 +72,29 @@ pub enum Target {
 
 #[derive(Default)]
 pub struct Index {
-    coflows: FxHashMap<Ticket, FxHashMap<FlowId, Flow>>,
-    pub flow_count: u64,
+    flows: BTreeMap<FlowKey, Flow>,
     pub extent_count: u64,
 }
 
 impl Index {
     pub fn get(&self, key: FlowKey) -> Option<&Flow> {
-        self.coflows.get(&key.ticket)?.get(&key.flow)
+        self.flows.get(&key)
+    }
+
+    pub fn flow_count(&self) -> u64 {
+        self.flows.len() as u64
     }
 
     pub fn flows(&self) -> impl Iterator<Item = (FlowKey, &Flow)> {
-        self.coflows.iter().flat_map(|(&ticket, flows)| {
-            flows
-                .iter()
-                .map(move |(&flow, found)| (FlowKey { ticket, flow }, found))
-        })
+        self.flows.iter().map(|(key, flow)| (*key, flow))
     }
 
     pub fn add(&mut self, key: FlowKey, meta: FlowMeta, extents: &[Extent]) {
-        let flow = self
-            .coflows
-            .entry(key.ticket)
-            .or_default()
-            .entry(key.flow)
-            .or_insert_with(|| {
-                self.flow_count += 1;
-                Flow {
-                    meta,
-                    extents: SmallVec::new(),
-                }
-            });
+        let empty = || Flow {
+            meta,
+            extents: SmallVec::new(),
+        };
+        let flow = self.flows.entry(key).or_insert_with(empty);
         for extent in extents {
             let place = flow
                 .extents
@@ -116,43 +109,22 @@ impl Index {
 
     /// Removes the target's flows, and shows each of their extents to `freed`.
     pub fn remove(&mut self, target: Target, mut freed: impl FnMut(&Extent)) {
-        let mut forget = |flow: Flow| {
-            self.flow_count -= 1;
+        let [first, last] = match target {
+            Target::Flow(key) => [key; 2],
+            Target::Coflow(ticket) => [0, u32::MAX].map(|n| FlowKey {
+                ticket,
+                flow: FlowId { batch: n, index: n },
+            }),
+        };
+        for (_, flow) in self.flows.extract_if(first..=last, |_, _| true) {
             self.extent_count -= flow.extents.len() as u64;
             flow.extents.iter().for_each(&mut freed);
-        };
-        match target {
-            Target::Coflow(ticket) => {
-                self.coflows
-                    .remove(&ticket)
-                    .unwrap_or_default()
-                    .into_values()
-                    .for_each(forget);
-            }
-            Target::Flow(key) => {
-                let Some(flows) = self.coflows.get_mut(&key.ticket) else {
-                    return;
-                };
-                if let Some(flow) = flows.remove(&key.flow) {
-                    forget(flow);
-                }
-                if flows.is_empty() {
-                    self.coflows.remove(&key.ticket);
-                }
-            }
-        }
-        if self.coflows.len() < self.coflows.capacity() / 8 {
-            self.coflows.shrink_to_fit();
         }
     }
 
     /// Drops the extents that `keep` refuses.
     pub fn retain(&mut self, mut keep: impl FnMut(&Extent) -> bool) {
-        for flow in self
-            .coflows
-            .values_mut()
-            .flat_map(|flows| flows.values_mut())
-        {
+        for flow in self.flows.values_mut() {
             let before = flow.extents.len();
             flow.extents.retain(|extent| keep(extent));
             self.extent_count -= (before - flow.extents.len()) as u64;

@@ -7,11 +7,11 @@
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 
-use crate::buffer::Pool;
+use crate::buffer::{Buffer, Pool};
 use crate::catalog::Catalog;
 use crate::disk::{BLOCK, Disk, File};
 use crate::error::{Context, Error, is_full};
-use crate::frame::{self, Scanner};
+use crate::frame::{self, HEADER_BYTES, Scanner};
 
 const NAMES: [&str; 2] = ["journal-0", "journal-1"];
 
@@ -21,10 +21,37 @@ const LEAST_CAPACITY: u64 = 128 << 10;
 /// A file holds at least this many times its snapshot, which spreads the snapshot's cost.
 const SNAPSHOTS_PER_FILE: u64 = 3;
 
-/// What one sync adds to the journal, encoded.
-pub enum Update {
-    Changes(Vec<u8>),
-    Snapshot(Vec<u8>),
+/// What one sync adds to the journal, encoded where its frame will be.
+pub struct Update {
+    buffer: Buffer,
+    table_bytes: usize,
+    is_snapshot: bool,
+}
+
+impl Update {
+    pub fn changes(pool: &Pool, encoded: &[u8]) -> Self {
+        let table_bytes = encoded.len();
+        let mut buffer = pool.take(frame::frame_bytes(0, table_bytes), false);
+        buffer[HEADER_BYTES..][..table_bytes].copy_from_slice(encoded);
+        Self {
+            buffer,
+            table_bytes,
+            is_snapshot: false,
+        }
+    }
+
+    pub fn snapshot(pool: &Pool, catalog: &Catalog) -> Self {
+        let most = catalog.snapshot_bytes() as usize;
+        let mut buffer = pool.take(frame::frame_bytes(0, most), false);
+        let mut table = io::Cursor::new(&mut buffer[HEADER_BYTES..][..most]);
+        catalog.snapshot(&mut table);
+        let table_bytes = table.position() as usize;
+        Self {
+            buffer,
+            table_bytes,
+            is_snapshot: true,
+        }
+    }
 }
 
 pub struct Journal {
@@ -141,21 +168,18 @@ impl Journal {
     }
 
     /// Writes and syncs. It can be repeated after it fails for lack of space.
-    pub fn write(&mut self, pool: &Pool, update: &Update) -> Result<(), Error> {
-        match update {
-            Update::Changes(changes) => {
-                let place = (self.current, self.offset);
-                self.offset +=
-                    self.write_frame(pool, place, self.stream, self.sequence, changes)?;
-                self.sequence += 1;
-                Ok(())
-            }
-            Update::Snapshot(snapshot) => self.start_generation(pool, snapshot),
+    pub fn write(&mut self, update: &mut Update) -> Result<(), Error> {
+        if update.is_snapshot {
+            return self.start_generation(update);
         }
+        let place = (self.current, self.offset);
+        self.offset += self.write_frame(place, self.stream, self.sequence, update)?;
+        self.sequence += 1;
+        Ok(())
     }
 
-    fn start_generation(&mut self, pool: &Pool, snapshot: &[u8]) -> Result<(), Error> {
-        let least = SNAPSHOTS_PER_FILE * frame::frame_bytes(0, snapshot.len()) as u64;
+    fn start_generation(&mut self, snapshot: &mut Update) -> Result<(), Error> {
+        let least = SNAPSHOTS_PER_FILE * frame::frame_bytes(0, snapshot.table_bytes) as u64;
         let wanted = least.next_power_of_two().max(LEAST_CAPACITY);
         let next = 1 - self.current;
         for file in [next, self.current] {
@@ -163,7 +187,7 @@ impl Journal {
         }
         let salt = RandomState::new().hash_one(()) >> 32;
         let stream = ((self.stream >> 32) + 1) << 32 | salt;
-        self.offset = self.write_frame(pool, (next, 0), stream, 0, snapshot)?;
+        self.offset = self.write_frame((next, 0), stream, 0, snapshot)?;
         (self.current, self.stream, self.sequence) = (next, stream, 1);
         for (file, name) in self.files.iter().zip(NAMES) {
             if file.size().to("measure", name)? > wanted {
@@ -176,14 +200,12 @@ impl Journal {
 
     fn write_frame(
         &self,
-        pool: &Pool,
         (file, offset): (usize, u64),
         stream: u64,
         sequence: u64,
-        table: &[u8],
+        update: &mut Update,
     ) -> Result<u64, Error> {
-        let mut buffer = pool.take(frame::frame_bytes(0, table.len()), false);
-        let frame = frame::seal(&mut buffer, stream, sequence, 0, table);
+        let frame = frame::seal(&mut update.buffer, stream, sequence, 0, update.table_bytes);
         self.files[file]
             .write_at(frame, offset)
             .to("write", NAMES[file])?;

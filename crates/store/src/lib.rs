@@ -15,6 +15,7 @@ mod index;
 mod journal;
 mod queue;
 mod read;
+mod records;
 mod recover;
 mod segment;
 mod shared;

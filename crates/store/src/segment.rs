@@ -8,7 +8,7 @@ use crate::buffer::Pool;
 use crate::catalog::{Entry, Frame};
 use crate::disk::{Disk, File};
 use crate::error::{Context, Error};
-use crate::frame::{self, Header, Scanner};
+use crate::frame::{self, HEADER_BYTES, Header, Scanner};
 use crate::index::SegmentId;
 use crate::space::Reclaim;
 
@@ -52,14 +52,17 @@ impl Writer {
     /// It can be repeated after it fails for lack of space.
     pub fn append(&mut self, batch: &mut Batch) -> Result<Frame, Error> {
         let entries = batch.entries();
-        let table = postcard::to_stdvec(&entries).expect("entries hold only integers");
+        let place = &mut batch.buffer[HEADER_BYTES + batch.data_bytes..];
+        let table_bytes = postcard::to_slice(&entries, place)
+            .expect("a batch leaves room for its table")
+            .len();
         let (segment, start, first_piece) = (self.id, self.end, batch.first_piece);
         let bytes = frame::seal(
             &mut batch.buffer,
             segment.into(),
             first_piece,
             batch.data_bytes,
-            &table,
+            table_bytes,
         );
         self.file
             .write_at(bytes, start.into())

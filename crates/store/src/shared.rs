@@ -97,7 +97,7 @@ impl Meters {
     pub fn update(&self, catalog: &Catalog) {
         self.disk_bytes.store(catalog.space.held_bytes, Relaxed);
         self.segments.store(catalog.space.segment_count(), Relaxed);
-        self.flows.store(catalog.index.flow_count, Relaxed);
+        self.flows.store(catalog.index.flow_count(), Relaxed);
     }
 }
 

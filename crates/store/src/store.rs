@@ -164,11 +164,9 @@ impl Store {
     /// Sets or deletes a record.
     pub fn persist(&self, key: Vec<u8>, value: Option<Vec<u8>>, token: Option<u64>) {
         let bytes = key.len() + value.as_ref().map_or(0, Vec::len);
-        // Records live long, so they give up spare capacity.
-        let keep = |bytes: Vec<u8>| bytes.into_boxed_slice().into();
         let change = Change::Record {
-            key: keep(key),
-            value: value.map(keep),
+            key: key.into(),
+            value: value.map(Into::into),
         };
         self.shared.queue.lock().change(change, bytes, token);
     }

@@ -201,13 +201,13 @@ impl Worker {
         let encoded = take(&mut ledger.unjournaled);
         ledger.unjournaled_data_bytes = 0;
         let update = if journal.is_oversized(&ledger.catalog) && count == 0 {
-            Some(Update::Snapshot(ledger.catalog.snapshot()))
+            Some(Update::snapshot(&shared.pool, &ledger.catalog))
         } else if encoded.is_empty() {
             None
         } else if journal.has_room(encoded.len()) {
-            Some(Update::Changes(encoded))
+            Some(Update::changes(&shared.pool, &encoded))
         } else {
-            Some(Update::Snapshot(ledger.catalog.snapshot()))
+            Some(Update::snapshot(&shared.pool, &ledger.catalog))
         };
         // Taken now, because only what is unused in the state being synced may go.
         let punch = ledger.holes_age >= HOLE_TIDYINGS
@@ -218,8 +218,8 @@ impl Worker {
         }
         drop(ledger);
 
-        if let Some(update) = update {
-            self.timed(|| self.write_journal(&mut journal, &update, &reclaims))?;
+        if let Some(mut update) = update {
+            self.timed(|| self.write_journal(&mut journal, &mut update, &reclaims))?;
         }
         let mut ledger = shared.ledger.lock();
         ledger.changes_synced += count;
@@ -240,15 +240,15 @@ impl Worker {
     fn write_journal(
         &self,
         journal: &mut Journal,
-        update: &Update,
+        update: &mut Update,
         reclaims: &[Reclaim],
     ) -> Result<(), Error> {
-        match journal.write(&self.0.pool, update) {
+        match journal.write(update) {
             Err(error) if error.is_full() => {
                 for reclaim in reclaims.iter().filter(|r| matches!(r, Reclaim::Remove(_))) {
                     let _ = segment::reclaim(&*self.0.disk, reclaim);
                 }
-                journal.write(&self.0.pool, update)
+                journal.write(update)
             }
             other => other,
         }

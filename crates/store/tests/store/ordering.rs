@@ -1,5 +1,6 @@
 //! What waits for what.
 
+use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
 use tagflow_store::{Options, Span};
 
 use crate::memory::MemoryDisk;
@@ -110,4 +111,44 @@ fn a_discard_between_adjacent_pieces_takes_only_the_first() {
     host.wait_for_pieces();
     assert!(host.read(flow, 0..10).is_err());
     assert_eq!(host.read(flow, 10..20).unwrap(), flow.bytes(10..20));
+}
+
+#[test]
+fn the_longest_names_fit_in_frames_and_snapshots() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let ticket = Ticket {
+        micros: u64::MAX,
+        host: u16::MAX,
+        salt: u32::MAX,
+    };
+    let meta = FlowMeta {
+        length: u64::MAX,
+        stamp: u64::MAX,
+    };
+    let name = |n| FlowKey {
+        ticket,
+        flow: FlowId {
+            batch: u32::MAX,
+            index: u32::MAX - n,
+        },
+    };
+    let flows: Vec<_> = (0..40_000).map(|n| Flow { key: name(n), meta }).collect();
+    let range = u64::MAX - 2..u64::MAX - 1;
+    flows
+        .iter()
+        .for_each(|flow| host.append(*flow, range.clone()));
+    host.wait_for_pieces();
+    host.set("index", None);
+    drop(host);
+
+    let mut host = Host::on(&disk, Options::default());
+    assert_eq!(host.found.flows.len(), flows.len());
+    assert_eq!(
+        host.read(flows[0], range.clone()).unwrap(),
+        flows[0].bytes(range)
+    );
+    host.store.discard(ticket);
+    host.set("index", None);
+    assert_eq!(host.store.stats().flows, 0);
 }
