@@ -55,6 +55,17 @@ class Coflow:
             for fault in self.record.faults
         )
 
+    def out_of_reach(self, host: int, at: float) -> bool:
+        # A partition makes both sides silent to each other, and outages that touch add up.
+        patience = self.record.host_timeout
+        spans = [
+            min(fault.end, at) - fault.start
+            for fault in self.record.faults
+            if fault.start < at and fault.end > self.born - patience
+            if host in fault.hosts or fault.kind == "cut"
+        ]
+        return sum(spans) >= 0.9 * patience
+
     def source_may_be_gone(self, at: float, sender: int | None = None) -> bool:
         for call in self.tries("submit", "add"):
             for flow in flows_of(call.request):

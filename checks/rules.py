@@ -102,6 +102,13 @@ def saved_stays_readable(coflow: Coflow) -> Findings:
             coflow.source_may_be_gone(call.end, sender) for sender in senders
         ):
             continue
+        if lost and call.code == "host_lost":
+            # The reader waits for the sender, and must then get its bytes.
+            again = [
+                c for c in coflow.reads if c.start > call.end and c.asked == call.asked
+            ]
+            if again and coflow.out_of_reach(call.answer["host"], call.end):
+                continue
         was_read = all(
             read_at.get((batch, index), NEVER) < call.start for batch, index in places
         )
@@ -177,17 +184,6 @@ def never_forgotten(coflow: Coflow) -> Findings:
 
 
 def failures_have_causes(coflow: Coflow) -> Findings:
-    def out_of_reach(host: int, at: float) -> bool:
-        # A partition makes both sides silent to each other, and outages that touch add up.
-        patience = coflow.record.host_timeout
-        spans = [
-            min(fault.end, at) - fault.start
-            for fault in coflow.record.faults
-            if fault.start < at and fault.end > coflow.born - patience
-            if host in fault.hosts or fault.kind == "cut"
-        ]
-        return sum(spans) >= 0.9 * patience
-
     failures = [
         (c, c.answer["failure"]) for c in coflow.verdicts[:1] if "failure" in c.answer
     ]
@@ -201,7 +197,7 @@ def failures_have_causes(coflow: Coflow) -> Findings:
         elif code == "lease_expired":
             fair = coflow.lease_may_be_over(at)
         elif code == "host_lost":
-            fair = "host" in failure and out_of_reach(failure["host"], at)
+            fair = "host" in failure and coflow.out_of_reach(failure["host"], at)
         elif code == "conflict":
             fair = any(
                 other.request != call.request for other in coflow.tries("submit")

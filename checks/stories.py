@@ -177,7 +177,7 @@ class Story:
                 ranges = [{"batch": batch, "index": index} for batch, index in asked]
                 request = {"flows": ranges, "any_order": self.rng.random() < 0.5}
                 call = Call("read_many", host, self.id, request=request, asked=asked)
-                self.client.settle(call, roam=False)
+                self.fetch(call)
 
     def read_one(self, host: int, batch: int, index: int) -> None:
         flow, offset = self.flows[batch][index], 0
@@ -185,7 +185,15 @@ class Story:
             offset = self.rng.randint(0, len(expected(flow)))
         request = {"index": index, "offset": offset}
         call = Call("read", host, self.id, batch, request, asked=[[batch, index]])
-        self.client.settle(call, roam=False)
+        self.fetch(call)
+
+    def fetch(self, read: Call) -> None:
+        """Repeats a read while a complete coflow's sender is away."""
+        while self.client.settle(read, roam=False).code == "host_lost":
+            state = self.client.ask("status", self.id).answer.get("state")
+            if state != "complete" or time.time() > self.client.give_up:
+                return
+            time.sleep(0.5)
 
     def visit(self, ops: list[str]) -> None:
         if not self.flows.get(0):
