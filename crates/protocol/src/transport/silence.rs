@@ -16,6 +16,9 @@ use crate::{HostId, Nanos};
 const LINK_BYTES_PER_PING: u64 = 1000;
 /// How many may leave at once.
 const PING_BURST: u64 = 64;
+/// One ping from each of 10,000 hosts is half of this. Pings to one peer back off to the time that
+/// its link needs for it, if that is over [`PATIENCE`], or a stalled host would be buried in them.
+const PING_ROUND_BYTES: u64 = 1 << 20;
 
 /// What was set aside while a peer was silent.
 #[derive(Debug, Default)]
@@ -32,6 +35,7 @@ pub(super) struct Silence {
     peers: FxHashMap<HostId, Silent>,
     pings: BTreeSet<(Nanos, HostId)>,
     ping_time: Nanos,
+    longest_pause: Nanos,
     /// When the pings sent so far will have been paid for.
     paid_at: Nanos,
 }
@@ -42,6 +46,7 @@ impl Silence {
             peers: FxHashMap::default(),
             pings: BTreeSet::new(),
             ping_time: config.time_of(LINK_BYTES_PER_PING),
+            longest_pause: config.time_of(PING_ROUND_BYTES).max(PATIENCE),
             paid_at: 0,
         }
     }
@@ -76,7 +81,7 @@ impl Silence {
         self.deadline().filter(|&due| due <= now)?;
         let (_, peer) = self.pings.pop_first()?;
         let silent = self.peers.get_mut(&peer)?;
-        silent.next_ping = now + (timeout << silent.pings.min(8)).min(PATIENCE);
+        silent.next_ping = now + (timeout << silent.pings.min(8)).min(self.longest_pause);
         silent.pings += 1;
         self.paid_at = self.paid_at.max(now) + self.ping_time;
         self.pings.insert((silent.next_ping, peer));
