@@ -146,7 +146,12 @@ impl Member {
         order: Order,
     ) {
         self.serial = serial;
-        self.check_at = self.check_at.min(cx.now + check_interval(cx));
+        let soon = cx.now + check_interval(cx);
+        self.check_at = if self.check_at <= cx.now {
+            soon
+        } else {
+            self.check_at.min(soon)
+        };
         match order {
             Order::Add(share) => {
                 let more = share.parts.iter().filter(|part| !self.has(part));
@@ -358,8 +363,7 @@ impl Member {
             self.fetch_missing(cx);
         }
         if self.check_at <= cx.now {
-            let idle = !self.lacks_flows() && !self.sources.is_busy();
-            self.check_at = cx.now + if idle { 4 } else { 1 } * check_interval(cx);
+            self.check_at = cx.now + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
             self.check(cx, net);
         }
         let rejoin = self.rejoin_at.is_some_and(|at| at <= cx.now);
@@ -423,10 +427,21 @@ impl Member {
         }
     }
 
-    pub fn deadline(&self) -> Nanos {
-        let report_at = self.term.and(self.report_at);
-        let times = [report_at, self.fetch_at, self.rejoin_at];
-        times.into_iter().flatten().fold(self.check_at, Nanos::min)
+    pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
+        // With nothing to move and its steward on this host, a member has nothing to check.
+        let at_rest = self.is_idle() && self.term.is_some_and(|term| term.host == cx.host);
+        let check_at = self.term.filter(|_| !at_rest).and(Some(self.check_at));
+        let times = [
+            self.term.and(self.report_at),
+            self.fetch_at,
+            self.rejoin_at,
+            check_at,
+        ];
+        times.into_iter().flatten().min()
+    }
+
+    fn is_idle(&self) -> bool {
+        !self.lacks_flows() && !self.sources.is_busy()
     }
 
     /// Frees everything that the coflow has on this host.

@@ -144,16 +144,16 @@ impl Members {
         event: impl FnOnce(&mut Member, &mut Context, &mut Shared, &mut Transport) -> T,
     ) -> Option<T> {
         let member = self.members.get_mut(&ticket)?;
-        let before = member.deadline();
+        let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
-        let mut after = member.deadline();
+        let mut after = member.deadline(cx);
         if member.is_report_due(cx.now) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
             let member = self.members.get_mut(&ticket)?;
             member.report(cx, net, ahead);
-            after = member.deadline();
+            after = member.deadline(cx);
         }
-        if after != before || before <= cx.now {
+        if after != before || before.is_some_and(|at| at <= cx.now) {
             cx.timers.set(Timer::Member(ticket), after);
         }
         Some(result)

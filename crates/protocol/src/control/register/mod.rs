@@ -158,7 +158,7 @@ pub struct Proposer<V> {
     pub ballot: Ballot,
     sets: Vec<Keepers>,
     votes: Vec<Vote>,
-    latest: Option<(Version, V)>,
+    latest: Option<Box<(Version, V)>>,
 }
 
 impl<V> Proposer<V> {
@@ -197,7 +197,7 @@ impl<V> Proposer<V> {
         if let Some((version, value)) = slot.accepted
             && self.latest.as_ref().is_none_or(|held| held.0 < version)
         {
-            self.latest = Some((version, value));
+            self.latest = Some(Box::new((version, value)));
         }
     }
 
@@ -208,7 +208,7 @@ impl<V> Proposer<V> {
 
     /// The latest value that an earlier term may have had chosen.
     pub fn take_latest(&mut self) -> Option<V> {
-        self.latest.take().map(|(_, value)| value)
+        self.latest.take().map(|latest| latest.1)
     }
 
     pub fn saw_blank(&self) -> bool {
