@@ -111,7 +111,7 @@ pub struct Keepers {
 impl Keepers {
     /// How many keepers a coflow has. A fifth would need a larger quorum and survive no more.
     pub fn size_for(cluster: usize) -> usize {
-        cluster.min(4)
+        if cluster >= 6 { 6 } else { cluster.min(4) }
     }
 
     /// Whether enough of them `voted`. Two quorums of three keepers overlap in only one, so there
