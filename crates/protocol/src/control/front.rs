@@ -225,7 +225,7 @@ impl Control {
         let promised = self.keeper.promised(id);
         let via = call.via.filter(|term| usable(term.host));
         let avoid = call.via.or(call.avoid);
-        let submits = false;
+        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && !cx.draining;
         if self.stewards.contains_key(&id) || self.keeper.last(id).is_some() {
             (cx.host, Route::Steward)
         } else if let Some(term) = via {
