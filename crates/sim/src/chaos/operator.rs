@@ -176,7 +176,12 @@ impl Chaos<'_> {
         operator.unsettled_at = Some(world.now);
         let rollout = spread(&mut self.rng, 10 * SECOND);
         for host in 0..all {
-            let pause = self.rng.u64(..=rollout);
+            // An added host is started once the others have the list.
+            let added = !removing && host == usize::from(listed);
+            let pause = self
+                .rng
+                .u64(..=rollout)
+                .max(if added { rollout } else { 0 });
             self.later(world, pause, Alarm::Operator(Task::Tell(host as HostId)));
         }
     }
