@@ -152,14 +152,7 @@ impl Coflows {
 
     fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) {
         let coflow = &mut self.all[slot];
-        let inputs = |p: &Progress| {
-            (
-                p.bottleneck_left(),
-                p.bottleneck_declared(),
-                p.bottleneck_moved(),
-                p.projected(),
-            )
-        };
+        let inputs = |p: &Progress| (p.bottleneck_left(), p.bottleneck_moved(), p.projected());
         let before = inputs(&coflow.progress);
         change(&mut coflow.progress);
         if inputs(&coflow.progress) == before {

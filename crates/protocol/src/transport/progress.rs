@@ -45,7 +45,7 @@ pub(super) enum Side {
 }
 
 /// Progress as it rides on data and credit. For a coflow within its declared size: what this host
-/// has left (outside a mesh, the most that one host has moved), then the bounds for senders and for receivers. Otherwise: `UNSIZED`, the most that
+/// has left, then the bounds for senders and for receivers. Otherwise: `UNSIZED`, the most that
 /// one host has moved, and the projection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Report(pub [u8; 3]);
@@ -164,18 +164,10 @@ impl Progress {
         self.stride
     }
 
-    /// An upper bound on what the busiest host has left, in a mesh of known size.
+    /// An upper bound on what the busiest host has left, if the size is known.
     pub fn bottleneck_left(&self) -> Option<Level> {
-        (self.sized && self.mesh).then(|| self.bound())
-    }
-
-    /// The whole bottleneck of any other coflow of known size.
-    pub fn bottleneck_declared(&self) -> Option<Level> {
-        (self.sized && !self.mesh).then(|| self.bound())
-    }
-
-    fn bound(&self) -> Level {
-        self.groups[0].bound.max(self.groups[1].bound)
+        self.sized
+            .then(|| self.groups[0].bound.max(self.groups[1].bound))
     }
 
     /// The most that one host has moved.
@@ -192,11 +184,7 @@ impl Progress {
     pub fn report(&self, side: Side) -> Report {
         Report(if self.sized {
             [
-                if self.mesh {
-                    self.groups[side as usize].left().0
-                } else {
-                    self.most_moved.0
-                },
+                self.groups[side as usize].left().0,
                 self.groups[0].bound.0,
                 self.groups[1].bound.0,
             ]
@@ -236,8 +224,6 @@ impl Progress {
             self.sized = false;
             self.most_moved = self.most_moved.max(Level(second));
             self.projected = self.projected.max(Level(third));
-        } else if !self.mesh {
-            self.most_moved = self.most_moved.max(Level(first));
         } else {
             self.hear_left(host, side, Level(first));
             self.groups[0].bound = self.groups[0].bound.min(Level(second));

@@ -57,16 +57,10 @@ pub(super) fn rank(config: &Config, profile: &Profile, weight: f64, progress: &P
     rank
 }
 
-/// The remaining bottleneck where there is no bound on it, supposing that the busiest host is the
-/// one furthest ahead. With no size and no pilots, the guess is that as much again is to come.
+/// The remaining bottleneck of a coflow whose size is unknown. With no pilots the projection is
+/// just what has moved, and the guess is that as much again is to come.
 fn guess_left(config: &Config, progress: &Progress) -> u64 {
     let moved = progress.bottleneck_moved().bytes();
-    if let Some(whole) = progress.bottleneck_declared() {
-        return whole
-            .bytes()
-            .saturating_sub(moved)
-            .max(moved / u64::from(LEAST_LEFT_DIVISOR));
-    }
     let least = moved / u64::from(progress.stride().min(LEAST_LEFT_DIVISOR));
     progress
         .projected()
