@@ -51,3 +51,17 @@ close, and then it hardly matters which goes first; and since the one being serv
 staleness delays a swap that would seldom happen. What matters is that every host ranks by the *same
 quantity*. Tiers stay because they fit in a byte, and because a rank that changes seldom is cheap
 to keep sorted.
+
+## Coflows that are not a mesh
+
+Without a mesh no host can bound the rest, so the rank stays as declared. We tried the declared
+bottleneck less what the host furthest ahead has moved (commit 85765b9, removed in 89f8a90), on the usual
+workloads with the mesh hidden from the transport.
+
+| Transport alone, simulated, mean s | rack, seeds 1, 2, 3 | crowd |
+|---|---|---|
+| As declared | 0.717, 0.654, 0.564 | 1.18 |
+| Less what has moved | 0.671, 0.629, 0.505 | 1.26 |
+
+It wins 4 to 10% on one and loses 7% on the other, presumably because under heavy contention the host
+furthest ahead is seldom the bottleneck. With no clear winner we kept the rule that cannot go stale.
