@@ -176,12 +176,13 @@ impl Chaos<'_> {
         operator.unsettled_at = Some(world.now);
         let rollout = spread(&mut self.rng, 10 * SECOND);
         for host in 0..all {
-            // An added host is started once the others have the list.
-            let added = !removing && host == usize::from(listed);
-            let pause = self
-                .rng
-                .u64(..=rollout)
-                .max(if added { rollout } else { 0 });
+            let drawn = self.rng.u64(..=rollout);
+            // As in the manual: a removed host is stopped first, and an added one started last.
+            let pause = match removing {
+                true if host + 1 == usize::from(listed) => 0,
+                false if host == usize::from(listed) => rollout,
+                _ => drawn,
+            };
             self.later(world, pause, Alarm::Operator(Task::Tell(host as HostId)));
         }
     }
