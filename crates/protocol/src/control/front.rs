@@ -89,7 +89,7 @@ impl Control {
         let adds_work = matches!(call, Call::Submit { .. } | Call::Add { .. });
         let reason = if cx.requests.len() > most || self.front.calls.len() / 2 > most {
             "has too many calls in progress"
-        } else if adds_work && cx.link.backlog() > MAX_BACKLOG_BYTES {
+        } else if adds_work && cx.link.is_backlogged(MAX_BACKLOG_BYTES) {
             "has too many manifests waiting to be sent"
         } else {
             return Ok(());

@@ -1,6 +1,7 @@
 //! Refusals, leases and expiry.
 
 use tagflow_protocol::control::{Config, Quota};
+use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Call, Code, Verdict};
 use tagflow_protocol::{HostId, SECOND};
 
@@ -119,6 +120,25 @@ fn a_full_host_refuses() {
         ..Config::default()
     };
     refuses_a_second(Cluster::with(6, limits), Code::Overloaded);
+}
+
+#[test]
+fn manifests_queued_for_dead_keepers_do_not_stop_new_work() {
+    let mut cluster = Cluster::new(6);
+    cluster.kill(4);
+    cluster.kill(5);
+    let mut batch = shuffle(&[0], &[0]);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let path = std::iter::repeat_with(|| rng.alphanumeric())
+        .take(33 << 20)
+        .collect();
+    batch.groups[0].senders[0].source = Source::Partitioned {
+        path,
+        index: String::new(),
+    };
+    cluster.submit(0, batch);
+    cluster.sleep(2 * SECOND);
+    cluster.submit(0, shuffle(&[1], &[2]));
 }
 
 #[test]

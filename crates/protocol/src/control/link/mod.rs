@@ -185,9 +185,13 @@ impl Link {
         self.peers.keys().filter(|&&h| self.is_suspect(h)).count()
     }
 
-    /// Bytes queued for all peers.
-    pub fn backlog(&self) -> usize {
-        self.backlog
+    /// Whether more than `bytes` are queued for peers that answer. A dead one must not stop new work.
+    pub fn is_backlogged(&self, bytes: usize) -> bool {
+        let live = self
+            .peers
+            .iter()
+            .filter(|(host, _)| !self.is_suspect(**host));
+        self.backlog > bytes && live.map(|(_, peer)| peer.outbound.len()).sum::<usize>() > bytes
     }
 
     /// Probes the peer whenever it is quiet, until as many calls to [`Self::unwatch`].
@@ -208,8 +212,9 @@ impl Link {
     }
 
     pub fn send(&mut self, now: Nanos, host: HostId, message: &[u8]) {
-        let suspect = self.is_suspect(host);
-        let cap = if suspect {
+        // A peer that is only busy with a huge manifest must not be made to start again.
+        let gone = self.silence(host) >= 4 * self.patience();
+        let cap = if gone {
             MAX_SILENT_BACKLOG_BYTES
         } else {
             MAX_BACKLOG_BYTES

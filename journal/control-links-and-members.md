@@ -1,0 +1,62 @@
+# Links, members and what they cost
+
+## One stream for each peer
+
+Retrying each message from its own coflow's timer would have meant 50,000 timers firing at a dead
+host. Instead all coflows share one ordered stream to each peer, and only the stream has timers.
+Roles hear two things from it: the peer restarted or missed messages, and the peer is silent. Both
+are rare, so they scan all coflows instead of keeping an index by peer.
+
+Three mistakes here:
+
+- Round trips were sampled across retransmissions, capped at twice the timeout, on the guess that a
+  cap made it harmless. Under 21% loss the estimate fed on itself, and live hosts were given up 16 s
+  after the network had healed. Each segment now says whether it is a repeat, each acknowledgement
+  echoes that, and a peer is tried at least once a tick.
+- A link to a silent peer was dropped with its queue, and the peer was never told. A question asked
+  over it then waited for ever. Such a peer now gets a marker when the link is next used.
+- A host that restarts before it acknowledges gets the same message again, and its peer never sees a
+  restart. A share that arrives in a repeat soon after a start now makes the member ask for its flows.
+
+## Members store almost nothing
+
+A member could store its share and resume alone. It stores only the ID and its sources'
+fingerprints, and asks the steward again. That costs a few round trips after a restart, and makes a
+restart, an old disk and an empty disk one code path, which the soak then exercises thousands of
+times a minute.
+
+At first every new steward made every receiver ask every sender to offer again. In a real run with
+power cuts on 48 hosts, those orders were the commonest control message, 21,800 in the worst 4 s.
+Now a receiver asks only if it restarted itself, or has a request outstanding.
+
+## Sources that change
+
+The first design kept a source's fingerprint on its sender. The soak broke it twice in 10,000 seeds,
+with wrong bytes: a host that was both sender and receiver lost its disk after the verdict, the file
+had been rewritten, and the refetch served the new one.
+
+| Option | Judgement |
+|---|---|
+| Refuse to resend without a stored fingerprint | Safe, but reports loss with the source intact |
+| Record a checksum for each receiver | Nothing can be checked until all its flows are back, so one dead sender blocks the rest |
+| Record a checksum for each sender | Chosen. Up to 8 bytes a sender in the verdict |
+
+The checksum is a sum over flows, so the steward also compares all senders with all receivers before
+it decides, and can work out one silent sender's sum by subtraction.
+
+## Memory for 50,000 IDs
+
+The worst case is one host that is steward, keeper and receiver of them all. It first peaked at
+331 MiB. A heap profile showed 4.8 KB an ID in the protocol, a quarter of it in containers that had
+been emptied but kept their first allocation, in B-tree nodes that held one entry, and in timers that
+only checked on the host itself. Removing those gave 3.7 KB and 289 MiB. The rest came from the
+store's records and index. `docs/performance/control.md` has the present figure.
+
+## Admitting 40,000 listed flows
+
+As one shuffle they are admitted in 10 to 25 ms. Listed one by one they took 327 ms on a loaded
+machine: 75 to parse and pack, 97 to survey and split, 48 to send the shares, 55 to open the sources
+and 45 for the record. The survey built several collections for each lone flow, and each share
+repeated one path 10,000 times. Sharing target lists and compressing long shares gave 223 ms under
+similar load. Answering before the sources are open would cut 55 more, but a missing file would then
+fail the coflow instead of refusing it, so that was left.
