@@ -1,0 +1,81 @@
+# Spark: why a large stage was slower than stock shuffle
+
+All runs are real: four workers in network namespaces with `tc` caps, on quiet 8-core machines. The
+job is a sort of 800 MB, alone, and the figure is its shuffle stage's median time. Current figures are
+in [docs/performance/spark.md](../docs/performance/spark.md).
+
+The plugin was expected to lose on *small* stages, to round trips and syncs. It does, by 10 to 20 ms,
+which hardly shows in a query. The surprise was the large stage: at 1 Gbps it took 4.8 s against
+2.5 s for stock shuffle, on an idle network.
+
+## First guess: flows are too large (wrong)
+
+A task can read a flow only once all of it is saved, while stock shuffle hands over block by block. So
+`7458926` cut each read into 16 flows.
+
+| Link | Stock | One flow from each executor | Cut into 16 |
+|---|---|---|---|
+| 0.3 Gbps | 5.80 | 7.14 | 6.42 |
+| 1 Gbps | 2.47 | 4.78 | 4.54 |
+| 10 Gbps | 1.34 | 1.40 | 1.56 |
+
+That explained little, and the gain at 0.3 Gbps vanished in the next run (6.13 whole, 6.19 cut).
+
+## Busy cores starve the daemon
+
+The same daemons with no Spark filled 92% of a 1 Gbps link. Spark differs in keeping every core busy,
+so the next run was an all-to-all beside 12 spinning processes.
+
+| Share of the link used | 0.2 Gbps | 1 Gbps | 10 Gbps |
+|---|---|---|---|
+| Idle cores | 0.97 | 0.92 | 0.70 |
+| Busy cores | 0.78 | 0.33 | 0.13 |
+| Busy, nice -10 | 0.80 | 0.35 | 0.15 |
+| Busy, a 100 µs time slice | 0.95 | 0.42 | 0.18 |
+| Busy, real-time priority | 0.96 | 0.88 | 0.70 |
+
+The credit window is about a millisecond of the link, and a woken thread waits longer than that for a
+task's time slice to end. TCP does not suffer, because the kernel runs it ahead of every process. No
+benchmark of the daemon alone could have shown this. It led to `link.realtime`.
+
+It was not the whole cause. With the priority set from outside, one run at 1 Gbps still took 4.8 s,
+which was never explained. With the daemon's own setting, on a later build, the stage took 3.0 to
+3.2 s against 2.5 s.
+
+## Tasks in lockstep
+
+Sampling one receiver's link every 100 ms, in tenths of its rate, showed the rest:
+
+    most bytes left first   1999999999999999000008999999999999995
+    batch by batch          7999999999999999999999999999994
+
+Within a coflow, the transport served the flow with most bytes left. That is right for a stage whose
+only deadline is its last byte, but it makes all flows end together. So both of an executor's tasks
+got their input at the same moment, and the link stood idle while both computed. It is also why
+cutting had done nothing: the 16 pieces ended together too.
+
+Now a coflow's batches go in the order of their numbers (`4259178`), and the plugin numbers each
+executor's reads in time order. One task computes while the next one's input moves. At 0.5 Gbps:
+
+| Order within the coflow | Runs | Stock | One flow from each executor | Cut into 16 |
+|---|---|---|---|---|
+| Most bytes left | 5 | 3.56 | 4.43 | 4.44 |
+| By batch number | 10 | 3.80 | **3.57** | 3.61 |
+| By wave: every executor's n-th batch shares one place | 15 | 3.89 | 3.62 | 3.56 |
+
+A strict order was expected to leave the last receiver without a free sender, which waves would avoid.
+No such cost showed on four hosts, so the simpler rule stayed. It is untested on many hosts. Cutting
+still gained nothing, and each listed flow costs the daemons memory, so `86d4bc5` removed it.
+
+## What is left
+
+Under congestion the mean stage time is 1.17 times better than stock shuffle's, where the aim was 2.
+The mix of jobs was fixed before the first run, and was not changed to suit. Seven sort stages are 70%
+of the mean, and ordering them trades one's wait for another's. A mix with many more middle-sized
+stages for each sort would show more, as the queries' larger stages gained 1.7 times.
+
+On an idle 10 Gbps network, the benchmark's sort stage is 25 to 50% slower than stock. The shared disk
+was the suspect, but it could not be shown. With the same sort repeated back to back, the gap was gone
+after a warm-up both on the disk (2.20 s against 2.12 s) and on tmpfs (1.94 s against 2.05 s). The
+benchmark runs the sort only once in a round, among the queries. The cause is open, and the worse
+figure is the one published.
