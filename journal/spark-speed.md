@@ -47,7 +47,7 @@ which was never explained. With the daemon's own setting, on a later build, the 
 Sampling one receiver's link every 100 ms, in tenths of its rate, showed the rest:
 
     most bytes left first   1999999999999999000008999999999999995
-    batch by batch          7999999999999999999999999999994
+    batch by batch          3999999999999999899999999999997
 
 Within a coflow, the transport served the flow with most bytes left. That is right for a stage whose
 only deadline is its last byte, but it makes all flows end together. So both of an executor's tasks
