@@ -10,6 +10,8 @@ use tagflow_protocol::{HostId, MICROSECOND, Nanos, control};
 
 use crate::world::{DiskSpeed, Setup, Wire, World, millis, nanos};
 
+/// Every host stores the host list, so memory grows with the square of this.
+const MOST_HOSTS: usize = 20_000;
 /// A window has too few events to share out unless each shard has this many data packets in it.
 const PACKETS_PER_SHARD: usize = 1;
 
@@ -86,6 +88,14 @@ impl Options {
         let mut stopped = self.outage.killed.iter().chain(&self.outage.paused);
         if stopped.any(|&host| usize::from(host) >= workload.hosts) {
             return Err("a host to kill or pause is not in the workload");
+        }
+        let times = [self.sync_ms, self.outage.at_ms, self.outage.for_ms];
+        if workload.hosts > MOST_HOSTS {
+            return Err("the simulator runs 20,000 hosts at most");
+        } else if times.iter().any(|&ms| ms > 86_400_000.0) {
+            return Err("the times of a sync and of an outage can be a day at most");
+        } else if matches!(self.grain, Grain::Chunks(bytes) if bytes < self.datagram_bytes) {
+            return Err("a chunk must be no smaller than a datagram");
         }
         self.topology(workload).check()
     }
