@@ -57,7 +57,7 @@ around it, and came from scenario tests, the soak, or real runs:
 
 | Bug | Found by | Fix |
 |---|---|---|
-| A keeper with a superseded value took over for ever, because a term that found "not admitted" wrote nothing. On real processes control traffic took 37% of a link | Soak (1 seed in 60,000), real faults | Write the empty value back |
+| A keeper with a superseded value took over for ever, because a term that found "not admitted" wrote nothing. It is the likely cause of two real runs in which control traffic took 37% of a link, which did not recur | Soak (1 seed in 60,000), real faults | Write the empty value back |
 | New hosts voted an ID unused before they had heard of the old keepers | A test that grows a cluster to 40 hosts | A newcomer first asks older hosts for the previous list |
 | Replacing hosts in turn lost released verdicts, which have no steward to repair them | Scenario test | An empty disk is restocked by its peers |
 | The count of handovers reached 0 before that repair was whole: live registers were left out, a restart forgot the repair, and an answer to an earlier boot was accepted | Soak, once it wiped hosts by that count | Copy live registers too, store "repaired" last, number each question |
