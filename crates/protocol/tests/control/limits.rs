@@ -40,6 +40,26 @@ fn space_is_reserved_on_admission() {
 }
 
 #[test]
+fn a_giant_admitted_while_its_receiver_was_down_blocks_no_one() {
+    for space_is_known_first in [true, false] {
+        let mut cluster = Cluster::new(8);
+        cluster.files.insert("data-1".into(), None);
+        let mut giant = shuffle(&[1], &[2]);
+        giant.groups[0].senders[0].late = true;
+        giant.groups[0].receivers[0].bytes = Some(1 << 44);
+        cluster.kill(2);
+        let id = cluster.submit(0, giant);
+        cluster.boot(0);
+        cluster.boot(2);
+        cluster.sleep(if space_is_known_first { 0 } else { 10 * SECOND });
+        cluster.on(2, |host, now| host.handle_free_space(now, 1 << 30));
+        let verdict = cluster.ok(0, id, Call::Wait).verdict;
+        assert!(matches!(verdict, Some(Verdict::Failed(e)) if e.code == Code::NoSpace));
+        cluster.submit(0, shuffle(&[3], &[2]));
+    }
+}
+
+#[test]
 fn quotas_bind_one_tenant() {
     let bytes = Quota {
         bytes: Some(FLOW_BYTES),

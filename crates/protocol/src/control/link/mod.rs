@@ -117,7 +117,7 @@ pub struct Link {
     /// Peers that were forgotten with messages undelivered, and must be told so.
     wronged: BTreeSet<HostId>,
     /// Until then a peer may be repeating what it sent before this host started.
-    replays_until: Nanos,
+    young_until: Nanos,
     tick: Nanos,
     tick_at: Option<Nanos>,
     forget_ticks: u32,
@@ -146,7 +146,7 @@ impl Link {
             segment_bytes: room - MAX_HEADER_BYTES,
             fresh_offset: 0,
             wronged: BTreeSet::new(),
-            replays_until: now + 2 * host_timeout,
+            young_until: now + 2 * host_timeout,
             tick: 0,
             tick_at: None,
             forget_ticks: 0,
@@ -160,6 +160,10 @@ impl Link {
     pub fn set_host_timeout(&mut self, host_timeout: Nanos) {
         self.tick = (host_timeout / 30).clamp(10 * MILLISECOND, 500 * MILLISECOND);
         self.forget_ticks = (2 * host_timeout / self.tick) as u32;
+    }
+
+    pub fn is_young(&self, now: Nanos) -> bool {
+        now < self.young_until
     }
 
     pub fn pace(&self) -> &Pace {
@@ -260,7 +264,7 @@ impl Link {
         }
         if let Some((base, skip)) = header.segment.filter(|segment| segment.0 < 1 << 62) {
             let offset = base + u64::from(skip);
-            let replayed = header.repeat && now < self.replays_until;
+            let replayed = header.repeat && now < self.young_until;
             let in_order = peer
                 .inbound
                 .receive(base, offset, bytes, |frame| match frame {

@@ -46,6 +46,8 @@ pub struct Member {
     fetch_at: Option<Nanos>,
     /// It has asked for flows again, and does not have them all yet.
     fetching: bool,
+    /// An earlier boot may have acknowledged flows that this one lacks.
+    unsure: bool,
     check_at: Nanos,
     /// Whether a flow was delivered since the last check, and the bytes stored by then.
     delivered: bool,
@@ -75,6 +77,7 @@ impl Member {
             report_at: None,
             fetch_at: None,
             fetching: false,
+            unsure: false,
             check_at: Nanos::MAX,
             delivered: false,
             stored_bytes: 0,
@@ -132,9 +135,12 @@ impl Member {
             self.learn(cx, all, net, decision);
         }
         // A new steward changes nothing between members, unless a request died with the old one.
-        if (fresh && (brief.again || brief.replayed)) || self.fetching {
+        self.unsure |= fresh && (brief.again || cx.link.is_young(cx.now));
+        if (self.unsure && (brief.again || brief.replayed)) || self.fetching {
+            self.unsure = false;
             self.fetch_missing(cx);
         }
+        self.check_room(cx, all, net);
     }
 
     pub fn obey(
@@ -234,7 +240,7 @@ impl Member {
 
     fn recharge(&mut self, all: &mut Shared, mut charge: Charge) {
         // Space that will not be used goes back: a declared size is only a bound on the reserve.
-        if !self.lacks_flows() || self.failure().is_some() {
+        if !self.lacks_flows() || self.failure().is_some() || self.fault.is_some() {
             charge.declared = charge.saved;
         }
         let old = std::mem::replace(&mut self.charge, charge);
@@ -320,6 +326,22 @@ impl Member {
             );
         }
         self.fetch(cx, vec![flow]);
+    }
+
+    /// A share from a later steward is not refused, so one that can never fit is caught here,
+    /// before its reserve shuts out every other coflow.
+    pub fn check_room(&mut self, cx: &Context, all: &mut Shared, net: &Transport) {
+        let needed = self
+            .charge
+            .declared
+            .saturating_sub(net.saved(self.ticket).1);
+        if self.verdict.is_none() && self.charge.reserved() > 0 && !all.ledger.could_hold(needed) {
+            self.fail(ledger::no_space(
+                cx,
+                format!("has no room for {needed} more bytes"),
+            ));
+            self.recharge(all, self.charge);
+        }
     }
 
     pub fn on_little_space(&mut self, cx: &Context, full: bool) {

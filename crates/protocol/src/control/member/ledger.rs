@@ -150,6 +150,11 @@ impl Ledger {
         self.free.is_some_and(|free| free <= self.reserved())
     }
 
+    /// Whether the bytes would fit if nothing else were reserved.
+    pub fn could_hold(&self, bytes: u64) -> bool {
+        self.free.is_none_or(|free| bytes <= free)
+    }
+
     pub fn is_full(&self) -> bool {
         self.free == Some(0)
     }

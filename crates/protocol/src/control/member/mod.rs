@@ -308,6 +308,13 @@ impl Members {
     pub fn on_free_space(&mut self, cx: &mut Context, net: &mut Transport, bytes: u64) {
         self.all.ledger.set_free(bytes);
         if self.all.ledger.is_tight() {
+            for ticket in self.members.keys().copied().collect::<Vec<_>>() {
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.check_room(cx, all, net)
+                });
+            }
+        }
+        if self.all.ledger.is_tight() {
             let full = self.all.ledger.is_full();
             self.each(
                 cx,
