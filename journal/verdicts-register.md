@@ -61,6 +61,7 @@ around it, and came from scenario tests, the soak, or real runs:
 | New hosts voted an ID unused before they had heard of the old keepers | A test that grows a cluster to 40 hosts | A newcomer first asks older hosts for the previous list |
 | Replacing hosts in turn lost released verdicts, which have no steward to repair them | Scenario test | An empty disk is restocked by its peers |
 | The count of handovers reached 0 before that repair was whole: live registers were left out, a restart forgot the repair, and an answer to an earlier boot was accepted | Soak, once it wiped hosts by that count | Copy live registers too, store "repaired" last, number each question |
+| One slow term counted the promises of two replaced hosts, each made before its repair | Soak | Make no promise during the repair |
 | Shrinking 3 to 2 to 1 lost a record that the last host had missed | Soak | Pass records to all keepers, and wait for a receipt |
 | A cut-off steward kept answering for a decided coflow while another let its lease expire | A check written from the docs | Confirm the term after a second, and add that second to the next term's lease |
 

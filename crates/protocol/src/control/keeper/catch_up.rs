@@ -6,15 +6,18 @@
 use std::collections::BTreeMap;
 
 use super::Keeper;
-use crate::HostId;
 use crate::control::context::Context;
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, ToKeeper, Want, Welcome};
 use crate::control::placement::{self, Placement};
+use crate::{CoflowId, HostId};
 
 /// A newcomer asks one host from the first half of the list, one from the first quarter, and so
 /// on this many times. Added hosts have the higher numbers, so one of those is likely to be old.
 const GUIDES: u32 = 6;
+
+/// Stewards repeat the requests past this many.
+const MAX_POSTPONED: usize = 4_096;
 
 /// In a cluster this small, it is simpler to ask everyone.
 pub const FEW_HOSTS: usize = 12;
@@ -28,6 +31,8 @@ pub struct CatchUp {
     three: bool,
     /// Whether it started with its registers, or has asked for them.
     restocked: bool,
+    /// Requests for a promise that came during the repair.
+    postponed: Vec<(HostId, CoflowId, ToKeeper)>,
 }
 
 impl CatchUp {
@@ -36,6 +41,19 @@ impl CatchUp {
             .range((want, 0)..=(want, HostId::MAX))
             .next()
             .is_some()
+    }
+
+    /// Whether a live peer has yet to help repair an empty disk. A promise made meanwhile could be
+    /// counted long after, together with that of the next host to be replaced.
+    pub fn is_under_way(&self, cx: &Context) -> bool {
+        let mut asked = self.asked.range(..(Want::Trust, 0));
+        asked.any(|(&(_, host), _)| !cx.link.is_suspect(host))
+    }
+
+    pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: ToKeeper) {
+        if self.postponed.len() < MAX_POSTPONED {
+            self.postponed.push((from, id, prepare));
+        }
     }
 
     pub fn unanswered(&self) -> usize {
@@ -136,6 +154,15 @@ impl Keeper {
         if was_empty && !self.is_empty_disk() {
             self.store_lists(cx);
         }
+        self.make_postponed_promises(cx);
+    }
+
+    fn make_postponed_promises(&mut self, cx: &mut Context) {
+        if !self.catch_up.is_under_way(cx) {
+            for (from, id, prepare) in std::mem::take(&mut self.catch_up.postponed) {
+                self.handle(cx, from, id, prepare);
+            }
+        }
     }
 
     pub fn on_hello(&self, cx: &mut Context, from: HostId, hello: Hello) {
@@ -200,5 +227,6 @@ impl Keeper {
             cx.placement = Placement::new(hosts, welcome.list);
         }
         self.store_lists(cx);
+        self.make_postponed_promises(cx);
     }
 }

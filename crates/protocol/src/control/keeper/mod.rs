@@ -96,6 +96,9 @@ impl Keeper {
         if let Some(last) = self.last(id) {
             return cx.send(from, Message::Final(id, last));
         }
+        if matches!(message, ToKeeper::Prepare { .. }) && self.catch_up.is_under_way(cx) {
+            return self.catch_up.postpone(from, id, message);
+        }
         let mark = self.archive.mark();
         let floor = (id.created_ms() < mark.before_ms).then_some(mark.floor);
         let fresh = || Box::new(RegisterCopy::new(Slot::new(floor), Log::default()));
@@ -124,6 +127,10 @@ impl Keeper {
                 };
                 copy.slot.merge(slot);
                 copy.store(cx, id, log, Some(self.next_token()));
+                if copy.slot.promised.host == cx.host {
+                    // The term may be one of an earlier boot, which ended without a word.
+                    cx.send(cx.host, Message::Check(id, copy.slot.promised));
+                }
                 None
             }
         };
