@@ -1,0 +1,32 @@
+# Journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and why we
+chose as we did. Figures here are from the time of the decision; [docs/performance.md](../docs/performance.md)
+has the current ones.
+
+The first commit that did the whole job is tagged `first-working`: 99c106d17c56a7c29ea5402feddb5b33926ae35d. Later versions are measured against it.
+
+| Area | File | Decision |
+|---|---|---|
+| Order | [rank.md](rank.md) | Bottleneck and width; pilot flows where sizes are unknown |
+| | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
+| | [seats-and-turns.md](seats-and-turns.md) | How many share a link, and how none starves |
+| Transport | [credit.md](credit.md) | Offers, one small window, and handing credit back |
+| | [carrier.md](carrier.md) | UDP against framed TCP |
+| | [sealing.md](sealing.md) | The handshake and the envelope |
+| | [engine-threads.md](engine-threads.md) | The daemon's threads and bottlenecks |
+| Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
+| Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
+| | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
+| Faults | [simulated-faults.md](simulated-faults.md) | What the simulator found, and missed |
+| | [real-faults.md](real-faults.md) | What real processes found |
+| | [independent-check.md](independent-check.md) | A check written from the promises alone |
+| | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | A storm of retries |
+| | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
+| Clients | [client-api.md](client-api.md) | The HTTP API |
+| | [operator-tools.md](operator-tools.md) | Installing, watching and maintaining |
+| | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
+| Tools | [simulator-speed.md](simulator-speed.md) | Sharding the simulator |
+| | [relay-timing.md](relay-timing.md) | How the fabric keeps time |
+| | [replay-checking-bytes.md](replay-checking-bytes.md) | Checking every byte without changing the timing |
+| | [cluster-cleanup.md](cluster-cleanup.md) | Leaving nothing behind |
