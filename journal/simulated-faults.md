@@ -22,6 +22,7 @@ It passed all but 4 of its first 10,000 seeds. Each time it was made harder, it 
 | **A bound on the wait after healing** | Two offers of one flow that swapped places, and stalled it for 10 s. Late data that withdrew a newer offer. A receiver that restarted between taking its share and acknowledging it |
 | Replacing hosts as soon as `handovers_left` is 0 | The gauge fell before live registers were back: 41 of 10,000 seeds lost a coflow or gave a second verdict |
 | 120,000 seeds | An answer meant for an earlier boot, taken as proof of repair. An intact source refused, because the verdict was reached while two senders were silent |
+| Several hundred thousand more | A wiped receiver that never asked for its flows. A record that never expired. A slow term that counted the empty promises of two hosts replaced in turn |
 
 The bound mattered most. Deadlines were cut to 2 to 4 s so that faults would outlast them, and the only
 demand was that everything ends. But that also made every slow safety net quick: a lost wake-up that would
@@ -61,6 +62,10 @@ change to the control plane needs the long run.
 
 ## Where the test was wrong
 
-Twice a failure was the test's. A submission may rightly be refused for a source that the run has spoiled; it
-is now allowed for that job alone. And a cluster that shrinks from three hosts to two cannot also lose a disk,
+Three kinds of failure were the test's. A submission may rightly be refused for a source that the run has spoiled; it
+is now allowed for that job alone. A cluster that shrinks from three hosts to two cannot also lose a disk,
 since the two may be a record's only copies. The guarantees now say so, and the soak leaves that pair out.
+
+The third is the order of a list change. The soak gave out the new list in any order, over up to 10 s. The manual
+says to stop a removed host first and start an added one last, and the soak now does. Out of that order, a host
+that hears nothing from its peers for the host timeout can still fail a coflow and name a live peer.
