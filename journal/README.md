@@ -16,6 +16,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [sealing.md](sealing.md) | The handshake and the envelope |
 | | [engine-threads.md](engine-threads.md) | The daemon's threads and bottlenecks |
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
+| Storage | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
 | Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
 | Faults | [simulated-faults.md](simulated-faults.md) | What the simulator found, and missed |
