@@ -49,8 +49,9 @@ isolated; 4ff7aba follows from it.
 A flat cap in pings a second, whatever the link, was considered and not built. It would protect a crowded test
 machine better, but a real host back from a partition would need 15 s to reach 4,000 peers.
 
-The changes were made together, and the run that then passed also had 61 machines, so no figure separates their
-effects.
+The changes were made together, and the first run that passed (7.71 s, without 4ff7aba) had 61 machines, so no
+figure separates their effects from that of the added CPU. With 4ff7aba, 2,000 hosts passed at 87 a machine, and
+4,000 passed with 40 killed during the burst.
 
 ## What is still true
 
