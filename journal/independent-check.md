@@ -46,6 +46,6 @@ and the documents' sentences.
   previous probe's flow, released but not yet reclaimed. It now compares with the amount at the start.
 - **A checksum failure after a power cut.** One host logged one, 4 s after its restart, which looked
   like a synced write lost and then hidden by a refetch. But two reads there were racing their
-  coflows' release at that moment, and such a race logs "the saved copy is gone" with no fault at
-  all. A second run with no read racing a release had 44 power cuts of a host and logged no refetch.
-  So the race is the likely cause. That is not proven, and the warning misleads either way.
+  coflows' release at that moment. Two controls settled it. With no read racing a release, 82 power
+  cuts of a host logged no refetch. With the races and no fault at all, 100 s of load logged two
+  checksum failures and 46 copies as gone. The answers are right, but the warning still misleads.
