@@ -17,7 +17,7 @@ pub struct Args {
     #[arg(long)]
     merge: bool,
     /// Plot each policy's gain over the `fair` report of the same load, as SVG
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["merge", "json", "html"])]
     gain_plot: Option<PathBuf>,
     #[command(flatten)]
     output: OutputArgs,

@@ -47,7 +47,7 @@ pub struct Options {
     pub scenarios: Vec<Scenario>,
     /// Scenarios that measure a rate of bytes run at each. The others run at the first.
     pub mtus: Vec<u32>,
-    /// Each figure is the median of this many runs.
+    /// Each figure is the median of this many runs. `Idle` and `LiveIds` run once.
     pub runs: usize,
     /// Multiplies the number of bytes, flows or stages in every scenario.
     pub scale: f64,

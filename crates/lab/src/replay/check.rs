@@ -68,6 +68,9 @@ impl Checker {
         {
             Ok(status) => {
                 context.record_status(number, host, &status);
+                if !status.state.is_verdict() {
+                    context.complain(number, format!("has no verdict at host {host}"));
+                }
                 status.state == State::Complete
             }
             // A stage that was refused was never admitted.

@@ -69,7 +69,10 @@ pub async fn run(context: &Context, clients: &Clients, number: usize) -> Timing 
             }
             (Outcome::Refused, Some(problem.message))
         }
-        Err(error) => (Outcome::Failed, Some(error.to_string())),
+        Err(error) => {
+            context.complain(number, format!("was neither admitted nor refused: {error}"));
+            (Outcome::Failed, Some(error.to_string()))
+        }
     };
     Timing {
         outcome,

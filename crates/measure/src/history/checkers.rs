@@ -227,8 +227,7 @@ fn resumes(history: &History) -> Breaches {
                         || excuses.out_of_reach(at, Some(from));
                     excuses.forgetful.contains(&to) && no_source
                 });
-                let lapsed = *cause == Cause::LeaseExpired && excuses.lease_at_risk(at);
-                if !excused && !lapsed {
+                if !excused {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
                 }
             }
@@ -394,11 +393,6 @@ impl Excuses {
         self.inside || host.is_none() || calm + (now - disturbed_until) <= 2.0 * self.patience_ms
     }
 
-    /// A simulated client knows when it has let its lease lapse, and records that it left.
-    fn lease_at_risk(&self, now: f64) -> bool {
-        !self.inside && self.out_of_reach(now, None)
-    }
-
     fn may_end(&self, coflow: Coflow) -> bool {
         [&self.left, &self.cancelled, &self.spoiled]
             .iter()
@@ -413,7 +407,7 @@ impl Excuses {
             Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
             Cause::NoSpace => self.short_of_room,
             Cause::Withdrawn => left || self.cancelled.contains(&coflow),
-            Cause::LeaseExpired => left || self.lease_at_risk(now),
+            Cause::LeaseExpired => left,
             Cause::Other(_) => false,
         }
     }
