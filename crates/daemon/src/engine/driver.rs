@@ -20,7 +20,7 @@ use super::{Mail, QueueEntry, Shared, Snapshot, random};
 use crate::config::{Config, HostList, Link, PrivateKey};
 use crate::net::{Job, Lanes, Receiver, Route, Sockets};
 use crate::seal::{Inbound, Item, Peers, Ready, Settings};
-use crate::source::Roots;
+use crate::source::{Confined, Roots};
 
 /// What one lane can send with room to spare, even in small datagrams.
 const GBPS_PER_LANE: f64 = 10.0;
@@ -245,8 +245,8 @@ impl Driver {
                     .look(|ticket| host.coflow_of(ticket) == Some(coflow));
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, node, limit))),
-            Mail::Reload(config, hosts, caller) => {
-                drop(caller.send(self.reload(now, node, config, hosts)))
+            Mail::Reload(config, hosts, confined, caller) => {
+                drop(caller.send(self.reload(now, node, config, hosts, confined)))
             }
             Mail::Drain(draining) => node.host.set_draining(draining),
             Mail::Source {
@@ -279,6 +279,7 @@ impl Driver {
         node: &mut Node,
         config: Arc<Config>,
         hosts: HostList,
+        confined: Confined,
     ) -> Result<(), Error> {
         if hosts.ids() != self.peers.hosts().ids() {
             node.host.set_hosts(now, hosts.ids())?;
@@ -286,6 +287,8 @@ impl Driver {
         node.host.set_limits(config.control());
         self.peers.set_hosts(hosts.clone());
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
+        // A new tenant is confined before its token is accepted.
+        *self.shared.confined.write().unwrap() = confined;
         *self.shared.settings.write().unwrap() = (config, hosts);
         Ok(())
     }

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use super::{Snapshot, Waker};
 use crate::config::{Config, HostList};
-use crate::source::Opened;
+use crate::source::{Confined, Opened};
 
 const KEPT_SLOTS: usize = 64;
 
@@ -23,7 +23,7 @@ pub enum Mail {
     Damage(FlowKey),
     LookForSources(CoflowId),
     Snapshot(usize, oneshot::Sender<Snapshot>),
-    Reload(Arc<Config>, HostList, Sender<Result<(), Error>>),
+    Reload(Arc<Config>, HostList, Confined, Sender<Result<(), Error>>),
     Drain(bool),
     Stop,
     /// A source was opened, or failed to open or to be read.

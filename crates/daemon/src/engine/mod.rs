@@ -171,9 +171,9 @@ impl Engine {
         let (caller, answer) = mpsc::channel();
         self.shared
             .mailer
-            .send(Mail::Reload(Arc::new(new), hosts, caller));
+            .send(Mail::Reload(Arc::new(new), hosts, confined, caller));
         answer.recv().map_err(|_| self.resting())??;
-        *self.shared.confined.write().unwrap() = confined;
+
         Ok(())
     }
 

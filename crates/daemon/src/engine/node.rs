@@ -59,6 +59,7 @@ impl Node {
                 result,
             })
         })?;
+        tagflow_protocol::control::check_boot(&found.records, &hosts.ids())?;
         let now = clock::now();
         let mut host = Host::new(
             tagflow_protocol::Config {

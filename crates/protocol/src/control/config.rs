@@ -22,8 +22,7 @@ pub struct Config {
     pub lease: Nanos,
     /// The longest lease that an owner may ask for.
     pub max_lease: Nanos,
-    /// How long after its ID was made a released coflow's verdict can still be asked for. Older
-    /// IDs cannot be submitted.
+    /// How long a verdict is kept after its coflow's release. An ID older than this may be refused.
     pub retention: Nanos,
     /// The most unreleased coflows that a host takes part in, keeps, or is steward of. A host that
     /// keeps more released ones than this expires them early, though not within a minute.

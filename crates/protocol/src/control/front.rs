@@ -154,6 +154,10 @@ impl Control {
             return;
         };
         if let Some(parked) = self.front.parked.get_mut(&id) {
+            if parked.len() == parked.capacity() {
+                // Readers that have gone must not pile up behind a slow call.
+                parked.retain(|reader| self.cx.requests.contains(&reader.0));
+            }
             parked.push((request, caller, flow));
         } else {
             self.front.parked.insert(id, Vec::new());

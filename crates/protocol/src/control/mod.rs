@@ -49,6 +49,43 @@ use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
 /// The most hosts that may leave the list at once: as many keepers as a coflow can do without.
 const MAX_REMOVED: usize = 2;
 
+/// The host list on disk, and the one before it.
+type Lists = (Arc<[HostId]>, Option<Arc<[HostId]>>);
+
+fn stored_lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
+    let key = disk::encode(&Key::Hosts);
+    disk::decode(&records.iter().find(|record| record.0 == key)?.1)
+}
+
+/// Refuses a host list that could leave a coflow too few keepers to remember its verdict.
+fn check_change(current: &[HostId], new: &[HostId]) -> Result<(), Error> {
+    let removed = current
+        .iter()
+        .filter(|h| new.binary_search(h).is_err())
+        .count();
+    let most = MAX_REMOVED.min(current.len() / 3).max(1);
+    if removed <= most {
+        return Ok(());
+    }
+    let message =
+        format!("the new host list removes {removed} hosts; remove at most {most} at a time");
+    Err(Error::new(Code::Conflict, message))
+}
+
+/// Holds a restart to the same limit as a reload. Call it before booting from these records.
+pub fn check_boot(records: &[(Vec<u8>, Vec<u8>)], hosts: &[HostId]) -> Result<(), Error> {
+    stored_lists(records).map_or(Ok(()), |lists| check_change(&lists.0, hosts))
+}
+
+#[cfg(test)]
+#[test]
+fn a_restart_may_remove_no_more_hosts_than_a_reload() {
+    let lists: Lists = ((0..9).collect(), None);
+    let records = [(disk::encode(&Key::Hosts), disk::encode(&lists))];
+    let boot_with = |hosts| check_boot(&records, &(0..hosts).collect::<Vec<_>>()).is_ok();
+    assert_eq!([12, 9, 7, 6].map(boot_with), [true, true, true, false]);
+}
+
 /// One host's control plane. After any `handle_*` call, call [`Control::settle`].
 pub(crate) struct Control {
     cx: Context,
@@ -60,11 +97,11 @@ pub(crate) struct Control {
 
 impl Control {
     pub fn new(config: crate::Config, boot: Boot) -> Self {
+        let stored = stored_lists(&boot.records);
         let decode = |(key, value): (Vec<u8>, Vec<u8>)| Some((disk::decode(&key)?, value));
         let records: Vec<(Key, Vec<u8>)> = boot.records.into_iter().filter_map(decode).collect();
         let find = |wanted| records.iter().find(|(key, _)| *key == wanted);
-        type Lists = (Arc<[HostId]>, Option<Arc<[HostId]>>);
-        let stored: Option<Lists> = find(Key::Hosts).and_then(|(_, bytes)| disk::decode(bytes));
+
         let (empty_disk, hosts) = (stored.is_none(), config.hosts);
         let changed = stored.as_ref().is_some_and(|lists| lists.0 != hosts);
         let previous = stored.and_then(|(list, before)| if changed { Some(list) } else { before });
@@ -215,19 +252,10 @@ impl Control {
 
     pub fn set_hosts(&mut self, hosts: Arc<[HostId]>) -> Result<(), Error> {
         let current = self.cx.placement.current();
-        let removed = current
-            .iter()
-            .filter(|h| hosts.binary_search(h).is_err())
-            .count();
-        let most = MAX_REMOVED.min(current.len() / 3).max(1);
         if hosts == *current {
             return Ok(());
-        } else if removed > most {
-            let message = format!(
-                "the new host list removes {removed} hosts; remove at most {most} at a time"
-            );
-            return Err(Error::new(Code::Conflict, message));
         }
+        check_change(current, &hosts)?;
         self.keeper.change_list(&mut self.cx, hosts);
         for id in self.stewards.keys().copied().collect::<Vec<_>>() {
             if self.cx.placement.sets(id).len() > 1 {

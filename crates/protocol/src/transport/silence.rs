@@ -25,7 +25,7 @@ const PING_ROUND_BYTES: u64 = 1 << 20;
 pub(super) struct Silent {
     pub outgoing: Vec<Handle>,
     pub incoming: Vec<Handle>,
-    /// Credit that lapsed. If the peer answers the first ping, it was lost on the way.
+    /// Credit that lapsed. If the peer answers one of the first two pings, it was lost on the way.
     pub lapsed_bytes: u64,
     pub pings: u32,
     next_ping: Nanos,
