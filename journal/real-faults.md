@@ -38,3 +38,14 @@ Full disks fail or refuse about an eighth of the stages, since a stage on 48 hos
 brief full disk ends it. That is allowed, but it removes load from the run. One seed in four has the
 4 s deadline, and three of the five bad runs were such seeds: with the default 60 s no fault lasts long
 enough to fail a stage, and the same trouble shows only as slowness.
+
+## What a last reading found
+
+Two faults that no test had reached, because no test did the forbidden thing. A reload refused a host
+list that removed too many hosts, but a restart took it, and could leave a coflow too few keepers to
+remember its verdict. And a reload accepted a new tenant's token a moment before confining it to its
+roots. Both are fixed in f6dac11.
+
+The replay was also too lenient in three places: it excused an expired lease after long outages, a
+stage with no verdict when asked again, and a submission that was never answered. 52ce287 makes each a
+broken promise, and the same 20 seeds still pass.
