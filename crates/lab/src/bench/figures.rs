@@ -83,5 +83,5 @@ impl fmt::Display for Figures {
 pub(super) fn quantile(values: &[f64], share: f64) -> f64 {
     let mut sorted = values.to_vec();
     sorted.sort_by(f64::total_cmp);
-    sorted[((share * sorted.len() as f64).ceil() as usize).saturating_sub(1)]
+    tagflow_measure::report::quantile(&sorted, share)
 }

@@ -38,20 +38,7 @@ impl Chaos<'_> {
                 (world.faults.duplicate, world.faults.reorder) = (duplicate, reorder);
             }
             Fault::Partition { side, one_way } => {
-                let rest: Vec<_> = (0..world.nodes.len() as HostId)
-                    .filter(|host| !side.contains(host))
-                    .collect();
-                let back = (!one_way).then(|| Cut {
-                    from: rest.clone(),
-                    to: side.clone(),
-                });
-                world.faults.cuts = back
-                    .into_iter()
-                    .chain([Cut {
-                        from: side,
-                        to: rest,
-                    }])
-                    .collect();
+                world.faults.cuts = Cut::around(&side, world.nodes.len() as HostId, one_way);
             }
             Fault::Reconnect => world.faults.cuts.clear(),
             Fault::Clock { host, offset_ms } => {
