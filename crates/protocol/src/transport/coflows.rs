@@ -26,6 +26,12 @@ pub(super) struct Coflow {
     pub saved: FxHashMap<FlowId, crate::FlowMeta>,
     /// Durable bytes, those of unfinished flows included.
     pub saved_bytes: u64,
+    /// The whole lengths of the flows that are offered, begun or saved here, and the most that
+    /// they may add up to.
+    pub offered_bytes: u64,
+    pub allowance: u64,
+    /// Flows that were offered past the allowance, and get no credit until it grows.
+    pub held: Vec<Handle>,
 }
 
 /// Removes a finished flow, and frees the table with the last: idle coflows are many.
@@ -80,6 +86,9 @@ impl Coflows {
             incoming: FxHashMap::default(),
             saved: FxHashMap::default(),
             saved_bytes: 0,
+            offered_bytes: 0,
+            allowance: u64::MAX,
+            held: Vec::new(),
         });
         self.slots.insert(profile.ticket, slot);
         for queue in [&mut self.uplink, &mut self.downlink] {

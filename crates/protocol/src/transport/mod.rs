@@ -123,6 +123,21 @@ impl Transport {
         }
     }
 
+    /// Sets how many bytes a coflow may store here. Flows that have begun go on regardless.
+    pub fn allow(&mut self, now: Nanos, ticket: Ticket, bytes: u64) {
+        if let Some(slot) = self.shared.coflows.slot(ticket) {
+            self.receiver.allow(now, &mut self.shared, slot, bytes);
+        }
+    }
+
+    /// How many of a coflow's flows are offered, begun or saved here, and their whole lengths.
+    pub fn offered(&self, ticket: Ticket) -> (u64, u64) {
+        self.shared.coflows.get(ticket).map_or((0, 0), |coflow| {
+            let flows = coflow.saved.len() + coflow.incoming.len();
+            (flows as u64, coflow.offered_bytes)
+        })
+    }
+
     /// Drops all state of a coflow.
     pub fn close(&mut self, ticket: Ticket) {
         if let Some(slot) = self.shared.coflows.slot(ticket) {

@@ -41,6 +41,8 @@ struct Flow {
     owes_answer: bool,
     /// It is set aside until its sender answers a ping.
     asleep: bool,
+    /// It is set aside until its coflow is allowed room for it.
+    held: bool,
     /// A grant lapsed, and no duplicate has yet shown that to be hasty.
     lapsed: bool,
 }
@@ -105,6 +107,7 @@ impl Receiver {
             durable: Ranges::up_to(durable),
             owes_answer: false,
             asleep: false,
+            held: false,
             lapsed: false,
         };
         self.flows.insert(handle, flow);
@@ -118,6 +121,7 @@ impl Receiver {
             return;
         }
         coflow.saved_bytes += stored.durable;
+        coflow.offered_bytes = coflow.offered_bytes.saturating_add(stored.meta.length);
         if stored.durable >= stored.meta.length {
             coflow.saved.insert(flow, stored.meta);
         } else {
@@ -153,8 +157,35 @@ impl Receiver {
         let handle = shared.coflows.all[slot].incoming.get(&key.flow).copied();
         let partial = handle.and_then(|handle| self.remove(shared, handle));
         let coflow = &mut shared.coflows.all[slot];
-        coflow.saved_bytes -= coflow.saved.remove(&key.flow).map_or(0, |meta| meta.length);
-        coflow.saved_bytes -= partial.map_or(0, |flow| flow.durable.prefix());
+        let whole = coflow.saved.remove(&key.flow).map_or(0, |meta| meta.length);
+        let (begun, durable) = partial.map_or((0, 0), |f| (f.meta.length, f.durable.prefix()));
+        coflow.saved_bytes -= whole + durable;
+        coflow.offered_bytes = coflow.offered_bytes.saturating_sub(whole + begun);
+    }
+
+    /// Counts a new flow against its coflow's allowance, and holds it back if it does not fit.
+    fn ask_room(&mut self, shared: &mut Shared, slot: Slot, handle: Handle) {
+        let flow = self.flows.get_mut(&handle).expect("it was just added");
+        let coflow = &mut shared.coflows.all[slot];
+        coflow.offered_bytes = coflow.offered_bytes.saturating_add(flow.meta.length);
+        if coflow.offered_bytes > coflow.allowance {
+            flow.held = true;
+            coflow.held.push(handle);
+            shared.events.push_back(Event::WantsRoom(flow.key.ticket));
+        }
+    }
+
+    pub fn allow(&mut self, now: Nanos, shared: &mut Shared, slot: Slot, bytes: u64) {
+        let coflow = &mut shared.coflows.all[slot];
+        coflow.allowance = bytes;
+        if coflow.offered_bytes <= bytes {
+            for handle in std::mem::take(&mut coflow.held) {
+                if let Some(flow) = self.flows.get_mut(&handle) {
+                    flow.held = false;
+                    flow.relist(now, shared);
+                }
+            }
+        }
     }
 
     pub fn close(&mut self, shared: &mut Shared, slot: Slot) {
@@ -204,6 +235,8 @@ impl Receiver {
                     length: 0,
                     handle,
                 }));
+            } else {
+                self.ask_room(shared, slot, handle);
             }
             handle
         });
@@ -550,7 +583,7 @@ impl Flow {
     /// Puts the flow in the downlink's queue if it can take credit, and takes it out if not.
     fn relist(&mut self, now: Nanos, shared: &mut Shared) {
         let (next, length) = (self.claimed.prefix(), self.meta.length);
-        if next < length && self.grants < self.demand.grants && !self.asleep {
+        if next < length && self.grants < self.demand.grants && !self.asleep && !self.held {
             shared
                 .coflows
                 .downlink

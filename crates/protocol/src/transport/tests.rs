@@ -169,6 +169,7 @@ impl Net {
                 Event::AppendEmpty(piece) => self.hosts[host].handle_saved(self.now, piece),
                 Event::Delivered { key } => assert!(self.saved_at.contains_key(&key)),
                 Event::Changed { .. } => panic!("no source changed"),
+                Event::WantsRoom(_) => {}
             }
         }
     }
@@ -402,4 +403,17 @@ fn a_turn_passes_all_credit_even_its_own_flows() {
         first_spent(&[(1, 0, false), (0, 0, false), (1, 1000, true)]),
         (1, 1000)
     );
+}
+
+#[test]
+fn flows_past_the_allowance_store_nothing_until_it_grows() {
+    let mut net = Net::new(Policy::ALL[0], 4, 1);
+    let ticket = net.start(&[0, 1, 2], &[3], 100_000).ticket;
+    net.hosts[3].allow(0, ticket, 150_000);
+    net.run_until(3 * SECOND);
+    assert_eq!(net.stored.len(), 1);
+    assert_eq!(net.hosts[3].offered(ticket), (3, 300_000));
+    net.hosts[3].allow(net.now, ticket, 300_000);
+    net.run_until(net.now + 50 * MILLISECOND);
+    net.assert_each_byte_stored_once();
 }

@@ -61,6 +61,9 @@ pub enum Event {
         sender: HostId,
     },
     AppendEmpty(Piece),
+    /// An offer went past the coflow's allowance. If that is raised before the next poll, the
+    /// flow loses no time.
+    WantsRoom(Ticket),
 }
 
 /// One coflow's place in a link's queue.

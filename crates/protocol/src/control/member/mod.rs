@@ -260,6 +260,8 @@ impl Members {
     pub fn on_event(&mut self, cx: &mut Context, net: &mut Transport, event: Event) {
         match event {
             Event::AppendEmpty(piece) => cx.outputs.push_back(Output::AppendEmpty(piece)),
+            // No allowance is set, so none is passed.
+            Event::WantsRoom(_) => {}
             Event::Saved { key, .. } => {
                 if let Some(meta) = net.saved_meta(key) {
                     self.with(cx, net, key.ticket, |member, cx, all, _| {
