@@ -219,7 +219,7 @@ async fn a_new_data_directory_is_closed_to_other_users_and_to_clients() {
     assert_eq!(data.metadata().unwrap().permissions().mode() & 0o077, 0);
     let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
     let answer = pair
-        .call(0, coflow, submission(&data.join("format-1")))
+        .call(0, coflow, submission(&data.join("journal-0")))
         .await;
     assert!(
         format!("{answer:?}").contains("one of the daemon's own files"),

@@ -89,18 +89,21 @@ impl Directory {
             direct,
         };
 
-        let ours = FORMAT_VERSION.to_string();
-        let names = directory.list().to("list", &name)?;
-        let mut versions = names
-            .iter()
-            .filter_map(|name| name.strip_prefix(FORMAT_PREFIX));
-        if let Some(found) = versions.find(|found| *found != ours) {
-            return Err(Error::UnknownFormat {
-                directory: path.into(),
-                found: found.into(),
-            });
+        let marker = format!("{FORMAT_PREFIX}{FORMAT_VERSION}");
+        for file in directory.list().to("list", &name)? {
+            let Some(found) = file.strip_prefix(FORMAT_PREFIX).filter(|_| file != marker) else {
+                continue;
+            };
+            if !(1..FORMAT_VERSION).any(|older| older.to_string() == found) {
+                return Err(Error::UnknownFormat {
+                    directory: path.into(),
+                    found: found.into(),
+                });
+            }
+            // An older daemon would drop the records that it does not know. Recovery syncs the
+            // directory before any is written.
+            fs::rename(path.join(&file), path.join(&marker)).to("write in", &name)?;
         }
-        let marker = format!("{FORMAT_PREFIX}{ours}");
         let mut opened = directory.open(&marker, true);
         // This is how open(2) says that the file system has no direct I/O.
         if opened

@@ -11,7 +11,7 @@ pub enum Error {
     #[error("{} is in use by another process", .0.display())]
     Locked(PathBuf),
     #[error(
-        "{} has disk format version {found}, and this program reads only version {FORMAT_VERSION}",
+        "{} has disk format version {found}, and this program reads up to version {FORMAT_VERSION}",
         .directory.display()
     )]
     UnknownFormat { directory: PathBuf, found: String },

@@ -11,6 +11,8 @@ pub mod disk;
 mod error;
 pub mod faults;
 mod frame;
+#[cfg(test)]
+mod golden;
 mod index;
 mod journal;
 mod queue;
@@ -28,5 +30,5 @@ pub use read::{ReadError, Reader, Span};
 pub use recover::Recovered;
 pub use store::{Event, Options, Stats, Store};
 
-/// The version of the on-disk format.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of the on-disk format. Earlier ones are read too.
+pub const FORMAT_VERSION: u32 = 2;

@@ -106,7 +106,8 @@ pub fn scan(
         && header.sequence.get() >= next_piece
     {
         let (end, first_piece) = (start + header.frame_bytes() as u32, header.sequence.get());
-        if let Some(entries) = check(&header, scanner.bytes(start.into(), header.frame_bytes())?) {
+        let frame = scanner.bytes(start.into(), header.frame_bytes())?;
+        if let Some(entries) = check(&header, frame)? {
             frames.push(Frame {
                 segment,
                 start,
@@ -121,16 +122,20 @@ pub fn scan(
 }
 
 /// The frame's table, if the whole frame is sound.
-fn check(header: &Header, frame: &[u8]) -> Option<Vec<Entry>> {
-    let (mut data, table) = header.split(frame)?;
-    let entries: Vec<Entry> = postcard::from_bytes(table).ok()?;
-    for entry in &entries {
-        let bytes = data.split_off(..entry.length as usize)?;
-        if frame::checksum(bytes) != entry.checksum {
-            return None;
-        }
-    }
-    Some(entries)
+fn check(header: &Header, frame: &[u8]) -> io::Result<Option<Vec<Entry>>> {
+    let Some((mut data, table)) = header.split(frame) else {
+        return Ok(None);
+    };
+    // The table passed its checksum, so this is not a torn write, and may hold acknowledged bytes.
+    let Ok((entries, [])) = postcard::take_from_bytes::<Vec<Entry>>(table) else {
+        let message = "it has a sound table that this version cannot decode";
+        return Err(io::Error::other(message));
+    };
+    let sound = entries.iter().all(|entry| {
+        let bytes = data.split_off(..entry.length as usize);
+        bytes.is_some_and(|bytes| frame::checksum(bytes) == entry.checksum)
+    });
+    Ok(sound.then_some(entries))
 }
 
 /// Gives space back. If this fails, the space stays taken until the next start tries again.

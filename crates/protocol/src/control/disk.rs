@@ -5,30 +5,35 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CoflowId, FlowId, Ticket};
 
-/// Names a record. The store's format version covers these and their values.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Names a record. The store's format version covers these and their values. Variants are stored
+/// by position, so new ones go last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
     /// The current and previous host lists.
     Hosts,
     Draining,
     /// The low-water mark of expired IDs.
     Mark,
-    /// A keeper's copy of an unreleased coflow's register.
-    Slot(CoflowId),
-    /// One batch of that copy, under the hash of the log that ends with it.
+    SlotV1(CoflowId),
+    /// One batch of a keeper's copy, under the hash of the log that ends with it.
     Batch(CoflowId, u64),
-    /// A released coflow's last record.
-    Final(CoflowId),
+    FinalV1(CoflowId),
     /// The ID of a coflow that this host takes part in.
     Member(Ticket),
     /// The fingerprint of a source, under its first flow.
     Stamp(Ticket, FlowId),
+    /// A keeper's copy of an unreleased coflow's register.
+    Slot(CoflowId),
+    /// A released coflow's last record.
+    Final(CoflowId),
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("every protocol type can be encoded")
 }
 
+/// Bytes left over mean that they were some other type.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    postcard::from_bytes(bytes).ok()
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    rest.is_empty().then_some(value)
 }

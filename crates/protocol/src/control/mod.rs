@@ -23,6 +23,7 @@ mod record;
 mod register;
 mod shares;
 mod steward;
+mod stored;
 mod tally;
 mod timers;
 
@@ -72,8 +73,10 @@ fn check_change(current: &[HostId], new: &[HostId]) -> Result<(), Error> {
     Err(Error::new(Code::Conflict, message))
 }
 
-/// Holds a restart to the same limit as a reload. Call it before booting from these records.
+/// Refuses records that this version cannot read, and holds a restart to the same limit as a
+/// reload. Call it before booting from these records.
 pub fn check_boot(records: &[(Vec<u8>, Vec<u8>)], hosts: &[HostId]) -> Result<(), Error> {
+    stored::check(records)?;
     stored_lists(records).map_or(Ok(()), |lists| check_change(&lists.0, hosts))
 }
 
@@ -98,10 +101,6 @@ pub(crate) struct Control {
 impl Control {
     pub fn new(config: crate::Config, boot: Boot) -> Self {
         let stored = stored_lists(&boot.records);
-        let decode = |(key, value): (Vec<u8>, Vec<u8>)| Some((disk::decode(&key)?, value));
-        let records: Vec<(Key, Vec<u8>)> = boot.records.into_iter().filter_map(decode).collect();
-        let find = |wanted| records.iter().find(|(key, _)| *key == wanted);
-
         let (empty_disk, hosts) = (stored.is_none(), config.hosts);
         let changed = stored.as_ref().is_some_and(|lists| lists.0 != hosts);
         let previous = stored.and_then(|(list, before)| if changed { Some(list) } else { before });
@@ -111,7 +110,7 @@ impl Control {
             host: config.host,
             now: boot.now,
             placement: Placement::new(hosts, previous),
-            draining: find(Key::Draining).is_some(),
+            draining: false,
             clock: Clock::new(boot.now, boot.unix_nanos),
             link: Link::new(
                 boot.now,
@@ -130,6 +129,8 @@ impl Control {
             stats: Stats::default(),
         };
 
+        let records = stored::load(&mut cx, boot.records);
+        cx.draining = records.iter().any(|(key, _)| *key == Key::Draining);
         let members = Members::boot(&mut cx, &records, boot.flows);
         let mut keeper = Keeper::boot(&mut cx, records);
         keeper.greet(&mut cx, empty_disk);

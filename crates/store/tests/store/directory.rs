@@ -3,7 +3,7 @@
 use std::fs;
 
 use tagflow_store::faults::Switches;
-use tagflow_store::{Error, Options};
+use tagflow_store::{Error, FORMAT_VERSION, Options};
 
 use crate::{Flow, Host};
 
@@ -43,18 +43,13 @@ fn a_directory_in_use_or_of_another_version_is_refused() {
     assert!(matches!(open(), Err(Error::Locked(_))));
     let _reader = host.store.reader();
     drop(host);
-    fs::rename(
-        directory.path().join("format-1"),
-        directory.path().join("format-2"),
-    )
-    .unwrap();
-    assert!(
-        open()
-            .err()
-            .unwrap()
-            .to_string()
-            .contains("disk format version 2")
-    );
+    let marker = |version: u32| directory.path().join(format!("format-{version}"));
+    fs::rename(marker(FORMAT_VERSION), marker(1)).unwrap();
+    drop(open().unwrap());
+    assert!(!marker(1).exists());
+    fs::rename(marker(FORMAT_VERSION), marker(99)).unwrap();
+    let refusal = open().err().unwrap().to_string();
+    assert!(refusal.contains("disk format version 99"));
 }
 
 #[test]

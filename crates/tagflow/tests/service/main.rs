@@ -6,4 +6,5 @@ mod http;
 mod load;
 mod maintenance;
 mod site;
+mod upgrade;
 mod vanishing;

@@ -1,0 +1,192 @@
+//! Pins the bytes of every stored record. If a test here fails, disks in use would be misread: see
+//! "Changing the format" in `docs/storage.md`.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+
+use super::*;
+use crate::control::record::{Record, Tip};
+use crate::control::register::{Ballot, Version};
+use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
+use crate::request::{Estimate, Verdict};
+use crate::{FlowId, Ticket};
+
+pub const ID: CoflowId = CoflowId([0x1d; 16]);
+pub const TICKET: Ticket = Ticket {
+    micros: 1,
+    host: 2,
+    salt: 3,
+};
+pub const FLOW: FlowId = FlowId { batch: 4, index: 5 };
+pub const BALLOT: Ballot = Ballot {
+    round: 6,
+    host: 7,
+    nonce: 8,
+};
+pub const VERSION: Version = Version {
+    ballot: BALLOT,
+    write: 9,
+};
+pub const TIP: Tip = Tip { len: 10, chain: 11 };
+pub const ESTIMATE: Estimate = Estimate {
+    total_bytes: 12,
+    bottleneck_bytes: 13,
+};
+pub const MARK: Mark = Mark {
+    before_ms: 14,
+    floor: 15,
+};
+pub const TALLY: Tally = Tally { flows: 16, sum: 17 };
+
+pub fn error() -> Error {
+    Error::new(Code::HostLost, "why").at(18).retry_after(19)
+}
+
+pub fn record() -> Arc<Record> {
+    Arc::new(Record {
+        ticket: TICKET,
+        tenant: "etl".into(),
+        key: [0xee; 16],
+        lease_ms: 20,
+        estimate: Some(ESTIMATE),
+        whole: Some(21),
+        tip: TIP,
+        flows: 22,
+        bytes: Some(23),
+        sealed: true,
+        verdict: Some(Verdict::Failed(error())),
+        saved: (24, 25),
+        sources: vec![(26, 27)],
+        released: false,
+    })
+}
+
+pub fn slot() -> Slot<Value> {
+    Slot {
+        promised: BALLOT,
+        accepted: Some((VERSION, Some(record()))),
+        blank: false,
+    }
+}
+
+pub fn last() -> Final {
+    let record = record();
+    Final { record, round: 28 }
+}
+
+fn batch() -> Batch {
+    let extent = Extent {
+        path: "e".into(),
+        offset: 29,
+        length: Some(30),
+    };
+    let sources = [
+        Source::Extents {
+            extents: vec![extent],
+            crc32c: Some(31),
+        },
+        Source::Partitioned {
+            path: "p".into(),
+            index: "i".into(),
+        },
+        Source::Slices {
+            prefix: "s".into(),
+            files: vec![("d".into(), "x".into())],
+            first: 32,
+            end: 33,
+        },
+    ];
+    let sender = |source| Sender {
+        host: 34,
+        source,
+        late: true,
+        bytes: Some(35),
+    };
+    let receiver = Receiver {
+        host: 36,
+        bytes: Some(37),
+    };
+    let group = Group {
+        senders: sources.map(sender).into(),
+        receivers: vec![receiver],
+    };
+    Batch {
+        groups: vec![group],
+    }
+}
+
+pub fn entry() -> Entry {
+    Entry::pack(38, &Batch { groups: Vec::new() }).unwrap()
+}
+
+pub fn hex(value: &impl Serialize) -> String {
+    let bytes = disk::encode(value).into_iter();
+    bytes.map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn unhex(text: &str) -> Vec<u8> {
+    let byte = |at| u8::from_str_radix(&text[at..at + 2], 16).unwrap();
+    (0..text.len()).step_by(2).map(byte).collect()
+}
+
+/// Compares `name bytes` lines with a file of them, which `UPDATE_GOLDEN=1` writes first.
+#[track_caller]
+pub fn assert_golden(found: &[(&str, String)], file: &str) {
+    let line = |(name, bytes): &(&str, String)| format!("{name} {bytes}\n");
+    let found: String = found.iter().map(line).collect();
+    let path = format!("{}/src/control/{file}", env!("CARGO_MANIFEST_DIR"));
+    if std::env::var_os("UPDATE_GOLDEN").is_some() {
+        std::fs::write(&path, &found).unwrap();
+    }
+    let golden = std::fs::read_to_string(path).unwrap();
+    assert!(found == golden, "the bytes are now:\n{found}");
+}
+
+#[test]
+fn records_keep_their_bytes() {
+    let stored = |key: Key, value: String| format!("{}={value}", hex(&key));
+    let lists: Lists = ([0, 1, 300].into(), Some([0, 1].into()));
+    let digest = Entry::pack(0, &batch()).unwrap().digest;
+    let found = [
+        ("hosts", stored(Key::Hosts, hex(&lists))),
+        ("draining", stored(Key::Draining, hex(&()))),
+        ("mark", stored(Key::Mark, hex(&MARK))),
+        ("slot", stored(Key::Slot(ID), hex(&slot()))),
+        ("batch", stored(Key::Batch(ID, 39), hex(&(40u64, entry())))),
+        ("final", stored(Key::Final(ID), hex(&last()))),
+        ("member", stored(Key::Member(TICKET), hex(&ID))),
+        ("stamp", stored(Key::Stamp(TICKET, FLOW), hex(&TALLY))),
+        ("complete", hex(&Verdict::Complete)),
+        // A client that repeats a submission after an upgrade must get the same digest.
+        ("manifest", hex(&(batch(), digest))),
+        ("chain", hex(&TIP.after(&entry()))),
+    ];
+    assert_golden(&found, "stored/golden.txt");
+}
+
+#[test]
+fn error_codes_keep_their_numbers() {
+    let codes = "BadManifest TooLarge NotFound Expired Forbidden Conflict Sealed Overloaded \
+        NoSpace OverQuota Draining Unavailable WrongHost SourceMissing SourceChanged \
+        SourceForbidden HostLost DataLost Cancelled LeaseExpired Released";
+    for (number, name) in (0..).zip(codes.split_whitespace()) {
+        let code: Code = disk::decode(&[number]).unwrap();
+        assert_eq!(format!("{code:?}"), name);
+    }
+}
+
+#[test]
+fn a_record_that_does_not_decode_whole_is_refused() {
+    let lines = include_str!("golden.txt").lines();
+    let records = lines.filter_map(|line| line.split_once(' ')?.1.split_once('='));
+    for (key, value) in records.map(|(key, value)| (unhex(key), unhex(value))) {
+        let longer = |bytes: &[u8]| [bytes, &[0]].concat();
+        let accepts = |key: &[u8], value: &[u8]| check(&[(key.into(), value.into())]).is_ok();
+        assert!(accepts(&key, &value));
+        assert!(!accepts(&longer(&key), &value));
+        assert!(!accepts(&[0x7f], &value));
+        assert!(!accepts(&key, &longer(&value)));
+        assert!((0..value.len()).all(|cut| !accepts(&key, &value[..cut])));
+    }
+}

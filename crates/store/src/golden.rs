@@ -1,0 +1,104 @@
+//! Pins the bytes of frames and their tables. If a test here fails, disks in use would be misread:
+//! see "Changing the format" in `docs/storage.md`.
+
+use std::borrow::Cow;
+
+use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
+
+use crate::catalog::{Change, Entry, Frame};
+use crate::disk::BLOCK;
+use crate::frame::{self, HEADER_BYTES};
+use crate::index::{Extent, Target};
+use crate::{Options, Store};
+
+fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// The first frame of stream 0, with no flow bytes.
+fn frame_of(table: &[u8]) -> Vec<u8> {
+    let mut buffer = vec![0; BLOCK];
+    buffer[HEADER_BYTES..][..table.len()].copy_from_slice(table);
+    frame::seal(&mut buffer, 0, 0, 0, table.len()).to_vec()
+}
+
+#[test]
+fn changes_keep_their_bytes() {
+    let ticket = Ticket {
+        micros: 1,
+        host: 2,
+        salt: 3,
+    };
+    let flow = FlowId { batch: 4, index: 5 };
+    let key = FlowKey { ticket, flow };
+    let meta = FlowMeta {
+        length: 6,
+        stamp: 7,
+    };
+    let record = Change::Record {
+        key: "k".into(),
+        value: Some("v".into()),
+    };
+    let discard = |target| Change::Discard { target, before: 8 };
+    let frame = Change::Frame(Frame {
+        segment: 9,
+        start: 10,
+        end: 11,
+        first_piece: 12,
+        entries: vec![Entry {
+            key,
+            meta,
+            offset: 13,
+            length: 14,
+            checksum: 15,
+        }],
+    });
+    let extents = Cow::Owned(vec![Extent {
+        offset: 16,
+        segment: 17,
+        position: 18,
+        length: 19,
+        checksum: 20,
+    }]);
+    let counters = Change::Counters {
+        next_piece: 23,
+        next_segment: 24,
+    };
+    for (change, golden) in [
+        (record, "00016b010176"),
+        (discard(Target::Coflow(ticket)), "010001020308"),
+        (discard(Target::Flow(key)), "0101010203040508"),
+        (frame, "02090a0b0c01010203040506070d0e0f"),
+        (
+            Change::Flow { key, meta, extents },
+            "0301020304050607011011121314",
+        ),
+        (Change::Segment { id: 21, end: 22 }, "041516"),
+        (counters, "051718"),
+    ] {
+        let mut bytes = Vec::new();
+        change.encode(&mut bytes);
+        assert_eq!(hex(&bytes), golden, "{change:?}");
+    }
+}
+
+#[test]
+fn a_frame_keeps_its_bytes() {
+    let mut buffer = vec![0xff; BLOCK];
+    buffer[HEADER_BYTES..][..9].copy_from_slice(b"datatable");
+    let (start, padding) = frame::seal(&mut buffer, 1, 2, 4, 5).split_at(HEADER_BYTES + 9);
+    let golden = "546167666c6f7731 0100000000000000 0200000000000000 0400000000000000 \
+        0500000000000000 a7be51c9 ddc17a07 64617461 7461626c65";
+    assert_eq!(hex(start), golden.replace(' ', ""));
+    assert_eq!(padding, vec![0; BLOCK - start.len()]);
+}
+
+#[test]
+fn a_sound_table_that_does_not_decode_is_refused() {
+    for file in ["journal-0", "segment-00000000"] {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::write(directory.path().join(file), frame_of(&[0x7f])).unwrap();
+        let opened = Store::open(directory.path(), Options::default(), || {});
+        assert!(opened.err().unwrap().to_string().contains(file));
+    }
+}

@@ -1,0 +1,78 @@
+#!/usr/bin/env bash
+# Has a released daemon write three hosts' disks, with every kind of record, for
+# `service/upgrade.rs` to open. An archive that is checked in is never written again.
+#
+#     write.sh TAGFLOW ARCHIVE.tar.gz
+set -euo pipefail
+tagflow=$(realpath "$1") archive=$(realpath "$2") dir=$(mktemp -d /tmp/disks.XXXXXX)
+trap 'kill -9 $(jobs -p) 2>/dev/null; rm -rf "$dir"' EXIT
+cd "$dir"
+
+id() { printf '018f0000-%04x-7000-8000-000000000000' "$1"; }
+# call HOST METHOD PATH [CURL OPTION...]
+call() { curl -sS --fail-with-body --unix-socket "host-$1/api.sock" -X "$2" "${@:4}" "http://localhost/v1/$3"; echo; }
+put() { call 0 PUT "coflows/$(id "$1")${3:-}" -d "$2" "${@:4}"; }
+finish() { call 0 GET "coflows/$(id "$1")?wait_ms=20000" "${@:2}"; }
+start() {
+    "$tagflow" daemon --config "host-$1/tagflow.toml" --log-level error &
+    until call "$1" GET host >/dev/null 2>&1; do sleep 0.1; done
+}
+hosts() {
+    seq -f '127.0.0.1:%g' 27400 $((27399 + $1)) >addresses
+    "$tagflow" init addresses --dir . --root in --in-place --gbps 1 >/dev/null
+}
+offsets() { for offset; do printf "\\0\\0\\0\\0\\0\\0\\0\\x$(printf %02x "$offset")"; done; }
+
+mkdir in
+seq 5000 >in/numbers
+printf abcdefghijklmnopqrstuvwxyz >in/letters
+offsets 0 10 26 >in/index
+: >in/empty
+flow='{"from": 0, "to": 1, "path": "'$dir'/in/letters"}'
+one='{"flows": ['$flow']}'
+
+hosts 2
+sed -i 's/^retention_ms = .*/retention_ms = 1000/' host-*/tagflow.toml
+start 0 && start 1
+# Expires, and so leaves a low-water mark.
+put 1 "$one" && finish 1 && call 0 DELETE "coflows/$(id 1)"
+sleep 3
+
+# Leaves a previous host list.
+hosts 3
+sed -i 's/^retention_ms = .*/retention_ms = 3600000/' host-*/tagflow.toml
+tee -a host-*/tagflow.toml >/dev/null <<<$'\n[[tenants]]\nname = "etl"\ntoken = "0123456789abcdef"'
+call 0 POST host/reload && call 1 POST host/reload && start 2
+sleep 2
+
+# Complete, with every kind of source.
+put 2 '{"flows": [
+    {"from": 0, "to": 1, "path": "'$dir'/in/numbers", "bytes": 23893},
+    {"from": 2, "to": 1, "extents": [{"path": "'$dir'/in/letters", "offset": 23},
+                                     {"path": "'$dir'/in/letters", "offset": 0, "length": 3}]},
+    {"from": 1, "to": 1, "path": "'$dir'/in/empty", "crc32c": 0, "late": true},
+    {"from": 1, "to": 0, "slices": {"prefix": "'$dir'/in/", "files": [["letters", "index"]], "first": 1, "end": 2}}],
+  "shuffles": [{"senders": [{"host": 1, "path": "'$dir'/in/letters", "index": "'$dir'/in/index", "bytes": 26}],
+                "receivers": [{"host": 0, "bytes": 10}, {"host": 2, "bytes": 16}]}]}'
+finish 2
+# Complete, in batches, of a tenant's application, with a lease.
+etl=(-H 'Authorization: Bearer 0123456789abcdef' -H 'Tagflow-Key: job')
+put 3 '{"open": true, "lease_ms": 7200000, "estimate": {"total_bytes": 52, "bottleneck_bytes": 52}}' '' "${etl[@]}"
+put 3 "$one" /batches/0 "${etl[@]}" && put 3 "$one" /batches/7 "${etl[@]}"
+call 0 POST "coflows/$(id 3)/seal" "${etl[@]}" && finish 3 "${etl[@]}"
+# Failed, with a saved flow. Then open, without one and with one.
+put 4 '{"open": true}' && put 4 "$one" /batches/0 && call 1 GET "coflows/$(id 4)/flows/0/0"
+call 0 POST "coflows/$(id 4)/cancel"
+put 5 '{"open": true}'
+put 6 '{"open": true}' && put 6 "$one" /batches/0 && call 1 GET "coflows/$(id 6)/flows/0/0"
+# Released after it completed, and before.
+put 7 "$one" && finish 7 && call 0 DELETE "coflows/$(id 7)"
+put 8 '{"open": true}' && call 0 DELETE "coflows/$(id 8)"
+# Refused.
+put 9 '{"flows": [{"from": 0, "to": 1, "path": "'$dir'/in/missing"}]}' || true
+call 2 PUT host/drain
+sleep 2
+# The crash leaves this flow in its segment, and not yet in the journal's index.
+put 10 "$one" && finish 10
+kill -9 $(jobs -p) && wait
+tar --owner 0 --group 0 --numeric-owner -czf "$archive" host-*/data

@@ -1,0 +1,115 @@
+//! Disks that released versions wrote, by `disks/write.sh`. Every later version opens them whole.
+
+use std::process::Command;
+
+use rustix::process::Signal;
+use tagflow_api::{Batch, Client, Code, CoflowId, Flow, FlowId, HostId, State, Submission};
+use tagflow_daemon::config::Tenant;
+
+use crate::site::{Site, block_on};
+
+const TOKEN: &str = "0123456789abcdef";
+const LETTERS: &[u8] = b"abcdefghijklmnopqrstuvwxyz";
+
+fn id(number: u16) -> CoflowId {
+    let text = format!("018f0000-{number:04x}-7000-8000-000000000000");
+    text.parse().unwrap()
+}
+
+fn site_with(archive: &str) -> Site {
+    let site = Site::new(3, 1.0);
+    let archive = format!("{}/tests/disks/{archive}", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    tar.args(["--no-same-owner", "-xzf", &archive, "-C"]);
+    assert!(tar.arg(site.path("")).status().unwrap().success());
+    site.configure(|config| {
+        config.tenants = vec![Tenant {
+            name: "etl".into(),
+            token: Some(TOKEN.into()),
+            ..Tenant::default()
+        }];
+    });
+    site
+}
+
+async fn read(client: &Client, coflow: u16, batch: u32, index: u32) -> Vec<u8> {
+    let reader = client.read(id(coflow), FlowId { batch, index }).await;
+    reader.unwrap().bytes().await.unwrap()
+}
+
+/// The sources are gone, so every byte here comes from the old disks.
+async fn assert_whole(site: &Site) {
+    let hosts = [0, 1, 2].map(|host| site.client(host));
+    let numbers: String = (1..=5_000).map(|n| format!("{n}\n")).collect();
+    let slices = [&10u64.to_be_bytes(), &26u64.to_be_bytes(), &LETTERS[10..]].concat();
+    let flows: [(usize, &[u8]); 6] = [
+        (1, numbers.as_bytes()),
+        (1, b"xyzabc"),
+        (1, b""),
+        (0, &slices),
+        (0, &LETTERS[..10]),
+        (2, &LETTERS[10..]),
+    ];
+    for (index, (host, bytes)) in (0..).zip(flows) {
+        assert_eq!(read(&hosts[host], 2, 0, index).await, bytes);
+    }
+    for coflow in [4, 6, 10] {
+        assert_eq!(read(&hosts[1], coflow, 0, 0).await, LETTERS);
+    }
+
+    let etl = |host: HostId, key| site.client(host).with_token(TOKEN).with_key(key);
+    for batch in [0, 7] {
+        assert_eq!(read(&etl(1, "job"), 3, batch, 0).await, LETTERS);
+    }
+    let refusal = etl(0, "another job").status(id(3)).await.unwrap_err();
+    assert_eq!(refusal.code(), Some(Code::Forbidden));
+
+    for client in &hosts {
+        for (coflow, expected) in [
+            (1, Err(Code::Expired)),
+            (2, Ok((State::Complete, None, false, 6))),
+            (3, Ok((State::Complete, None, false, 2))),
+            (4, Ok((State::Failed, Some(Code::Cancelled), false, 1))),
+            (5, Ok((State::Open, None, false, 0))),
+            (7, Ok((State::Complete, None, true, 1))),
+            (8, Ok((State::Failed, Some(Code::Released), true, 0))),
+            (9, Err(Code::NotFound)),
+            (10, Ok((State::Complete, None, false, 1))),
+        ] {
+            let status = client.status(id(coflow)).await;
+            let found = status
+                .map(|s| (s.state, s.failure.map(|f| f.code), s.released, s.flows))
+                .map_err(|error| error.code().unwrap());
+            assert_eq!(found, expected, "coflow {coflow}");
+        }
+        let host = client.host().await.unwrap();
+        assert_eq!(host.draining, host.host == 2);
+    }
+}
+
+#[test]
+fn a_disk_of_format_1_opens_whole() {
+    let mut site = site_with("format-1.tar.gz");
+    // The second start finds the records as the first rewrote them.
+    for _ in 0..2 {
+        site.start_all();
+        block_on(assert_whole(&site));
+        (0..3).for_each(|host| site.stop(host, Signal::KILL));
+    }
+
+    site.start_all();
+    block_on(async {
+        let (client, (path, bytes)) = (site.client(1), site.source("new", 1_000));
+        let batch = Batch {
+            flows: vec![Flow::file(0, 1, path)],
+            ..Batch::default()
+        };
+        let again = client.submit(id(5), &Submission::open(None)).await;
+        assert_eq!(again.unwrap().state, State::Open);
+        client.add(id(5), 0, &batch).await.unwrap();
+        client.seal(id(5)).await.unwrap();
+        assert_eq!(client.wait(id(5)).await.unwrap().state, State::Complete);
+        assert_eq!(read(&client, 5, 0, 0).await, bytes);
+        assert!(client.release(id(2)).await.unwrap().released);
+    });
+}
