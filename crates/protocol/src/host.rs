@@ -84,6 +84,17 @@ impl Host {
         self.control(now, |control, net| control.handle_free_space(net, bytes));
     }
 
+    /// The most flow data that the disk could take if it were empty.
+    pub fn handle_disk_capacity(&mut self, now: Nanos, bytes: u64) {
+        self.control(now, |control, net| control.handle_disk_capacity(net, bytes));
+    }
+
+    /// Why flow data cannot be written, or `None` once it can. Meanwhile the host refuses to
+    /// receive, and fails the coflows that wait for it to.
+    pub fn handle_disk_fault(&mut self, now: Nanos, fault: Option<String>) {
+        self.control(now, |control, net| control.handle_disk_fault(net, fault));
+    }
+
     /// The wall clock's reading, given before each request and timeout.
     pub fn handle_wall_clock(&mut self, now: Nanos, unix_nanos: u64) {
         self.control.at(now).handle_wall_clock(unix_nanos);

@@ -185,7 +185,18 @@ impl Control {
     }
 
     pub fn handle_free_space(&mut self, net: &mut Transport, bytes: u64) {
-        self.members.on_free_space(&mut self.cx, net, bytes);
+        self.members
+            .on_disk(&mut self.cx, net, |disk| disk.free = Some(bytes));
+    }
+
+    pub fn handle_disk_capacity(&mut self, net: &mut Transport, bytes: u64) {
+        self.members
+            .on_disk(&mut self.cx, net, |disk| disk.capacity = Some(bytes));
+    }
+
+    pub fn handle_disk_fault(&mut self, net: &mut Transport, fault: Option<String>) {
+        self.members
+            .on_disk(&mut self.cx, net, |disk| disk.fault = fault);
     }
 
     pub fn handle_wall_clock(&mut self, unix_nanos: u64) {

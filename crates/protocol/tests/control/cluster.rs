@@ -19,6 +19,7 @@ enum Input {
     Data(HostId, Burst),
     Saved(Piece),
     Persisted(u64),
+    Freed,
 }
 
 #[derive(Clone, Default)]
@@ -40,6 +41,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(HostId, HostId)>,
     pub clock_jumps: BTreeMap<HostId, Nanos>,
     pub loss: f64,
+    /// The disks of limited size, whose hosts hear of each change in their free space.
+    pub capacities: BTreeMap<HostId, u64>,
     /// Every control datagram sent.
     pub datagrams: Vec<Vec<u8>>,
     inputs: BTreeMap<(Nanos, u64), (HostId, Input)>,
@@ -65,6 +68,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             clock_jumps: BTreeMap::new(),
             loss: 0.0,
+            capacities: BTreeMap::new(),
             datagrams: Vec::new(),
             inputs: BTreeMap::new(),
             replies: BTreeMap::new(),
@@ -93,6 +97,7 @@ impl Cluster {
             flows: disk.flows.into_values().collect(),
         };
         self.hosts.insert(host, Host::new(config, boot));
+        self.report_space(host);
         self.drain(host);
     }
 
@@ -227,7 +232,26 @@ impl Cluster {
                     self.later(SYNC, to, Input::Saved(piece));
                 }
             }
-            Input::Saved(piece) => self.on(to, |host, now| host.handle_saved(now, piece)),
+            Input::Saved(piece) => {
+                self.on(to, |host, now| host.handle_saved(now, piece));
+                self.report_space(to);
+            }
+            Input::Freed => self.report_space(to),
+        }
+    }
+
+    pub fn stored_bytes(&self, host: HostId) -> u64 {
+        self.disks[&host].flows.values().map(|f| f.durable).sum()
+    }
+
+    pub fn report_space(&mut self, host: HostId) {
+        if let Some(&capacity) = self.capacities.get(&host) {
+            let free = capacity.checked_sub(self.stored_bytes(host));
+            let free = free.expect("the disk is not overfilled");
+            self.on(host, |host, now| {
+                host.handle_disk_capacity(now, capacity);
+                host.handle_free_space(now, free);
+            });
         }
     }
 
@@ -272,7 +296,10 @@ impl Cluster {
             }
             Output::AppendEmpty(piece) => self.later(SYNC, host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
-            Output::Discard(ticket) => disk.flows.retain(|key, _| key.ticket != ticket),
+            Output::Discard(ticket) => {
+                disk.flows.retain(|key, _| key.ticket != ticket);
+                self.later(SYNC, host, Input::Freed);
+            }
             Output::Reply { id, response } => assert!(self.replies.insert(id, response).is_none()),
             Output::OpenSource {
                 token,

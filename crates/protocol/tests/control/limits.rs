@@ -107,28 +107,6 @@ fn a_quota_counts_open_coflows_that_have_no_flows() {
 }
 
 #[test]
-fn undeclared_bytes_count_against_a_quota() {
-    let default_quota = Quota {
-        bytes: Some(FLOW_BYTES),
-        coflows: None,
-    };
-    let mut cluster = Cluster::with(
-        6,
-        Config {
-            default_quota,
-            ..Config::default()
-        },
-    );
-    let mut batch = shuffle(&[1, 3], &[2]);
-    batch.groups[0].senders[0].bytes = None;
-    batch.groups[0].receivers[0].bytes = None;
-    let id = cluster.id();
-    cluster.call(0, id, whole(batch));
-    let verdict = cluster.ok(0, id, Call::Wait).verdict;
-    assert!(matches!(verdict, Some(Verdict::Failed(e)) if e.code == Code::OverQuota));
-}
-
-#[test]
 fn a_full_host_refuses() {
     let limits = Config {
         max_host_flows: 1,

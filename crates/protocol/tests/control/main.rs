@@ -6,3 +6,4 @@ mod cost;
 mod faults;
 mod limits;
 mod membership;
+mod room;

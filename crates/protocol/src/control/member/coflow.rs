@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Shared;
-use super::ledger::{self, Charge};
+use super::room::Room;
 use super::sources::Sources;
 use crate::control::context::{Context, Timer};
 use crate::control::disk::Key;
@@ -36,7 +36,7 @@ pub struct Member {
     pub incoming: FxHashMap<FlowId, Option<FlowMeta>>,
     saved: Tally,
     pub sources: Sources,
-    charge: Charge,
+    pub room: Room,
     fault: Option<Box<Error>>,
     serial: u32,
     upto: u32,
@@ -69,7 +69,7 @@ impl Member {
             incoming: FxHashMap::default(),
             saved: Tally::default(),
             sources: Sources::new(ticket),
-            charge: Charge::default(),
+            room: Room::default(),
             fault: None,
             serial: 0,
             upto: 0,
@@ -91,7 +91,12 @@ impl Member {
         }
     }
 
-    fn lacks_flows(&self) -> bool {
+    /// Whether it has found why the coflow cannot complete, and awaits the verdict.
+    pub fn is_doomed(&self) -> bool {
+        self.fault.is_some() && self.verdict.is_none()
+    }
+
+    pub fn lacks_flows(&self) -> bool {
         (self.saved.flows as usize) < self.incoming.len()
     }
 
@@ -110,13 +115,14 @@ impl Member {
         let fresh = self.term.is_none();
         if fresh {
             self.tenant = brief.tenant;
-            all.ledger.update(&self.tenant, None, Some(self.charge));
             net.open(cx.now, brief.profile, brief.load);
             all.stored
                 .remove(&self.ticket)
                 .into_iter()
                 .flatten()
                 .for_each(|flow| net.restore(flow));
+            self.keep_room(all, net);
+            all.rejoining.remove(&self.ticket);
             self.renewed_at = cx.now;
         }
         let old = self.term.replace(brief.ballot);
@@ -161,7 +167,9 @@ impl Member {
         match order {
             Order::Add(share) => {
                 let more = share.parts.iter().filter(|part| !self.has(part));
-                match all.ledger.admit(cx, &self.tenant, false, more) {
+                let (charge, receives) = self.room.with(more);
+                let change = (Some(self.room.charge), charge);
+                match all.ledger.admit(cx, &self.tenant, change, receives) {
                     Ok(()) => self.take_on(cx, all, net, share, self.verdict.is_none()),
                     Err(error) => self.fail(error),
                 }
@@ -190,12 +198,11 @@ impl Member {
         share: Share,
         send: bool,
     ) {
-        let mut charge = self.charge;
         for part in share.parts {
             if self.has(&part) {
                 continue;
             }
-            charge.add(&part);
+            self.reserve(all, &part);
             for index in part.incoming() {
                 let flow = FlowId {
                     batch: part.batch,
@@ -204,7 +211,7 @@ impl Member {
                 let meta = net.saved_meta(self.key_of(flow));
                 if let Some(meta) = meta {
                     self.saved = self.saved.plus(Tally::of(flow, meta));
-                    charge.saved += meta.length;
+                    self.room.saved += meta.length;
                 }
                 self.incoming.insert(flow, meta);
             }
@@ -212,7 +219,7 @@ impl Member {
                 .add(cx, &mut all.tokens, part, send.then_some(self.upto));
         }
         self.upto = self.upto.max(share.upto);
-        self.recharge(all, charge);
+        self.recharge(cx, all, net);
     }
 
     fn learn(
@@ -225,6 +232,7 @@ impl Member {
         let verdict = decision.verdict;
         if let Verdict::Failed(error) = &verdict {
             // What was saved can still be read, but nothing more moves.
+            self.recharge(cx, all, net);
             net.close(self.ticket);
             self.sources.close_all(cx, (net, &mut all.tokens));
             all.readers.refuse_all(cx, self.ticket, error);
@@ -235,16 +243,7 @@ impl Member {
             }
         }
         self.verdict = Some(Box::new(verdict));
-        self.recharge(all, self.charge);
-    }
-
-    fn recharge(&mut self, all: &mut Shared, mut charge: Charge) {
-        // Space that will not be used goes back: a declared size is only a bound on the reserve.
-        if !self.lacks_flows() || self.failure().is_some() || self.fault.is_some() {
-            charge.declared = charge.saved;
-        }
-        let old = std::mem::replace(&mut self.charge, charge);
-        all.ledger.update(&self.tenant, Some(old), Some(charge));
+        self.recharge(cx, all, net);
     }
 
     /// Tells the steward that the coflow cannot complete.
@@ -255,26 +254,24 @@ impl Member {
         }
     }
 
-    pub fn on_saved(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId, meta: FlowMeta) {
+    pub fn on_saved(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        flow: FlowId,
+        meta: FlowMeta,
+    ) {
         // A flow can arrive before the order that names it. It is counted when that comes.
         let Some(saved @ None) = self.incoming.get_mut(&flow) else {
             return;
         };
         *saved = Some(meta);
         self.saved = self.saved.plus(Tally::of(flow, meta));
-        let length = meta.length;
-        let (unreserved, saved) = (length > self.charge.reserved(), self.charge.saved + length);
-        self.recharge(
-            all,
-            Charge {
-                saved,
-                ..self.charge
-            },
-        );
-        all.readers.serve(cx, self.key_of(flow), length);
-        if unreserved && let Err(error) = all.ledger.check_bytes(cx, &self.tenant, 0) {
-            self.fail(error);
-        } else if !self.lacks_flows() {
+        self.room.saved += meta.length;
+        self.recharge(cx, all, net);
+        all.readers.serve(cx, self.key_of(flow), meta.length);
+        if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now), false);
         }
     }
@@ -313,41 +310,19 @@ impl Member {
         }
     }
 
-    pub fn on_damage(&mut self, cx: &mut Context, all: &mut Shared, flow: FlowId) {
+    pub fn on_damage(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+        flow: FlowId,
+    ) {
         if let Some(meta) = self.incoming.get_mut(&flow).and_then(Option::take) {
             self.saved = self.saved.minus(Tally::of(flow, meta));
-            let saved = self.charge.saved - meta.length;
-            self.recharge(
-                all,
-                Charge {
-                    saved,
-                    ..self.charge
-                },
-            );
+            self.room.saved -= meta.length;
+            self.recharge(cx, all, net);
         }
         self.fetch(cx, vec![flow]);
-    }
-
-    /// A share from a later steward is not refused, so one that can never fit is caught here,
-    /// before its reserve shuts out every other coflow.
-    pub fn check_room(&mut self, cx: &Context, all: &mut Shared, net: &Transport) {
-        let needed = self
-            .charge
-            .declared
-            .saturating_sub(net.saved(self.ticket).1);
-        if self.verdict.is_none() && self.charge.reserved() > 0 && !all.ledger.could_hold(needed) {
-            self.fail(ledger::no_space(
-                cx,
-                format!("has no room for {needed} more bytes"),
-            ));
-            self.recharge(all, self.charge);
-        }
-    }
-
-    pub fn on_little_space(&mut self, cx: &Context, full: bool) {
-        if self.lacks_flows() && self.verdict.is_none() && (full || self.charge.reserved() == 0) {
-            self.fail(ledger::no_space(cx, "is full".into()));
-        }
     }
 
     fn fetch_missing(&mut self, cx: &mut Context) {
@@ -380,7 +355,10 @@ impl Member {
     }
 
     /// Returns whether it is time to ask for a steward.
-    pub fn on_timer(&mut self, cx: &mut Context, net: &Transport) -> bool {
+    pub fn on_timer(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) -> bool {
+        if self.room.retry_at.is_some_and(|at| at <= cx.now) {
+            self.recharge(cx, all, net);
+        }
         if self.fetch_at.take_if(|at| *at <= cx.now).is_some() {
             self.fetch_missing(cx);
         }
@@ -438,7 +416,7 @@ impl Member {
             checked: self.sources.checked(self.upto),
             saved: self.saved,
             opened: self.sources.opened(),
-            bytes_saved: self.charge.saved.max(net.saved(self.ticket).1),
+            bytes_saved: self.room.saved.max(net.saved(self.ticket).1),
             sending: self.sources.is_busy(),
             holdup,
             fault: self.fault.clone(),
@@ -456,6 +434,7 @@ impl Member {
         let times = [
             self.term.and(self.report_at),
             self.fetch_at,
+            self.room.retry_at,
             self.rejoin_at,
             check_at,
         ];
@@ -472,10 +451,12 @@ impl Member {
         self.sources.close_all(cx, (net, &mut all.tokens));
         self.sources.erase(cx);
         all.stored.remove(&self.ticket);
+        all.rejoining.remove(&self.ticket);
         cx.outputs.push_back(Output::Discard(self.ticket));
         cx.erase(Key::Member(self.ticket));
         if let Some(term) = self.term {
-            all.ledger.update(&self.tenant, Some(self.charge), None);
+            all.ledger
+                .update(self.ticket, &self.tenant, Some(self.room.charge), None);
             cx.rewatch(Some(term.host), None, Watch::Loose);
         }
         cx.timers.set(Timer::Member(self.ticket), None);

@@ -1,46 +1,95 @@
 //! What this host has promised to the coflows that it takes part in: space, flows and quotas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use crate::Ticket;
 use crate::control::context::Context;
-use crate::control::shares::Part;
 use crate::request::{Code, Error};
+
+/// About what a host spends on knowing of a flow, in memory and in its index. Without this, empty
+/// flows would be free of any quota.
+const BYTES_PER_FLOW: u64 = 128;
 
 /// What one coflow holds on this host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Charge {
     pub declared: u64,
-    pub saved: u64,
+    /// The whole lengths of the offered flows that were given room.
+    pub allowed: u64,
+    /// What its offers so far suggest that it will need in all. It promises nothing.
+    pub forecast: u64,
+    /// Durable bytes, those of unfinished flows included.
+    pub written: u64,
     pub flows: u64,
 }
 
 impl Charge {
-    pub fn add(&mut self, part: &Part) {
-        self.flows += part.flows_in() + part.flows_out();
-        self.declared = self.declared.saturating_add(part.reserve);
+    /// The bytes that it may store.
+    pub fn bytes(self) -> u64 {
+        self.declared.max(self.allowed)
     }
 
+    /// The part of them that the disk still shows as free.
     pub fn reserved(self) -> u64 {
-        self.declared.saturating_sub(self.saved)
+        self.bytes().saturating_sub(self.written)
     }
 
-    fn bytes(self) -> u64 {
-        self.declared.max(self.saved)
+    fn claim(self) -> u64 {
+        self.forecast.saturating_sub(self.bytes())
+    }
+}
+
+/// The room that coflows of unknown size expect to ask for, which younger ones must leave them.
+/// If all took room as it came, each would get a part and none could finish.
+#[derive(Default)]
+struct Claims {
+    by_age: BTreeMap<Ticket, u64>,
+    total: u128,
+}
+
+impl Claims {
+    fn set(&mut self, ticket: Ticket, claim: u64) {
+        let old = match claim {
+            0 => self.by_age.remove(&ticket),
+            _ => self.by_age.insert(ticket, claim),
+        };
+        self.total = self.total + u128::from(claim) - u128::from(old.unwrap_or(0));
+    }
+
+    /// Whether older coflows leave `more` of `room`. A claim that cannot be met holds up no one.
+    fn leave(&self, ticket: Ticket, more: u64, room: u64) -> bool {
+        let older = self.by_age.range(..ticket).map(|(_, &claim)| claim);
+        self.total + u128::from(more) <= room.into()
+            || more <= older.fold(room, |room, claim| room.checked_sub(claim).unwrap_or(room))
     }
 }
 
 /// Sums are wide, because a declared size can be anything.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Usage {
     bytes: u128,
+    flows: u64,
     coflows: u64,
+    claims: Claims,
+}
+
+/// What the driver last said of the disk.
+#[derive(Default)]
+pub struct Disk {
+    pub free: Option<u64>,
+    /// The most that could ever be free.
+    pub capacity: Option<u64>,
+    /// Why it cannot be written.
+    pub fault: Option<String>,
 }
 
 #[derive(Default)]
 pub struct Ledger {
-    /// The disk's last word on its free space.
-    free: Option<u64>,
+    pub disk: Disk,
     reserved: u128,
+    /// The coflows that `reserved` is for.
+    pub reserving: BTreeSet<Ticket>,
+    claims: Claims,
     flows: u64,
     coflows: usize,
     tenants: BTreeMap<String, Usage>,
@@ -51,14 +100,28 @@ impl Ledger {
         self.reserved.try_into().unwrap_or(u64::MAX)
     }
 
-    pub fn set_free(&mut self, bytes: u64) {
-        self.free = Some(bytes);
+    pub fn free(&self) -> u64 {
+        match self.disk.fault {
+            Some(_) => 0,
+            None => self.disk.free.unwrap_or(u64::MAX),
+        }
     }
 
     /// Replaces a coflow's charge. `None` is a coflow that is not on this host.
-    pub fn update(&mut self, tenant: &str, old: Option<Charge>, new: Option<Charge>) {
+    pub fn update(
+        &mut self,
+        ticket: Ticket,
+        tenant: &str,
+        old: Option<Charge>,
+        new: Option<Charge>,
+    ) {
         let (was, is) = (old.unwrap_or_default(), new.unwrap_or_default());
         self.reserved = self.reserved + u128::from(is.reserved()) - u128::from(was.reserved());
+        match (was.reserved(), is.reserved()) {
+            (0, 1..) => _ = self.reserving.insert(ticket),
+            (1.., 0) => _ = self.reserving.remove(&ticket),
+            _ => {}
+        }
         self.flows = self.flows + is.flows - was.flows;
         self.coflows = self.coflows + usize::from(new.is_some()) - usize::from(old.is_some());
         if !self.tenants.contains_key(tenant) {
@@ -66,103 +129,145 @@ impl Ledger {
         }
         if let Some(usage) = self.tenants.get_mut(tenant) {
             usage.bytes = usage.bytes + u128::from(is.bytes()) - u128::from(was.bytes());
+            usage.flows = usage.flows + is.flows - was.flows;
             usage.coflows = usage.coflows + u64::from(new.is_some()) - u64::from(old.is_some());
+            if is.claim() != was.claim() {
+                usage.claims.set(ticket, is.claim());
+                self.claims.set(ticket, is.claim());
+            }
             if usage.coflows == 0 {
                 self.tenants.remove(tenant);
             }
         }
     }
 
-    /// Refuses more work, for a coflow that is `new` here or not, if there is no room for it.
-    pub fn admit<'a>(
+    /// Refuses to let a coflow's charge grow, with flows that this host `receives` or not. `old`
+    /// is `None` for a new coflow. Only a refusal that others' releases could end says to retry.
+    pub fn admit(
         &self,
         cx: &Context,
         tenant: &str,
-        new: bool,
-        parts: impl Iterator<Item = &'a Part>,
+        (old, new): (Option<Charge>, Charge),
+        receives: bool,
     ) -> Result<(), Error> {
-        let (mut more, mut receives) = (Charge::default(), false);
-        for part in parts {
-            more.add(part);
-            receives |= !part.receives.is_empty();
+        let (config, quota) = (&cx.config, cx.config.quota(tenant));
+        let usage = self.tenants.get(tenant);
+        let (tenant_coflows, tenant_flows) = usage.map_or((0, 0), |u| (u.coflows, u.flows));
+        let (was, is_new) = (old.unwrap_or_default(), old.is_none());
+        let more_flows = new.flows - was.flows;
+        let refuse = |code, reason: String, passing| Err(refusal(cx, code, reason, passing));
+
+        let most_flows = config.max_host_flows;
+        if new.flows > most_flows {
+            let flows = new.flows;
+            let reason =
+                format!("would have {flows} flows of this coflow, and may have {most_flows}");
+            return refuse(Code::TooLarge, reason, false);
         }
-        let (host, config) = (cx.host, &cx.config);
-        let usage = self.tenants.get(tenant).copied().unwrap_or_default();
-        let (code, reason) = if new && cx.draining {
-            (Code::Draining, "is draining".into())
-        } else if new && self.coflows >= config.max_coflows {
-            let most = config.max_coflows;
-            (
-                Code::Overloaded,
-                format!("has {most} unreleased coflows, its limit"),
-            )
-        } else if self.flows + more.flows > config.max_host_flows {
-            let most = config.max_host_flows;
-            (
-                Code::Overloaded,
-                format!("would have over {most} flows of unreleased coflows"),
-            )
-        } else if let Some(most) = config
-            .quota(tenant)
-            .coflows
-            .filter(|&n| new && usage.coflows >= n)
+        if let Some(most) = quota.bytes.map(|bytes| bytes / BYTES_PER_FLOW)
+            && tenant_flows + more_flows > most
         {
-            (
-                Code::OverQuota,
-                format!("allows tenant {tenant:?} {most} unreleased coflows"),
-            )
-        } else if receives {
-            // Flows of unknown size need room for something.
-            return self.check_bytes(cx, tenant, more.declared.max(1));
+            let reason = format!(
+                "allows tenant {tenant:?} {most} flows, one for each {BYTES_PER_FLOW} bytes of its quota"
+            );
+            return refuse(Code::OverQuota, reason, new.flows <= most);
+        }
+        if receives {
+            self.check_size(cx, Some(tenant), new.bytes())?;
+        }
+        if is_new && cx.draining {
+            return refuse(Code::Draining, "is draining".into(), true);
+        }
+        if is_new && self.coflows >= config.max_coflows {
+            let reason = format!("has {} unreleased coflows, its limit", config.max_coflows);
+            return refuse(Code::Overloaded, reason, true);
+        }
+        if self.flows + more_flows > most_flows {
+            let reason = format!("would have over {most_flows} flows of unreleased coflows");
+            return refuse(Code::Overloaded, reason, true);
+        }
+        if let Some(most) = quota.coflows.filter(|&n| is_new && tenant_coflows >= n) {
+            let reason = format!("allows tenant {tenant:?} {most} unreleased coflows");
+            return refuse(Code::OverQuota, reason, most > 0);
+        }
+        if !receives {
+            return Ok(());
+        }
+        // A new coflow of unknown size needs room for something.
+        let more = (new.bytes() - was.bytes()).max(is_new.into());
+        self.check_room(cx, Some(tenant), more, None)
+    }
+
+    /// Refuses, for good, a coflow of more `bytes` than the tenant's whole quota or the whole disk.
+    pub fn check_size(&self, cx: &Context, tenant: Option<&str>, bytes: u64) -> Result<(), Error> {
+        let (code, limit) = if let Some(tenant) = tenant
+            && let Some(most) = cx.config.quota(tenant).bytes.filter(|&most| bytes > most)
+        {
+            (Code::OverQuota, format!("allows tenant {tenant:?} {most}"))
+        } else if let Some(most) = self.disk.capacity.filter(|&most| bytes > most) {
+            (Code::NoSpace, format!("can store {most}"))
         } else {
             return Ok(());
         };
-        Err(Error::new(code, format!("host {host} {reason}"))
-            .at(host)
-            .retry_after(1_000))
+        let reason = format!("{limit} bytes, and this coflow alone needs {bytes}");
+        Err(refusal(cx, code, reason, false))
     }
 
-    /// Refuses to let a tenant have `more` bytes, if they do not fit its quota or the disk.
-    pub fn check_bytes(&self, cx: &Context, tenant: &str, more: u64) -> Result<(), Error> {
-        let used = self.tenants.get(tenant).map_or(0, |usage| usage.bytes);
-        let room = self.free.map(|free| free.saturating_sub(self.reserved()));
-        let quota = cx.config.quota(tenant).bytes;
-        if let Some(most) = quota.filter(|&most| used + u128::from(more) > most.into()) {
-            let message = format!(
-                "host {} allows tenant {tenant:?} {most} bytes; it has {used} and wants {more} more",
-                cx.host
-            );
-            Err(Error::new(Code::OverQuota, message)
-                .at(cx.host)
-                .retry_after(5_000))
-        } else if let Some(room) = room.filter(|&room| more > room) {
-            Err(no_space(
-                cx,
-                format!("has room for {room} bytes, and {more} are wanted"),
-            ))
+    /// Refuses `more` bytes, for now, if they do not fit the tenant's quota or the disk. An
+    /// `undeclared` coflow also comes after the claims of older ones.
+    pub fn check_room(
+        &self,
+        cx: &Context,
+        tenant: Option<&str>,
+        more: u64,
+        undeclared: Option<Ticket>,
+    ) -> Result<(), Error> {
+        let lack = |room, claims: Option<&Claims>| match undeclared.zip(claims) {
+            _ if more > room => Some(format!("{more} more are wanted")),
+            Some((ticket, claims)) if !claims.leave(ticket, more, room) => {
+                Some("older coflows of undeclared size look set to need them".into())
+            }
+            _ => None,
+        };
+        if let Some(tenant) = tenant
+            && let Some(most) = cx.config.quota(tenant).bytes
+        {
+            let usage = self.tenants.get(tenant);
+            let room = u128::from(most).saturating_sub(usage.map_or(0, |usage| usage.bytes)) as u64;
+            if let Some(lack) = lack(room, usage.map(|usage| &usage.claims)) {
+                let reason =
+                    format!("allows tenant {tenant:?} {most} bytes; {room} are left, and {lack}");
+                return Err(refusal(cx, Code::OverQuota, reason, true));
+            }
+        }
+        let room = self.free().saturating_sub(self.reserved());
+        if self.free() == 0 {
+            Err(self.no_space(cx, 0))
+        } else if let Some(lack) = lack(room, Some(&self.claims)) {
+            let reason = format!("has room on its disk for {room} bytes, and {lack}");
+            Err(refusal(cx, Code::NoSpace, reason, true))
         } else {
             Ok(())
         }
     }
 
-    /// Whether bytes that no one reserved would now take space that someone did.
-    pub fn is_tight(&self) -> bool {
-        self.free.is_some_and(|free| free <= self.reserved())
-    }
-
-    /// Whether the bytes would fit if nothing else were reserved.
-    pub fn could_hold(&self, bytes: u64) -> bool {
-        self.free.is_none_or(|free| bytes <= free)
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.free == Some(0)
+    /// The error for a coflow that the disk can no longer give the `needed` bytes.
+    pub fn no_space(&self, cx: &Context, needed: u64) -> Error {
+        let reason = match (&self.disk.fault, self.free()) {
+            (Some(fault), _) => format!("cannot write its disk: {fault}"),
+            (None, 0) => "has a full disk".into(),
+            (None, _) => format!("no longer has room on its disk for {needed} more bytes"),
+        };
+        refusal(cx, Code::NoSpace, reason, true)
     }
 }
 
-pub fn no_space(cx: &Context, reason: String) -> Error {
-    let message = format!("the disk of host {} {reason}", cx.host);
-    Error::new(Code::NoSpace, message)
-        .at(cx.host)
-        .retry_after(5_000)
+/// A refusal by this host, which is either `passing` or for good.
+fn refusal(cx: &Context, code: Code, reason: String, passing: bool) -> Error {
+    let error = Error::new(code, format!("host {} {reason}", cx.host)).at(cx.host);
+    match (passing, code) {
+        (false, _) => error,
+        (true, Code::NoSpace | Code::OverQuota) => error.retry_after(5_000),
+        (true, _) => error.retry_after(1_000),
+    }
 }

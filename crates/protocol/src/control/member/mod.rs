@@ -6,16 +6,18 @@
 mod coflow;
 mod ledger;
 mod readers;
+mod room;
 mod source;
 mod sources;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
 use self::coflow::Member;
 use self::ledger::Ledger;
 use self::readers::Readers;
+use self::room::Room;
 use self::source::{Tokens, source_changed};
 use super::context::{Context, Timer};
 use super::disk::{self, Key};
@@ -25,7 +27,7 @@ use super::register::Ballot;
 use crate::io::{Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Code, Error, RequestId, Response};
 use crate::transport::{Event, Transport};
-use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, MILLISECOND, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, MILLISECOND, Nanos, Ticket};
 
 /// What all of a host's coflows draw on.
 #[derive(Default)]
@@ -35,6 +37,11 @@ struct Shared {
     readers: Readers,
     /// Flows found on disk, until their coflow's share comes.
     stored: BTreeMap<Ticket, Vec<StoredFlow>>,
+    /// The coflows found on disk at `booted_at` whose share has not come.
+    rejoining: BTreeSet<Ticket>,
+    booted_at: Nanos,
+    /// Since when the disk has had less free than is promised.
+    short_since: Option<Nanos>,
 }
 
 /// What became of a reader's request.
@@ -56,9 +63,11 @@ pub struct Members {
 impl Members {
     pub fn boot(cx: &mut Context, records: &[(Key, Vec<u8>)], flows: Vec<StoredFlow>) -> Self {
         let mut this = Self::default();
+        this.all.booted_at = cx.now;
         for (key, bytes) in records {
             if let (Key::Member(ticket), Some(id)) = (*key, disk::decode(bytes)) {
                 this.enrol(id, ticket).rejoin_at = Some(cx.now);
+                this.all.rejoining.insert(ticket);
                 cx.timers.set(Timer::Member(ticket), cx.now);
             }
         }
@@ -199,10 +208,9 @@ impl Members {
             }
             Some(_) => {}
             None => {
-                let admitted = self
-                    .all
-                    .ledger
-                    .admit(cx, &brief.tenant, true, share.parts.iter());
+                let (charge, receives) = Room::default().with(share.parts.iter());
+                let ledger = &self.all.ledger;
+                let admitted = ledger.admit(cx, &brief.tenant, (None, charge), receives);
                 if let (Err(error), false) = (admitted, brief.again) {
                     let fault = Some(Box::new(error));
                     let refusal = ToSteward::Report(
@@ -260,12 +268,11 @@ impl Members {
     pub fn on_event(&mut self, cx: &mut Context, net: &mut Transport, event: Event) {
         match event {
             Event::AppendEmpty(piece) => cx.outputs.push_back(Output::AppendEmpty(piece)),
-            // No allowance is set, so none is passed.
-            Event::WantsRoom(_) => {}
+            Event::WantsRoom(ticket) => _ = self.with(cx, net, ticket, Member::recharge),
             Event::Saved { key, .. } => {
                 if let Some(meta) = net.saved_meta(key) {
-                    self.with(cx, net, key.ticket, |member, cx, all, _| {
-                        member.on_saved(cx, all, key.flow, meta)
+                    self.with(cx, net, key.ticket, |member, cx, all, net| {
+                        member.on_saved(cx, all, net, key.flow, meta)
                     });
                 }
             }
@@ -302,29 +309,9 @@ impl Members {
             if member.incoming.get(&key.flow).is_some_and(Option::is_some) {
                 net.forget(key);
                 cx.outputs.push_back(Output::DiscardFlow(key));
-                member.on_damage(cx, all, key.flow);
+                member.on_damage(cx, all, net, key.flow);
             }
         });
-    }
-
-    pub fn on_free_space(&mut self, cx: &mut Context, net: &mut Transport, bytes: u64) {
-        self.all.ledger.set_free(bytes);
-        if self.all.ledger.is_tight() {
-            for ticket in self.members.keys().copied().collect::<Vec<_>>() {
-                self.with(cx, net, ticket, |member, cx, all, net| {
-                    member.check_room(cx, all, net)
-                });
-            }
-        }
-        if self.all.ledger.is_tight() {
-            let full = self.all.ledger.is_full();
-            self.each(
-                cx,
-                net,
-                |_, _| true,
-                |member, cx| member.on_little_space(cx, full),
-            );
-        }
     }
 
     /// Starts looking for a new steward for the coflows whose term is `over`.
@@ -365,8 +352,8 @@ impl Members {
         net: &mut Transport,
         ticket: Ticket,
     ) -> Option<CoflowId> {
-        self.with(cx, net, ticket, |member, cx, _, net| {
-            member.on_timer(cx, net).then_some(member.id)
+        self.with(cx, net, ticket, |member, cx, all, net| {
+            member.on_timer(cx, all, net).then_some(member.id)
         })?
     }
 

@@ -1,0 +1,256 @@
+//! Disk space and quotas. Host 2 receives everything.
+
+use tagflow_protocol::control::{Config, Quota};
+use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::manifest::Batch;
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
+
+use crate::cluster::*;
+
+const GIB: u64 = 1 << 30;
+
+/// A cluster whose host 2 has room for this many flows and a half.
+fn with_disk(flows: u64) -> Cluster {
+    let mut cluster = Cluster::new(8);
+    let bytes = flows * FLOW_BYTES + FLOW_BYTES / 2;
+    cluster.capacities.insert(2, bytes);
+    cluster.report_space(2);
+    cluster
+}
+
+fn with_quota(bytes: u64) -> Cluster {
+    let default_quota = Quota {
+        bytes: Some(bytes),
+        coflows: None,
+    };
+    let limits = Config {
+        default_quota,
+        ..Config::default()
+    };
+    Cluster::with(8, limits)
+}
+
+fn declaring(from: &[HostId], bytes: Option<u64>) -> Batch {
+    let mut batch = shuffle(from, &[2]);
+    let group = &mut batch.groups[0];
+    group.senders.iter_mut().for_each(|s| s.bytes = None);
+    group.receivers[0].bytes = bytes;
+    batch
+}
+
+/// A coflow from host 1, whose source is still to come.
+fn reserve(cluster: &mut Cluster, bytes: u64) -> CoflowId {
+    cluster.files.insert("data-1".into(), None);
+    let mut batch = declaring(&[1], Some(bytes));
+    batch.groups[0].senders[0].late = true;
+    cluster.submit(0, batch)
+}
+
+fn source_appears(cluster: &mut Cluster) {
+    cluster.files.clear();
+    cluster.boot(1);
+}
+
+/// The code of its failure or refusal, or `None` if it completes.
+fn outcome(cluster: &mut Cluster, batch: Batch) -> Option<Code> {
+    let id = cluster.id();
+    match cluster.call(0, id, whole(batch)) {
+        Response::Error(error) => Some(error.code),
+        _ => failure(cluster, id),
+    }
+}
+
+fn failure(cluster: &mut Cluster, id: CoflowId) -> Option<Code> {
+    match cluster.ok(0, id, Call::Wait).verdict.unwrap() {
+        Verdict::Complete => None,
+        Verdict::Failed(error) => Some(error.code),
+    }
+}
+
+#[test]
+fn bytes_that_were_not_declared_never_take_reserved_room() {
+    for declared in [None, Some(1)] {
+        let mut cluster = with_disk(2);
+        let reserved = reserve(&mut cluster, 2 * FLOW_BYTES);
+        let refused = outcome(&mut cluster, declaring(&[3], declared));
+        assert_eq!((refused, cluster.stored_bytes(2)), (Some(Code::NoSpace), 0));
+        source_appears(&mut cluster);
+        assert_eq!(failure(&mut cluster, reserved), None);
+    }
+}
+
+#[test]
+fn a_reservation_outlasts_its_receivers_restart() {
+    let mut cluster = with_disk(2);
+    let reserved = reserve(&mut cluster, 2 * FLOW_BYTES);
+    let waiting = cluster.submit(4, declaring(&[3], None));
+    // The reserved coflow's share comes back later than the other's.
+    cluster.cuts.insert((0, 2));
+    cluster.boot(2);
+    cluster.sleep(200 * MILLISECOND);
+    cluster.cuts.clear();
+    assert_eq!(failure(&mut cluster, waiting), Some(Code::NoSpace));
+    source_appears(&mut cluster);
+    assert_eq!(failure(&mut cluster, reserved), None);
+}
+
+#[test]
+fn a_flow_over_the_quota_stores_nothing() {
+    for declared in [None, Some(1)] {
+        let mut cluster = with_quota(FLOW_BYTES - 1);
+        let start = cluster.now;
+        let refused = outcome(&mut cluster, declaring(&[3], declared));
+        assert_eq!(refused, Some(Code::OverQuota));
+        assert_eq!(cluster.stored_bytes(2), 0);
+        assert!(cluster.now - start < SECOND, "it waited for no reason");
+    }
+}
+
+#[test]
+fn undeclared_flows_count_against_a_quota_together() {
+    let mut cluster = with_quota(FLOW_BYTES);
+    let refused = outcome(&mut cluster, declaring(&[1, 3], None));
+    assert_eq!(refused, Some(Code::OverQuota));
+    assert!(cluster.stored_bytes(2) <= FLOW_BYTES);
+}
+
+#[test]
+fn an_undeclared_flow_that_fits_is_no_slower_than_a_declared_one() {
+    let [declared, undeclared] = [Some(FLOW_BYTES), None].map(|bytes| {
+        let mut cluster = with_disk(1);
+        let start = cluster.now;
+        assert_eq!(outcome(&mut cluster, declaring(&[3], bytes)), None);
+        cluster.now - start
+    });
+    assert!(undeclared <= declared, "{undeclared} > {declared}");
+}
+
+#[test]
+fn the_written_part_of_a_flow_counts_once() {
+    let mut cluster = with_disk(2);
+    let id = cluster.submit(0, declaring(&[1], Some(FLOW_BYTES)));
+    assert_eq!(failure(&mut cluster, id), None);
+    cluster.kill(1);
+    let flows = cluster.disks.get_mut(&2).unwrap().flows.values_mut();
+    flows.for_each(|flow: &mut StoredFlow| flow.durable = FLOW_BYTES * 9 / 10);
+    cluster.boot(2);
+    cluster.sleep(3 * SECOND);
+    assert_eq!(cluster.total(|s| s.bytes_reserved), FLOW_BYTES / 10);
+    assert_eq!(outcome(&mut cluster, shuffle(&[3], &[2])), None);
+}
+
+/// 24 coflows of four flows, each of which has one sender's flow offered before any has another's.
+fn crowd(cluster: &mut Cluster) -> Vec<CoflowId> {
+    let slow = [4, 5, 6];
+    cluster.cuts.extend(slow.map(|host| (host, 2)));
+    let ids = (0..24)
+        .map(|_| cluster.submit(0, declaring(&[3, 4, 5, 6], None)))
+        .collect();
+    cluster.sleep(100 * MILLISECOND);
+    cluster.cuts.clear();
+    ids
+}
+
+#[test]
+fn of_more_undeclared_coflows_than_fit_the_oldest_complete() {
+    for (mut cluster, code) in [
+        (with_disk(20), Code::NoSpace),
+        (with_quota(20 * FLOW_BYTES + 500), Code::OverQuota),
+    ] {
+        let ids = crowd(&mut cluster);
+        let ends: Vec<_> = ids.iter().map(|&id| failure(&mut cluster, id)).collect();
+        assert_eq!(ends[..5], [None; 5]);
+        assert_eq!(ends[5..], [Some(code); 19]);
+    }
+}
+
+#[test]
+fn waiting_coflows_take_the_room_that_releases_free() {
+    let mut cluster = with_disk(20);
+    for id in crowd(&mut cluster) {
+        assert_eq!(failure(&mut cluster, id), None);
+        cluster.ok(0, id, Call::Release);
+    }
+}
+
+#[test]
+fn a_disk_that_shrinks_fails_only_as_many_coflows_as_it_must() {
+    let mut cluster = Cluster::new(8);
+    let ids = [(); 4].map(|()| reserve(&mut cluster, GIB));
+    let mut report = |free, then| {
+        cluster.on(2, |host, now| host.handle_free_space(now, free));
+        cluster.sleep(then);
+        ids.map(|id| cluster.ok(0, id, Call::Status).verdict.is_some())
+    };
+    assert_eq!(report(GIB, SECOND), [false; 4]);
+    assert_eq!(report(4 * GIB, 5 * SECOND), [false; 4]);
+    assert_eq!(report(2 * GIB, 5 * SECOND), [false; 4]);
+    assert_eq!(report(2 * GIB, SECOND), [false, false, true, true]);
+}
+
+#[test]
+fn only_a_coflow_that_could_fit_is_told_to_retry() {
+    let few_flows = || {
+        let limits = Config {
+            max_host_flows: 2,
+            ..Config::default()
+        };
+        Cluster::with(8, limits)
+    };
+    let empty_flows = || with_quota(300);
+    let two_flows = || with_quota(2 * FLOW_BYTES);
+    type Case<'a> = (&'a dyn Fn() -> Cluster, u64, Code, Code);
+    let cases: [Case; 4] = [
+        (&|| with_disk(2), FLOW_BYTES, Code::NoSpace, Code::NoSpace),
+        (&two_flows, FLOW_BYTES, Code::OverQuota, Code::OverQuota),
+        (&empty_flows, 0, Code::OverQuota, Code::OverQuota),
+        (&few_flows, FLOW_BYTES, Code::Overloaded, Code::TooLarge),
+    ];
+    for (start, flow_bytes, for_now, for_good) in cases {
+        let mut cluster = start();
+        reserve(&mut cluster, flow_bytes);
+        let mut refusal = |from: &[HostId]| {
+            let (id, bytes) = (cluster.id(), from.len() as u64 * flow_bytes);
+            let error = cluster.refusal(0, id, whole(declaring(from, Some(bytes))));
+            (error.code, error.retry_after_ms.is_some())
+        };
+        assert_eq!(refusal(&[3, 4]), (for_now, true));
+        assert_eq!(refusal(&[3, 4, 5]), (for_good, false));
+    }
+}
+
+#[test]
+fn a_host_that_cannot_write_fails_what_it_lacks_and_serves_what_it_has() {
+    let mut cluster = Cluster::new(8);
+    let saved = cluster.submit(0, shuffle(&[3], &[2]));
+    assert_eq!(failure(&mut cluster, saved), None);
+    let unsaved = reserve(&mut cluster, FLOW_BYTES);
+    let fault = Some("read-only".to_owned());
+    cluster.on(2, |host, now| host.handle_disk_fault(now, fault));
+    assert_eq!(failure(&mut cluster, unsaved), Some(Code::NoSpace));
+    let id = cluster.id();
+    let error = cluster.refusal(0, id, whole(shuffle(&[3], &[2])));
+    assert_eq!(error.message, "host 2 cannot write its disk: read-only");
+    let found = cluster.call(2, saved, locate(0, 0));
+    assert!(matches!(found, Response::Located { .. }));
+    assert_eq!(outcome(&mut cluster, shuffle(&[2], &[3])), None);
+
+    cluster.on(2, |host, now| host.handle_disk_fault(now, None));
+    assert_eq!(outcome(&mut cluster, shuffle(&[3], &[2])), None);
+}
+
+#[test]
+fn a_reader_hears_that_a_lost_flow_has_no_room_and_gets_it_once_it_has() {
+    let mut cluster = with_disk(1);
+    let id = cluster.submit(0, declaring(&[3], None));
+    assert_eq!(failure(&mut cluster, id), None);
+    cluster.disks.get_mut(&2).unwrap().flows.clear();
+    cluster.capacities.insert(2, FLOW_BYTES / 2);
+    cluster.boot(2);
+    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::NoSpace);
+    cluster.capacities.insert(2, 2 * FLOW_BYTES);
+    cluster.report_space(2);
+    let found = cluster.call(2, id, locate(0, 0));
+    assert!(matches!(found, Response::Located { .. }), "{found:?}");
+}
