@@ -5,6 +5,7 @@
 pub mod config;
 pub mod engine;
 pub mod http;
+pub mod log;
 mod net;
 pub mod ops;
 mod seal;

@@ -1,14 +1,22 @@
 //! The daemon's life as a process: start, serve, reload on SIGHUP, stop on SIGTERM or SIGINT.
 
+use std::backtrace::Backtrace;
+use std::convert::Infallible;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::signal::unix::{SignalKind, signal};
+use tagflow_protocol::request::{Code, Error};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::Engine;
+use crate::http::Server;
+use crate::{Engine, log};
 
-/// Runs the host that `config_path` describes, until the process is told to stop.
+const RELOAD_PAUSE: Duration = Duration::from_millis(200);
+
+/// Runs the host that `config_path` describes, until the process is told to stop. Call
+/// [`log::start`] first.
 pub fn run(config_path: &Path) -> Result<()> {
     // Each client connection takes a descriptor.
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -20,9 +28,10 @@ pub fn run(config_path: &Path) -> Result<()> {
         },
     );
     // A daemon that has lost a thread would answer probes and do no work.
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let name = thread.name().unwrap_or_default();
+        log::finish(&format!("thread {name:?} {panic}\n{trace}\n"));
         std::process::abort();
     }));
     // One thread serves the API: a thousand daemons may share a machine.
@@ -36,25 +45,33 @@ pub fn run(config_path: &Path) -> Result<()> {
 }
 
 async fn serve(config_path: &Path) -> Result<()> {
-    let mut hangup = signal(SignalKind::hangup())?;
+    let hangup = signal(SignalKind::hangup())?;
     // A start can wait long for disk space, so until it is over these two simply end the process.
     let engine = Engine::start(config_path)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let server = crate::http::Server::bind(engine.clone())?;
-    let mut api = std::pin::pin!(server.run());
-    let result = loop {
-        tokio::select! {
-            never = &mut api => match never {},
-            _ = terminate.recv() => break Ok(()),
-            _ = interrupt.recv() => break Ok(()),
-            _ = hangup.recv() => {
-                if let Err(error) = server.reload().await {
-                    tracing::error!("reload refused: {error:#}");
-                }
-            }
-        }
-    };
+    let server = Server::bind(engine.clone())?;
+    tokio::select! {
+        never = server.run() => match never {},
+        never = reload_on(hangup, &server) => match never {},
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+    }
     engine.shutdown();
-    result
+    Ok(())
+}
+
+async fn reload_on(mut hangup: Signal, server: &Server) -> Infallible {
+    loop {
+        hangup.recv().await;
+        // A signal has no caller to repeat it, so it waits here while the disk is recovered.
+        while let Err(error) = server.reload().await {
+            let code = error.downcast_ref::<Error>().map(|error| error.code);
+            if code != Some(Code::Unavailable) {
+                tracing::error!("reload refused: {error:#}");
+                break;
+            }
+            tokio::time::sleep(RELOAD_PAUSE).await;
+        }
+    }
 }

@@ -11,6 +11,22 @@ pub struct Batch {
     pub groups: Vec<Group>,
 }
 
+impl Batch {
+    /// Limits every source to what `user` may read.
+    pub fn limit_to(&mut self, user: u32) {
+        for group in &mut self.groups {
+            let limit = |sender: Sender| {
+                let source = Box::new(sender.source);
+                Sender {
+                    source: Source::AsUser { user, source },
+                    ..sender
+                }
+            };
+            group.senders = group.senders.drain(..).map(limit).collect();
+        }
+    }
+}
+
 /// One flow from each sender to each receiver. A lone flow is a group of one by one. In this form
 /// a shuffle's manifest grows with its hosts, not with its flows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +71,18 @@ pub enum Source {
         first: u32,
         end: u32,
     },
+    /// A source that may be sent only if this user, who named it, could read its files.
+    AsUser { user: u32, source: Box<Source> },
+}
+
+impl Source {
+    /// The source apart from who named it.
+    pub fn unwrapped(&self) -> &Self {
+        match self {
+            Self::AsUser { source, .. } => source,
+            source => source,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::path::PathBuf;
 
+use tagflow_daemon::{log, service};
 use tracing::level_filters::LevelFilter;
 
 #[derive(clap::Args)]
@@ -19,14 +20,22 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    log::start()?;
     let logs = tracing_subscriber::fmt()
         .with_max_level(args.log_level)
         .with_target(false)
-        .with_writer(std::io::stderr);
+        .log_internal_errors(false)
+        .with_writer(|| log::Writer);
     if args.log_json {
         logs.json().flatten_event(true).init();
     } else {
         logs.with_ansi(std::io::stderr().is_terminal()).init();
     }
-    tagflow_daemon::service::run(&args.config)
+    // The error goes through the log too, or a blocked one would keep a failed daemon from ending.
+    if let Err(error) = service::run(&args.config) {
+        log::finish(&format!("error: {}\n", crate::plain(&format!("{error:#}"))));
+        std::process::exit(1);
+    }
+    log::finish("");
+    Ok(())
 }

@@ -73,8 +73,15 @@ impl FromStr for HostList {
     fn from_str(text: &str) -> Result<Self> {
         let mut entries = BTreeMap::new();
         let (mut addresses, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        let mut first_family = None;
         let mut add = |line: &str| {
             let entry @ HostEntry { host, address, key } = line.parse()?;
+            // A daemon has one socket, and so reaches only its own family.
+            let family = (address.is_ipv4(), address.ip().to_canonical().is_ipv4());
+            ensure!(
+                *first_family.get_or_insert(family) == family,
+                "{address} mixes IPv4 and IPv6 in one host list: use the same for every host"
+            );
             let repeated = entries.insert(host, entry).is_some();
             ensure!(!repeated, "host {host} is listed twice");
             ensure!(addresses.insert(address), "{address} is listed twice");
@@ -99,7 +106,7 @@ mod tests {
     #[test]
     fn comments_case_and_order_do_not_matter() {
         let (a, b) = ("ab".repeat(32), "CD".repeat(32));
-        let text = format!("# hosts\r\n\r\n7\t[::1]:9 {b} # spare\r\n2 127.0.0.1:9 {a}");
+        let text = format!("# hosts\r\n\r\n7\t[::1]:9 {b} # spare\r\n2 [::2]:9 {a}");
         let list: HostList = text.parse().unwrap();
         assert_eq!(*list.ids(), [2, 7]);
         assert_eq!(list.get(7).unwrap().key, PublicKey([0xcd; 32]));
@@ -112,6 +119,7 @@ mod tests {
             (format!("1 127.0.0.1:2 {b}"), "host 1 is listed twice"),
             (format!("2 127.0.0.1:2 {a}"), "host 2 has an earlier"),
             (format!("2 example:2 {b}"), "\"example:2\" is not an IP"),
+            (format!("2 [::1]:2 {b}"), "[::1]:2 mixes IPv4 and IPv6"),
             ("2 127.0.0.1:2 ff".into(), "a key is 64"),
         ] {
             let error = format!("1 127.0.0.1:1 {a}\n{line}").parse::<HostList>();

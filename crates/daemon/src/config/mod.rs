@@ -23,6 +23,8 @@ use range::within;
 
 /// The smallest datagram size, which every IPv4 and IPv6 path carries.
 pub const MIN_DATAGRAM_BYTES: u64 = 1_200;
+/// The tenant of root and of the daemon's own user, unless the configuration gives them another.
+pub const DEFAULT_TENANT: &str = "default";
 const MAX_DATAGRAM_BYTES: u64 = 65_000;
 const YEAR_MS: u64 = 365 * 86_400_000;
 
@@ -213,8 +215,7 @@ impl Config {
 
     /// Reads and checks a file. Its relative paths start from the file's directory.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = read_text(path)?;
-        let mut config = Self::parse(&text).with_context(|| path.display().to_string())?;
+        let mut config = Self::load_as_written(path)?;
         let path = std::path::absolute(path)?;
         let base = path.parent().unwrap_or(&path);
         let fixed = [
@@ -232,6 +233,10 @@ impl Config {
             *path = base.join(&path);
         }
         Ok(config)
+    }
+
+    pub(crate) fn load_as_written(path: &Path) -> Result<Self> {
+        Self::parse(&read_text(path)?).with_context(|| path.display().to_string())
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -254,6 +259,11 @@ impl Config {
         let (mut names, mut tokens) = (BTreeSet::new(), BTreeSet::new());
         for Tenant { name, token, .. } in &self.tenants {
             ensure!(names.insert(name), "tenant {name:?} is listed twice");
+            // Every host knows this tenant, so one that did not list it would not confine it.
+            ensure!(
+                name != DEFAULT_TENANT || token.is_none(),
+                "tenant {name:?} is root's own, and cannot have a token: choose another name"
+            );
             if token.as_ref().is_some_and(|token| !tokens.insert(token)) {
                 bail!("tenant {name:?} has the token of an earlier tenant");
             }
@@ -319,6 +329,10 @@ mod tests {
             ("[link]\npolicy = 'lifo'", "line 6: unknown variant `lifo`"),
             ("[api]\nsockit = 'x'", "line 6: unknown field `sockit`"),
             ("[[tenants]]\nname='a'\ntoken='x'", "line 7: a token needs"),
+            (
+                "[[tenants]]\nname='default'\ntoken='0123456789abcdef'",
+                "tenant \"default\" is root's",
+            ),
             ("[api]\nlisten = '127.0.0.1:1'", "api.listen is set, but"),
         ] {
             let message = refusal(rest);

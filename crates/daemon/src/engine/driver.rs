@@ -239,10 +239,11 @@ impl Driver {
                 }
             }
             Mail::Damage(key) => node.host.handle_damage(now, key),
-            Mail::LookForSources(coflow) => {
-                let host = &node.host;
+            Mail::LookForSources(looks) => {
+                let coflows = looks.lock().unwrap().take().unwrap_or_default();
+                let coflow_of = |ticket| node.host.coflow_of(ticket);
                 node.sources
-                    .look(|ticket| host.coflow_of(ticket) == Some(coflow));
+                    .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, node, limit))),
             Mail::Reload(config, hosts, confined, caller) => {

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
+use rustc_hash::FxHashSet;
 use tagflow_protocol::request::{Error, Request, RequestId, Response};
 use tagflow_protocol::transport::DataHeader;
 use tagflow_protocol::{CoflowId, FlowKey};
@@ -14,6 +15,11 @@ use crate::config::{Config, HostList};
 use crate::source::{Confined, Opened};
 
 const KEPT_SLOTS: usize = 64;
+/// A coflow past this is not lost: its late sources are polled for anyway.
+const MAX_LOOKS: usize = 1_024;
+
+/// Coflows whose late sources are to be looked for. `None` once they are taken.
+pub type Looks = Mutex<Option<FxHashSet<CoflowId>>>;
 
 /// The queue has no cap of its own, because each sender has one: calls are limited by the API's
 /// connections, sources by the cap on flows, and local data by the credit window.
@@ -21,7 +27,8 @@ pub enum Mail {
     Request(RequestId, Request, oneshot::Sender<Response>),
     Abandon(RequestId),
     Damage(FlowKey),
-    LookForSources(CoflowId),
+    /// Stands for every call of [`Mailer::look_for_sources`] until the engine takes its coflows.
+    LookForSources(Arc<Looks>),
     Snapshot(usize, oneshot::Sender<Snapshot>),
     Reload(Arc<Config>, HostList, Confined, Sender<Result<(), Error>>),
     Drain(bool),
@@ -46,6 +53,7 @@ pub enum Mail {
 pub struct Mailer {
     /// `None` once the engine has stopped.
     queue: Arc<Mutex<Option<VecDeque<Mail>>>>,
+    looks: Arc<Mutex<Weak<Looks>>>,
     pub(super) waker: Arc<Waker>,
 }
 
@@ -53,6 +61,7 @@ impl Mailer {
     pub fn new(waker: Waker) -> Self {
         Self {
             queue: Arc::new(Mutex::new(Some(VecDeque::new()))),
+            looks: Arc::default(),
             waker: Arc::new(waker),
         }
     }
@@ -63,6 +72,22 @@ impl Mailer {
             queue.push_back(mail);
         }
         self.wake();
+    }
+
+    /// Nobody waits for an answer to this, so calls are merged to keep them from piling up.
+    pub fn look_for_sources(&self, coflow: CoflowId) {
+        let mut last = self.looks.lock().unwrap();
+        if let Some(looks) = last.upgrade()
+            && let Some(coflows) = &mut *looks.lock().unwrap()
+        {
+            if coflows.len() < MAX_LOOKS {
+                coflows.insert(coflow);
+            }
+            return;
+        }
+        let looks = Arc::new(Mutex::new(Some([coflow].into_iter().collect())));
+        *last = Arc::downgrade(&looks);
+        self.send(Mail::LookForSources(looks));
     }
 
     pub fn wake(&self) {
@@ -80,5 +105,27 @@ impl Mailer {
 
     pub(super) fn close(&self) {
         self.queue.lock().unwrap().take();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_looks_is_one_letter_of_bounded_size() {
+        let mailer = Mailer::new(Waker::new().unwrap());
+        let look = |n: u128| mailer.look_for_sources(CoflowId(n.to_be_bytes()));
+        let take = || match mailer.take()? {
+            Mail::LookForSources(looks) => Some(looks.lock().unwrap().take()?.len()),
+            _ => None,
+        };
+        (0..100_000).for_each(look);
+        assert_eq!((take(), take()), (Some(MAX_LOOKS), None));
+        // A letter that was thrown away, as during a recovery, does not swallow later looks.
+        look(1);
+        drop(mailer.take());
+        look(1);
+        assert_eq!(take(), Some(1));
     }
 }

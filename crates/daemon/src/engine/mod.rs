@@ -137,7 +137,7 @@ impl Engine {
 
     /// Looks now for the late sources of a coflow.
     pub fn look_for_sources(&self, coflow: CoflowId) {
-        self.shared.mailer.send(Mail::LookForSources(coflow));
+        self.shared.mailer.look_for_sources(coflow);
     }
 
     /// Counters, and up to `limit` coflows of each queue. Fails while the disk is being recovered.

@@ -5,6 +5,7 @@ use std::sync::{Arc, RwLock};
 use anyhow::Result;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Boot, Output};
+use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::transport::{self, DataHeader};
 use tagflow_protocol::{Host, HostId, Nanos};
@@ -135,8 +136,12 @@ impl Node {
                     let Some(tenant) = self.host.tenant_of(ticket) else {
                         continue;
                     };
+                    let (user, source) = match source {
+                        Source::AsUser { user, source } => (Some(user), *source),
+                        source => (None, source),
+                    };
                     let wanted = Wanted {
-                        roots: self.confined.read().unwrap().get(tenant),
+                        roots: Some(self.confined.read().unwrap().get(tenant, user)),
                         token,
                         source,
                         parts,

@@ -9,10 +9,7 @@ use tagflow_api::{Code, KEY_HEADER};
 use tagflow_protocol::request::Caller;
 
 use super::{App, Refusal};
-use crate::config::Tenant;
-
-/// The tenant of root and of the daemon's own user, unless the configuration gives them another.
-const DEFAULT_TENANT: &str = "default";
+use crate::config::{DEFAULT_TENANT, Tenant};
 
 /// The far end of a connection.
 #[derive(Clone, Copy, Debug)]
@@ -24,15 +21,27 @@ pub enum Origin {
 /// Any caller that is not a stranger.
 pub struct Known(pub Caller);
 
+/// A known caller, and the user whose rights limit the sources that it names. There is none for an
+/// operator's own call, or where a token's roots say what it may send.
+pub struct Author(pub Caller, pub Option<u32>);
+
 /// A caller that may change the host.
 pub struct Operator;
+
+impl FromRequestParts<App> for Author {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
+        let origin = parts.extensions.get().copied().unwrap_or(Origin::Tcp);
+        identify(&app.engine.config().tenants, origin, &parts.headers)
+    }
+}
 
 impl FromRequestParts<App> for Known {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
-        let origin = parts.extensions.get().copied().unwrap_or(Origin::Tcp);
-        identify(&app.engine.config().tenants, origin, &parts.headers).map(Self)
+        Ok(Self(Author::from_request_parts(parts, app).await?.0))
     }
 }
 
@@ -49,14 +58,19 @@ impl FromRequestParts<App> for Operator {
     }
 }
 
-fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<Caller, Refusal> {
+fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<Author, Refusal> {
     let stranger = |message: String| Refusal::new(Code::Unauthorized, message);
-    let (tenant, operator) = match (headers.get(header::AUTHORIZATION), origin) {
+    let (tenant, operator, user) = match (headers.get(header::AUTHORIZATION), origin) {
         (Some(value), _) => {
             let tenant = bearer(value.as_bytes()).and_then(|token| with_token(tenants, token));
             let tenant =
                 tenant.ok_or_else(|| stranger("the bearer token is not a tenant's".into()))?;
-            (tenant.name.as_str(), tenant.operator)
+            let user = match origin {
+                // A proxy that runs as root must not lend its rights to the tokens that it passes.
+                Origin::Socket { uid, owner: false } if tenant.roots.is_none() => Some(uid),
+                _ => None,
+            };
+            (tenant.name.as_str(), tenant.operator, user)
         }
         (None, Origin::Tcp) => {
             return Err(stranger(
@@ -65,8 +79,8 @@ fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<C
         }
         (None, Origin::Socket { uid, owner }) => {
             match tenants.iter().find(|t| t.users.contains(&uid)) {
-                Some(tenant) => (tenant.name.as_str(), tenant.operator || owner),
-                None if owner => (DEFAULT_TENANT, true),
+                Some(tenant) => (tenant.name.as_str(), tenant.operator || owner, Some(uid)),
+                None if owner => (DEFAULT_TENANT, true, None),
                 None => {
                     return Err(stranger(format!(
                         "user {uid} is not among any tenant's users"
@@ -76,12 +90,13 @@ fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<C
         }
     };
     let key = headers.get(KEY_HEADER).map(|key| key.as_bytes());
-    Ok(Caller {
+    let caller = Caller {
         tenant: tenant.into(),
         key: key_digest(tenant, key.unwrap_or_default()),
-        // Applications often run as the daemon's user, and their keys must still keep them apart.
+        // Applications that run as root must still be kept apart by their keys.
         operator: operator && key.is_none(),
-    })
+    };
+    Ok(Author(caller, user))
 }
 
 fn bearer(value: &[u8]) -> Option<&[u8]> {
@@ -131,7 +146,9 @@ mod tests {
         let headers = headers
             .iter()
             .map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
-        identify(&tenants, origin, &headers.collect()).map_err(|refusal| refusal.0.code)
+        identify(&tenants, origin, &headers.collect())
+            .map(|author| author.0)
+            .map_err(|refusal| refusal.0.code)
     }
 
     #[test]

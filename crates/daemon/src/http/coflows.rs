@@ -11,7 +11,7 @@ use tagflow_api::{Batch, Code, CoflowId, Status, Submission, limits};
 use tagflow_protocol::request::{Call, Caller, Response};
 use utoipa::IntoParams;
 
-use super::auth::Known;
+use super::auth::{Author, Known};
 use super::extract::{Path, Query, require_version_7};
 use super::{App, Refusal, convert};
 
@@ -30,14 +30,23 @@ async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Answer 
     request_body = Submission, responses((status = 200, description = "Admitted", body = Status)))]
 pub async fn submit(
     State(app): State<App>,
-    Known(caller): Known,
+    Author(caller, user): Author,
     Path(id): Path<CoflowId>,
     body: Body,
 ) -> Answer {
-    let call = app
+    let mut call = app
         .bodies
         .json(body, Code::BadManifest, convert::submission)
         .await?;
+    if let (
+        Call::Submit {
+            whole: Some(batch), ..
+        },
+        Some(user),
+    ) = (&mut call, user)
+    {
+        batch.limit_to(user);
+    }
     answer(&app, id, &caller, call).await
 }
 
@@ -47,14 +56,17 @@ pub async fn submit(
     request_body = Batch, responses((status = 200, description = "Added", body = Status)))]
 pub async fn add(
     State(app): State<App>,
-    Known(caller): Known,
+    Author(caller, user): Author,
     Path((id, number)): Path<(CoflowId, u32)>,
     body: Body,
 ) -> Answer {
-    let batch = app
+    let mut batch = app
         .bodies
         .json(body, Code::BadManifest, convert::batch)
         .await?;
+    if let Some(user) = user {
+        batch.limit_to(user);
+    }
     answer(&app, id, &caller, Call::Add { number, batch }).await
 }
 

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tagflow_api::{Code, Counters, HostInfo, Peer, Queued, limits};
-use tagflow_protocol::MILLISECOND;
+use tagflow_protocol::{MILLISECOND, request};
 use utoipa::IntoParams;
 
 use super::auth::{Known, Operator};
@@ -145,10 +145,12 @@ async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> 
 /// Read the configuration and the host list again (operators only)
 #[utoipa::path(post, path = "/v1/host/reload", responses((status = 204, description = "In force")))]
 pub async fn reload(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
-    match app.reload().await {
-        Ok(()) => Ok(StatusCode::NO_CONTENT),
-        Err(error) => Err(Refusal::new(Code::BadRequest, format!("{error:#}"))),
-    }
+    let refuse = |error: anyhow::Error| match error.downcast_ref::<request::Error>() {
+        Some(error) if error.code == request::Code::Unavailable => error.clone().into(),
+        _ => Refusal::new(Code::BadRequest, format!("{error:#}")),
+    };
+    app.reload().await.map_err(refuse)?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Check that the host has recovered its disk and is serving
@@ -157,4 +159,24 @@ pub async fn reload(State(app): State<App>, _: Operator) -> Result<StatusCode, R
 pub async fn health(State(app): State<App>) -> Result<&'static str, Refusal> {
     app.engine.snapshot(0).await?;
     Ok("ok\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Engine;
+    use crate::config::provision;
+    use crate::http::Shared;
+
+    #[tokio::test]
+    async fn a_reload_that_the_engine_cannot_take_is_to_be_repeated() {
+        let dir = tempfile::tempdir().unwrap();
+        let hosts = [(0, "127.0.0.1:0".parse().unwrap())];
+        let paths = provision(dir.path(), &hosts, |config| config.link.realtime = false).unwrap();
+        let engine = Engine::start(&paths[0]).unwrap();
+        // A stopped engine drops its mail, as one that is recovering its disk does.
+        engine.shutdown();
+        let refusal = reload(State(Shared::new(engine)), Operator).await;
+        assert_eq!(refusal.unwrap_err().0.code, Code::Unavailable);
+    }
 }

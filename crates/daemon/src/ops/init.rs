@@ -6,10 +6,13 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use nix::unistd::User;
 use tagflow_protocol::HostId;
 
 use super::check::header_bytes;
-use crate::config::{self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, config_path};
+use crate::config::{
+    self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, Tenant, config_path,
+};
 
 const DEFAULT_PORT: u16 = 7_400;
 
@@ -20,6 +23,8 @@ pub struct Plan {
     pub mtu: u32,
     /// Leaves the paths relative to each host's directory, in place of the package's.
     pub in_place: bool,
+    /// Beside those that new hosts take over from the last of the old ones.
+    pub tenants: Vec<Tenant>,
     /// A host that gets a new key, and perhaps a new address.
     pub replace: Option<HostId>,
 }
@@ -69,13 +74,51 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
             .map(|(_, address)| header_bytes(address))
             .max();
         let datagram_bytes = plan.mtu - headers.unwrap_or_default();
-        config::provision(dir, &new, |config| adjust(config, plan, datagram_bytes))?;
+        let mut written = known.iter().rev().map(|entry| config_path(dir, entry.host));
+        let model = written.find(|path| path.exists());
+        let model = model
+            .map(|path| Config::load_as_written(&path))
+            .transpose()?;
+        config::provision(dir, &new, |config| {
+            if let Some(model) = &model {
+                config.tenants.clone_from(&model.tenants);
+                config.limits.clone_from(&model.limits);
+            }
+            adjust(config, plan, datagram_bytes)
+        })?;
     }
     Ok(new)
 }
 
+/// Reads `NAME=USER,USER`, where a user is a name or an ID.
+pub fn parse_tenant(text: &str) -> Result<Tenant> {
+    let parts = text.split_once('=').filter(|(name, _)| !name.is_empty());
+    let (name, users) = parts.context("expected NAME=USER, or NAME=USER,USER")?;
+    let uid = |user: &str| match user.parse() {
+        Ok(uid) => Ok(uid),
+        Err(_) => User::from_name(user)?
+            .map(|found| found.uid.as_raw())
+            .with_context(|| format!("this machine has no user {user:?}: give its user ID")),
+    };
+    Ok(Tenant {
+        name: name.into(),
+        users: users
+            .split(',')
+            .map(str::trim)
+            .map(uid)
+            .collect::<Result<_>>()?,
+        ..Tenant::default()
+    })
+}
+
 fn adjust(config: &mut Config, plan: &Plan, datagram_bytes: u32) {
     config.roots.clone_from(&plan.roots);
+    for tenant in &plan.tenants {
+        // The file's entry stands, since it may have gained roots or quotas.
+        if !config.tenants.iter().any(|old| old.name == tenant.name) {
+            config.tenants.push(tenant.clone());
+        }
+    }
     config.link.gbps = plan.gbps;
     config.link.datagram_bytes = datagram_bytes;
     if !plan.in_place {
@@ -145,7 +188,10 @@ fn parse(text: &str) -> Result<Addresses> {
 }
 
 fn resolve(text: &str) -> Result<SocketAddr> {
-    let address = match (text.parse::<SocketAddr>(), text.parse::<IpAddr>()) {
+    let bare = text
+        .strip_prefix('[')
+        .and_then(|rest| rest.strip_suffix(']'));
+    let address: SocketAddr = match (text.parse(), bare.unwrap_or(text).parse::<IpAddr>()) {
         (Ok(address), _) => address,
         (_, Ok(ip)) => (ip, DEFAULT_PORT).into(),
         _ => {
@@ -181,6 +227,7 @@ mod tests {
             gbps: 1.0,
             mtu: 1_500,
             in_place: true,
+            tenants: vec![parse_tenant("etl=root, 7").unwrap()],
             replace,
         };
         fs::write(dir.join("addresses"), text).unwrap();
@@ -228,6 +275,26 @@ mod tests {
             (list().get(1).unwrap().key, list().entries().len()),
             (key, 4)
         );
+    }
+
+    #[test]
+    fn added_hosts_confine_tenants_as_the_old_ones_do() {
+        let temp = tempfile::tempdir().unwrap();
+        let dir = temp.path();
+        let load = |host| Config::load_as_written(&config_path(dir, host)).unwrap();
+        run(dir, "[fd00::3]", None).unwrap();
+        let mut first = load(0);
+        assert_eq!(first.tenants[0].users, [0, 7]);
+        first.tenants[0].roots = Some(vec![dir.join("etl")]);
+        first.limits.tenant_bytes = Some(9);
+        fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
+        run(dir, "fd00::3\n[fd00::4]", None).unwrap();
+        assert_eq!(
+            (load(1).tenants, load(1).limits),
+            (first.tenants, first.limits)
+        );
+        let mixed = run(dir, "fd00::3\nfd00::4\n10.0.0.1", None).unwrap_err();
+        assert!(mixed.contains("mixes IPv4 and IPv6"), "{mixed}");
     }
 
     #[test]

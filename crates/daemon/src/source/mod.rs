@@ -1,19 +1,23 @@
 //! The files that flows are read from.
 
+mod confined;
 mod cursor;
+mod links;
 mod opened;
 mod opener;
 mod pinned;
+mod rights;
 mod roots;
 #[cfg(test)]
 mod tests;
 
 use tagflow_protocol::request::{Code, Error};
 
+pub use confined::Confined;
 pub use cursor::Cursor;
 pub use opened::Opened;
 pub use opener::{Opener, Wanted};
-pub use roots::{Confined, Roots};
+pub use roots::Roots;
 
 /// Whether a call may wait for a disk, or for room in a socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -53,6 +53,7 @@ impl Opened {
                     opened.push(file, *offset..end)?;
                 }
             }
+            Source::AsUser { source, .. } => return Self::open(pins, source, parts),
             Source::Partitioned { path, index } => {
                 let (index, bounds) = read_index(roots, index, 0, parts)?;
                 if index.version.length != (u64::from(parts) + 1) * ENTRY_BYTES {

@@ -2,19 +2,22 @@
 
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use rustc_hash::FxHashMap;
+use anyhow::{Context, Result};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 use tagflow_protocol::request::Code;
 
+use super::links::{is_operators, resolve};
+use super::rights::{Rights, proc_path};
 use super::{Fault, Wait, error, unusable};
-use crate::config::Tenant;
+
+const DIRECTORY: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+/// Without NONBLOCK, opening a pipe would wait for a writer.
+const READING: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK).union(OFlags::NOCTTY);
 
 /// What tells one state of a file from another. The status-change time is left out, because
 /// renaming or linking a file changes that and not its bytes.
@@ -36,105 +39,167 @@ impl From<&Metadata> for Version {
     }
 }
 
+#[derive(Clone)]
 struct Root {
-    /// The directory as configured, and with its links resolved. A client may use either.
+    /// The directory as configured, and with the operator's links resolved. A client may use
+    /// either. Any other link in `real` makes the root unusable, for as long as it is there.
     written: PathBuf,
     real: PathBuf,
 }
 
-pub struct Roots {
-    roots: Vec<Root>,
-    /// The daemon's own files that lie under a root.
-    private: Vec<PathBuf>,
-}
-
-/// The tenants that may send from only part of the host's roots.
-pub struct Confined(FxHashMap<String, Arc<Roots>>);
-
-impl Confined {
-    pub fn new(host: &Roots, tenants: &[Tenant]) -> Result<Self> {
-        let private: Vec<_> = host.private.iter().map(PathBuf::as_path).collect();
-        let mut confined = FxHashMap::default();
-        for Tenant { name, roots, .. } in tenants {
-            let Some(roots) = roots else { continue };
-            let own = Roots::new(roots, &private).with_context(|| format!("tenant {name:?}"))?;
-            // Sources are opened under the tenant's roots, and later read under the host's.
-            for Root { written, .. } in &own.roots {
-                let under = |root: &Root| {
-                    written.starts_with(&root.written) || written.starts_with(&root.real)
-                };
-                ensure!(
-                    host.roots.iter().any(under),
-                    "tenant {name:?} has the root {}, which is not under one of the host's",
-                    written.display()
-                );
-            }
-            confined.insert(name.clone(), Arc::new(own));
-        }
-        Ok(Self(confined))
+impl Root {
+    fn below<'a>(&self, path: &'a Path) -> Option<&'a Path> {
+        let under = |name| path.strip_prefix(name).ok();
+        under(&self.written).or(under(&self.real))
     }
 
-    pub fn get(&self, tenant: &str) -> Option<Arc<Roots>> {
-        self.0.get(tenant).cloned()
-    }
-}
-
-impl Roots {
-    /// No source may be, or lie under, one of `private`.
-    pub fn new(roots: &[PathBuf], private: &[&Path]) -> Result<Self> {
-        let resolve = |written: &PathBuf| {
-            let real = written.canonicalize();
-            let real =
-                real.with_context(|| format!("cannot use the root {}", written.display()))?;
-            ensure!(real.is_dir(), "the root {} is a file", written.display());
-            let written = written.clone();
-            Ok(Root { written, real })
-        };
-        let mut roots = roots.iter().map(resolve).collect::<Result<Vec<_>>>()?;
-        // Of nested roots the outer one comes first, and so allows links between them.
-        roots.sort_by(|a, b| a.real.cmp(&b.real));
-        let private = private.iter().filter_map(|path| real_path(path));
-        let exposed = |path: &PathBuf| roots.iter().any(|root| path.starts_with(&root.real));
-        let private = private.filter(exposed).collect();
-        Ok(Self { roots, private })
-    }
-
-    /// Opens a regular file. The kernel keeps the walk inside the root, so no race can swap a link in.
-    pub(super) fn open(&self, path: &str, wait: Wait) -> Result<(File, Version), Fault> {
-        let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);
-        let inside = self.roots.iter().find_map(|root| {
-            let under = |name| Path::new(path).strip_prefix(name).ok();
-            Some((root, under(&root.written).or(under(&root.real))?))
-        });
-        let (root, relative) = inside.ok_or_else(|| forbidden("is not under a configured root"))?;
-        if relative.as_os_str().is_empty() {
-            return Err(forbidden("is not a regular file"));
-        }
-        let directory = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        // Without NONBLOCK, opening a pipe would wait for a writer.
-        let reading = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    /// The kernel keeps the walk inside the root, so no race can swap a link in.
+    fn open(&self, below: &Path, flags: OFlags, wait: Wait) -> rustix::io::Result<OwnedFd> {
         let cached = match wait {
             Wait::AsNeeded => ResolveFlags::empty(),
             Wait::Never => ResolveFlags::CACHED,
         };
-        let (direct, mode) = (cached | ResolveFlags::NO_SYMLINKS, Mode::empty());
         let beneath = cached | ResolveFlags::BENEATH | ResolveFlags::NO_MAGICLINKS;
-        let file = openat2(CWD, &root.real, directory, mode, direct)
-            .and_then(|root| openat2(root, relative, reading, mode, beneath))
-            .map_err(|errno| match errno {
-                // Kernels before 5.12 do not know `CACHED`.
-                Errno::INVAL if wait == Wait::Never => Fault::Busy,
-                Errno::XDEV => forbidden("leaves its root, through `..` or a link"),
-                Errno::NOENT => Fault::Absent(error(Code::SourceMissing, path, "does not exist")),
-                errno => io_fault(path, errno.into()),
+        let below = Some(below).filter(|path| !path.as_os_str().is_empty());
+        let (below, flags) = (below.unwrap_or(Path::new(".")), flags | OFlags::CLOEXEC);
+        let direct = cached | ResolveFlags::NO_SYMLINKS;
+        let root = openat2(CWD, &self.real, DIRECTORY, Mode::empty(), direct)?;
+        openat2(root, below, flags, Mode::empty(), beneath)
+    }
+}
+
+/// The files that one caller may send. The default allows none.
+#[derive(Clone, Default)]
+pub struct Roots {
+    roots: Vec<Root>,
+    /// The daemon's own files that lie under a root.
+    private: Vec<PathBuf>,
+    rights: Rights,
+}
+
+impl Roots {
+    /// The host's roots, which need not exist yet. No source may be, or lie under, one of `private`.
+    pub fn new(roots: &[PathBuf], private: &[&Path]) -> Result<Self> {
+        let probe = openat2(CWD, "/", DIRECTORY, Mode::empty(), ResolveFlags::empty());
+        probe.context("cannot confine sources without the openat2 call of Linux 5.6 or later")?;
+        let root = |written: &PathBuf| Root {
+            written: written.clone(),
+            real: resolve(written, |_, link| is_operators(link)),
+        };
+        let mut roots: Vec<_> = roots.iter().map(root).collect();
+        // Of nested roots the outer one comes first, and so allows links between them.
+        roots.sort_by_key(|root| root.written.components().count());
+        let private = private.iter().map(|path| resolve(path, |_, _| true));
+        let exposed = |path: &PathBuf| {
+            let overlaps = |real: &Path| path.starts_with(real) || real.starts_with(path);
+            roots.iter().any(|root| overlaps(&root.real))
+        };
+        Ok(Self {
+            private: private.filter(exposed).collect(),
+            roots,
+            rights: Rights::Daemon,
+        })
+    }
+
+    /// Only `directories`. A tenant may be able to replace its own, so no link to one is followed.
+    pub(super) fn narrowed(&self, directories: &[PathBuf]) -> Result<Self> {
+        let narrow = |written: &PathBuf| {
+            let descends = |below: &Path| !below.components().any(|c| c == Component::ParentDir);
+            let found = self.find(written).filter(|(_, below)| descends(below));
+            let (root, below) = found.with_context(|| {
+                let root = written.display();
+                format!("the root {root} is not under one of the host's")
             })?;
-        let file = File::from(file);
+            Ok(Root {
+                written: written.clone(),
+                real: root.real.iter().chain(below).collect(),
+            })
+        };
+        let roots = directories.iter().map(narrow).collect::<Result<_>>()?;
+        Ok(Self {
+            roots,
+            ..self.clone()
+        })
+    }
+
+    pub(super) fn with_rights(&self, rights: Rights) -> Self {
+        Self {
+            rights,
+            ..self.clone()
+        }
+    }
+
+    /// The roots that cannot be entered just now, and why.
+    pub fn unusable(&self) -> impl Iterator<Item = (&Path, String)> {
+        self.roots.iter().filter_map(|root| {
+            let cause = match root.open(Path::new(""), DIRECTORY, Wait::AsNeeded).err()? {
+                Errno::LOOP => "its path has a link that may not be followed".into(),
+                errno => errno.to_string(),
+            };
+            Some((root.written.as_path(), cause))
+        })
+    }
+
+    fn find<'a>(&self, path: &'a Path) -> Option<(&Root, &'a Path)> {
+        let mut roots = self.roots.iter();
+        roots.find_map(|root| Some((root, root.below(path)?)))
+    }
+
+    /// Opens a regular file.
+    pub(super) fn open(&self, path: &str, wait: Wait) -> Result<(File, Version), Fault> {
+        let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);
+        let denied = || match self.rights {
+            Rights::User(uid) => {
+                let cause = format_args!("may not be read by user {uid}");
+                unusable(Code::SourceForbidden, path, cause)
+            }
+            _ => forbidden("may not be read by every user, and the token has no roots of its own"),
+        };
+        let fault = |errno| match errno {
+            // Kernels before 5.12 do not know `CACHED`.
+            Errno::INVAL | Errno::XDEV if wait == Wait::Never => Fault::Busy,
+            Errno::XDEV => forbidden("leaves its root, through `..` or a link"),
+            Errno::LOOP => forbidden("has a loop of links, or a link in place of its root"),
+            Errno::NOENT => Fault::Absent(error(Code::SourceMissing, path, "does not exist")),
+            errno => io_fault(path, errno.into()),
+        };
+        if self.roots.is_empty() {
+            return Err(forbidden("is for a tenant that its host does not list"));
+        }
+        let inside = self.find(Path::new(path));
+        let (mut root, mut below) =
+            inside.ok_or_else(|| forbidden("is not under a configured root"))?;
+        let mut opened = root.open(below, READING, wait);
+        let resolved;
+        // The kernel refuses every absolute link, even one that stays inside.
+        if matches!(opened, Err(Errno::XDEV)) && wait == Wait::AsNeeded {
+            let follow = |at: &Path, link: &Metadata| self.find(at).is_some() || is_operators(link);
+            resolved = resolve(&root.real.join(below), follow);
+            if let Some(inside) = self.find(&resolved) {
+                (root, below) = inside;
+                opened = root.open(below, READING, wait);
+            }
+        }
+        let allows = |file: &OwnedFd| self.rights.allow(&root.real, file.as_fd()).map_err(fault);
+        let file = match opened {
+            Ok(file) if allows(&file)? => File::from(file),
+            Ok(_) => return Err(denied()),
+            Err(errno) if self.rights == Rights::Daemon => return Err(fault(errno)),
+            // Even which names a directory lacks is told only to those who may look in it.
+            Err(errno) => {
+                let open = |above| root.open(above, DIRECTORY, wait).ok();
+                return Err(match below.ancestors().skip(1).find_map(open) {
+                    Some(directory) if !allows(&directory)? => denied(),
+                    _ => fault(errno),
+                });
+            }
+        };
         let meta = file.metadata().map_err(|cause| io_fault(path, cause))?;
         if !meta.is_file() {
             return Err(forbidden("is not a regular file"));
         }
         if !self.private.is_empty() {
-            let real = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()));
+            let real = proc_path(file.as_fd()).read_link();
             let real = real.map_err(|cause| io_fault(path, cause))?;
             if self.private.iter().any(|private| real.starts_with(private)) {
                 return Err(forbidden("is one of the daemon's own files"));
@@ -142,16 +207,6 @@ impl Roots {
         }
         Ok((file, Version::from(&meta)))
     }
-}
-
-/// Resolves the links in a path whose end may not exist yet, as the store's does not at first.
-fn real_path(path: &Path) -> Option<PathBuf> {
-    let path = std::path::absolute(path).ok()?;
-    path.ancestors().find_map(|start| {
-        let mut real = start.canonicalize().ok()?;
-        real.extend(path.strip_prefix(start).ok()?);
-        Some(real)
-    })
 }
 
 pub(super) fn io_fault(path: &str, cause: io::Error) -> Fault {

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tagflow_api::HostId;
-use tagflow_daemon::config::{HOSTS_FILE, config_path};
-use tagflow_daemon::ops::init::{Plan, init};
+use tagflow_daemon::config::{HOSTS_FILE, Tenant, config_path};
+use tagflow_daemon::ops::init::{Plan, init, parse_tenant};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,6 +17,9 @@ pub struct Args {
     /// A directory that the hosts may send files from. Repeat it for more
     #[arg(long = "root", value_name = "DIR", required = true)]
     roots: Vec<PathBuf>,
+    /// A tenant, and the users, by name or ID, who may call as it. Repeat it for more
+    #[arg(long = "tenant", value_name = "NAME=USER,...", value_parser = parse_tenant)]
+    tenants: Vec<Tenant>,
     /// The rate that Tagflow may use on each host, in each direction
     #[arg(long, default_value_t = 25.0)]
     gbps: f64,
@@ -36,6 +39,7 @@ pub fn run(args: Args) -> Result<()> {
         addresses,
         dir,
         roots,
+        tenants,
         gbps,
         mtu,
         in_place,
@@ -53,6 +57,7 @@ pub fn run(args: Args) -> Result<()> {
             gbps,
             mtu,
             in_place,
+            tenants,
             replace,
         },
     )?;

@@ -2,8 +2,10 @@
 //! that the manual gives.
 
 mod commands;
+mod confinement;
 mod http;
 mod load;
+mod logging;
 mod maintenance;
 mod site;
 mod upgrade;

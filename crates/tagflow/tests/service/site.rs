@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Gid, Pid, Signal, Uid, kill_process};
 use tagflow_api::{Client, HostId};
 use tagflow_fabric::address::Claim;
 use tempfile::TempDir;
@@ -118,11 +118,12 @@ impl Site {
 
     pub fn start(&mut self, host: HostId) {
         let line = format!("daemon --config host-{host}/tagflow.toml --log-level error");
-        let mut daemon = self
-            .command(host, &line)
-            .stdout(Stdio::null())
-            .spawn()
-            .unwrap();
+        self.spawn(host, &mut self.command(host, &line));
+    }
+
+    /// Starts a host's daemon with a command of the caller's.
+    pub fn spawn(&mut self, host: HostId, command: &mut Command) {
+        let mut daemon = command.stdout(Stdio::null()).spawn().unwrap();
         until("the daemon listens", || {
             assert_eq!(daemon.try_wait().unwrap(), None, "host {host} ended");
             UnixStream::connect(self.socket(host)).is_ok()
@@ -173,6 +174,22 @@ pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
         assert!(start.elapsed() < DEADLINE, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+/// Tests that act as other users do nothing without root.
+pub fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
+}
+
+/// Runs `work` on a thread that is another user, in no group but its own.
+pub fn as_user<T: Send>(uid: u32, work: impl FnOnce() -> T + Send) -> T {
+    let switched = || {
+        rustix::thread::set_thread_groups(&[]).unwrap();
+        rustix::thread::set_thread_gid(Gid::from_raw(uid)).unwrap();
+        rustix::thread::set_thread_uid(Uid::from_raw(uid)).unwrap();
+        work()
+    };
+    std::thread::scope(|scope| scope.spawn(switched).join().unwrap())
 }
 
 pub fn block_on<T>(work: impl Future<Output = T>) -> T {
