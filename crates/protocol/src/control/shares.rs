@@ -159,14 +159,17 @@ impl Survey {
         let groups = || groups(batch).map(|(_, group)| group);
         let from = distinct(groups().flat_map(|group| group.senders.iter().map(|s| s.host)));
         let to = distinct(groups().flat_map(|group| group.receivers.iter().map(|r| r.host)));
+        // A host knows its own progress, so it needs no flow to itself.
+        let remote = from.len() * to.len() - from.intersection(&to).count();
         let pairs = groups().flat_map(|group| {
             group
                 .senders
                 .iter()
                 .flat_map(|s| group.receivers.iter().map(|r| (s.host, r.host)))
         });
-        (self.profile.senders, self.profile.receivers) = (from as u32, to as u32);
-        self.profile.mesh = groups().count() == 1 || distinct(pairs) == from * to;
+        (self.profile.senders, self.profile.receivers) = (from.len() as u32, to.len() as u32);
+        self.profile.mesh = groups().count() == 1
+            || distinct(pairs.filter(|(sender, receiver)| sender != receiver)).len() == remote;
     }
 
     fn measure_loads(&mut self, batch: &Batch) {
@@ -301,8 +304,51 @@ fn declared(bytes: Option<u64>, total: u64, entries: usize) -> u64 {
     bytes.unwrap_or(total / entries as u64)
 }
 
-fn distinct<T: Eq + Hash>(items: impl Iterator<Item = T>) -> usize {
+fn distinct<T: Eq + Hash>(items: impl Iterator<Item = T>) -> FxHashSet<T> {
     let mut seen = FxHashSet::default();
     items.for_each(|item| _ = seen.insert(item));
-    seen.len()
+    seen
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manifest::Sender;
+
+    fn survey(flows: &[(HostId, HostId, u64)]) -> Survey {
+        let group = |&(from, to, bytes): &(HostId, HostId, u64)| Group {
+            senders: vec![Sender {
+                host: from,
+                source: Source::Extents {
+                    extents: Vec::new(),
+                    crc32c: None,
+                },
+                late: false,
+                bytes: Some(bytes),
+            }],
+            receivers: vec![Receiver {
+                host: to,
+                bytes: Some(bytes),
+            }],
+        };
+        let groups = flows.iter().map(group).collect();
+        let ticket = Ticket {
+            micros: 0,
+            host: 0,
+            salt: 0,
+        };
+        Survey::new(ticket, Some(&Batch { groups }), None)
+    }
+
+    #[test]
+    fn flows_within_a_host_change_neither_loads_nor_shape() {
+        let remote = [(0, 1, 10), (0, 2, 20), (1, 0, 30), (1, 2, 40)];
+        let without = survey(&remote);
+        let with = survey(&[&remote[..], &[(0, 0, 500), (1, 1, 500)]].concat());
+        assert_eq!(without.profile, with.profile);
+        assert!(without.profile.mesh);
+        let (sends, receives) = (70, 10);
+        assert_eq!(without.load(1), Some(Load { sends, receives }));
+        assert!(!survey(&remote[..3]).profile.mesh);
+    }
 }
