@@ -3,4 +3,7 @@
 pub mod bench;
 pub mod chaos;
 pub mod cluster;
+pub mod links;
 pub mod replay;
+pub mod testbed;
+pub mod versus;

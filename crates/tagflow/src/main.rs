@@ -37,6 +37,7 @@ mod replay;
 mod run_args;
 mod sim;
 mod soak;
+mod testbed;
 
 subcommands! {
     /// Send files between hosts as one coflow, and print its ID
@@ -81,6 +82,12 @@ subcommands! {
     Replay => replay,
     /// Measure the speed of real daemons on this machine
     Bench => bench,
+    /// Compare Tagflow with plain TCP on the same workload and links (needs root)
+    Versus => testbed::versus,
+    /// Measure one transfer on long, lossy, shared and split links (needs root)
+    Links => testbed::links,
+    #[command(hide = true)]
+    TcpHost => testbed::tcp_host,
     /// Print a seeded, uneven workload
     Generate => generate,
     /// Compare, plot or merge saved reports

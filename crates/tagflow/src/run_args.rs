@@ -124,7 +124,7 @@ pub fn share(text: &str) -> Result<f64, String> {
 }
 
 /// Catches a mistyped folder before a long run, not after it.
-fn writable(text: &str) -> Result<PathBuf, String> {
+pub fn writable(text: &str) -> Result<PathBuf, String> {
     let path = std::path::absolute(text).map_err(|error| error.to_string())?;
     match path.parent().is_some_and(Path::is_dir) && !path.is_dir() {
         true => Ok(path),

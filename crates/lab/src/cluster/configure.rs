@@ -73,7 +73,7 @@ fn template(options: &Options, layout: &Layout) -> Result<Config> {
     Ok(config)
 }
 
-fn overlay(table: &mut Table, changes: Table) {
+pub(crate) fn overlay(table: &mut Table, changes: Table) {
     for (key, change) in changes {
         match (table.get_mut(&key), change) {
             (Some(Value::Table(inner)), Value::Table(changes)) => overlay(inner, changes),

@@ -3,11 +3,11 @@
 //! A supervisor process owns everything, so a cluster outlives neither the [`Cluster`] that
 //! started it nor that process, however it ends. All calls block, most for under a millisecond.
 
-mod configure;
+pub(crate) mod configure;
 mod disk;
 mod layout;
 mod options;
-mod process;
+pub(crate) mod process;
 mod supervisor;
 
 use std::io::{BufRead, BufReader, Write};

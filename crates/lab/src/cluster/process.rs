@@ -43,7 +43,7 @@ impl fmt::Display for State {
     }
 }
 
-pub(super) struct Process {
+pub(crate) struct Process {
     command: Command,
     log: PathBuf,
     child: Option<Child>,
@@ -120,8 +120,14 @@ impl Process {
     }
 }
 
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
 /// Waits for a process to listen on `socket`.
-pub(super) fn wait_for(socket: &Path, mut state: impl FnMut() -> Result<State>) -> Result<()> {
+pub(crate) fn wait_for(socket: &Path, mut state: impl FnMut() -> Result<State>) -> Result<()> {
     let start = Instant::now();
     while UnixStream::connect(socket).is_err() {
         match state()? {

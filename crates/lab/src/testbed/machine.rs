@@ -1,0 +1,125 @@
+//! What a timed run needs from the machine: priority, warm memory, room, and accounts of CPU.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use procfs::process::Process;
+use procfs::{Current, Meminfo};
+use rustix::fs::FallocateFlags;
+use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+
+use super::in_parallel;
+use crate::cluster::process::Process as Child;
+
+const WARMING_THREADS: u64 = 16;
+
+/// Puts this thread ahead of ordinary ones, if it may, so that busy cores do not make it late.
+/// Threads and processes that it starts are ordinary.
+pub fn hurry() {
+    let policy = libc::SCHED_RR | libc::SCHED_RESET_ON_FORK;
+    // SAFETY: the parameters are plain integers, and outlive the call.
+    unsafe {
+        let mut parameters: libc::sched_param = std::mem::zeroed();
+        parameters.sched_priority = 1;
+        libc::sched_setscheduler(0, policy, &parameters);
+    }
+}
+
+/// Takes away both ways in which a process may raise its priority.
+pub fn deny_realtime(command: &mut Command) {
+    let deny = || {
+        let (current, maximum) = (Some(0), Some(0));
+        setrlimit(Resource::Rtprio, Rlimit { current, maximum })?;
+        Ok(remove_capability_from_bounding_set(
+            CapabilitySet::SYS_NICE,
+        )?)
+    };
+    // SAFETY: between fork and exec the closure makes two system calls and allocates nothing.
+    unsafe { command.pre_exec(deny) };
+}
+
+/// A process that keeps a core busy until it is dropped.
+pub fn spin() -> Result<Child> {
+    let mut command = Command::new("sh");
+    command.args(["-c", "while :; do :; done"]);
+    let mut child = Child::new(command, "/dev/null".into());
+    child.restart()?;
+    Ok(child)
+}
+
+pub fn is_memory(dir: &Path) -> Result<bool> {
+    let found = rustix::fs::statfs(dir).with_context(|| format!("cannot use {}", dir.display()))?;
+    Ok(found.f_type == libc::TMPFS_MAGIC)
+}
+
+/// The bytes that `dir` can still take.
+fn room(dir: &Path) -> Result<u64> {
+    let memory = match is_memory(dir)? {
+        true => Meminfo::current()?.mem_available,
+        false => None,
+    };
+    let stats = rustix::fs::statvfs(dir)?;
+    Ok((stats.f_bavail * stats.f_frsize).min(memory.unwrap_or(u64::MAX)))
+}
+
+pub fn ensure_room(dir: &Path, bytes: u64) -> Result<()> {
+    let room = room(dir)?;
+    ensure!(
+        bytes <= room,
+        "the run needs {:.1} GB in {}, which has room for {:.1} GB",
+        bytes as f64 / 1e9,
+        dir.display(),
+        room as f64 / 1e9
+    );
+    Ok(())
+}
+
+/// Touches the memory that `bytes` in `dir` will fill, and some more for buffers. In a virtual
+/// machine the first touch is many times slower than a later one.
+pub fn warm(dir: &Path, bytes: u64) -> Result<()> {
+    ensure_room(dir, bytes)?;
+    if is_memory(dir)? {
+        let each = (bytes + bytes / 5).min(room(dir)? / 10 * 9) / WARMING_THREADS + 1;
+        let fill = |_| -> io::Result<_> {
+            let file = tempfile::tempfile_in(dir)?;
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, each)?;
+            Ok(file)
+        };
+        let files = in_parallel(0..WARMING_THREADS, |number| Ok(fill(number)?))?;
+        in_parallel(files, |file| Ok(file.set_len(0)?))?;
+    }
+    Ok(())
+}
+
+/// What some processes have used so far.
+#[derive(Clone, Copy, Default)]
+pub struct Usage {
+    /// User and kernel time.
+    pub cpu_seconds: f64,
+    /// Bytes that came from a disk and not from the page cache.
+    pub disk_read_bytes: u64,
+}
+
+impl Usage {
+    pub fn of(pids: &[u32]) -> Result<Self> {
+        let mut sum = Self::default();
+        for &pid in pids {
+            let process = Process::new(pid as i32)?;
+            sum.cpu_seconds += crate::bench::cpu_seconds(&process)?;
+            // Some kernels keep no such account.
+            sum.disk_read_bytes += process.io().map_or(0, |io| io.read_bytes);
+        }
+        Ok(sum)
+    }
+
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
+            disk_read_bytes: self.disk_read_bytes - earlier.disk_read_bytes,
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! The process that is one TCP host.
+//!
+//! A flow is its offset in the source and its length, then its bytes. The receiver answers with
+//! one byte when they are synced.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::net::UnixListener;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use serde_json::{Value, to_value};
+use tagflow_api::HostId;
+use tagflow_fabric::control;
+
+use super::log::Log;
+use super::{Request, Setup};
+use crate::replay::pool::Pool;
+use crate::testbed::{Flow, Network, PATIENCE, in_parallel, sleep_until};
+
+/// Opened to each peer before the run. More are opened, and kept, when these are all in use.
+const READY_CONNECTIONS: usize = 8;
+const RECEIVE_BYTES: usize = 256 << 10;
+
+struct Host {
+    setup: Setup,
+    source: File,
+    /// For each peer. The last one used goes first, since its window is the most open.
+    idle: Vec<Mutex<Vec<TcpStream>>>,
+    logs: Mutex<Vec<Arc<Log>>>,
+}
+
+/// The body of `tagflow tcp-host`.
+pub fn serve(setup: &str) -> Result<()> {
+    let setup: Setup = serde_json::from_str(setup)?;
+    setup.data.iter().try_for_each(fs::create_dir)?;
+    let peers = TcpListener::bind((Network::address(setup.host), setup.port))?;
+    let host = Arc::new(Host {
+        source: File::open(&setup.source)?,
+        idle: (0..setup.hosts).map(|_| Mutex::default()).collect(),
+        logs: Mutex::default(),
+        setup,
+    });
+    let accepting = Arc::clone(&host);
+    std::thread::spawn(move || {
+        let Err(error) = accepting.accept(&peers);
+        eprintln!("cannot take a connection: {error}");
+        std::process::exit(1);
+    });
+    let driver = UnixListener::bind(&host.setup.socket)?;
+    let answer = |request| host.answer(request).map_err(|error| format!("{error:#}"));
+    Err(control::serve(&driver, answer).into())
+}
+
+impl Host {
+    fn answer(&self, request: Request) -> Result<Value> {
+        Ok(match request {
+            Request::Connect => {
+                for peer in (0..self.setup.hosts).filter(|&peer| peer != self.setup.host) {
+                    for _ in 0..READY_CONNECTIONS {
+                        self.keep(peer, self.connect(peer)?);
+                    }
+                }
+                Value::Null
+            }
+            Request::Send(plan) => to_value(self.send_on_time(plan)?)?,
+            Request::Check => {
+                let logs = self.logs.lock().expect("no holder panics").clone();
+                let seed = self.setup.seed;
+                let check = |logs: &[Arc<Log>]| -> Result<u64> {
+                    logs.iter().map(|log| log.check(Pool { seed })).sum()
+                };
+                let sums = in_parallel(logs.chunks(logs.len() / 4 + 1), check)?;
+                sums.iter().sum::<u64>().into()
+            }
+        })
+    }
+
+    fn send_on_time(&self, plan: Vec<(SystemTime, Flow)>) -> Result<Vec<Duration>> {
+        let (times, ends) = std::sync::mpsc::channel();
+        let count = plan.len();
+        std::thread::scope(|scope| {
+            for (number, (due, flow)) in plan.into_iter().enumerate() {
+                sleep_until(due);
+                let times = &times;
+                // A thread that nobody will join frees its stack as it ends.
+                scope.spawn(move || {
+                    let took = self.send(flow).and_then(|()| Ok(due.elapsed()?));
+                    let _ = times.send((number, took));
+                });
+            }
+        });
+        let mut took = vec![Duration::ZERO; count];
+        for (number, outcome) in ends.try_iter() {
+            took[number] = outcome?;
+        }
+        Ok(took)
+    }
+
+    fn send(&self, flow: Flow) -> Result<()> {
+        let idle = &self.idle[usize::from(flow.to)];
+        let ready = idle.lock().expect("no holder panics").pop();
+        let mut stream = ready.map_or_else(|| self.connect(flow.to), Ok)?;
+        stream.write_all(
+            [flow.offset, flow.length]
+                .map(u64::to_be_bytes)
+                .as_flattened(),
+        )?;
+        let (mut at, end) = (flow.offset, flow.offset + flow.length);
+        while at < end {
+            let left = (end - at) as usize;
+            let sent = rustix::fs::sendfile(&stream, &self.source, Some(&mut at), left)?;
+            ensure!(sent > 0, "the source is too short");
+        }
+        stream.read_exact(&mut [0])?;
+        self.keep(flow.to, stream);
+        Ok(())
+    }
+
+    fn connect(&self, peer: HostId) -> io::Result<TcpStream> {
+        let stream = TcpStream::connect((Network::address(peer), self.setup.port))?;
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(PATIENCE))?;
+        stream.set_write_timeout(Some(PATIENCE))?;
+        Ok(stream)
+    }
+
+    fn keep(&self, peer: HostId, stream: TcpStream) {
+        let idle = &self.idle[usize::from(peer)];
+        idle.lock().expect("no holder panics").push(stream);
+    }
+
+    fn accept(&self, listener: &TcpListener) -> io::Result<std::convert::Infallible> {
+        loop {
+            let (stream, _) = listener.accept()?;
+            let mut logs = self.logs.lock().expect("no holder panics");
+            let create = |dir: &std::path::Path| Log::create(&dir.join(logs.len().to_string()));
+            let log = self.setup.data.as_deref().map(create).transpose()?;
+            let log = log.map(Arc::new);
+            logs.extend(log.clone());
+            // On an error the connection closes, and the flow's sender reports it.
+            std::thread::spawn(move || receive(stream, log.as_deref()));
+        }
+    }
+}
+
+fn receive(mut stream: TcpStream, log: Option<&Log>) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let mut buffer = vec![0; RECEIVE_BYTES];
+    loop {
+        let mut header = [[0; 8]; 2];
+        stream.read_exact(header.as_flattened_mut())?;
+        let [offset, length] = header.map(u64::from_be_bytes);
+        for done in (0..length).step_by(RECEIVE_BYTES) {
+            let piece = &mut buffer[..RECEIVE_BYTES.min((length - done) as usize)];
+            stream.read_exact(piece)?;
+            log.iter().try_for_each(|log| log.append(piece))?;
+        }
+        (log.iter()).try_for_each(|log| log.finish_flow(offset, length))?;
+        stream.write_all(&[0])?;
+    }
+}
