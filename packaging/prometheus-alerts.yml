@@ -11,6 +11,10 @@ groups:
         expr: increase(tagflow_disk_failures_total[10m]) > 0
         annotations:
           summary: "A write or sync failed on {{ $labels.instance }}. Drain the host and check its disk."
+      - alert: TagflowDiskUnwritable
+        expr: tagflow_disk_unwritable > 0
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its disk, and refuses to receive. Its log says why."
       - alert: TagflowDiskNearlyFull
         expr: tagflow_disk_free_bytes < 0.1 * (tagflow_disk_free_bytes + tagflow_disk_used_bytes)
         for: 5m

@@ -17,7 +17,7 @@ const RELOAD_PAUSE: Duration = Duration::from_millis(200);
 
 /// Runs the host that `config_path` describes, until the process is told to stop. Call
 /// [`log::start`] first.
-pub fn run(config_path: &Path) -> Result<()> {
+pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
     // Each client connection takes a descriptor.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(
@@ -39,15 +39,15 @@ pub fn run(config_path: &Path) -> Result<()> {
         .enable_all()
         .max_blocking_threads(16)
         .build()?;
-    let result = runtime.block_on(serve(config_path));
+    let result = runtime.block_on(serve(config_path, fault_switches));
     runtime.shutdown_background();
     result
 }
 
-async fn serve(config_path: &Path) -> Result<()> {
+async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     let hangup = signal(SignalKind::hangup())?;
     // A start can wait long for disk space, so until it is over these two simply end the process.
-    let engine = Engine::start(config_path)?;
+    let engine = Engine::start_with(config_path, fault_switches)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let server = Server::bind(engine.clone())?;

@@ -3,11 +3,12 @@
 use std::fs::{self, TryLockError};
 use std::io;
 use std::num::NonZero;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
+use tagflow_protocol::HostId;
 
 use crate::FORMAT_VERSION;
 use crate::error::{Context, Error};
@@ -29,6 +30,8 @@ pub trait Disk: Send + Sync {
     /// Makes created and removed names durable.
     fn sync(&self) -> io::Result<()>;
     fn available_bytes(&self) -> io::Result<u64>;
+    /// The size of the whole file system.
+    fn total_bytes(&self) -> io::Result<u64>;
     /// Whether reads and writes bypass the page cache.
     fn is_direct(&self) -> bool;
 }
@@ -52,6 +55,9 @@ pub trait File: Send + Sync {
 
 /// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
 const FORMAT_PREFIX: &str = "format-";
+
+/// So is the number of the host that the directory belongs to.
+const HOST_PREFIX: &str = "host-";
 
 /// Keeps other processes out of a directory until it is dropped.
 pub(crate) struct Lock(fs::File);
@@ -115,6 +121,26 @@ impl Directory {
         }
         opened.to("write in", &name)?;
         Ok((directory, lock))
+    }
+
+    /// Marks the directory as this host's, unless it is another's. A host that took up another's
+    /// records would break the promises that it has made as a keeper.
+    pub fn belong_to(&self, host: HostId) -> Result<(), Error> {
+        let name = self.path.display().to_string();
+        for file in self.list().to("list", &name)? {
+            let owner = file.strip_prefix(HOST_PREFIX).and_then(|n| n.parse().ok());
+            if let Some(owner) = owner.filter(|&owner| owner != host) {
+                let directory = self.path.clone();
+                return Err(Error::OtherHost {
+                    directory,
+                    owner,
+                    host,
+                });
+            }
+        }
+        // A disk that takes no new file can still serve what it has.
+        let _ = self.open(&format!("{HOST_PREFIX}{host}"), true);
+        Ok(())
     }
 }
 
@@ -184,6 +210,11 @@ impl Disk for Directory {
         Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
+    fn total_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.handle)?;
+        Ok(stats.f_blocks.saturating_mul(stats.f_frsize))
+    }
+
     fn is_direct(&self) -> bool {
         self.direct
     }
@@ -221,6 +252,10 @@ impl File for RealFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()?;
+        if self.file.metadata()?.nlink() == 0 {
+            let cause = "the file has been deleted";
+            return Err(io::Error::new(io::ErrorKind::NotFound, cause));
+        }
         if !self.direct {
             // Linux marks pages clean when their write fails, so the cache can hold bytes that
             // the disk never got. Dropping it also doubles the rate of buffered writes.

@@ -3,6 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
+use tagflow_protocol::HostId;
+
 use crate::FORMAT_VERSION;
 
 /// Why a store cannot be opened, or has stopped.
@@ -15,6 +17,16 @@ pub enum Error {
         .directory.display()
     )]
     UnknownFormat { directory: PathBuf, found: String },
+    #[error(
+        "{} holds the data of host {owner}, and this is host {host}: mount the right disk, or \
+         empty the directory",
+        .directory.display()
+    )]
+    OtherHost {
+        directory: PathBuf,
+        owner: HostId,
+        host: HostId,
+    },
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
     /// Never tried again, whatever the cause: Linux reports lost writes to one sync only, so a

@@ -1,6 +1,6 @@
 //! Disk faults for tests of real processes, switched from outside by files.
 //!
-//! A store obeys the switches only if its directory had a `faults` folder when it was opened.
+//! A store obeys them only with [`Options::fault_switches`](crate::Options::fault_switches).
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ use crate::disk::{Disk, File};
 
 const FOLDER: &str = "faults";
 const FAIL_SYNC: &str = "fail-sync";
+const FAIL_WRITES: &str = "fail-writes";
 const FULL: &str = "full";
 const CLOCK_OFFSET: &str = "clock-offset";
 const SLOW: &str = "slow";
@@ -26,7 +27,7 @@ pub struct Switches {
 }
 
 impl Switches {
-    /// Makes stores that are opened in `directory` from now on obey the switches.
+    /// Makes the folder for the switches of the store in `directory`.
     pub fn install(directory: &Path) -> io::Result<Self> {
         let folder = directory.join(FOLDER);
         fs::create_dir_all(&folder)?;
@@ -41,6 +42,11 @@ impl Switches {
     /// Whether the sync that was ordered to fail is still to come.
     pub fn sync_will_fail(&self) -> bool {
         self.folder.join(FAIL_SYNC).exists()
+    }
+
+    /// Fails every write to the files whose names start with `prefix`, until this is `None`.
+    pub fn fail_writes(&self, prefix: Option<&str>) -> io::Result<()> {
+        self.set(FAIL_WRITES, prefix.map(str::to_owned))
     }
 
     /// While the disk is full no file can be created or grow, and no space shows as free.
@@ -61,7 +67,11 @@ impl Switches {
     fn set(&self, name: &str, contents: Option<String>) -> io::Result<()> {
         let path = self.folder.join(name);
         match contents {
-            Some(contents) => fs::write(path, contents),
+            Some(contents) => {
+                // A store must never see the file empty.
+                let draft = path.with_extension("new");
+                fs::write(&draft, contents).and_then(|()| fs::rename(draft, path))
+            }
             None if path.exists() => fs::remove_file(path),
             None => Ok(()),
         }
@@ -71,18 +81,20 @@ impl Switches {
         self.folder.join(FULL).exists()
     }
 
+    fn fails_writes_to(&self, name: &str) -> bool {
+        let prefix = fs::read_to_string(self.folder.join(FAIL_WRITES));
+        prefix.is_ok_and(|prefix| name.starts_with(prefix.trim()))
+    }
+
     fn rate(&self) -> Option<u64> {
         let text = fs::read_to_string(self.folder.join(SLOW)).ok()?;
         text.trim().parse().ok().filter(|rate| *rate > 0)
     }
 }
 
-/// Puts `disk` under the switches in `directory`, if there are any.
+/// Puts `disk` under the switches in `directory`.
 pub(crate) fn wrap(directory: &Path, disk: impl Disk + 'static) -> Box<dyn Disk> {
     let folder = directory.join(FOLDER);
-    if !folder.is_dir() {
-        return Box::new(disk);
-    }
     let faults = Faults {
         switches: Switches { folder },
         busy_until: Mutex::new(Instant::now()),
@@ -118,7 +130,14 @@ impl Faults {
                 now.max(*busy_until) + Duration::from_secs_f64(bytes as f64 / rate as f64);
             *busy_until
         };
-        thread::sleep(done - now);
+        // A disk that is slow enough to seem hung wakes when its switch is changed.
+        while Instant::now() < done {
+            thread::sleep((done - Instant::now()).min(Duration::from_millis(50)));
+            if self.switches.rate() != Some(rate) {
+                *self.busy_until.lock() = Instant::now();
+                return;
+            }
+        }
     }
 }
 
@@ -136,6 +155,7 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         self.faults
             .refuse_if_full(|| Ok(create && !self.list()?.iter().any(|n| n == name)))?;
         Ok(Box::new(FaultyFile {
+            name: name.into(),
             file: self.disk.open(name, create)?,
             faults: self.faults.clone(),
             unsynced: Mutex::default(),
@@ -162,12 +182,17 @@ impl<D: Disk> Disk for FaultyDisk<D> {
         }
     }
 
+    fn total_bytes(&self) -> io::Result<u64> {
+        self.disk.total_bytes()
+    }
+
     fn is_direct(&self) -> bool {
         self.disk.is_direct()
     }
 }
 
 struct FaultyFile {
+    name: String,
     file: Box<dyn File>,
     faults: Arc<Faults>,
     unsynced: Mutex<Vec<Range<u64>>>,
@@ -179,6 +204,9 @@ impl File for FaultyFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.faults.switches.fails_writes_to(&self.name) {
+            return Err(Errno::IO.into());
+        }
         let end = offset + bytes.len() as u64;
         self.faults.refuse_if_full(|| Ok(end > self.size()?))?;
         self.faults.throttle(bytes.len());

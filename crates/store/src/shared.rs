@@ -18,6 +18,15 @@ const JOURNAL_HEADROOM: u64 = 8 << 20;
 /// This fraction of the space is never offered, since headers and padding take some too.
 const OVERHEAD_SHARE: u64 = 64;
 
+/// Free space is reported when it changes by this fraction, which the overhead's share covers.
+const REPORTED_SHARE: u64 = 256;
+
+/// By default, other programs are left this fraction of what the store could have taken, and at
+/// least the lesser of a fraction of the file system and a fixed amount.
+const KEPT_SHARE: u64 = 10;
+const LEAST_KEPT_SHARE: u64 = 32;
+const LEAST_KEPT_BYTES: u64 = 1 << 30;
+
 /// A synced frame that is not yet reported.
 pub struct Written {
     pub frame: Frame,
@@ -120,13 +129,16 @@ pub struct Shared {
     pub outbox: Mutex<Outbox>,
     pub notify: Box<dyn Fn() + Send + Sync>,
     pub next_segment: AtomicU32,
+    /// The file system's size, which can grow while it is mounted.
+    pub total_bytes: AtomicU64,
     /// The store was dropped or has failed.
     pub stopped: AtomicBool,
     pub meters: Meters,
 }
 
 impl Shared {
-    /// The bytes that segments may still grow by.
+    /// The bytes that segments may still grow by. Writes that were promised room may go on into
+    /// the space that is kept free, since to stop them would free nothing.
     pub fn room(&self) -> u64 {
         // A disk that cannot even say will fail its next write, with a better message.
         let available = self.disk.available_bytes().unwrap_or(u64::MAX);
@@ -139,7 +151,27 @@ impl Shared {
         if self.meters.stalled_writes.load(Relaxed) > 0 {
             return 0;
         }
-        let room = self.room();
+        let available = self.disk.available_bytes().unwrap_or(u64::MAX);
+        self.offer(available, self.meters.disk_bytes.load(Relaxed))
+    }
+
+    /// What would be free if the file system were empty.
+    pub fn capacity_bytes(&self) -> u64 {
+        // Some file systems give no size.
+        let total = self.disk.total_bytes().ok().filter(|&total| total > 0);
+        self.total_bytes.store(total.unwrap_or(0), Relaxed);
+        self.offer(total.unwrap_or(u64::MAX), 0)
+    }
+
+    /// How much more may be promised, when the store has `held` bytes and `available` are free.
+    fn offer(&self, available: u64, held: u64) -> u64 {
+        let kept = self.options.keep_free_bytes.unwrap_or_else(|| {
+            let least = self.total_bytes.load(Relaxed) / LEAST_KEPT_SHARE;
+            (available.saturating_add(held) / KEPT_SHARE).max(least.min(LEAST_KEPT_BYTES))
+        });
+        let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
+        let room = available.saturating_sub(kept.max(JOURNAL_HEADROOM));
+        let room = room.min(cap.saturating_sub(held));
         room - room / OVERHEAD_SHARE
     }
 
@@ -152,7 +184,7 @@ impl Shared {
         let was_empty = outbox.events.is_empty();
         outbox.events.extend(events);
         let free = self.free_bytes();
-        if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / OVERHEAD_SHARE {
+        if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / REPORTED_SHARE {
             outbox.free_bytes = free;
             outbox.events.push(Event::FreeSpace(free));
         }

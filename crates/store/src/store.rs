@@ -1,5 +1,7 @@
 //! The handle through which a host uses its storage.
 
+mod trials;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -7,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tagflow_protocol::io::Piece;
-use tagflow_protocol::{FlowKey, Ticket};
+use tagflow_protocol::{FlowKey, HostId, Ticket};
 
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
@@ -22,6 +24,12 @@ use crate::{Error, Reader, Recovered, faults, recover, worker};
 pub struct Options {
     /// The most disk space that flow data may take. `None` leaves it to the file system.
     pub capacity_bytes: Option<u64>,
+    /// The space to leave to the file system's other users. `None` is about a tenth.
+    pub keep_free_bytes: Option<u64>,
+    /// The host whose directory it must be.
+    pub host: HostId,
+    /// Obey the directory's [`faults::Switches`], which can destroy data.
+    pub fault_switches: bool,
     /// The most memory for bytes that are not yet synced. See [`Store::has_room`].
     pub buffer_bytes: usize,
     /// A write starts once this much has gathered. Keep it well under what the protocol lets be
@@ -37,6 +45,9 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             capacity_bytes: None,
+            keep_free_bytes: None,
+            host: 0,
+            fault_switches: false,
             buffer_bytes: 96 << 20,
             batch_bytes: BUFFER_BYTES,
             direct_io: true,
@@ -94,7 +105,12 @@ impl Store {
         notify: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
         let (disk, lock) = Directory::claim(directory, options.direct_io)?;
-        let (mut store, recovered) = Self::open_on(faults::wrap(directory, disk), options, notify)?;
+        disk.belong_to(options.host)?;
+        let disk = match options.fault_switches {
+            true => faults::wrap(directory, disk),
+            false => Box::new(disk),
+        };
+        let (mut store, recovered) = Self::open_on(disk, options, notify)?;
         store._lock = Some(lock);
         Ok((store, recovered))
     }
@@ -115,6 +131,7 @@ impl Store {
         // This journals what recovery found, and resumes any reclaiming that a crash cut short.
         queue.commit_within(Duration::ZERO);
         let shared = Arc::new(Shared {
+            total_bytes: disk.total_bytes().unwrap_or(0).into(),
             options,
             disk,
             pool,
@@ -200,6 +217,11 @@ impl Store {
     /// Bytes of flow data that the disk can still take. It asks the file system afresh.
     pub fn free_bytes(&self) -> u64 {
         self.shared.free_bytes()
+    }
+
+    /// Bytes of flow data that the disk could take if it were empty.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.shared.capacity_bytes()
     }
 
     pub fn stats(&self) -> Stats {

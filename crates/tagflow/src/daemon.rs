@@ -17,6 +17,9 @@ pub struct Args {
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
+    /// For tests only: obey the files in the data directory's `faults` folder, which can destroy data
+    #[arg(long)]
+    fault_switches: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -32,7 +35,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         logs.with_ansi(std::io::stderr().is_terminal()).init();
     }
     // The error goes through the log too, or a blocked one would keep a failed daemon from ending.
-    if let Err(error) = service::run(&args.config) {
+    if let Err(error) = service::run(&args.config, args.fault_switches) {
         log::finish(&format!("error: {}\n", crate::plain(&format!("{error:#}"))));
         std::process::exit(1);
     }

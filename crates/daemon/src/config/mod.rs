@@ -102,8 +102,10 @@ impl Link {
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
     pub dir: PathBuf,
-    /// The most disk space to use. `None` is whatever the file system has.
+    /// The most disk space to use. `None` is all but `keep_free_bytes`.
     pub max_bytes: Option<u64>,
+    /// The space to leave to the file system's other users. `None` is about a tenth.
+    pub keep_free_bytes: Option<u64>,
     /// Whether to bypass the page cache, where the file system allows it.
     pub direct_io: bool,
 }
@@ -113,6 +115,7 @@ impl Default for Storage {
         Self {
             dir: "data".into(),
             max_bytes: None,
+            keep_free_bytes: None,
             direct_io: true,
         }
     }

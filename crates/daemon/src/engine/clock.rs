@@ -12,8 +12,7 @@ pub fn now() -> Nanos {
     START.elapsed().as_nanos() as Nanos
 }
 
-/// The wall clock. In a fault test, which makes `faults/` in the data directory before the daemon
-/// starts, it is shifted by the milliseconds in `faults/clock-offset`.
+/// The wall clock. With fault switches, it is shifted by the milliseconds in `faults/clock-offset`.
 pub struct WallClock {
     offset_file: Option<PathBuf>,
     offset_ms: i64,
@@ -21,10 +20,9 @@ pub struct WallClock {
 }
 
 impl WallClock {
-    pub fn new(data_dir: &Path) -> Self {
-        let faults = data_dir.join("faults");
+    pub fn new(data_dir: &Path, fault_switches: bool) -> Self {
         Self {
-            offset_file: faults.is_dir().then(|| faults.join("clock-offset")),
+            offset_file: fault_switches.then(|| data_dir.join("faults/clock-offset")),
             offset_ms: 0,
             next_read: 0,
         }

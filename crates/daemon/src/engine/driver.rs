@@ -10,9 +10,10 @@ use anyhow::Result;
 use tagflow_protocol::io::{Burst, Transmit};
 use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::{self, Queued};
-use tagflow_protocol::{HostId, Nanos};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 
 use super::clock::{self, WallClock};
+use super::disk_health::DiskHealth;
 use super::limits::Limits;
 use super::node::Node;
 use super::tuning::{self, Trimmer};
@@ -30,9 +31,8 @@ const MAIL_PER_TURN: usize = 256;
 const BATCHES_PER_TURN: usize = 16;
 /// While more is waiting, the grants of several batches share a datagram.
 const BATCHES_PER_FLUSH: usize = 3;
-/// The pauses between attempts to recover a failed disk.
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// How often mail is refused while the disk is being recovered.
+const MAIL_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Driver {
     shared: Arc<Shared>,
@@ -45,13 +45,14 @@ pub struct Driver {
     peers: Peers,
     lanes: Lanes,
     limits: Limits,
-    disk_failures: u64,
+    disk: DiskHealth,
 }
 
 /// Why a boot ended.
 enum End {
     Stopped,
     DiskFailed(tagflow_store::Error),
+    DiskMended,
 }
 
 fn lanes_for(link: &Link) -> usize {
@@ -94,9 +95,10 @@ impl Driver {
         let realtime = tuning::be_prompt(link.realtime);
         let sockets = Arc::new(Sockets::bind(address, link)?);
         let transport = transport_for(link, &sockets, address);
-        let mut wall = WallClock::new(&config.storage.dir);
+        let mut wall = WallClock::new(&config.storage.dir, shared.fault_switches);
+        let disk = DiskHealth::default();
         let node = loop {
-            match Node::boot(&shared, &roots, &transport, &mut wall) {
+            match Node::boot(&shared, &roots, &transport, &mut wall, &disk) {
                 Err(error)
                     if error
                         .downcast_ref()
@@ -119,7 +121,7 @@ impl Driver {
             limits: Limits::new(&config, realtime),
             host: config.host,
             relay: link.relay,
-            disk_failures: 0,
+            disk,
             shared,
             transport,
             wall,
@@ -135,9 +137,15 @@ impl Driver {
     }
 
     fn run(mut self, mut node: Node, mut receiver: Receiver) {
-        while let End::DiskFailed(error) = self.serve(&mut node, &mut receiver) {
-            tracing::error!(%error, "the disk failed; recovering it");
-            self.disk_failures += 1;
+        loop {
+            match self.serve(&mut node, &mut receiver) {
+                End::Stopped => break,
+                End::DiskMended => {}
+                End::DiskFailed(error) => {
+                    let (now, timeout) = (clock::now(), self.host_timeout());
+                    self.disk.on_failure(now, &node, &error, timeout);
+                }
+            }
             self.shared.reader.write().unwrap().take();
             drop(node);
             match self.reboot() {
@@ -151,26 +159,37 @@ impl Driver {
 
     /// Boots again as soon as the disk allows, refusing calls meanwhile. `None` is an order to stop.
     fn reboot(&mut self) -> Option<Node> {
-        let (mut pause, mut draining) = (FIRST_PAUSE, None);
+        let (mut attempts, mut draining) = (0, None);
         loop {
-            let until = Instant::now() + pause;
+            let until = Instant::now() + self.disk.pause(attempts, self.host_timeout());
             while Instant::now() < until {
                 match self.shared.mailer.take() {
                     Some(Mail::Stop) => return None,
                     Some(Mail::Drain(wanted)) => draining = Some(wanted),
                     Some(_) => {}
-                    None => std::thread::sleep(FIRST_PAUSE),
+                    None => std::thread::sleep(MAIL_PAUSE),
                 }
             }
-            match Node::boot(&self.shared, &self.roots, &self.transport, &mut self.wall) {
+            match Node::boot(
+                &self.shared,
+                &self.roots,
+                &self.transport,
+                &mut self.wall,
+                &self.disk,
+            ) {
                 Ok(mut node) => {
                     draining.inspect(|&wanted| node.host.set_draining(wanted));
                     return Some(node);
                 }
                 Err(error) => tracing::error!("cannot recover the disk: {error:#}"),
             }
-            pause = (2 * pause).min(LONGEST_PAUSE);
+            attempts = attempts.saturating_add(1);
         }
+    }
+
+    fn host_timeout(&self) -> Nanos {
+        let settings = self.shared.settings.read().unwrap();
+        settings.0.limits.host_timeout_ms * MILLISECOND
     }
 
     fn serve(&mut self, node: &mut Node, receiver: &mut Receiver) -> End {
@@ -180,6 +199,9 @@ impl Driver {
             node.host.handle_wall_clock(now, self.wall.unix_nanos(now));
             if let Err(error) = node.poll_store(now) {
                 return End::DiskFailed(error);
+            }
+            if self.disk.is_due(now) && self.disk.look(now, node, self.host_timeout()) {
+                return End::DiskMended;
             }
             let mut mail = 0;
             while mail < MAIL_PER_TURN
@@ -214,6 +236,7 @@ impl Driver {
                 node.host.next_deadline(),
                 self.peers.next_deadline(),
                 trimmer.turn(now),
+                self.disk.deadline(),
             ];
             let deadline = deadlines.into_iter().flatten().min();
             let timeout = deadline.map(|due| due.saturating_sub(clock::now()));
@@ -384,7 +407,14 @@ impl Driver {
 
     fn limits_met(&self, node: &Node) -> Vec<String> {
         let path = self.peers.narrowest_path();
-        self.limits.met(&self.sockets, &node.store.stats(), path)
+        let mut met = self.limits.met(&self.sockets, &node.store.stats(), path);
+        met.extend(self.disk.fault().map(|cause| {
+            format!("the disk cannot be written, so this host receives nothing: {cause}")
+        }));
+        met.extend(self.shared.fault_switches.then(|| {
+            "--fault-switches is on: files in the data directory can now destroy saved bytes".into()
+        }));
+        met
     }
 
     fn snapshot(&self, now: Nanos, node: &Node, limit: usize) -> Snapshot {
@@ -406,7 +436,8 @@ impl Driver {
             downlink: transport.downlink(limit).into_iter().map(entry).collect(),
             disk_bound: transport.disk_bound(),
             disk_free_bytes: node.store.free_bytes(),
-            disk_failures: self.disk_failures,
+            disk_failures: self.disk.failures,
+            disk_fault: self.disk.fault().cloned(),
             sent,
             received,
             sealing,

@@ -9,6 +9,7 @@
 //! | `store` | Writes and syncs. They exist only while there is work. |
 
 pub(crate) mod clock;
+mod disk_health;
 mod driver;
 mod limits;
 mod mail;
@@ -48,6 +49,7 @@ pub struct Engine {
 /// What the handles and the engine's thread have in common.
 struct Shared {
     config_path: PathBuf,
+    fault_switches: bool,
     settings: RwLock<(Arc<Config>, HostList)>,
     roots: Arc<Roots>,
     confined: Arc<RwLock<Confined>>,
@@ -61,6 +63,11 @@ struct Shared {
 impl Engine {
     /// Loads the configuration, recovers the disk, binds the socket and starts the host's threads.
     pub fn start(config_path: &Path) -> Result<Self> {
+        Self::start_with(config_path, false)
+    }
+
+    /// With `fault_switches`, the host obeys the files in its data directory's `faults` folder.
+    pub fn start_with(config_path: &Path, fault_switches: bool) -> Result<Self> {
         let (config, hosts, key) = load(config_path)?;
         let listed = hosts.get(config.host).map(|entry| entry.address);
         let address = config.link.bind.or(listed).with_context(|| {
@@ -74,6 +81,7 @@ impl Engine {
 
         let shared = Arc::new(Shared {
             config_path: config_path.to_owned(),
+            fault_switches,
             settings: RwLock::new((Arc::new(config), hosts)),
             roots: roots.clone(),
             confined: Arc::new(RwLock::new(confined)),

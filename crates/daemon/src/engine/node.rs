@@ -13,6 +13,7 @@ use tagflow_store::{Event, Store};
 use tokio::sync::oneshot;
 
 use super::clock::{self, WallClock};
+use super::disk_health::DiskHealth;
 use super::sources::Sources;
 use super::{Mail, Shared, random};
 use crate::source::{Confined, Opener, Roots, Wanted};
@@ -26,6 +27,8 @@ pub struct Node {
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
     confined: Arc<RwLock<Confined>>,
     events: Vec<Event>,
+    /// A write of flow bytes would only end this boot too.
+    broken_disk: bool,
 }
 
 impl Node {
@@ -35,17 +38,28 @@ impl Node {
         roots: &Arc<Roots>,
         transport: &transport::Config,
         wall: &mut WallClock,
+        disk: &DiskHealth,
     ) -> Result<Self> {
         let (config, hosts) = shared.settings.read().unwrap().clone();
-        let options = tagflow_store::Options {
+        let mut options = tagflow_store::Options {
             // 16 ms of the link, which is a third of what the transport lets be unsynced.
             batch_bytes: (config.link.gbps * 2e6) as usize,
             capacity_bytes: config.storage.max_bytes,
+            keep_free_bytes: config.storage.keep_free_bytes,
             direct_io: config.storage.direct_io,
+            host: config.host,
+            fault_switches: shared.fault_switches,
             ..Default::default()
         };
+        if disk.is_broken() {
+            // The store then never has room, so whatever data arrives is dropped.
+            options.buffer_bytes = 0;
+        }
         let waker = shared.mailer.waker.clone();
         let (store, found) = Store::open(&config.storage.dir, options, move || waker.wake())?;
+        if disk.doubts_journal() {
+            store.try_journal()?;
+        }
         for damage in &found.damage {
             tracing::warn!(damage, "the disk has lost data");
         }
@@ -77,7 +91,9 @@ impl Node {
                 flows: found.flows,
             },
         );
+        host.handle_disk_capacity(now, store.capacity_bytes());
         host.handle_free_space(now, store.free_bytes());
+        host.handle_disk_fault(now, disk.fault().cloned());
         *shared.reader.write().unwrap() = Some(store.reader());
         Ok(Self {
             boot,
@@ -87,6 +103,7 @@ impl Node {
             calls: FxHashMap::default(),
             confined: shared.confined.clone(),
             events: Vec::new(),
+            broken_disk: disk.is_broken(),
         })
     }
 
@@ -122,6 +139,7 @@ impl Node {
             any = true;
             match output {
                 Output::Persist { key, value, token } => self.store.persist(key, value, token),
+                Output::AppendEmpty(_) if self.broken_disk => {}
                 Output::AppendEmpty(piece) => self.store.append(piece, []),
                 Output::DiscardFlow(key) => self.store.discard_flow(key),
                 Output::Discard(ticket) => self.store.discard(ticket),

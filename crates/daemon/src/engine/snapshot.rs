@@ -20,6 +20,8 @@ pub struct Snapshot {
     pub disk_free_bytes: u64,
     /// Failed writes or syncs, each of which made the host recover its disk and boot anew.
     pub disk_failures: u64,
+    /// Why the host can write no flow bytes.
+    pub disk_fault: Option<String>,
     pub sent: Traffic,
     pub received: Traffic,
     pub sealing: SealingCounters,

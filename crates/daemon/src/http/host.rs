@@ -153,12 +153,17 @@ pub async fn reload(State(app): State<App>, _: Operator) -> Result<StatusCode, R
     Ok(StatusCode::NO_CONTENT)
 }
 
-/// Check that the host has recovered its disk and is serving
+/// Check that the host has recovered its disk, can write it, and is serving
 #[utoipa::path(get, path = "/healthz", security(()),
     responses((status = 200, description = "Serving", body = String, content_type = "text/plain")))]
 pub async fn health(State(app): State<App>) -> Result<&'static str, Refusal> {
-    app.engine.snapshot(0).await?;
-    Ok("ok\n")
+    match app.engine.snapshot(0).await?.disk_fault {
+        None => Ok("ok\n"),
+        Some(cause) => {
+            let message = format!("the disk cannot be written: {cause}");
+            Err(Refusal::new(Code::Unavailable, message))
+        }
+    }
 }
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ impl Disk {
     /// Makes the directory before its host first starts.
     pub(super) fn prepare(&self, options: &Options) -> io::Result<()> {
         fs::create_dir_all(&self.0)?;
-        if options.host_faults || options.disk_gbps.is_some() {
+        if options.has_switches() {
             let bytes_per_s = options.disk_gbps.map(|gbps| (gbps * 1e9 / 8.0) as u64);
             self.switches()?.set_rate(bytes_per_s)?;
         }

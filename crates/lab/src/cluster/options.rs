@@ -89,6 +89,10 @@ impl Options {
         }
     }
 
+    pub(super) fn has_switches(&self) -> bool {
+        self.host_faults || self.disk_gbps.is_some()
+    }
+
     /// The hosts that run on this machine.
     pub fn local_hosts(&self) -> Range<HostId> {
         let machine = self.span.as_ref().map_or(0, |span| span.machine);

@@ -139,6 +139,7 @@ impl Supervisor {
     fn start_host(&self, host: HostId) -> Result<()> {
         let mut command = self.command("daemon")?;
         command.arg("--config").arg(self.layout.config(host));
+        command.args(self.options.has_switches().then_some("--fault-switches"));
         let mut children = self.children();
         Disk(self.layout.disk(host)).prepare(&self.options)?;
         let process = Process::new(command, self.layout.log(host));

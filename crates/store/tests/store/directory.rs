@@ -52,11 +52,76 @@ fn a_directory_in_use_or_of_another_version_is_refused() {
     assert!(refusal.contains("disk format version 99"));
 }
 
+fn with_switches() -> Options {
+    Options {
+        fault_switches: true,
+        ..Options::default()
+    }
+}
+
+#[test]
+fn switches_do_nothing_unless_the_options_say_so() {
+    let directory = tempfile::tempdir().unwrap();
+    let switches = Switches::install(directory.path()).unwrap();
+    switches.fail_next_sync().unwrap();
+    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    host.save(Flow::new(1, 0, 9_000));
+    assert!(host.failure.is_none() && switches.sync_will_fail());
+}
+
+#[test]
+fn another_hosts_directory_is_refused_and_left_whole() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = |host| {
+        let options = Options {
+            host,
+            ..Options::default()
+        };
+        Host::in_directory(directory.path(), options)
+    };
+    let flow = Flow::new(1, 0, 9_000);
+    open(7).unwrap().save(flow);
+    assert!(matches!(open(8), Err(Error::OtherHost { owner: 7, .. })));
+    open(7).unwrap().assert_holds(flow);
+}
+
+#[test]
+fn nothing_is_acknowledged_in_a_deleted_segment() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    host.save(Flow::new(1, 0, 9_000));
+    for entry in fs::read_dir(directory.path()).unwrap().flatten() {
+        if entry.file_name().to_string_lossy().starts_with("segment") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let later = Flow::new(1, 1, 9_000);
+    host.save(later);
+    // It may have gone to a new segment.
+    match host.failure {
+        Some(_) => assert!(host.saved.iter().all(|piece| piece.key != later.key)),
+        None => host.assert_holds(later),
+    }
+}
+
+#[test]
+fn trials_tell_which_writes_fail() {
+    let directory = tempfile::tempdir().unwrap();
+    let switches = Switches::install(directory.path()).unwrap();
+    let works = [None, Some("segment"), Some("journal")].map(|failing| {
+        switches.fail_writes(failing).unwrap();
+        let host = Host::in_directory(directory.path(), with_switches()).unwrap();
+        let journal = host.store.try_journal();
+        (journal.is_ok(), host.store.segment_trial()().is_ok())
+    });
+    assert_eq!(works, [(true, true), (true, false), (false, true)]);
+}
+
 #[test]
 fn nothing_is_acknowledged_after_a_failed_sync() {
     let directory = tempfile::tempdir().unwrap();
     let switches = Switches::install(directory.path()).unwrap();
-    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    let mut host = Host::in_directory(directory.path(), with_switches()).unwrap();
     let (before, lost) = (Flow::new(1, 0, 9_000), Flow::new(1, 1, 9_000));
     host.save(before);
     host.set("index", None);
@@ -66,7 +131,7 @@ fn nothing_is_acknowledged_after_a_failed_sync() {
     assert!(host.saved.iter().all(|piece| piece.key == before.key));
     drop(host);
 
-    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    let mut host = Host::in_directory(directory.path(), with_switches()).unwrap();
     assert_eq!(host.durable_at_boot(lost), None);
     host.assert_holds(before);
     host.save(lost);
@@ -77,7 +142,7 @@ fn nothing_is_acknowledged_after_a_failed_sync() {
 fn writes_resume_when_another_program_frees_space() {
     let directory = tempfile::tempdir().unwrap();
     let switches = Switches::install(directory.path()).unwrap();
-    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    let mut host = Host::in_directory(directory.path(), with_switches()).unwrap();
     let flow = Flow::new(1, 0, 9_000);
     switches.set_full(true).unwrap();
     host.append(flow, 0..9_000);

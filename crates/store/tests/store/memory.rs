@@ -180,6 +180,11 @@ impl Disk for MemoryDisk {
         Ok(free as u64 + state.overstated)
     }
 
+    fn total_bytes(&self) -> io::Result<u64> {
+        let state = self.state();
+        Ok(state.capacity.unwrap_or(1 << 40) as u64 + state.overstated)
+    }
+
     fn is_direct(&self) -> bool {
         false
     }

@@ -85,3 +85,26 @@ fn the_cap_acts_as_a_full_disk() {
     };
     fill_and_free(&MemoryDisk::default(), options, || {});
 }
+
+#[test]
+fn a_shared_disk_is_not_offered_whole() {
+    const MIB: u64 = 1 << 20;
+    let offered_mib = |disk_mib: u64, keep_free_bytes| {
+        let disk = MemoryDisk::default();
+        disk.state().capacity = Some((disk_mib * MIB) as usize);
+        let options = Options {
+            keep_free_bytes,
+            ..Options::default()
+        };
+        let mut host = Host::on(&disk, options);
+        let empty = host.store.free_bytes();
+        assert!(host.store.capacity_bytes() - empty < MIB);
+        // What is kept free does not shrink as the store grows.
+        host.save(Flow::new(1, 0, 8 * MIB));
+        assert!(empty - host.store.free_bytes() > 8 * MIB * 63 / 64);
+        empty * 64 / 63 / MIB + 1
+    };
+    assert_eq!(offered_mib(1_000, None), 900);
+    assert_eq!(offered_mib(1_000, Some(300 * MIB)), 700);
+    assert_eq!(offered_mib(1_000, Some(0)), 992);
+}

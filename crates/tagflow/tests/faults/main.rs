@@ -1,6 +1,7 @@
 //! Faults that other shuffle services have had, on real processes.
 
 mod storage;
+mod unwritable;
 
 use std::process::Command;
 use std::time::Duration;

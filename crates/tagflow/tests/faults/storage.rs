@@ -74,7 +74,7 @@ fn peak_memory(cluster: &Cluster, host: u16) -> u64 {
     process.status().unwrap().vmhwm.unwrap() << 10
 }
 
-async fn until(what: &str, done: impl AsyncFn() -> bool) {
+pub async fn until(what: &str, done: impl AsyncFn() -> bool) {
     let start = Instant::now();
     while !done().await {
         assert!(start.elapsed() < HANG, "never saw that {what}");
@@ -82,7 +82,7 @@ async fn until(what: &str, done: impl AsyncFn() -> bool) {
     }
 }
 
-async fn complete(driver: &Client, flow: Flow) -> CoflowId {
+pub async fn complete(driver: &Client, flow: Flow) -> CoflowId {
     let id = submit(driver, flow).await;
     let status = verdict(driver, id).await;
     assert_eq!(status.state, State::Complete, "{:?}", status.failure);
@@ -90,7 +90,7 @@ async fn complete(driver: &Client, flow: Flow) -> CoflowId {
 }
 
 /// The code of a submission's refusal, and the host that it names.
-async fn refusal(driver: &Client, flow: Flow) -> Option<(Code, Option<u16>)> {
+pub async fn refusal(driver: &Client, flow: Flow) -> Option<(Code, Option<u16>)> {
     let submission = Submission {
         flows: vec![flow],
         ..Submission::default()
