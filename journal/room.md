@@ -1,0 +1,57 @@
+# Who gets disk space, and what a host does when its disk fails
+
+## Room
+
+Version 0.1.0 counted an undeclared flow when it was saved. By then it had taken the room: a tenant
+with a quota of 1 MiB stored 200 MiB, and a coflow with 120 of 200 MiB reserved failed while an
+undeclared one completed. A large flow's written part also stayed in its reservation until the flow
+ended, so it counted twice.
+
+The first offer carries a flow's exact length, so that is where room is now asked for. The transport
+only holds back flows past an allowance, and control raises the allowance in the same turn. A held
+flow is answered `Queued` and not `Later`, so no retry timer stands between room and its first grant.
+
+That alone does not help a crowd. With first come, first served, 24 coflows each get a few flows
+in, and none finishes. Evicting was ruled out: the saved flows of a failed coflow may have been read
+already, and only a release deletes them. So each coflow claims what its offers suggest (the mean so
+far, times the flows to come), and younger ones wait behind the claims. A claim too large to meet is
+ignored, or one giant first flow would stop every other coflow on an empty disk.
+
+Six daemons on loopback; 24 undeclared coflows of 16 MiB, in 16 flows from four senders, submitted at
+once to one receiver with `max_bytes` of 86 MiB. Flow sizes are log-normal. One run each:
+
+| Sigma | Clients release | Complete, 0.1.0 | Complete, now |
+|---|---|---|---|
+| 0, 1, 1, 2 | never | 0, 0, 0, 0 | 5, 4, 5, 5 |
+| 0, 1, 2 | at the verdict | 0, 0, 0 | 24, 24, 24 |
+
+The run with four shows that a forecast is not a reservation. The price of the wait is that the other
+19 hear `no_space` after 10 s, where they used to after 1 s.
+
+Reservations are not stored, because a member gets its share again after a restart. For about a
+second after a boot, undeclared flows therefore wait for the shares that are still to come.
+
+## How much to leave free
+
+Filling a disk to its last 8 MiB killed a Spark job that shared it. A tenth of the file system is what
+YARN and Kubernetes want free, but that rule would refuse all work on a disk that others have 91%
+filled, and several daemons could not put 30 GB in a 32 GB tmpfs. So it is a tenth of what the store
+could have had, its own bytes and the free ones. This does not change as the store writes, so a
+promise made at admission stays good. The figure is a judgement, and was not tuned by measurement.
+
+An idle store has no timer, so its last word on free space could be hours old. The engine now asks
+again when it wakes, at most once a second.
+
+## A disk that cannot be written
+
+Recovering after each failed write made a host that was never silent and never of use: a 20 MiB flow
+was sent 1,893 MiB in 40 s with no verdict, and `/healthz` said 200.
+
+Exiting was rejected, because the saved flows are still readable and the host still keeps verdicts.
+Failing at the first error was too, because a fault may cost time but should not cost a coflow. There
+are three cases, and each ends within about a host timeout:
+
+- Segments fail. The host boots with no write buffer, and tells control why.
+- The journal fails. A host that cannot record anything must not vote, so a boot after a failure syncs
+  the journal before it speaks, and peers give it up as they do a dead one.
+- Writes hang. No reboot is possible, as that waits for them, so the host only tells control.
