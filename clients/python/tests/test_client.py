@@ -1,5 +1,6 @@
 import os
 import random
+import shutil
 import socket
 import struct
 import subprocess
@@ -116,3 +117,26 @@ def test_the_example_counts_words(cluster: Cluster) -> None:
     assert [line.split() for line in output.splitlines()] == [
         [str(n), w] for w, n in top
     ]
+
+
+def test_a_read_does_not_resume_into_another_version(cluster: Cluster) -> None:
+    (path, data), coflow = source(cluster, 24_000_000), new_id()
+    cluster.client(0).open(coflow)
+    cluster.client(0).add(coflow, 0, [Flow(1, 1, path)])
+    chunks = cluster.client(1).stream(coflow, 0)
+    next(chunks)
+    cluster.run("kill", 1)
+    path.write_bytes(data[::-1])
+    home = Path(cluster.run("socket", 1)).parent.parent
+    shutil.rmtree(home / "data" / "disk-1")
+    cluster.run("restart", 1)
+    with pytest.raises(RefusedError, match="source_changed"):
+        list(chunks)
+
+
+def test_a_wait_times_out_on_a_daemon_that_does_not_answer(tmp_path: Path) -> None:
+    with socket.socket(socket.AF_UNIX) as server:
+        server.bind(str(tmp_path / "s"))
+        server.listen()
+        with pytest.raises(TimeoutError):
+            Client(tmp_path / "s").wait(new_id(), timeout=0.05)

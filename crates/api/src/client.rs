@@ -186,29 +186,50 @@ impl Client {
         self.read_from(id, flow, 0).await
     }
 
+    /// Skips the flow's first bytes. To go on with a read that broke, use [`resume`](Self::resume).
     pub async fn read_from(
         &self,
         id: CoflowId,
         flow: FlowId,
         offset: u64,
     ) -> Result<FlowReader, Error> {
-        let path = format!(
-            "/v1/coflows/{id}/flows/{}/{}?offset={offset}",
-            flow.batch, flow.index
-        );
+        self.read_flow(id, flow, offset, "").await
+    }
+
+    /// Goes on from where a reader stopped. Refused with [`Code::SourceChanged`] if the host has
+    /// since lost the flow and been sent other bytes.
+    pub async fn resume(
+        &self,
+        id: CoflowId,
+        flow: FlowId,
+        Position { offset, crc32c }: Position,
+    ) -> Result<FlowReader, Error> {
+        self.read_flow(id, flow, offset, &format!("&crc32c={crc32c}"))
+            .await
+    }
+
+    async fn read_flow(
+        &self,
+        id: CoflowId,
+        FlowId { batch, index }: FlowId,
+        offset: u64,
+        condition: &str,
+    ) -> Result<FlowReader, Error> {
+        let path = format!("/v1/coflows/{id}/flows/{batch}/{index}?offset={offset}{condition}");
         let response = self.send(Method::GET, &path, None).await?;
-        FlowReader::new(Body::new(response, self.endpoint.clone()))
+        FlowReader::new(Body::new(response, self.endpoint.clone()), offset)
     }
 
     /// Reads many flows that this host receives in one call, in the order given.
     pub async fn read_many(&self, id: CoflowId, flows: &[FlowRange]) -> Result<FlowsReader, Error> {
         let request = ReadRequest {
             flows: flows.to_vec(),
-            any_order: false,
+            ..ReadRequest::default()
         };
         self.read_request(id, &request).await
     }
 
+    /// The same with options. Checksums are always asked for.
     pub async fn read_request(
         &self,
         id: CoflowId,
@@ -219,6 +240,10 @@ impl Client {
             .iter()
             .map(|range| u64::from(range.count))
             .sum();
+        let request = &ReadRequest {
+            checksums: true,
+            ..request.clone()
+        };
         let response = self
             .send(
                 Method::POST,

@@ -2,7 +2,8 @@
 
 use crate::FlowId;
 
-/// Batch (32 bits), index (32 bits) and length (64 bits), all big-endian.
+/// Batch (32 bits), index (32 bits) and length (64 bits), all big-endian. If the call asked for
+/// `checksums`, the flow's CRC-32C (32 bits) follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub flow: FlowId,

@@ -14,7 +14,7 @@ pub use client::{Client, Endpoint};
 pub use error::{Code, Error, Problem};
 pub use host::*;
 pub use manifest::*;
-pub use read::{FlowReader, FlowsReader};
+pub use read::{FlowReader, FlowsReader, Position};
 pub use status::*;
 
 /// A coflow's name: a version 7 UUID made by the client, so that any call can be repeated.
@@ -25,6 +25,9 @@ pub type HostId = u16;
 
 /// The header that carries an application's secret.
 pub const KEY_HEADER: &str = "tagflow-key";
+
+/// The header of a read that has the CRC-32C of the whole flow, in decimal.
+pub const CRC32C_HEADER: &str = "tagflow-crc32c";
 
 /// Where a packaged daemon listens.
 pub const DEFAULT_SOCKET: &str = "/run/tagflow/api.sock";

@@ -189,6 +189,9 @@ pub struct ReadRequest {
     /// Send each flow as soon as it is saved, instead of in the order asked for.
     #[serde(default)]
     pub any_order: bool,
+    /// Follow each header with the flow's CRC-32C, which a read that resumes must give.
+    #[serde(default)]
+    pub checksums: bool,
 }
 
 /// `count` flows of one batch, from `index` in steps of `stride`.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::frame::Header;
-use crate::{Endpoint, Error, FlowId, Problem};
+use crate::{CRC32C_HEADER, Endpoint, Error, FlowId, Problem};
 
 /// A response body, cut at chosen places.
 pub(crate) struct Body {
@@ -65,17 +65,44 @@ impl Body {
     }
 }
 
+/// How far a read has come, and in which version of its flow. See
+/// [`Client::resume`](crate::Client::resume).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    pub offset: u64,
+    /// Of the whole flow.
+    pub crc32c: u32,
+}
+
 /// One flow's saved bytes.
 pub struct FlowReader {
     body: Body,
     left: u64,
+    end: u64,
+    crc32c: u32,
 }
 
 impl FlowReader {
-    pub(crate) fn new(body: Body) -> Result<Self, Error> {
-        match body.response.content_length() {
-            Some(left) => Ok(Self { body, left }),
-            None => Err(Error::Garbled("a flow came without its length".into())),
+    pub(crate) fn new(body: Body, offset: u64) -> Result<Self, Error> {
+        let crc32c = body.response.headers().get(CRC32C_HEADER);
+        let crc32c = crc32c.and_then(|text| text.to_str().ok()?.parse().ok());
+        let Some((left, crc32c)) = body.response.content_length().zip(crc32c) else {
+            let message = "a flow came without its length and checksum";
+            return Err(Error::Garbled(message.into()));
+        };
+        let end = offset.saturating_add(left);
+        Ok(Self {
+            body,
+            left,
+            end,
+            crc32c,
+        })
+    }
+
+    pub fn position(&self) -> Position {
+        Position {
+            offset: self.end - self.left,
+            crc32c: self.crc32c,
         }
     }
 
@@ -100,6 +127,8 @@ pub struct FlowsReader {
     body: Body,
     flows_left: u64,
     left: u64,
+    length: u64,
+    crc32c: u32,
 }
 
 impl FlowsReader {
@@ -108,6 +137,16 @@ impl FlowsReader {
             body,
             flows_left: flows,
             left: 0,
+            length: 0,
+            crc32c: 0,
+        }
+    }
+
+    /// In the current flow.
+    pub fn position(&self) -> Position {
+        Position {
+            offset: self.length - self.left,
+            crc32c: self.crc32c,
         }
     }
 
@@ -121,6 +160,7 @@ impl FlowsReader {
         }
         let header = self.body.exactly(&mut (Header::BYTES as u64)).await?;
         let header = Header::decode(header.try_into().expect("read exactly"));
+        let crc32c = self.body.exactly(&mut 4).await?;
         if header.length == Header::FAILED {
             return Err(
                 match serde_json::from_slice::<Problem>(&self.body.rest().await?) {
@@ -130,7 +170,8 @@ impl FlowsReader {
             );
         }
         self.flows_left -= 1;
-        self.left = header.length;
+        (self.left, self.length) = (header.length, header.length);
+        self.crc32c = u32::from_be_bytes(crc32c.try_into().expect("read exactly"));
         Ok(Some((header.flow, header.length)))
     }
 

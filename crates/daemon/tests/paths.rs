@@ -63,7 +63,10 @@ impl Pair {
     }
 
     async fn call(&self, host: usize, coflow: CoflowId, call: Call) -> Response {
-        let caller = Default::default();
+        let caller = tagflow_protocol::request::Caller {
+            tenant: "default".into(),
+            ..Default::default()
+        };
         let answer = self.engines[host].request(Request {
             coflow,
             caller,
@@ -81,6 +84,8 @@ impl Pair {
             .and_then(|()| file.sync_all())
             .unwrap();
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        // A file that has a writer would be read for its checksums, and be cached again.
+        drop(file);
 
         let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
         self.call(0, coflow, submission(&path)).await;
@@ -105,7 +110,7 @@ impl Pair {
                     length,
                 }])
                 .unwrap();
-            assert!(saved.concat() == bytes, "host {host} has other bytes");
+            assert!(saved.0.concat() == bytes, "host {host} has other bytes");
         }
         let snapshot = async |host: usize| self.engines[host].snapshot(0).await.unwrap();
         [snapshot(0).await, snapshot(1).await]

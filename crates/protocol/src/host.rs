@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::control::{self, Control};
-use crate::io::{Boot, Output, Piece, SourceInfo, Transmit, kind};
+use crate::io::{Boot, Fingerprint, Output, Piece, SourceInfo, Transmit, kind};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{self, DataHeader, Transport};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -72,6 +72,11 @@ impl Host {
         self.control(now, |control, net| {
             control.handle_source(net, token, result)
         });
+    }
+
+    /// What a source that `OpenSource` asks for was when this host opened it before, if it did.
+    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
+        self.control.fingerprint(token)
     }
 
     /// A stored flow failed its checksum, or is gone.

@@ -1,5 +1,6 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
+pub use crate::control::Fingerprint;
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
 use crate::transport::DataHeader;

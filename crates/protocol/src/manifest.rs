@@ -4,6 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::HostId;
 
+/// The kernel's own limit.
+pub const MAX_PATH_BYTES: usize = 4_096;
+/// Offsets have 48 bits on the wire.
+pub const MAX_SOURCE_BYTES: u64 = (1 << 48) - 1;
+/// What an entry or a path counts for in [`Batch::expanded_bytes`], apart from its text.
+const ITEM_BYTES: u64 = 64;
+
 /// Flows that join a coflow together. They are numbered from 0: group by group, and within a
 /// group as `sender * receivers.len() + receiver`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -12,6 +19,21 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// A measure of the memory that it takes once in use. Its encoded size is none: names compress,
+    /// and a prefix is stored once for many.
+    pub fn expanded_bytes(&self) -> u64 {
+        let receivers = self
+            .groups
+            .iter()
+            .map(|group| group.receivers.len().max(1) as u64);
+        let sources = self.senders().map(|sender| sender.source.expanded_bytes());
+        ITEM_BYTES / 4 * receivers.sum::<u64>() + sources.sum::<u64>()
+    }
+
+    pub fn senders(&self) -> impl Iterator<Item = &Sender> {
+        self.groups.iter().flat_map(|group| &group.senders)
+    }
+
     /// Limits every source to what `user` may read.
     pub fn limit_to(&mut self, user: u32) {
         for group in &mut self.groups {
@@ -41,7 +63,7 @@ pub struct Sender {
     pub source: Source,
     /// The source does not exist yet, and its flows start when it appears.
     pub late: bool,
-    /// Declared total of this entry's flows.
+    /// Declared total of this entry's flows. With fewer, the coflow fails.
     pub bytes: Option<u64>,
 }
 
@@ -76,6 +98,38 @@ pub enum Source {
 }
 
 impl Source {
+    /// Its first file, to name it in a message.
+    pub fn name(&self) -> String {
+        match self {
+            Self::Extents { extents, .. } => extents.first().map(|at| at.path.clone()),
+            Self::Partitioned { path, .. } => Some(path.clone()),
+            Self::Slices { prefix, files, .. } => files.first().map(|at| prefix.clone() + &at.0),
+            Self::AsUser { source, .. } => Some(source.name()),
+        }
+        .unwrap_or_default()
+    }
+
+    /// Shows `each` the length of every path, with its prefix.
+    pub fn path_lengths(&self, mut each: impl FnMut(usize)) {
+        match self.unwrapped() {
+            Self::Extents { extents, .. } => extents.iter().for_each(|at| each(at.path.len())),
+            Self::Partitioned { path, index } => [path, index].iter().for_each(|at| each(at.len())),
+            Self::Slices { prefix, files, .. } => {
+                // A prefix is held even with no name to go before.
+                each(prefix.len());
+                let names = files.iter().flat_map(|(data, index)| [data, index]);
+                names.for_each(|name| each(prefix.len() + name.len()));
+            }
+            Self::AsUser { .. } => {}
+        }
+    }
+
+    pub fn expanded_bytes(&self) -> u64 {
+        let mut bytes = ITEM_BYTES;
+        self.path_lengths(|length| bytes += ITEM_BYTES + length as u64);
+        bytes
+    }
+
     /// The source apart from who named it.
     pub fn unwrapped(&self) -> &Self {
         match self {

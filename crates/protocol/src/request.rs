@@ -108,10 +108,21 @@ pub struct Error {
 }
 
 impl Error {
+    /// Errors are stored and sent to many hosts, so a message that quotes its input is cut.
+    const MAX_MESSAGE_BYTES: usize = 1_024;
+
     pub fn new(code: Code, message: impl Into<String>) -> Self {
+        let mut message: String = message.into();
+        if message.len() > Self::MAX_MESSAGE_BYTES {
+            // The cause tends to come last.
+            let kept = Self::MAX_MESSAGE_BYTES / 2 - 4;
+            let start = &message[..message.floor_char_boundary(kept)];
+            let end = &message[message.ceil_char_boundary(message.len() - kept)..];
+            message = format!("{start} ... {end}");
+        }
         Self {
             code,
-            message: message.into(),
+            message,
             host: None,
             retry_after_ms: None,
         }

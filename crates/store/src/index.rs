@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
 
+use crate::crc;
+
 /// No extent crosses a multiple of this in its flow. A read checks whole extents, so one that is
 /// aligned to it reads nothing extra.
 pub const STRIDE: u64 = 1 << 20;
@@ -13,7 +15,7 @@ pub const STRIDE: u64 = 1 << 20;
 pub type SegmentId = u32;
 
 /// A run of a flow's bytes that lies in one place, under one checksum.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// In the flow.
     pub offset: u64,
@@ -38,6 +40,8 @@ pub struct Flow {
     pub meta: FlowMeta,
     /// By offset. Those of different boots may overlap, and then hold the same bytes.
     pub extents: SmallVec<[Extent; 1]>,
+    /// The CRC-32C of all its bytes, once they are here.
+    pub checksum: Option<u32>,
 }
 
 impl Flow {
@@ -54,6 +58,29 @@ impl Flow {
             .iter()
             .try_fold(0, reachable)
             .unwrap_or_else(|end| end)
+    }
+
+    /// Joins the checksums of extents that lie end to end from the flow's first byte to its last.
+    /// A whole flow lacks such a chain only if several boots left it overlapping pieces.
+    fn chain_checksums(&self) -> Option<u32> {
+        let length = self.meta.length;
+        let Some(last_byte) = length.checked_sub(1) else {
+            return Some(0);
+        };
+        let ends = |extent: &Extent| extent.end() == length;
+        if !self.extents_from(last_byte).iter().any(ends) || self.durable() < length {
+            return None;
+        }
+        // Where each chain so far ends, and its checksum.
+        let mut chains = SmallVec::<[(u64, u32); 4]>::from_slice(&[(0, 0)]);
+        for extent in &self.extents {
+            chains.retain(|chain| chain.0 >= extent.offset);
+            if let Some(&(_, before)) = chains.iter().find(|chain| chain.0 == extent.offset) {
+                let joined = crc::join(before, extent.checksum, extent.length);
+                chains.push((extent.end(), joined));
+            }
+        }
+        Some(chains.iter().find(|chain| chain.0 == length)?.1)
     }
 
     /// The extents that may hold bytes at or after `offset`.
@@ -81,6 +108,10 @@ impl Index {
         self.flows.get(&key)
     }
 
+    pub fn get_mut(&mut self, key: FlowKey) -> Option<&mut Flow> {
+        self.flows.get_mut(&key)
+    }
+
     pub fn flow_count(&self) -> u64 {
         self.flows.len() as u64
     }
@@ -93,6 +124,7 @@ impl Index {
         let empty = || Flow {
             meta,
             extents: SmallVec::new(),
+            checksum: None,
         };
         let flow = self.flows.entry(key).or_insert_with(empty);
         for extent in extents {
@@ -104,6 +136,7 @@ impl Index {
         if extents.last().is_some_and(|last| last.end() == meta.length) {
             flow.extents.shrink_to_fit();
         }
+        flow.checksum = flow.checksum.or_else(|| flow.chain_checksums());
         self.extent_count += extents.len() as u64;
     }
 
@@ -128,6 +161,9 @@ impl Index {
             let before = flow.extents.len();
             flow.extents.retain(|extent| keep(extent));
             self.extent_count -= (before - flow.extents.len()) as u64;
+            if flow.extents.len() < before {
+                flow.checksum = flow.chain_checksums();
+            }
         }
     }
 }

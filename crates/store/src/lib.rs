@@ -7,6 +7,7 @@
 mod batch;
 mod buffer;
 mod catalog;
+pub mod crc;
 pub mod disk;
 mod error;
 pub mod faults;
@@ -26,7 +27,7 @@ mod store;
 mod worker;
 
 pub use error::Error;
-pub use read::{ReadError, Reader, Span};
+pub use read::{Content, ReadError, Reader, Span};
 pub use recover::Recovered;
 pub use store::{Event, Options, Stats, Store};
 

@@ -12,7 +12,7 @@ use crate::buffer::{BUFFER_BYTES, Buffer, Pool};
 use crate::disk::{BLOCK, File};
 use crate::index::{Extent, Index, SegmentId};
 use crate::shared::Shared;
-use crate::{frame, segment, worker};
+use crate::{crc, frame, segment, worker};
 
 /// Reading through a gap of this size is quicker than a second read.
 const MOST_GAP: usize = 16 << 10;
@@ -34,6 +34,13 @@ pub struct Span {
     pub key: FlowKey,
     pub offset: u64,
     pub length: u64,
+}
+
+/// What tells one version of a saved flow from another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Content {
+    pub length: u64,
+    pub crc32c: u32,
 }
 
 /// Why a read gave no bytes.
@@ -109,15 +116,73 @@ impl Reader {
     /// small flows in one.
     pub fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
         let needs = plan(&self.shared.ledger.lock().catalog.index, spans);
-        let chunks = needs.and_then(|needs| self.fetch(&needs));
-        if chunks.is_err() && self.shared.stopped.load(Relaxed) {
+        self.finish(needs.and_then(|needs| self.fetch(&needs)))
+    }
+
+    /// The same for spans of whole flows, with the content of the flow that each came from. A flow
+    /// that is fetched again between two calls may come back as another version.
+    pub fn read_whole(&self, spans: &[Span]) -> Result<(Vec<Bytes>, Vec<Content>), ReadError> {
+        let planned = loop {
+            let ledger = self.shared.ledger.lock();
+            let index = &ledger.catalog.index;
+            let contents = spans
+                .iter()
+                .map(|span| content(index, span.key).ok_or(span.key));
+            let unsummed = match contents.collect::<Result<Vec<_>, _>>() {
+                Ok(contents) => break plan(index, spans).map(|needs| (needs, contents)),
+                Err(key) => key,
+            };
+            drop(ledger);
+            if let Err(error) = self.sum_overlaps(unsummed) {
+                break Err(error);
+            }
+        };
+        self.finish(planned.and_then(|(needs, contents)| Ok((self.fetch(&needs)?, contents))))
+    }
+
+    /// Finds the checksum of a flow whose extents overlap, by reading those that count in part.
+    fn sum_overlaps(&self, key: FlowKey) -> Result<(), ReadError> {
+        let ledger = self.shared.ledger.lock();
+        let index = &ledger.catalog.index;
+        let (length, extents) = (index.get(key))
+            .map(|flow| (flow.meta.length, flow.extents.clone()))
+            .unwrap_or_default();
+        let offset = 0;
+        let needs = plan(
+            index,
+            &[Span {
+                key,
+                offset,
+                length,
+            }],
+        )?;
+        drop(ledger);
+        let mut sum = 0;
+        for need in needs {
+            let bytes = need.wanted.len() as u32;
+            let part = match bytes == need.extent.length {
+                true => need.extent.checksum,
+                false => frame::checksum(&self.fetch(&[need])?.concat()),
+            };
+            sum = crc::join(sum, part, bytes);
+        }
+        let mut ledger = self.shared.ledger.lock();
+        let flow = ledger.catalog.index.get_mut(key);
+        if let Some(flow) = flow.filter(|flow| flow.extents == extents) {
+            flow.checksum = Some(sum);
+        }
+        Ok(())
+    }
+
+    fn finish<T>(&self, outcome: Result<T, ReadError>) -> Result<T, ReadError> {
+        if outcome.is_err() && self.shared.stopped.load(Relaxed) {
             // This index is out of date, so it cannot tell what is damaged.
             return Err(ReadError::Busy(io::Error::other("the store is restarting")));
         }
         let mut queue = self.shared.queue.lock();
         queue.tidy_soon();
         worker::schedule(&self.shared, &mut queue);
-        chunks
+        outcome
     }
 
     fn fetch(&self, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
@@ -241,6 +306,14 @@ impl<'a> Answer<'a> {
             .map(|(number, place)| buffers[number].slice(place))
             .collect()
     }
+}
+
+fn content(index: &Index, key: FlowKey) -> Option<Content> {
+    let flow = index.get(key)?;
+    Some(Content {
+        length: flow.meta.length,
+        crc32c: flow.checksum?,
+    })
 }
 
 /// The extents that make up `spans`, in order.

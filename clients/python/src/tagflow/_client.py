@@ -1,6 +1,7 @@
 """The client."""
 
 import json
+import math
 import os
 import secrets
 import struct
@@ -30,6 +31,8 @@ _FRAME = struct.Struct(">IIQ")
 _FAILED_FRAME = 2**64 - 1
 # Each poll renews the coflow's lease.
 _POLL_SECONDS = 5.0
+# How long after a wait's timeout its last answer may come.
+_GRACE_SECONDS = 1.0
 
 
 def new_id() -> str:
@@ -105,11 +108,17 @@ class Client:
         return self._status("GET", coflow, f"?wait_ms={round(wait * 1000)}")
 
     def wait(self, coflow: str, *, timeout: float = float("inf")) -> Status:
-        """Returns once the coflow is complete, or raises `CoflowFailedError`."""
+        """Returns once the coflow is complete, or raises `CoflowFailedError`.
+
+        After `timeout` seconds it raises `TimeoutError`; up to a second later if the
+        daemon does not answer.
+        """
         deadline = time.monotonic() + timeout
         while True:
             left = max(deadline - time.monotonic(), 0.0)
-            status = self.status(coflow, wait=min(left, _POLL_SECONDS))
+            poll = _path(coflow, f"?wait_ms={round(min(left, _POLL_SECONDS) * 1000)}")
+            answer = self._call("GET", poll, deadline=deadline + _GRACE_SECONDS)
+            status = status_from_json(json.loads(answer))
             if status.state == "complete":
                 return status
             if status.state == "failed":
@@ -138,17 +147,21 @@ class Client:
         return b"".join(self.stream(coflow, index, batch=batch))
 
     def stream(self, coflow: str, index: int, *, batch: int = 0) -> Iterator[bytes]:
-        """The same in chunks. If the connection breaks, it resumes where it was."""
-        offset, retry = 0, _Retry(self._patience)
+        """The same in chunks. If the connection breaks, it resumes where it was.
+
+        Should the flow have other bytes by then, it is refused with `source_changed`.
+        """
+        offset, version, retry = 0, "", _Retry(self._patience)
         while True:
-            path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}")
+            path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}{version}")
             try:
                 with self._exchange("GET", path) as response:
                     end = offset + int(response.headers["Content-Length"])
+                    crc32c = response.headers["Tagflow-Crc32c"]
                     while offset < end:
                         size = min(end - offset, _CHUNK_BYTES)
                         yield _http.read_exactly(response, size)
-                        offset += size
+                        offset, version = offset + size, f"&crc32c={crc32c}"
                         retry.reset()
                 return
             except TagflowError as error:
@@ -175,19 +188,32 @@ class Client:
         answer = self._call(method, _path(coflow, rest), _encode(body))
         return status_from_json(json.loads(answer))
 
-    def _call(self, method: str, path: str, body: bytes | None = None) -> bytes:
+    def _call(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        deadline: float = math.inf,
+    ) -> bytes:
         retry = _Retry(self._patience)
-        while True:
+        while (left := deadline - time.monotonic()) > 0:
             try:
-                with self._exchange(method, path, body) as response:
+                with self._exchange(method, path, body, left) as response:
                     return response.read()
             except TagflowError as error:
-                retry.pause_or_raise(error)
+                if time.monotonic() < deadline:
+                    retry.pause_or_raise(error)
+        raise TimeoutError(f"the daemon at {self._endpoint} did not answer in time")
 
     def _exchange(
-        self, method: str, path: str, body: bytes | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        timeout: float = math.inf,
     ) -> AbstractContextManager[HTTPResponse]:
-        return _http.exchange(self._endpoint, self._headers, method, path, body)
+        connection = _http.connection(self._endpoint, timeout)
+        return _http.exchange(connection, self._headers, method, path, body)
 
 
 class _Retry:

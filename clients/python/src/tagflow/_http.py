@@ -9,27 +9,41 @@ from contextlib import closing, contextmanager
 from ._errors import RefusedError, TagflowError, UnreachableError
 from ._types import Problem, from_json
 
+# A socket refuses a timeout of centuries.
+_LONGEST_TIMEOUT_SECONDS = 1e6
 
-class _UnixConnection(http.client.HTTPConnection):
-    def __init__(self, path: str) -> None:
-        super().__init__("localhost")
-        self._path = path
+
+class _Connection(http.client.HTTPConnection):
+    def __init__(self, endpoint: str, timeout: float | None) -> None:
+        self.endpoint = endpoint
+        self._is_tcp = endpoint.startswith("http://")
+        address = endpoint.removeprefix("http://").rstrip("/")
+        super().__init__(address if self._is_tcp else "localhost", timeout=timeout)
 
     def connect(self) -> None:
-        self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.connect(self._path)
+        if self._is_tcp:
+            super().connect()
+        else:
+            self.sock = socket.socket(socket.AF_UNIX)
+            self.sock.settimeout(self.timeout)
+            self.sock.connect(self.endpoint)
+
+
+def connection(endpoint: str, timeout: float) -> _Connection:
+    """One that is not open yet, and waits `timeout` seconds for each step of a call."""
+    limit = timeout if timeout < _LONGEST_TIMEOUT_SECONDS else None
+    return _Connection(endpoint, limit)
 
 
 @contextmanager
 def exchange(
-    endpoint: str, headers: dict[str, str], method: str, path: str, body: bytes | None
+    connection: _Connection,
+    headers: dict[str, str],
+    method: str,
+    path: str,
+    body: bytes | None,
 ) -> Iterator[http.client.HTTPResponse]:
-    """Makes one call on its own connection, and gives the successful response."""
-    connection = (
-        http.client.HTTPConnection(endpoint.removeprefix("http://").rstrip("/"))
-        if endpoint.startswith("http://")
-        else _UnixConnection(endpoint)
-    )
+    """Makes one call, gives the successful response, and closes the connection."""
     try:
         with closing(connection):
             connection.request(method, path, body, headers)
@@ -38,7 +52,7 @@ def exchange(
                 raise refusal(response.read())
             yield response
     except (OSError, http.client.HTTPException) as error:
-        message = f"no answer from the daemon at {endpoint}: {error}"
+        message = f"no answer from the daemon at {connection.endpoint}: {error}"
         raise UnreachableError(message) from error
 
 

@@ -40,7 +40,6 @@ pub struct Driver {
     relay: Option<SocketAddr>,
     transport: transport::Config,
     wall: WallClock,
-    roots: Arc<Roots>,
     sockets: Arc<Sockets>,
     peers: Peers,
     lanes: Lanes,
@@ -98,7 +97,7 @@ impl Driver {
         let mut wall = WallClock::new(&config.storage.dir, shared.fault_switches);
         let disk = DiskHealth::default();
         let node = loop {
-            match Node::boot(&shared, &roots, &transport, &mut wall, &disk) {
+            match Node::boot(&shared, &transport, &mut wall, &disk) {
                 Err(error)
                     if error
                         .downcast_ref()
@@ -125,7 +124,6 @@ impl Driver {
             shared,
             transport,
             wall,
-            roots,
             sockets,
             peers,
         };
@@ -170,13 +168,7 @@ impl Driver {
                     None => std::thread::sleep(MAIL_PAUSE),
                 }
             }
-            match Node::boot(
-                &self.shared,
-                &self.roots,
-                &self.transport,
-                &mut self.wall,
-                &self.disk,
-            ) {
+            match Node::boot(&self.shared, &self.transport, &mut self.wall, &self.disk) {
                 Ok(mut node) => {
                     draining.inspect(|&wanted| node.host.set_draining(wanted));
                     return Some(node);
@@ -261,7 +253,7 @@ impl Driver {
                     node.host.abandon_request(id);
                 }
             }
-            Mail::Damage(key) => node.host.handle_damage(now, key),
+            Mail::Damage(keys, error) => node.handle_damage(now, &keys, &error),
             Mail::LookForSources(looks) => {
                 let coflows = looks.lock().unwrap().take().unwrap_or_default();
                 let coflow_of = |ticket| node.host.coflow_of(ticket);

@@ -26,7 +26,8 @@ pub type Looks = Mutex<Option<FxHashSet<CoflowId>>>;
 pub enum Mail {
     Request(RequestId, Request, oneshot::Sender<Response>),
     Abandon(RequestId),
-    Damage(FlowKey),
+    /// Saved flows that cannot be read, and why the first cannot.
+    Damage(Vec<FlowKey>, String),
     /// Stands for every call of [`Mailer::look_for_sources`] until the engine takes its coflows.
     LookForSources(Arc<Looks>),
     Snapshot(usize, oneshot::Sender<Snapshot>),

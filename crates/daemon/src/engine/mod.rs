@@ -5,7 +5,7 @@
 //! | `engine` | Owns the protocol. Receives, and sends messages and small cached bursts. |
 //! | `lane` | Reads, seals and sends the other bursts. One for each 10 Gbps. |
 //! | `relief` | On a fast link, receives while the engine is behind. |
-//! | `sources` | Opens sources, waits for late ones, and checks their checksums. |
+//! | `sources` | Opens sources, waits for late ones, and checks their checksums. Two when idle, and up to 16. |
 //! | `store` | Writes and syncs. They exist only while there is work. |
 
 pub(crate) mod clock;
@@ -28,7 +28,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use tagflow_protocol::CoflowId;
 use tagflow_protocol::request::{Code, Error, Request, RequestId, Response};
-use tagflow_store::{ReadError, Reader, Span};
+use tagflow_store::{Content, ReadError, Reader, Span};
 use tokio::sync::oneshot;
 
 use crate::config::{Config, HostList, PrivateKey};
@@ -128,16 +128,23 @@ impl Engine {
         }
     }
 
-    /// Returns the checked bytes of flows that `Locate` has found. It blocks on the disk.
+    /// Returns the checked bytes of flows that `Locate` has found, and what each whole flow holds.
+    /// It blocks on the disk.
     /// If they are damaged or gone, the answer is `Unavailable` and a refetch starts: call `Locate`
     /// again, then repeat the read.
-    pub fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, Error> {
+    pub fn read(&self, spans: &[Span]) -> Result<(Vec<Bytes>, Vec<Content>), Error> {
         let reader = self.shared.reader.read().unwrap().clone();
         let reader = reader.ok_or_else(|| self.resting())?;
-        reader.read(spans).map_err(|error| {
-            if let ReadError::Damaged { key, .. } = error {
-                tracing::warn!(%error, "fetching a flow again");
-                self.shared.mailer.send(Mail::Damage(key));
+        reader.read_whole(spans).map_err(|error| {
+            if let ReadError::Damaged { key: first, .. } = error {
+                // Damage seldom stops at one flow, and all can be fetched together.
+                let is_damaged = |span: &&Span| {
+                    span.key == first
+                        || matches!(reader.read_whole(&[**span]), Err(ReadError::Damaged { .. }))
+                };
+                let keys = spans.iter().filter(is_damaged).map(|span| span.key);
+                let damage = Mail::Damage(keys.collect(), error.to_string());
+                self.shared.mailer.send(damage);
             }
             self.unavailable(error.to_string())
         })

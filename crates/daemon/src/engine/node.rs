@@ -8,7 +8,7 @@ use tagflow_protocol::io::{Boot, Output};
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::transport::{self, DataHeader};
-use tagflow_protocol::{Host, HostId, Nanos};
+use tagflow_protocol::{FlowKey, Host, HostId, Nanos};
 use tagflow_store::{Event, Store};
 use tokio::sync::oneshot;
 
@@ -16,7 +16,7 @@ use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
 use super::sources::Sources;
 use super::{Mail, Shared, random};
-use crate::source::{Confined, Opener, Roots, Wanted};
+use crate::source::{Confined, Opener, Wanted};
 
 pub struct Node {
     /// Tells this boot's mail from that of earlier ones.
@@ -35,7 +35,6 @@ impl Node {
     /// Recovers the disk and starts the protocol from what it holds.
     pub fn boot(
         shared: &Shared,
-        roots: &Arc<Roots>,
         transport: &transport::Config,
         wall: &mut WallClock,
         disk: &DiskHealth,
@@ -67,7 +66,7 @@ impl Node {
         tracing::info!(records, flows, "recovered the disk");
 
         let (boot, mailer) = (random(), shared.mailer.clone());
-        let opener = Opener::start(roots.clone(), move |token, result| {
+        let opener = Opener::start(move |token, result| {
             mailer.send(Mail::Source {
                 boot,
                 token,
@@ -118,6 +117,18 @@ impl Node {
         }
     }
 
+    pub fn handle_damage(&mut self, now: Nanos, keys: &[FlowKey], error: &str) {
+        // A read that races a release finds its bytes gone, which is no damage.
+        if keys
+            .iter()
+            .any(|key| self.host.coflow_of(key.ticket).is_some())
+        {
+            tracing::warn!(error, flows = keys.len(), "fetching flows again");
+        }
+        keys.iter()
+            .for_each(|&key| self.host.handle_damage(now, key));
+    }
+
     /// Passes on the disk's news. An error means that nothing more may be acknowledged.
     pub fn poll_store(&mut self, now: Nanos) -> Result<(), tagflow_store::Error> {
         self.store.poll(&mut self.events);
@@ -159,7 +170,8 @@ impl Node {
                         source => (None, source),
                     };
                     let wanted = Wanted {
-                        roots: Some(self.confined.read().unwrap().get(tenant, user)),
+                        roots: self.confined.read().unwrap().get(tenant, user),
+                        earlier: self.host.fingerprint(token),
                         token,
                         source,
                         parts,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tagflow_protocol::Ticket;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
@@ -17,8 +17,8 @@ enum State {
 pub struct Sources {
     opener: Opener,
     states: FxHashMap<u64, State>,
-    /// The late sources that have not appeared.
-    awaited: FxHashMap<Ticket, FxHashSet<u64>>,
+    /// How many of each coflow's sources the opener has.
+    awaited: FxHashMap<Ticket, usize>,
     closed_any: bool,
 }
 
@@ -41,16 +41,14 @@ impl Sources {
 
     pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
         self.states.insert(wanted.token, State::Opening(ticket));
-        if wanted.late {
-            self.awaited.entry(ticket).or_default().insert(wanted.token);
-        }
-        self.opener.open(wanted);
+        *self.awaited.entry(ticket).or_default() += 1;
+        self.opener.open(ticket, wanted);
     }
 
     pub fn close(&mut self, token: u64) {
         self.closed_any = true;
-        if let Some(State::Opening(_)) = self.remove(token) {
-            self.opener.forget(token);
+        if let Some(State::Opening(ticket)) = self.remove(token) {
+            self.opener.forget(ticket, token);
         }
         if self.states.is_empty() {
             self.states.shrink_to(64);
@@ -60,11 +58,12 @@ impl Sources {
     fn remove(&mut self, token: u64) -> Option<State> {
         let state = self.states.remove(&token)?;
         if let State::Opening(ticket) = &state
-            && let Some(tokens) = self.awaited.get_mut(ticket)
-            && tokens.remove(&token)
-            && tokens.is_empty()
+            && let Some(count) = self.awaited.get_mut(ticket)
         {
-            self.awaited.remove(ticket);
+            *count -= 1;
+            if *count == 0 {
+                self.awaited.remove(ticket);
+            }
         }
         Some(state)
     }
@@ -85,8 +84,8 @@ impl Sources {
 
     /// Looks now for the late sources of the coflows that `chosen` accepts.
     pub fn look(&mut self, chosen: impl Fn(Ticket) -> bool) {
-        for (_, tokens) in self.awaited.iter().filter(|(ticket, _)| chosen(**ticket)) {
-            tokens.iter().for_each(|&token| self.opener.look(token));
+        for &ticket in self.awaited.keys().filter(|&&ticket| chosen(ticket)) {
+            self.opener.look(ticket);
         }
     }
 

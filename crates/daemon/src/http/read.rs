@@ -14,9 +14,9 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tagflow_api::frame::Header;
-use tagflow_api::{Code, CoflowId, FlowId, FlowRange, ReadRequest, limits};
+use tagflow_api::{CRC32C_HEADER, Code, CoflowId, FlowId, FlowRange, ReadRequest, limits};
 use tagflow_protocol::request::{self, Call, Caller};
-use tagflow_store::{Reader, Span};
+use tagflow_store::{Content, Reader, Span};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use utoipa::{IntoParams, ToSchema};
 
@@ -55,42 +55,56 @@ struct Octets(Vec<u8>);
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Start {
-    /// Bytes to skip, to resume a read that broke.
+    /// Bytes to skip.
     #[serde(default)]
     #[param(required = false)]
     offset: u64,
+    /// Refuse the read unless the whole flow has this CRC-32C. To resume a read that broke, give
+    /// the one that it came with.
+    #[param(required = false)]
+    crc32c: Option<u32>,
 }
 
 /// Read a flow that this host receives, once it is saved
 #[utoipa::path(get, path = "/v1/coflows/{id}/flows/{batch}/{index}",
     params(("id" = Uuid, Path), ("batch" = u32, Path), ("index" = u32, Path), Start),
-    responses((status = 200, description = "The bytes", body = Octets, content_type = "application/octet-stream")))]
+    responses((status = 200, description = "The bytes", body = Octets, content_type = "application/octet-stream",
+        headers(("Tagflow-Crc32c" = u32, description = "The CRC-32C of the whole flow")))))]
 pub async fn read_flow(
     State(app): State<App>,
     Known(caller): Known,
     Path((id, batch, index)): Path<(CoflowId, u32, u32)>,
-    Query(Start { offset }): Query<Start>,
+    Query(Start { offset, crc32c }): Query<Start>,
 ) -> Result<Response, Refusal> {
-    let reading = Arc::new(Reading { app, id, caller });
-    let mut part = reading.locate(FlowId { batch, index }).await?;
-    let Some(length) = part.span.length.checked_sub(offset) else {
-        let message = format!("the offset is past the flow's {} bytes", part.span.length);
+    let (flow, framing) = (FlowId { batch, index }, Framing::Bare);
+    let reading = Arc::new(Reading {
+        app,
+        id,
+        caller,
+        framing,
+    });
+    let mut part = reading.locate(flow).await?;
+    let length = part.flow_bytes.saturating_sub(offset);
+    (part.span.offset, part.span.length) = (offset.min(part.flow_bytes), length);
+    let (body, found) = reading.body(stream::iter([Ok(part)])).await?;
+    if crc32c.is_some_and(|wanted| wanted != found.crc32c) {
+        return Err(replaced(flow));
+    } else if offset > part.flow_bytes {
+        let message = format!("the offset is past the flow's {} bytes", part.flow_bytes);
         return Err(Refusal::new(Code::BadRequest, message));
-    };
-    part.span = Span {
-        offset,
-        length,
-        ..part.span
-    };
-    part.header = None;
-    let body = reading.body(stream::iter([Ok(part)])).await?;
-    Ok(([OCTETS], [(header::CONTENT_LENGTH, length)], body).into_response())
+    }
+    let headers = (
+        [(header::CONTENT_LENGTH, length)],
+        [(CRC32C_HEADER, found.crc32c)],
+    );
+    Ok(([OCTETS], headers.0, headers.1, body).into_response())
 }
 
 /// Read many flows that this host receives, each once it is saved
 ///
 /// Each flow is a 16-byte header (batch, index and length, as big-endian integers of 32, 32 and
-/// 64 bits) and then its bytes. A length of all ones means that the rest of the body is an error.
+/// 64 bits), with `checksums` its CRC-32C in 4 more, and then its bytes. A length of all ones means
+/// that the rest of the body is an error.
 #[utoipa::path(post, path = "/v1/coflows/{id}/read", params(("id" = Uuid, Path)), request_body = ReadRequest,
     responses((status = 200, description = "Framed flows", body = Octets, content_type = "application/octet-stream")))]
 pub async fn read_flows(
@@ -100,7 +114,16 @@ pub async fn read_flows(
     body: Body,
 ) -> Result<Response, Refusal> {
     let request = app.bodies.json(body, Code::BadRequest, checked).await?;
-    let reading = Arc::new(Reading { app, id, caller });
+    let framing = match request.checksums {
+        true => Framing::Checksums,
+        false => Framing::Headers,
+    };
+    let reading = Arc::new(Reading {
+        app,
+        id,
+        caller,
+        framing,
+    });
     let locator = reading.clone();
     let flows = request
         .flows
@@ -115,7 +138,7 @@ pub async fn read_flows(
         true => locates.buffer_unordered(LOCATES_AHEAD).left_stream(),
         false => locates.buffered(LOCATES_AHEAD).right_stream(),
     };
-    Ok(([OCTETS], reading.body(parts).await?).into_response())
+    Ok(([OCTETS], reading.body(parts).await?.0).into_response())
 }
 
 fn checked(request: ReadRequest) -> Result<ReadRequest, Refusal> {
@@ -142,11 +165,40 @@ fn checked(request: ReadRequest) -> Result<ReadRequest, Refusal> {
     Ok(request)
 }
 
-/// A run of one flow's bytes, led by the flow's header if it starts a frame.
+fn replaced(FlowId { batch, index }: FlowId) -> Refusal {
+    let message = format!(
+        "flow {index} of batch {batch} has other bytes than the read began with: drop them, and \
+         read it from the start"
+    );
+    Refusal::new(Code::SourceChanged, message)
+}
+
+/// What goes before each flow's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Framing {
+    Bare,
+    Headers,
+    Checksums,
+}
+
+impl Framing {
+    fn write(self, flow: FlowId, Content { length, crc32c }: Content, out: &mut BytesMut) {
+        if self != Self::Bare {
+            out.extend_from_slice(&Header { flow, length }.encode());
+        }
+        if self == Self::Checksums {
+            out.extend_from_slice(&crc32c.to_be_bytes());
+        }
+    }
+}
+
+/// A run of one flow's bytes.
 #[derive(Clone, Copy, Debug)]
 struct Part {
     flow: FlowId,
-    header: Option<Header>,
+    flow_bytes: u64,
+    /// It is the answer's first of this flow.
+    leads: bool,
     span: Span,
 }
 
@@ -165,19 +217,14 @@ impl From<Failure> for Refusal {
 }
 
 impl Failure {
-    fn into_frame(self) -> io::Result<Bytes> {
+    fn into_frame(self, framing: Framing) -> io::Result<Bytes> {
         if self.within_flow {
             return Err(io::Error::other(self.refusal.0));
         }
-        let header = Header {
-            flow: self.flow,
-            length: Header::FAILED,
-        };
-        Ok(
-            [&header.encode()[..], &serde_json::to_vec(&self.refusal.0)?]
-                .concat()
-                .into(),
-        )
+        let (mut frame, length) = (BytesMut::new(), Header::FAILED);
+        framing.write(self.flow, Content { length, crc32c: 0 }, &mut frame);
+        frame.extend(serde_json::to_vec(&self.refusal.0)?);
+        Ok(frame.freeze())
     }
 }
 
@@ -187,11 +234,35 @@ struct Load {
     permit: Option<OwnedSemaphorePermit>,
 }
 
+struct Loaded {
+    chunks: Vec<Bytes>,
+    permit: Option<OwnedSemaphorePermit>,
+    /// The flow that it carries on from the load before, as it was found this time.
+    continues: Option<(FlowId, Content)>,
+    /// Of its last flow.
+    content: Content,
+}
+
+impl Loaded {
+    /// Refuses to join two versions of a flow that was fetched again between two loads.
+    fn after(self, before: Content) -> Result<Self, Failure> {
+        match self.continues {
+            Some((flow, content)) if content != before => Err(Failure {
+                flow,
+                refusal: replaced(flow),
+                within_flow: true,
+            }),
+            _ => Ok(self),
+        }
+    }
+}
+
 /// One client's read of one coflow.
 struct Reading {
     app: App,
     id: CoflowId,
     caller: Caller,
+    framing: Framing,
 }
 
 impl Reading {
@@ -204,10 +275,10 @@ impl Reading {
         };
         let refusal = match self.app.call(self.id, &self.caller, call).await {
             Ok(request::Response::Located { key, length }) => {
-                let header = Some(Header { flow, length });
                 return Ok(Part {
                     flow,
-                    header,
+                    flow_bytes: length,
+                    leads: true,
                     span: Span {
                         key,
                         offset: 0,
@@ -226,10 +297,12 @@ impl Reading {
     }
 
     /// Reads the first load before it returns, so that an early failure is a plain refusal.
+    /// Also gives the content of that load's last flow.
     async fn body(
         self: Arc<Self>,
         parts: impl Stream<Item = Result<Part, Failure>> + Send + 'static,
-    ) -> Result<Body, Refusal> {
+    ) -> Result<(Body, Content), Refusal> {
+        let framing = self.framing;
         let budget = self.app.read_ahead.0.clone();
         let mut loads = parts
             .ready_chunks(LOCATES_AHEAD)
@@ -241,26 +314,31 @@ impl Reading {
             .buffered(LOADS_AHEAD)
             .boxed();
         let first = loads.next().await.transpose()?;
+        let content = first
+            .as_ref()
+            .map(|first| first.content)
+            .unwrap_or_default();
         let loads = stream::iter(first.map(Ok)).chain(loads);
         // A failure ends the body at once, without waiting for the flows after it.
-        let chunks = stream::unfold(Some(loads), |loads| async move {
-            let mut loads = loads?;
-            let (chunks, permit, rest) = match loads.next().await? {
-                Ok((chunks, permit)) => (chunks.into_iter().map(Ok).collect(), permit, Some(loads)),
-                Err(failure) => (vec![failure.into_frame()], None, None),
+        let chunks = stream::unfold(Some((loads, content)), move |state| async move {
+            let (mut loads, before) = state?;
+            let next = loads.next().await?;
+            let (chunks, permit, rest) = match next.and_then(|next| next.after(before)) {
+                Ok(next) => {
+                    let chunks = next.chunks.into_iter().map(Ok).collect();
+                    (chunks, next.permit, Some((loads, next.content)))
+                }
+                Err(failure) => (vec![failure.into_frame(framing)], None, None),
             };
             // The load counts against the budget until the socket has taken its last chunk.
             Some((stream::iter(chunks).inspect(move |_| _ = &permit), rest))
         });
-        Ok(Body::from_stream(chunks.flatten()))
+        Ok((Body::from_stream(chunks.flatten()), content))
     }
 
-    async fn load(
-        self: Arc<Self>,
-        load: Result<Load, Failure>,
-    ) -> Result<(Vec<Bytes>, Option<OwnedSemaphorePermit>), Failure> {
+    async fn load(self: Arc<Self>, load: Result<Load, Failure>) -> Result<Loaded, Failure> {
         let Load { parts, permit } = load?;
-        let (flow, within_flow) = (parts[0].flow, parts[0].header.is_none());
+        let (flow, within_flow) = (parts[0].flow, !parts[0].leads);
         let fail = |refusal| Failure {
             flow,
             refusal,
@@ -269,19 +347,27 @@ impl Reading {
         let parts = Arc::new(parts);
         let mut attempt = 0;
         loop {
-            let (engine, wanted) = (self.app.engine.clone(), parts.clone());
+            let (reading, wanted) = (self.clone(), parts.clone());
             let read = tokio::task::spawn_blocking(move || {
-                let spans = wanted
-                    .iter()
-                    .map(|part| part.span)
-                    .filter(|span| span.length > 0);
-                engine
-                    .read(&spans.collect::<Vec<_>>())
-                    .map(|data| framed(&wanted, data))
+                let spans: Vec<_> = wanted.iter().map(|part| part.span).collect();
+                let (data, contents) = reading.app.engine.read(&spans)?;
+                let chunks = framed(reading.framing, &wanted, &contents, data);
+                Ok::<_, request::Error>((chunks, contents))
             });
             attempt += 1;
             match read.await.map_err(|_| fail(Refusal::stopping()))? {
-                Ok(chunks) => return Ok((chunks, permit)),
+                Ok((chunks, contents)) => {
+                    let mut found = parts.iter().zip(&contents);
+                    if let Some((part, _)) = found.find(|(part, is)| part.flow_bytes != is.length) {
+                        return Err(fail(replaced(part.flow)));
+                    }
+                    return Ok(Loaded {
+                        chunks,
+                        permit,
+                        continues: within_flow.then_some((flow, contents[0])),
+                        content: contents[contents.len() - 1],
+                    });
+                }
                 Err(error) if error.code == request::Code::Unavailable && attempt < ATTEMPTS => {}
                 Err(error) => return Err(fail(error.into())),
             }
@@ -289,10 +375,13 @@ impl Reading {
             tokio::time::sleep(Duration::from_millis(1 << attempt)).await;
             for part in parts.iter() {
                 let located = self.locate(part.flow).await;
-                located.map_err(|failure| Failure {
+                let located = located.map_err(|failure| Failure {
                     within_flow,
                     ..failure
                 })?;
+                if located.flow_bytes != part.flow_bytes {
+                    return Err(fail(replaced(part.flow)));
+                }
             }
         }
     }
@@ -320,7 +409,7 @@ fn next_load(
             },
             ..*part
         });
-        part.header = None;
+        part.leads = false;
         part.span.offset += length;
         part.span.length -= length;
         if part.span.length == 0 {
@@ -337,11 +426,13 @@ fn next_load(
 }
 
 /// Puts each part's header before its bytes. `data` is all their bytes, cut anywhere.
-fn framed(parts: &[Part], data: Vec<Bytes>) -> Vec<Bytes> {
+fn framed(framing: Framing, parts: &[Part], contents: &[Content], data: Vec<Bytes>) -> Vec<Bytes> {
     let (mut data, mut current) = (data.into_iter(), Bytes::new());
     let (mut chunks, mut joined) = (Vec::new(), BytesMut::new());
-    for part in parts {
-        joined.extend(part.header.iter().flat_map(|header| header.encode()));
+    for (part, content) in parts.iter().zip(contents) {
+        if part.leads {
+            framing.write(part.flow, *content, &mut joined);
+        }
         let mut left = part.span.length as usize;
         while left > 0 {
             if !current.has_remaining() {

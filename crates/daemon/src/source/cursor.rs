@@ -76,8 +76,7 @@ impl Cursor {
                     self.roots.open(&run.file.path, self.wait)?.0,
                 ),
             };
-            run.file
-                .read(&open.1, run.range.end - left, now, self.wait)?;
+            run.read(&open.1, run.range.end - left, now, self.wait)?;
             self.open = Some(open);
             at += now.len() as u64;
             buffer = later;

@@ -1,13 +1,18 @@
 //! The files that flows are read from.
 
+mod backlog;
 mod confined;
 mod cursor;
+mod late;
 mod links;
+mod measure;
 mod opened;
 mod opener;
 mod pinned;
+mod quiet;
 mod rights;
 mod roots;
+mod run;
 #[cfg(test)]
 mod tests;
 
@@ -37,12 +42,7 @@ enum Fault {
 }
 
 fn error(code: Code, path: &str, cause: impl std::fmt::Display) -> Error {
-    Error {
-        code,
-        message: format!("source {path:?} {cause}"),
-        host: None,
-        retry_after_ms: None,
-    }
+    Error::new(code, format!("source {path:?} {cause}"))
 }
 
 fn unusable(code: Code, path: &str, cause: impl std::fmt::Display) -> Fault {

@@ -1,224 +1,214 @@
-//! The thread that opens sources, waits for late ones, and checks declared checksums.
+//! The threads that open sources. Coflows take turns, and each has one thread at most, so neither
+//! a long checksum nor a stalled file system holds up the others.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::mem::take;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
-use crc_fast::{CrcAlgorithm, Digest};
 use rustc_hash::FxHashMap;
+use tagflow_protocol::io::Fingerprint;
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::{Code, Error};
-use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
+use tagflow_protocol::request::Error;
+use tagflow_protocol::{Nanos, SECOND, Ticket};
 
-use super::pinned::Pins;
-use super::{Cursor, Fault, Opened, Roots, Wait, error};
+use super::backlog::{Backlog, Orders, Report};
+use super::{Opened, Roots, quiet};
 use crate::engine::{clock, tuning};
 
-/// A late source is looked for again after a quarter of the time it has waited, within these.
-const MIN_POLL: Nanos = 20 * MILLISECOND;
-const MAX_POLL: Nanos = SECOND / 2;
-const LOOKS_AT_ONCE: usize = 64;
-/// Checksums advance in turn by this much, so that a large one holds up no other source.
-const CHECK_BYTES: u64 = 256 << 10;
+const MAX_THREADS: usize = 16;
+/// How often spare threads end, and watches on files that are no longer sources are removed.
+const TIDY_PERIOD: Nanos = SECOND;
 
 pub struct Wanted {
     pub token: u64,
     pub source: Source,
     pub parts: u32,
     pub late: bool,
-    /// The tenant's own roots, if it has any.
-    pub roots: Option<Arc<Roots>>,
+    pub earlier: Option<Fingerprint>,
+    /// What the caller who named the source may send.
+    pub roots: Arc<Roots>,
 }
 
-enum Order {
-    Open(Wanted),
-    Look(u64),
-    Forget(u64),
-}
-
-/// The thread ends when this is dropped. Its queues are bounded by the protocol's cap on flows.
+/// The threads end when this is dropped. Its queues are bounded by the protocol's cap on flows.
 pub struct Opener {
-    orders: Sender<Vec<Order>>,
-    staged: Vec<Order>,
+    pool: Arc<Pool>,
+    staged: FxHashMap<Ticket, Orders>,
 }
 
 impl Opener {
     /// `report` gets each token's result, once.
     pub fn start(
-        roots: Arc<Roots>,
-        report: impl Fn(u64, Result<Opened, Error>) + Send + 'static,
+        report: impl Fn(u64, Result<Opened, Error>) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (orders, inbox) = mpsc::channel();
-        let worker = Worker {
-            roots,
+        quiet::start();
+        let pool = Arc::new(Pool {
+            state: Mutex::default(),
+            wake: Condvar::new(),
             report: Box::new(report),
-            waiting: FxHashMap::default(),
-            schedule: BTreeSet::new(),
-            checks: VecDeque::new(),
-        };
-        let builder = thread::Builder::new().name("sources".into());
-        builder.spawn(move || worker.run(&inbox))?;
-        let staged = Vec::new();
-        Ok(Self { orders, staged })
+        });
+        pool.spawn(pool.state.lock().unwrap())?;
+        let staged = FxHashMap::default();
+        Ok(Self { pool, staged })
     }
 
-    pub fn open(&mut self, wanted: Wanted) {
-        self.staged.push(Order::Open(wanted));
+    pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
+        self.staged.entry(ticket).or_default().open.push(wanted);
     }
 
-    /// Looks for a late source now.
-    pub fn look(&mut self, token: u64) {
-        self.staged.push(Order::Look(token));
+    /// Looks for a coflow's late sources now.
+    pub fn look(&mut self, ticket: Ticket) {
+        self.staged.entry(ticket).or_default().look = true;
     }
 
-    pub fn forget(&mut self, token: u64) {
-        self.staged.push(Order::Forget(token));
+    pub fn forget(&mut self, ticket: Ticket, token: u64) {
+        self.staged.entry(ticket).or_default().forget.push(token);
     }
 
     /// Hands over the calls made since the last flush.
     pub fn flush(&mut self) {
-        if !self.staged.is_empty() {
-            let _ = self.orders.send(std::mem::take(&mut self.staged));
-        }
-    }
-}
-
-struct Waiting {
-    wanted: Wanted,
-    since: Nanos,
-    due: Nanos,
-}
-
-struct Check {
-    token: u64,
-    opened: Opened,
-    expected: u32,
-    digest: Digest,
-    done: u64,
-}
-
-type Report = dyn Fn(u64, Result<Opened, Error>) + Send;
-
-struct Worker {
-    roots: Arc<Roots>,
-    report: Box<Report>,
-    waiting: FxHashMap<u64, Waiting>,
-    schedule: BTreeSet<(Nanos, u64)>,
-    checks: VecDeque<Check>,
-}
-
-impl Worker {
-    fn run(mut self, inbox: &Receiver<Vec<Order>>) {
-        tuning::be_ordinary();
-        loop {
-            let next_look = self.schedule.first().map(|&(due, _)| due);
-            let orders = match (!self.checks.is_empty()).then_some(0).or(next_look) {
-                None => inbox.recv().map_err(RecvTimeoutError::from),
-                Some(due) => {
-                    inbox.recv_timeout(Duration::from_nanos(due.saturating_sub(clock::now())))
-                }
-            };
-            match orders {
-                Ok(orders) => self.obey(orders),
-                Err(RecvTimeoutError::Timeout) => {}
-                Err(RecvTimeoutError::Disconnected) => return,
-            }
-            let now = clock::now();
-            let due = self.schedule.iter().take_while(|&&(due, _)| due <= now);
-            self.obey(
-                due.take(LOOKS_AT_ONCE)
-                    .map(|&(_, token)| Order::Look(token))
-                    .collect(),
-            );
-            self.advance_a_check();
-        }
-    }
-
-    fn obey(&mut self, orders: Vec<Order>) {
-        let mut pins = Pins::new(self.roots.clone());
-        for order in orders {
-            match order {
-                Order::Open(wanted) => self.attempt(&mut pins, wanted, clock::now()),
-                Order::Look(token) => {
-                    if let Some(Waiting { wanted, since, .. }) = self.take_waiting(token) {
-                        self.attempt(&mut pins, wanted, since);
-                    }
-                }
-                Order::Forget(token) => {
-                    self.take_waiting(token);
-                    self.checks.retain(|check| check.token != token);
-                }
-            }
-        }
-    }
-
-    fn take_waiting(&mut self, token: u64) -> Option<Waiting> {
-        let waiting = self.waiting.remove(&token)?;
-        self.schedule.remove(&(waiting.due, token));
-        Some(waiting)
-    }
-
-    fn attempt(&mut self, pins: &mut Pins, wanted: Wanted, since: Nanos) {
-        let (token, roots) = (wanted.token, wanted.roots.as_ref().unwrap_or(&self.roots));
-        // A file pinned for one tenant may be closed to the next.
-        if !Arc::ptr_eq(roots, &pins.roots) {
-            *pins = Pins::new(roots.clone());
-        }
-        match Opened::open(pins, &wanted.source, wanted.parts) {
-            Ok(opened) => match wanted.source {
-                Source::Extents {
-                    crc32c: Some(expected),
-                    ..
-                } => self.checks.push_back(Check {
-                    token,
-                    opened,
-                    expected,
-                    digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
-                    done: 0,
-                }),
-                _ => (self.report)(token, Ok(opened)),
-            },
-            Err(Fault::Unusable(error)) => (self.report)(token, Err(error)),
-            Err(Fault::Absent(error)) if !wanted.late => (self.report)(token, Err(error)),
-            Err(Fault::Absent(_) | Fault::Busy) => {
-                let now = clock::now();
-                let pause = ((now - since) / 4).clamp(MIN_POLL, MAX_POLL);
-                // Rounded, so that many sources share a wake-up.
-                let due = (now + pause).next_multiple_of(MIN_POLL);
-                self.schedule.insert((due, token));
-                self.waiting.insert(token, Waiting { wanted, since, due });
-            }
-        }
-    }
-
-    fn advance_a_check(&mut self) {
-        let Some(mut check) = self.checks.pop_front() else {
+        if self.staged.is_empty() {
             return;
-        };
-        let mut bytes = vec![0; CHECK_BYTES.min(check.opened.length() - check.done) as usize];
-        let mut cursor = Cursor::new(self.roots.clone(), Wait::AsNeeded);
-        match cursor.read(&check.opened, 0, check.done, &mut bytes) {
-            Err(error) => return (self.report)(check.token, Err(error)),
-            Ok(false) => thread::sleep(Duration::from_nanos(MIN_POLL)),
-            Ok(true) => {
-                check.digest.update(&bytes);
-                check.done += bytes.len() as u64;
+        }
+        let (mut state, now) = (self.pool.state.lock().unwrap(), clock::now());
+        for (ticket, orders) in take(&mut self.staged) {
+            state
+                .coflows
+                .entry(ticket)
+                .or_default()
+                .orders
+                .append(orders);
+            state.schedule(ticket, now);
+        }
+        drop(state);
+        self.pool.wake.notify_one();
+    }
+}
+
+impl Drop for Opener {
+    fn drop(&mut self) {
+        self.pool.state.lock().unwrap().stopped = true;
+        self.pool.wake.notify_all();
+    }
+}
+
+#[derive(Default)]
+struct Coflow {
+    orders: Orders,
+    backlog: Backlog,
+    /// Its place in the schedule.
+    due: Option<Nanos>,
+    /// A thread has taken the backlog.
+    served: bool,
+}
+
+#[derive(Default)]
+struct State {
+    coflows: FxHashMap<Ticket, Coflow>,
+    schedule: BTreeSet<(Nanos, Ticket)>,
+    threads: usize,
+    /// Threads that are in a turn.
+    busy: usize,
+    tidy_at: Option<Nanos>,
+    stopped: bool,
+}
+
+impl State {
+    fn schedule(&mut self, ticket: Ticket, at: Nanos) {
+        let coflow = self.coflows.entry(ticket).or_default();
+        if !coflow.served && coflow.due.is_none_or(|due| at < due) {
+            if let Some(due) = coflow.due.replace(at) {
+                self.schedule.remove(&(due, ticket));
+            }
+            self.schedule.insert((at, ticket));
+        }
+    }
+
+    fn begin_turn(&mut self, now: Nanos) -> Option<(Ticket, Backlog, Orders)> {
+        self.schedule.first().filter(|first| first.0 <= now)?;
+        let ticket = self.schedule.pop_first()?.1;
+        let coflow = self.coflows.get_mut(&ticket)?;
+        (coflow.due, coflow.served) = (None, true);
+        self.busy += 1;
+        Some((ticket, take(&mut coflow.backlog), take(&mut coflow.orders)))
+    }
+
+    fn end_turn(&mut self, now: Nanos, ticket: Ticket, backlog: Backlog) {
+        let coflow = self.coflows.entry(ticket).or_default();
+        let due = (!coflow.orders.is_empty()).then_some(now).or(backlog.due());
+        (coflow.backlog, coflow.served) = (backlog, false);
+        match due {
+            Some(due) => self.schedule(ticket, due.max(now)),
+            None => drop(self.coflows.remove(&ticket)),
+        }
+        self.busy -= 1;
+        self.tidy_at.get_or_insert(now + TIDY_PERIOD);
+    }
+}
+
+struct Pool {
+    state: Mutex<State>,
+    wake: Condvar,
+    report: Box<Report>,
+}
+
+impl Pool {
+    fn spawn(self: &Arc<Self>, mut state: MutexGuard<State>) -> io::Result<()> {
+        state.threads += 1;
+        drop(state);
+        let (pool, builder) = (self.clone(), thread::Builder::new().name("sources".into()));
+        let spawned = builder.spawn(move || pool.serve()).map(drop);
+        spawned.inspect_err(|_| self.state.lock().unwrap().threads -= 1)
+    }
+
+    fn serve(self: Arc<Self>) {
+        tuning::be_ordinary();
+        let mut state = self.state.lock().unwrap();
+        while !state.stopped {
+            let now = clock::now();
+            if state.tidy_at.take_if(|at| *at <= now).is_some() {
+                drop(state);
+                let watching = quiet::sweep();
+                state = self.state.lock().unwrap();
+                let spare = state.threads > state.busy + 2;
+                state.tidy_at = state
+                    .tidy_at
+                    .or((watching || spare).then_some(now + TIDY_PERIOD));
+                if spare {
+                    self.wake.notify_one();
+                    break;
+                }
+            } else if let Some((ticket, backlog, orders)) = state.begin_turn(now) {
+                self.keep_a_thread_free(state);
+                let backlog = self.take_turn(backlog, orders);
+                state = self.state.lock().unwrap();
+                state.end_turn(clock::now(), ticket, backlog);
+            } else {
+                let next = state.schedule.first().map(|first| first.0);
+                let pause = next.into_iter().chain(state.tidy_at).min();
+                let pause = pause.map_or(Duration::MAX, |at| Duration::from_nanos(at - now));
+                state = self.wake.wait_timeout(state, pause).unwrap().0;
             }
         }
-        if check.done < check.opened.length() {
-            return self.checks.push_back(check);
+        state.threads -= 1;
+    }
+
+    /// The turn that is about to start may never end.
+    fn keep_a_thread_free(self: &Arc<Self>, state: MutexGuard<State>) {
+        if state.busy == state.threads && state.threads < MAX_THREADS {
+            // Without it, coflows only wait longer for their turns.
+            let _ = self.spawn(state);
+        } else if !state.schedule.is_empty() {
+            self.wake.notify_one();
         }
-        let (found, expected) = (check.digest.finalize() as u32, check.expected);
-        let result = if found == expected {
-            Ok(check.opened)
-        } else {
-            let path = check.opened.runs.first().map_or("", |run| &run.file.path);
-            let cause = format!("has the CRC-32C {found}, and the manifest says {expected}");
-            Err(error(Code::SourceChanged, path, cause))
-        };
-        (self.report)(check.token, result);
+    }
+
+    fn take_turn(&self, mut backlog: Backlog, orders: Orders) -> Backlog {
+        backlog.obey(orders);
+        backlog.take_turn(&*self.report);
+        // A large one is freed here, and not under the lock that the engine takes.
+        backlog.due().map(|_| backlog).unwrap_or_default()
     }
 }

@@ -2,22 +2,22 @@
 
 use std::fs::File;
 use std::io::{self, IoSliceMut};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rustc_hash::FxHashMap;
 use rustix::io::{ReadWriteFlags, preadv2};
 use tagflow_protocol::request::Code;
 
+use super::quiet::{Guard, changed_ns};
 use super::roots::{Roots, Version, io_fault};
 use super::{Fault, Wait, unusable};
 
-/// File system types, from `statfs(2)`: ext4, XFS, Btrfs and overlayfs, and then tmpfs.
-const LOCAL: [u32; 4] = [0xef53, 0x5846_5342, 0x9123_683e, 0x794c_7630];
+/// File system types, from `statfs(2)`: ext4, XFS and Btrfs, and then others.
+const DISKS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
+const OVERLAY: u32 = 0x794c_7630;
 const TMPFS: u32 = 0x0102_1994;
-const MAX_PINS: usize = 4_096;
 
 /// Where a file's bytes are, which decides whether they can be read without waiting.
 #[derive(Debug, PartialEq, Eq)]
@@ -33,60 +33,60 @@ enum Medium {
 pub(super) struct Pinned {
     pub path: Box<str>,
     pub version: Version,
+    pub changed_ns: u64,
+    device: u64,
     medium: Medium,
+    /// Without one, only checksums can show that the file's bytes are the same.
+    guard: Option<Guard>,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
 }
 
-/// Pins files for sources that were asked for together, each file once. A later request must not
-/// reuse these, because the client may have rewritten a file in between.
-pub(super) struct Pins {
-    pub roots: Arc<Roots>,
-    files: FxHashMap<Box<str>, Arc<Pinned>>,
-}
-
-impl Pins {
-    pub fn new(roots: Arc<Roots>) -> Self {
-        let files = FxHashMap::default();
-        Self { roots, files }
-    }
-
-    pub fn get(&mut self, path: &str) -> Result<Arc<Pinned>, Fault> {
-        if let Some(pinned) = self.files.get(path) {
-            return Ok(pinned.clone());
-        }
-        let pinned = Pinned::open(&self.roots, path)?.1;
-        if self.files.len() < MAX_PINS {
-            self.files.insert(path.into(), pinned.clone());
-        }
-        Ok(pinned)
-    }
-}
-
 impl Pinned {
-    pub fn open(roots: &Roots, path: &str) -> Result<(File, Arc<Self>), Fault> {
-        let (file, version) = roots.open(path, Wait::AsNeeded)?;
-        let medium = match rustix::fs::fstatfs(&file).map(|stats| stats.f_type as u32) {
-            Ok(TMPFS) => Medium::Memory,
+    /// With `guarded`, also tries to show that the file has no writer.
+    pub fn open(roots: &Roots, path: &str, guarded: bool) -> Result<(File, Arc<Self>), Fault> {
+        let file = roots.open(path, Wait::AsNeeded)?.0;
+        let kind = rustix::fs::fstatfs(&file).map_or(0, |stats| stats.f_type as u32);
+        let disk = DISKS.contains(&kind);
+        let medium = match kind {
+            TMPFS => Medium::Memory,
             // The first read may also write the access time, which must not fall to the engine.
-            Ok(kind) if LOCAL.contains(&kind) && read_cached(&file, 0, &mut [0]).is_ok() => {
+            _ if (disk || kind == OVERLAY) && read_cached(&file, 0, &mut [0]).is_ok() => {
                 Medium::Disk
             }
             _ => Medium::Other,
         };
+        // Elsewhere a lease misses writers: those on other hosts, or that map an overlay's file.
+        let found = match guarded && (disk || kind == TMPFS) {
+            true => Guard::new(&file, disk),
+            false => file.metadata().map(|meta| (None, meta)),
+        };
+        let (guard, meta) = found.map_err(|cause| io_fault(path, cause))?;
         let pinned = Self {
             path: path.into(),
-            version,
+            version: Version::from(&meta),
+            changed_ns: changed_ns(&meta),
+            device: meta.dev(),
             medium,
+            guard,
             cold: AtomicBool::new(false),
         };
         Ok((file, Arc::new(pinned)))
     }
 
+    pub fn is_quiet(&self) -> bool {
+        self.guard.is_some()
+    }
+
+    pub fn is_in_memory(&self) -> bool {
+        self.medium == Medium::Memory
+    }
+
     /// Whether a descriptor opened for `other` serves for this too.
     pub fn is_same_file(&self, other: &Self) -> bool {
-        (&self.path, self.version) == (&other.path, other.version)
+        let name = |file: &Self| (file.device, file.version.inode);
+        name(self) == name(other) && self.path == other.path
     }
 
     /// Whether a caller that may not wait can try to open and read the file.
@@ -94,9 +94,33 @@ impl Pinned {
         self.medium != Medium::Other && !self.cold.load(Relaxed)
     }
 
-    /// Reads from `file`, which was opened at this path. A writer moves the file's modification
-    /// time before it changes any byte, so a check after the read covers what was read.
+    /// Reads from `file`, which was opened at this path. Nothing vouches for the bytes: use
+    /// [`Pinned::read_guarded`], or check them.
     pub fn read(&self, file: &File, at: u64, buffer: &mut [u8], wait: Wait) -> Result<(), Fault> {
+        self.read_with(file, at, buffer, wait, None)
+    }
+
+    /// Reads the bytes that a quiet file had when it was pinned.
+    pub fn read_guarded(
+        &self,
+        file: &File,
+        at: u64,
+        buffer: &mut [u8],
+        wait: Wait,
+    ) -> Result<(), Fault> {
+        let guard = self.guard.as_ref().ok_or_else(|| self.changed())?;
+        self.read_with(file, at, buffer, wait, Some(guard))
+    }
+
+    /// A writer shows itself before it changes any byte, so a check after the read covers it.
+    fn read_with(
+        &self,
+        file: &File,
+        at: u64,
+        buffer: &mut [u8],
+        wait: Wait,
+        guard: Option<&Guard>,
+    ) -> Result<(), Fault> {
         let read = if wait == Wait::AsNeeded || self.medium == Medium::Memory {
             file.read_exact_at(buffer, at)
         } else if read_cached(file, at, buffer).is_ok_and(|read| read == buffer.len()) {
@@ -106,11 +130,21 @@ impl Pinned {
             return Err(Fault::Busy);
         };
         let fault = |cause| io_fault(&self.path, cause);
-        if Version::from(&file.metadata().map_err(fault)?) != self.version {
-            let cause = "changed after its flow was admitted";
-            return Err(unusable(Code::SourceChanged, &self.path, cause));
+        let meta = file.metadata().map_err(fault)?;
+        let Version { inode, length, .. } = self.version;
+        let same = (meta.dev(), meta.ino(), meta.len()) == (self.device, inode, length)
+            && guard
+                .map_or(Some(true), |guard| guard.holds(file, &meta, wait))
+                .ok_or(Fault::Busy)?;
+        if !same {
+            return Err(self.changed());
         }
         read.map_err(fault)
+    }
+
+    pub fn changed(&self) -> Fault {
+        let cause = "changed, or was opened for writing, after its flow was admitted";
+        unusable(Code::SourceChanged, &self.path, cause)
     }
 }
 

@@ -37,6 +37,7 @@ use self::disk::Key;
 use self::front::Front;
 use self::keeper::Keeper;
 use self::link::Link;
+pub use self::member::Fingerprint;
 use self::member::Members;
 
 use self::placement::Placement;
@@ -178,6 +179,10 @@ impl Control {
         result: Result<SourceInfo, Error>,
     ) {
         self.members.on_source(&mut self.cx, net, token, result);
+    }
+
+    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
+        self.members.fingerprint(token)
     }
 
     pub fn handle_damage(&mut self, net: &mut Transport, key: FlowKey) {

@@ -9,10 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use super::config::MAX_FLOWS;
 use super::placement::Placement;
-use crate::manifest::{Batch, Group, Receiver, Source};
+use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error, Estimate};
 use crate::transport::{Level, Load, Profile, Size};
 use crate::{HostId, Ticket};
+
+/// The most that one batch may expand to.
+const MAX_EXPANDED_BYTES: u64 = 256 << 20;
 
 /// What one host does in one batch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,6 +47,8 @@ pub struct Feed {
     pub first: u32,
     pub source: Source,
     pub late: bool,
+    /// The declared total of its flows.
+    pub bytes: Option<u64>,
 }
 
 /// One receiver's flows in one group.
@@ -52,6 +57,14 @@ pub struct Receives {
     first: u32,
     stride: u32,
     count: u32,
+    /// Their declared total.
+    pub bytes: Option<u64>,
+}
+
+impl Receives {
+    pub fn indexes(self) -> impl Iterator<Item = u32> {
+        (0..self.count).map(move |n| self.first.wrapping_add(n.wrapping_mul(self.stride)))
+    }
 }
 
 impl Part {
@@ -65,9 +78,12 @@ impl Part {
     }
 
     pub fn incoming(&self) -> impl Iterator<Item = u32> + '_ {
-        self.receives.iter().flat_map(|run| {
-            (0..run.count).map(|n| run.first.wrapping_add(n.wrapping_mul(run.stride)))
-        })
+        self.receives.iter().flat_map(|run| run.indexes())
+    }
+
+    pub fn source_bytes(&self) -> u64 {
+        let feeds = self.sends.iter().flat_map(|sends| &sends.feeds);
+        feeds.map(|feed| feed.source.expanded_bytes()).sum()
     }
 }
 
@@ -75,6 +91,22 @@ pub fn check(batch: &Batch, placement: &Placement) -> Result<(), Error> {
     let flows = flows(batch);
     if flows > MAX_FLOWS {
         let message = format!("the batch has {flows} flows, and the limit is {MAX_FLOWS}");
+        return Err(Error::new(Code::TooLarge, message));
+    }
+    let mut longest = 0;
+    for sender in batch.senders() {
+        sender
+            .source
+            .path_lengths(|length| longest = longest.max(length));
+    }
+    if longest > MAX_PATH_BYTES {
+        let message = format!("a path has {longest} bytes, and the limit is {MAX_PATH_BYTES}");
+        return Err(Error::new(Code::BadManifest, message));
+    }
+    let expanded = batch.expanded_bytes();
+    if expanded > MAX_EXPANDED_BYTES {
+        let message =
+            format!("the batch expands to {expanded} bytes, and the limit is {MAX_EXPANDED_BYTES}");
         return Err(Error::new(Code::TooLarge, message));
     }
     let mut hosts = batch.groups.iter().flat_map(|group| {
@@ -230,6 +262,7 @@ impl Survey {
                         first,
                         stride,
                         count,
+                        bytes: receiver.bytes,
                     });
                 }
             }
@@ -262,6 +295,7 @@ impl Survey {
                     first,
                     source,
                     late,
+                    bytes: sender.bytes,
                 });
             }
             first += stride * count;

@@ -127,12 +127,12 @@ fn manifests_queued_for_dead_keepers_do_not_stop_new_work() {
     cluster.kill(5);
     let mut batch = shuffle(&[0], &[0]);
     let mut rng = fastrand::Rng::with_seed(1);
-    let path = std::iter::repeat_with(|| rng.alphanumeric())
-        .take(33 << 20)
-        .collect();
-    batch.groups[0].senders[0].source = Source::Partitioned {
-        path,
-        index: String::new(),
+    let mut name = || (0..4_096).map(|_| rng.alphanumeric()).collect();
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: String::new(),
+        files: (0..(33 << 20) / 8_192).map(|_| (name(), name())).collect(),
+        first: 0,
+        end: 0,
     };
     cluster.submit(0, batch);
     cluster.sleep(2 * SECOND);

@@ -47,6 +47,17 @@ fn reserve(cluster: &mut Cluster, bytes: u64) -> CoflowId {
     cluster.submit(0, batch)
 }
 
+/// The same with a declared size that the sources will have.
+fn reserve_two_flows(cluster: &mut Cluster) -> CoflowId {
+    cluster.files.insert("data-1".into(), None);
+    let mut batch = declaring(&[1, 1], Some(2 * FLOW_BYTES));
+    batch.groups[0]
+        .senders
+        .iter_mut()
+        .for_each(|s| s.late = true);
+    cluster.submit(0, batch)
+}
+
 fn source_appears(cluster: &mut Cluster) {
     cluster.files.clear();
     cluster.boot(1);
@@ -72,7 +83,7 @@ fn failure(cluster: &mut Cluster, id: CoflowId) -> Option<Code> {
 fn bytes_that_were_not_declared_never_take_reserved_room() {
     for declared in [None, Some(1)] {
         let mut cluster = with_disk(2);
-        let reserved = reserve(&mut cluster, 2 * FLOW_BYTES);
+        let reserved = reserve_two_flows(&mut cluster);
         let refused = outcome(&mut cluster, declaring(&[3], declared));
         assert_eq!((refused, cluster.stored_bytes(2)), (Some(Code::NoSpace), 0));
         source_appears(&mut cluster);
@@ -83,7 +94,7 @@ fn bytes_that_were_not_declared_never_take_reserved_room() {
 #[test]
 fn a_reservation_outlasts_its_receivers_restart() {
     let mut cluster = with_disk(2);
-    let reserved = reserve(&mut cluster, 2 * FLOW_BYTES);
+    let reserved = reserve_two_flows(&mut cluster);
     let waiting = cluster.submit(4, declaring(&[3], None));
     // The reserved coflow's share comes back later than the other's.
     cluster.cuts.insert((0, 2));

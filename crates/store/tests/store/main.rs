@@ -1,5 +1,6 @@
 //! The store through its public interface, on real and on hostile disks.
 
+mod content;
 mod crashes;
 mod damage;
 mod directory;

@@ -67,9 +67,14 @@ pub fn run(args: Args) -> Result<()> {
                     let path = dir.join(format!("{}-{}", span.batch, span.first));
                     save(&mut source, [span], &path).await?;
                 }
-                Ok(())
+                sync_directory(dir)
             }
-            (None, Some(path)) => save(&mut source, wanted, path).await,
+            (None, Some(path)) if is_device(path) => save(&mut source, wanted, path).await,
+            (None, Some(path)) => {
+                save(&mut source, wanted, path).await?;
+                let path = path.canonicalize()?;
+                sync_directory(path.parent().unwrap_or(&path))
+            }
             (None, None) => {
                 // Standard output itself would search every chunk for line ends.
                 let output = io::stdout().as_fd().try_clone_to_owned()?;
@@ -79,14 +84,27 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-/// The file appears only once it is whole.
+fn is_device(path: &Path) -> bool {
+    path.metadata().is_ok_and(|found| !found.is_file())
+}
+
+/// A script releases the coflow next, so the new names must outlast a power cut.
+fn sync_directory(dir: &Path) -> Result<()> {
+    match File::open(dir).and_then(|dir| dir.sync_all()) {
+        // A directory may take files and not be readable.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        synced => synced.with_context(|| format!("cannot sync {}", dir.display())),
+    }
+}
+
+/// The file appears only once it is whole and synced.
 async fn save(
     source: &mut Source,
     wanted: impl IntoIterator<Item = Span>,
     path: &Path,
 ) -> Result<()> {
     let cannot_write = || format!("cannot write {}", path.display());
-    if path.metadata().is_ok_and(|found| !found.is_file()) {
+    if is_device(path) {
         let device = File::create(path).with_context(cannot_write)?;
         return copy(source, wanted, &device).await;
     }
@@ -97,6 +115,7 @@ async fn save(
         .tempfile_in(path.parent().unwrap_or(&path))
         .with_context(cannot_write)?;
     copy(source, wanted, staged.as_file()).await?;
+    staged.as_file().sync_all().with_context(cannot_write)?;
     staged.persist(&path).map(drop).with_context(cannot_write)
 }
 

@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use tagflow_api::{
-    Client, Code, CoflowId, Error, FlowId, FlowRange, FlowReader, FlowsReader, Problem,
+    Client, Code, CoflowId, Error, FlowId, FlowRange, FlowReader, FlowsReader, Position, Problem,
 };
 
 use super::connect::Session;
@@ -38,31 +38,28 @@ impl Source {
 
     /// Writes one flow. The caller must then ask for the batch's flows up to `last`, in order.
     pub async fn copy(&mut self, flow: FlowId, last: u32, output: &mut impl Write) -> Result<()> {
-        let mut written = 0;
-        let mut write = |chunk: &[u8]| {
-            output.write_all(chunk).context("cannot write the output")?;
-            written += chunk.len() as u64;
-            anyhow::Ok(written)
-        };
-        let mut offset = 0;
+        let mut write = |chunk: &[u8]| output.write_all(chunk).context("cannot write the output");
+        let mut broke_at = None;
         if let Some(mut reader) = self.ahead_at(flow, last).await {
             while let Ok(chunk) = reader.chunk().await {
                 let Some(chunk) = chunk else {
                     (self.ahead, self.streak) = (Some(reader), self.streak.saturating_add(1));
                     return Ok(());
                 };
-                offset = write(&chunk)?;
+                write(&chunk)?;
             }
+            broke_at = Some(reader.position());
         }
         // Whatever went wrong above, a call for this flow alone either gets past it or names it.
         self.streak = 1;
-        let (mut reader, mut stalls) = (self.open(flow, offset).await?, 0);
+        let (mut reader, mut stalls) = (self.open(flow, broke_at).await?, 0);
         loop {
             match reader.chunk().await {
                 Ok(None) => return Ok(()),
-                Ok(Some(chunk)) => (offset, stalls) = (write(&chunk)?, 0),
+                Ok(Some(chunk)) => stalls = write(&chunk).map(|()| 0)?,
                 Err(error) if error.is_transient() && stalls < STALLED_ATTEMPTS => {
-                    (reader, stalls) = (self.open(flow, offset).await?, stalls + 1);
+                    reader = self.open(flow, Some(reader.position())).await?;
+                    stalls += 1;
                 }
                 Err(error) => return Err(error.into()),
             }
@@ -88,8 +85,13 @@ impl Source {
         reader.next_flow().await.ok()?.map(|_| reader)
     }
 
-    async fn open(&mut self, flow: FlowId, offset: u64) -> Result<FlowReader, Error> {
-        let answer = self.client.read_from(self.id, flow, offset).await;
+    async fn open(&mut self, flow: FlowId, from: Option<Position>) -> Result<FlowReader, Error> {
+        let id = self.id;
+        let read = async |client: &Client| match from {
+            Some(position) => client.resume(id, flow, position).await,
+            None => client.read(id, flow).await,
+        };
+        let answer = read(&self.client).await;
         if let Err(Error::Refused(Problem {
             code: Code::WrongHost,
             host: Some(host),
@@ -98,7 +100,7 @@ impl Source {
             && let Some(receiver) = self.session.neighbour(host)
         {
             (self.client, self.streak) = (receiver, 0);
-            return self.client.read_from(self.id, flow, offset).await;
+            return read(&self.client).await;
         }
         answer
     }

@@ -172,6 +172,7 @@ fn many_flows_come_framed_and_a_failure_among_them_is_an_error() {
         let request = ReadRequest {
             flows: vec![range(0, 8)],
             any_order: true,
+            ..ReadRequest::default()
         };
         let mut reader = client.read_request(id, &request).await.unwrap();
         for _ in lengths {

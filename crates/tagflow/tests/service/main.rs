@@ -10,3 +10,4 @@ mod maintenance;
 mod site;
 mod upgrade;
 mod vanishing;
+mod versions;

@@ -4,13 +4,14 @@ use rustc_hash::FxHashMap;
 
 use super::Shared;
 use super::room::Room;
+use super::source::too_short;
 use super::sources::Sources;
 use crate::control::context::{Context, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::{Brief, Decision, Message, Order, Report, Share, ToSteward};
 use crate::control::register::Ballot;
-use crate::control::shares::Part;
+use crate::control::shares::{Part, Receives};
 use crate::control::steward::host_lost;
 use crate::control::tally::Tally;
 use crate::io::{Output, SourceInfo};
@@ -35,6 +36,8 @@ pub struct Member {
     /// The flows that this host receives, with what it has saved of each.
     pub incoming: FxHashMap<FlowId, Option<FlowMeta>>,
     saved: Tally,
+    /// By batch, the entries whose declared sizes have yet to be compared with what came.
+    declared: Vec<(u32, Receives)>,
     pub sources: Sources,
     pub room: Room,
     fault: Option<Box<Error>>,
@@ -68,6 +71,7 @@ impl Member {
             verdict: None,
             incoming: FxHashMap::default(),
             saved: Tally::default(),
+            declared: Vec::new(),
             sources: Sources::new(ticket),
             room: Room::default(),
             fault: None,
@@ -203,6 +207,11 @@ impl Member {
                 continue;
             }
             self.reserve(all, &part);
+            let declared = part
+                .receives
+                .iter()
+                .filter(|run| send && run.bytes.is_some());
+            self.declared.extend(declared.map(|run| (part.batch, *run)));
             for index in part.incoming() {
                 let flow = FlowId {
                     batch: part.batch,
@@ -220,6 +229,25 @@ impl Member {
         }
         self.upto = self.upto.max(share.upto);
         self.recharge(cx, all, net);
+        self.check_declared(cx);
+    }
+
+    /// No sender can tell that a receiver got too little, as from an index of zeros.
+    fn check_declared(&mut self, cx: &Context) {
+        if self.lacks_flows() {
+            return;
+        }
+        for (batch, run) in std::mem::take(&mut self.declared) {
+            let saved = run
+                .indexes()
+                .filter_map(|index| self.incoming[&FlowId { batch, index }]);
+            let bytes = saved.map(|meta| meta.length).sum();
+            if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
+                let (host, first) = (cx.host, run.indexes().next().unwrap_or(0));
+                let what = format!("host {host}, the receiver of flow {first} in batch {batch},");
+                return self.fail(too_short(&what, bytes, declared).at(host));
+            }
+        }
     }
 
     fn learn(
@@ -273,6 +301,7 @@ impl Member {
         all.readers.serve(cx, self.key_of(flow), meta.length);
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now), false);
+            self.check_declared(cx);
         }
     }
 
@@ -322,7 +351,8 @@ impl Member {
             self.room.saved -= meta.length;
             self.recharge(cx, all, net);
         }
-        self.fetch(cx, vec![flow]);
+        // A lost segment takes many flows with it, and one request serves them all.
+        (self.fetch_at, self.report_at) = (Some(cx.now), Some(cx.now));
     }
 
     fn fetch_missing(&mut self, cx: &mut Context) {

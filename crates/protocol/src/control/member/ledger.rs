@@ -10,6 +10,9 @@ use crate::request::{Code, Error};
 /// flows would be free of any quota.
 const BYTES_PER_FLOW: u64 = 128;
 
+/// The most that the sources of a host's unreleased coflows may expand to.
+const MAX_SOURCE_BYTES: u64 = 512 << 20;
+
 /// What one coflow holds on this host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Charge {
@@ -21,6 +24,8 @@ pub struct Charge {
     /// Durable bytes, those of unfinished flows included.
     pub written: u64,
     pub flows: u64,
+    /// What the names of its sources expand to.
+    pub source_bytes: u64,
 }
 
 impl Charge {
@@ -87,6 +92,7 @@ pub struct Disk {
 pub struct Ledger {
     pub disk: Disk,
     reserved: u128,
+    source_bytes: u64,
     /// The coflows that `reserved` is for.
     pub reserving: BTreeSet<Ticket>,
     claims: Claims,
@@ -123,6 +129,7 @@ impl Ledger {
             _ => {}
         }
         self.flows = self.flows + is.flows - was.flows;
+        self.source_bytes = self.source_bytes + is.source_bytes - was.source_bytes;
         self.coflows = self.coflows + usize::from(new.is_some()) - usize::from(old.is_some());
         if !self.tenants.contains_key(tenant) {
             self.tenants.insert(tenant.into(), Usage::default());
@@ -163,6 +170,14 @@ impl Ledger {
             let reason =
                 format!("would have {flows} flows of this coflow, and may have {most_flows}");
             return refuse(Code::TooLarge, reason, false);
+        }
+        let more_names = new.source_bytes - was.source_bytes;
+        if more_names > 0 && self.source_bytes + more_names > MAX_SOURCE_BYTES {
+            let reason = format!("would have sources that expand to over {MAX_SOURCE_BYTES} bytes");
+            return match new.source_bytes > MAX_SOURCE_BYTES {
+                true => refuse(Code::TooLarge, reason, false),
+                false => refuse(Code::Overloaded, reason, true),
+            };
         }
         if let Some(most) = quota.bytes.map(|bytes| bytes / BYTES_PER_FLOW)
             && tenant_flows + more_flows > most

@@ -18,6 +18,7 @@ use self::coflow::Member;
 use self::ledger::Ledger;
 use self::readers::Readers;
 use self::room::Room;
+pub use self::source::Fingerprint;
 use self::source::{Tokens, source_changed};
 use super::context::{Context, Timer};
 use super::disk::{self, Key};
@@ -287,6 +288,14 @@ impl Members {
                 self.with(cx, net, key.ticket, |member, _, _, _| member.fail(error));
             }
         }
+    }
+
+    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
+        let first = self.all.tokens.get(token)?;
+        self.members
+            .get(&first.ticket)?
+            .sources
+            .fingerprint(first.flow)
     }
 
     pub fn on_source(

@@ -45,6 +45,7 @@ impl Room {
         }
         for part in parts {
             charge.flows += part.flows_in() + part.flows_out();
+            charge.source_bytes += part.source_bytes();
             charge.declared = charge.declared.saturating_add(part.reserve);
             receives |= !part.receives.is_empty();
         }

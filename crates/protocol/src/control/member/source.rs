@@ -27,11 +27,35 @@ impl Tokens {
     }
 }
 
+/// What a source was when its host first opened it.
+#[derive(Clone, Copy, Debug)]
+pub struct Fingerprint {
+    first: FlowId,
+    tally: Tally,
+}
+
+impl Fingerprint {
+    /// Of a source whose first flow is `first`.
+    pub fn new(first: FlowId, info: &SourceInfo) -> Self {
+        let of = |part: usize| {
+            let index = first.index.wrapping_add(part as u32);
+            Tally::of(FlowId { index, ..first }, meta(info, part))
+        };
+        let tally = (0..info.lengths.len()).map(of).sum();
+        Self { first, tally }
+    }
+
+    pub fn matches(self, info: &SourceInfo) -> bool {
+        Self::new(self.first, info).tally == self.tally
+    }
+}
+
 pub struct Source {
     /// Its flow to the first target. The others follow.
     first: FlowKey,
     files: manifest::Source,
     pub late: bool,
+    declared_bytes: u64,
     targets: Arc<Targets>,
     /// The length of the log that came before it.
     pub before: u32,
@@ -53,6 +77,7 @@ impl Source {
             first,
             files: feed.source,
             late: feed.late,
+            declared_bytes: feed.bytes.unwrap_or(0),
             wanted: vec![false; targets.hosts.len()],
             targets,
             before,
@@ -66,6 +91,11 @@ impl Source {
 
     pub fn parts(&self) -> usize {
         self.wanted.len()
+    }
+
+    pub fn earlier(&self) -> Option<Fingerprint> {
+        let (first, tally) = (self.first.flow, self.fingerprint?);
+        Some(Fingerprint { first, tally })
     }
 
     /// Whether the driver has been asked for it, and has yet to answer.
@@ -123,10 +153,18 @@ impl Source {
 
     /// Takes what the driver found, if it is what was found before.
     pub fn verify(&mut self, cx: &mut Context, info: SourceInfo) -> Result<(), Error> {
-        let tally = |part| Tally::of(self.key(part).flow, meta(&info, part));
-        let found: Tally = (0..info.lengths.len()).map(tally).sum();
+        let found = Fingerprint::new(self.first.flow, &info).tally;
         if info.lengths.len() != self.parts() || self.fingerprint.is_some_and(|was| was != found) {
             return Err(source_changed(self.first.flow, cx.host));
+        }
+        let (bytes, declared) = (info.lengths.iter().copied(), self.declared_bytes);
+        let bytes = bytes.fold(0, u64::saturating_add);
+        // One that was accepted before has been judged already.
+        if bytes < declared && self.fingerprint.is_none() {
+            let FlowId { batch, index } = self.first.flow;
+            let name = self.files.name();
+            let whole = format!("source {name:?}, of flow {index} in batch {batch},");
+            return Err(too_short(&whole, bytes, declared));
         }
         if self.fingerprint.replace(found).is_none() {
             cx.store(Key::Stamp(self.first.ticket, self.first.flow), &found);
@@ -192,6 +230,13 @@ fn meta(info: &SourceInfo, part: usize) -> FlowMeta {
         length: info.lengths[part],
         stamp: info.stamp,
     }
+}
+
+pub fn too_short(what: &str, bytes: u64, declared: u64) -> Error {
+    let message = format!(
+        "{what} has {bytes} bytes, and the manifest declares {declared}; a guess belongs in `estimate`"
+    );
+    Error::new(Code::SourceChanged, message)
 }
 
 pub fn source_changed(FlowId { batch, index }: FlowId, host: HostId) -> Error {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::source::{Source, Tokens};
+use super::source::{Fingerprint, Source, Tokens};
 use crate::control::context::Context;
 use crate::control::disk::Key;
 use crate::control::shares::Part;
@@ -71,6 +71,10 @@ impl Sources {
             index: feed.first,
         });
         first.is_some_and(|first| self.sources.contains_key(&first))
+    }
+
+    pub fn fingerprint(&self, first: FlowId) -> Option<Fingerprint> {
+        self.sources.get(&first)?.earlier()
     }
 
     pub fn opened(&self) -> Tally {

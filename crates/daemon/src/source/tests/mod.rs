@@ -1,9 +1,14 @@
+mod changes;
+mod sharing;
+
 use std::fs;
 use std::os::unix::fs::{FileExt, symlink};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
+use tagflow_protocol::Ticket;
+use tagflow_protocol::io::Fingerprint;
 use tagflow_protocol::manifest::{Extent, Source};
 use tempfile::TempDir;
 
@@ -15,23 +20,43 @@ struct Disk {
     roots: Arc<Roots>,
     opener: Opener,
     reports: mpsc::Receiver<(u64, Result<Opened, Error>)>,
+    earlier: Option<Fingerprint>,
+}
+
+/// Each token has a coflow of its own.
+fn ticket(token: u64) -> Ticket {
+    Ticket {
+        micros: token,
+        host: 0,
+        salt: 0,
+    }
 }
 
 impl Disk {
     fn new() -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        Self::under(&std::env::temp_dir())
+    }
+
+    /// One on the usual file system and one on tmpfs, which keeps its times differently.
+    fn each() -> impl Iterator<Item = Self> {
+        [Self::new(), Self::under("/dev/shm".as_ref())].into_iter()
+    }
+
+    fn under(parent: &Path) -> Self {
+        let dir = tempfile::tempdir_in(parent).unwrap();
         let (root, key) = (dir.path().join("in"), dir.path().join("in/key"));
         fs::create_dir(&root).unwrap();
         fs::write(&key, "private").unwrap();
         let roots = Arc::new(Roots::new(&[root], &[&key]).unwrap());
         let (report, reports) = mpsc::channel();
         let report = move |token, result| drop(report.send((token, result)));
-        let opener = Opener::start(roots.clone(), report).unwrap();
+        let opener = Opener::start(report).unwrap();
         Self {
             dir,
             roots,
             opener,
             reports,
+            earlier: None,
         }
     }
 
@@ -68,13 +93,17 @@ impl Disk {
     }
 
     fn ask(&mut self, token: u64, source: Source, parts: u32, late: bool) {
-        self.opener.open(Wanted {
-            token,
-            source,
-            parts,
-            late,
-            roots: None,
-        });
+        self.opener.open(
+            ticket(token),
+            Wanted {
+                token,
+                source,
+                parts,
+                late,
+                earlier: self.earlier,
+                roots: self.roots.clone(),
+            },
+        );
         self.opener.flush();
     }
 

@@ -1,0 +1,216 @@
+//! Shows that nobody writes to a file, without reading it.
+//!
+//! A file's times alone do not: a store through a memory map that is already dirty moves none, on
+//! tmpfs even a first store may not, and older kernels give two writes in one tick the same time.
+//! The kernel grants a read lease only while nobody has the file open or mapped for writing, and
+//! inotify tells of writers that came and went.
+
+use std::fs::{File, Metadata};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{LazyLock, Mutex, Once};
+use std::time::{Duration, SystemTime};
+
+use rustc_hash::FxHashMap;
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+use super::Wait;
+
+/// Removing a watch queues an event, and the kernel's queue is finite.
+const REMOVALS_AT_ONCE: usize = 64;
+
+static WATCHER: LazyLock<Option<Watcher>> = LazyLock::new(Watcher::new);
+
+/// Call it before the first guard is made.
+pub(super) fn start() {
+    // A writer that comes in the moment of a lease raises SIGIO, which would end the process.
+    // SAFETY: no handler is installed.
+    unsafe { libc::signal(libc::SIGIO, libc::SIG_IGN) };
+    LazyLock::force(&WATCHER);
+}
+
+/// Keeps track of a file that had no writer when it was opened.
+#[derive(Debug)]
+pub(super) struct Guard {
+    watch: Option<Watch>,
+    /// Every new writer of the file moves its status-change time.
+    timed: bool,
+    /// While the file has this status-change time, no other check is needed. 0 is none.
+    settled_ns: AtomicU64,
+}
+
+impl Guard {
+    /// Also gives the state of the file that the guard, if there can be one, vouches for.
+    pub fn new(file: &File, timed: bool) -> std::io::Result<(Option<Self>, Metadata)> {
+        let watch = WATCHER.as_ref().and_then(|watcher| watcher.watch(file));
+        let meta = file.metadata()?;
+        let settles = timed && is_old(&meta);
+        let quiet = has_no_writer(file)
+            && match &watch {
+                Some(watch) => watch.is_untouched(Wait::AsNeeded) == Some(true),
+                None => settles,
+            };
+        let settled_ns = AtomicU64::new(if settles { changed_ns(&meta) } else { 0 });
+        let guard = Self {
+            watch,
+            timed,
+            settled_ns,
+        };
+        Ok((quiet.then_some(guard), meta))
+    }
+
+    /// Whether the file still has the same bytes. `meta` must be taken after the read that this is
+    /// to cover. `None` if the answer would need a wait.
+    pub fn holds(&self, file: &File, meta: &Metadata, wait: Wait) -> Option<bool> {
+        if self.settled_ns.load(Relaxed) == changed_ns(meta) {
+            return Some(true);
+        }
+        // A new mode, owner or link moves the time too.
+        let Some(watch) = &self.watch else {
+            return Some(false);
+        };
+        let settles = self.timed && is_old(meta);
+        // In this order, because a writer's close is queued before it stops counting as a writer.
+        let holds = has_no_writer(file) && watch.is_untouched(wait)?;
+        if holds && settles {
+            self.settled_ns.store(changed_ns(meta), Relaxed);
+        }
+        Some(holds)
+    }
+}
+
+pub(super) fn changed_ns(meta: &Metadata) -> u64 {
+    let seconds = meta.ctime().wrapping_mul(1_000_000_000);
+    seconds.wrapping_add(meta.ctime_nsec()) as u64
+}
+
+/// Whether the next change will get another status-change time.
+pub(super) fn is_old(meta: &Metadata) -> bool {
+    let tick = match meta.ctime_nsec() {
+        0 => Duration::from_secs(2),
+        _ => Duration::from_millis(20),
+    };
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns(meta)) + tick < SystemTime::now()
+}
+
+fn has_no_writer(file: &File) -> bool {
+    static WARN: Once = Once::new();
+    // SAFETY: the descriptor is open, and this command takes an integer.
+    let lease =
+        |kind: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) } == 0;
+    if lease(libc::F_RDLCK) {
+        return lease(libc::F_UNLCK);
+    }
+    if std::io::Error::last_os_error().raw_os_error() == Some(libc::EACCES) {
+        WARN.call_once(|| {
+            tracing::warn!("without CAP_LEASE, sources that other users own are read twice")
+        });
+    }
+    false
+}
+
+#[derive(Debug)]
+struct Watch {
+    id: i32,
+    events_before: u64,
+}
+
+impl Watch {
+    fn is_untouched(&self, wait: Wait) -> Option<bool> {
+        let watcher = WATCHER.as_ref()?;
+        let mut files = match wait {
+            Wait::AsNeeded => watcher.files.lock().unwrap(),
+            Wait::Never => watcher.files.try_lock().ok()?,
+        };
+        watcher.count_events(&mut files);
+        Some(files[&self.id].events == self.events_before)
+    }
+}
+
+impl Drop for Watch {
+    /// The engine drops most, so the system call is left to [`sweep`].
+    fn drop(&mut self) {
+        if let Some(watcher) = &*WATCHER {
+            watcher.dropped.lock().unwrap().push(self.id);
+        }
+    }
+}
+
+#[derive(Default)]
+struct Watched {
+    users: u32,
+    events: u64,
+}
+
+struct Watcher {
+    inotify: OwnedFd,
+    /// The kernel gives one file one number, however often it is watched.
+    files: Mutex<FxHashMap<i32, Watched>>,
+    dropped: Mutex<Vec<i32>>,
+}
+
+impl Watcher {
+    fn new() -> Option<Self> {
+        let inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK);
+        let warn =
+            |error: &_| tracing::warn!(%error, "without inotify, some sources are read twice");
+        Some(Self {
+            inotify: inotify.inspect_err(warn).ok()?,
+            files: Mutex::default(),
+            dropped: Mutex::default(),
+        })
+    }
+
+    fn watch(&self, file: &File) -> Option<Watch> {
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let mut files = self.files.lock().unwrap();
+        let writes = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE;
+        let id = inotify::add_watch(&self.inotify, path, writes).ok()?;
+        if files.contains_key(&id) {
+            self.count_events(&mut files);
+        }
+        let watched = files.entry(id).or_default();
+        watched.users += 1;
+        let events_before = watched.events;
+        Some(Watch { id, events_before })
+    }
+
+    fn count_events(&self, files: &mut FxHashMap<i32, Watched>) {
+        let mut buffer = [MaybeUninit::uninit(); 4_096];
+        let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
+        while let Ok(event) = events.next() {
+            if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                files.values_mut().for_each(|file| file.events += 1);
+            } else if let Some(file) = files.get_mut(&event.wd()) {
+                file.events += 1;
+            }
+        }
+    }
+}
+
+/// Removes the watches that no source uses. Returns whether any others are left.
+pub(super) fn sweep() -> bool {
+    let Some(watcher) = &*WATCHER else {
+        return false;
+    };
+    let dropped = std::mem::take(&mut *watcher.dropped.lock().unwrap());
+    for ids in dropped.chunks(REMOVALS_AT_ONCE) {
+        let mut files = watcher.files.lock().unwrap();
+        for id in ids {
+            let file = files.get_mut(id).expect("a watch is counted as a user");
+            file.users -= 1;
+            if file.users == 0 {
+                files.remove(id);
+                // The watch of a deleted file is gone already.
+                let _ = inotify::remove_watch(&watcher.inotify, *id);
+            }
+        }
+        watcher.count_events(&mut files);
+    }
+    let mut files = watcher.files.lock().unwrap();
+    let left = files.len();
+    files.shrink_to(4 * left);
+    left > 0
+}

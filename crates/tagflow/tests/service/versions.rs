@@ -1,0 +1,155 @@
+//! A read gives one version of a flow, whatever happens to its copy and its source meanwhile.
+
+use std::fs;
+use std::io::Read;
+use std::process::Stdio;
+
+use rustix::process::Signal;
+use tagflow_api::*;
+
+use crate::site::{Site, block_on, until};
+
+const FIRST: FlowId = FlowId { batch: 0, index: 0 };
+/// More than the daemon reads ahead of a client.
+const LARGE: usize = 24 << 20;
+
+/// An open coflow in which host 1 has sent itself a large file.
+fn unsealed(site: &Site) -> (CoflowId, String) {
+    let (id, (path, _)) = (new_id(), site.source("a", LARGE));
+    let flows = vec![Flow::file(1, 1, &path)];
+    let batch = Batch {
+        flows,
+        ..Batch::default()
+    };
+    block_on(site.client(0).submit(id, &Submission::open(None))).unwrap();
+    block_on(site.client(0).add(id, 0, &batch)).unwrap();
+    (id, path)
+}
+
+fn lose_disk(site: &mut Site, host: HostId, meanwhile: impl FnOnce()) {
+    site.stop(host, Signal::KILL);
+    fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
+    meanwhile();
+    site.start(host);
+}
+
+fn lose_segments(site: &Site, host: HostId) {
+    for file in fs::read_dir(site.path(&format!("host-{host}/data"))).unwrap() {
+        let file = file.unwrap();
+        if file.file_name().to_string_lossy().starts_with("segment") {
+            fs::write(file.path(), []).unwrap();
+        }
+    }
+}
+
+fn complete(site: &Site, flows: Vec<Flow>) -> CoflowId {
+    let (id, client) = (new_id(), site.client(0));
+    let submission = Submission {
+        flows,
+        ..Submission::default()
+    };
+    block_on(async {
+        client.submit(id, &submission).await.unwrap();
+        assert_eq!(client.wait(id).await.unwrap().state, State::Complete);
+    });
+    id
+}
+
+#[test]
+fn the_command_line_does_not_resume_into_another_version() {
+    let mut site = Site::running(4, 10.0);
+    let (id, path) = unsealed(&site);
+    let mut read = site.command(1, &format!("read {id} 0"));
+    let read = read.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut read = read.spawn().unwrap();
+    let stdout = read.stdout.as_mut().unwrap();
+    stdout.read_exact(&mut [0; 1_000]).unwrap();
+
+    lose_disk(&mut site, 1, || fs::write(&path, vec![7; LARGE]).unwrap());
+    let output = read.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(said.contains("source_changed"), "{said}");
+    assert!(!output.status.success());
+}
+
+#[test]
+fn every_read_names_its_version() {
+    let site = Site::running(2, 10.0);
+    let path = site.path("in/a");
+    fs::write(&path, "123456789").unwrap();
+    let id = complete(&site, vec![Flow::file(0, 1, path.to_str().unwrap())]);
+    let client = site.client(1);
+    block_on(async {
+        let (offset, crc32c) = (4, 0xe306_9283);
+        let reader = client.read_from(id, FIRST, offset).await.unwrap();
+        assert_eq!(reader.position(), Position { offset, crc32c });
+        let mut many = client
+            .read_many(id, &[FlowRange::single(FIRST)])
+            .await
+            .unwrap();
+        many.next_flow().await.unwrap();
+        assert_eq!(many.position().crc32c, crc32c);
+
+        let rest = client.resume(id, FIRST, reader.position()).await.unwrap();
+        assert_eq!(rest.bytes().await.unwrap(), b"56789");
+        for offset in [4, 9, 10] {
+            let other = client
+                .resume(id, FIRST, Position { offset, crc32c: 1 })
+                .await;
+            assert_eq!(other.err().unwrap().code(), Some(Code::SourceChanged));
+        }
+    });
+}
+
+#[test]
+fn one_answer_does_not_go_on_with_another_version() {
+    let mut site = Site::running(4, 10.0);
+    let (id, (path, _)) = (new_id(), site.source("a", LARGE));
+    let batch = Batch {
+        flows: vec![Flow::file(2, 1, &path)],
+        ..Batch::default()
+    };
+    let (front, receiver) = (site.client(0), site.client(1));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()
+        .unwrap();
+    let reader = runtime.block_on(async {
+        front.submit(id, &Submission::open(None)).await.unwrap();
+        front.add(id, 0, &batch).await.unwrap();
+        receiver.read(id, FIRST).await.unwrap()
+    });
+    // The sender forgets what it sent while the file is as it was, and finds another later.
+    site.stop(2, Signal::KILL);
+    fs::remove_dir_all(site.path("host-2/data")).unwrap();
+    fs::write(&path, vec![7; LARGE]).unwrap();
+    lose_segments(&site, 1);
+    let other = site.command(1, &format!("read {id} 0 -o copy")).spawn();
+    until("the receiver has dropped its copy", || {
+        block_on(site.client(0).status(id)).unwrap().flows_saved == 0
+    });
+    site.start(2);
+    assert!(other.unwrap().wait().unwrap().success());
+    assert!(fs::read(site.path("copy")).unwrap() == vec![7; LARGE]);
+    assert!(runtime.block_on(reader.bytes()).is_err());
+}
+
+#[test]
+fn one_read_repairs_all_the_flows_of_a_lost_segment() {
+    const FLOWS: u32 = 200;
+    let site = Site::running(2, 10.0);
+    let (path, bytes) = site.source("a", 500);
+    let id = complete(&site, vec![Flow::file(0, 1, path); FLOWS as usize]);
+    lose_segments(&site, 1);
+    let all = FlowRange {
+        count: FLOWS,
+        ..FlowRange::single(FIRST)
+    };
+    block_on(async {
+        let mut reader = site.client(1).read_many(id, &[all]).await.unwrap();
+        for _ in 0..FLOWS {
+            reader.next_flow().await.unwrap().unwrap();
+            assert_eq!(reader.bytes().await.unwrap(), bytes);
+        }
+    });
+}
