@@ -28,6 +28,8 @@ pub enum Timer {
     Member(Ticket),
     /// Expires the oldest released coflows.
     Expiry,
+    /// Sends peers more of the registers that they should keep.
+    Supply,
     /// Forgets the previous host list.
     PreviousList,
     /// Discards stored flows that no coflow has claimed since the host started.

@@ -45,7 +45,8 @@ impl Control {
     }
 
     fn on_ask(&mut self, from: HostId, id: CoflowId, ask: Ask) {
-        if !self.stewards.contains_key(&id) {
+        let first = !self.stewards.contains_key(&id);
+        if first {
             if let Some(answer) = self.answer_without_steward(id, &ask) {
                 return self.cx.answer(from, ask.call, answer);
             }
@@ -55,7 +56,7 @@ impl Control {
             };
             self.take_over(id, avoided);
         }
-        self.with_steward(id, |steward, cx| steward.on_ask(cx, from, ask));
+        self.with_steward(id, |steward, cx| steward.on_ask(cx, from, ask, first));
     }
 
     /// `None` means that this host should become the steward.
@@ -187,6 +188,7 @@ impl Control {
                     self.rejoin(id, ticket);
                 }
             }
+            Timer::Supply => self.keeper.continue_supply(cx),
             Timer::Expiry => self.keeper.expire(cx),
             Timer::PreviousList => self.keeper.forget_previous_list(cx),
             Timer::Orphans => self.members.discard_orphans(cx),

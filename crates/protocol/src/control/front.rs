@@ -261,6 +261,7 @@ impl Control {
         let ask = Ask {
             call: number,
             route,
+            again: call.hops > 1,
             caller: call.caller.clone(),
             op: call.op.clone(),
         };

@@ -87,6 +87,8 @@ pub struct Mark {
 pub struct Ask {
     pub call: u64,
     pub route: Route,
+    /// Some host has had this call before, and may still be acting on it.
+    pub again: bool,
     pub caller: Caller,
     pub op: Op,
 }
@@ -160,6 +162,8 @@ pub enum ToKeeper {
     },
     /// Another keeper's copy, to catch up from.
     Copy(Slot<Value>, Vec<Entry>),
+    /// The term has ended without a write, so nothing rests on a promise to it.
+    Withdraw(Ballot),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -193,6 +197,8 @@ pub struct Promise {
     pub sure: bool,
     /// The keeper has no room for another coflow.
     pub full: bool,
+    /// It holds no other term's promise or write.
+    pub alone: bool,
 }
 
 /// Where a member stands. Each report replaces the one before.

@@ -6,4 +6,5 @@ mod cost;
 mod faults;
 mod limits;
 mod membership;
+mod overload;
 mod room;

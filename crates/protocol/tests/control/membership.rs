@@ -1,5 +1,6 @@
 //! Draining, adding, removing and replacing hosts.
 
+use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{Call, Code, Verdict};
 use tagflow_protocol::{CoflowId, HostId, SECOND};
 
@@ -99,6 +100,30 @@ fn every_host_can_be_replaced_in_turn() {
         }
         assert_all_complete(&mut cluster, 0, &ids);
     }
+}
+
+#[test]
+fn an_empty_disk_is_restocked_with_more_than_a_link_can_queue() {
+    let mut cluster = Cluster::new(2);
+    let mut path = vec![0; 8 << 20];
+    fastrand::Rng::with_seed(1).fill(&mut path);
+    path.iter_mut().for_each(|byte| *byte = b'0' + *byte % 64);
+    let mut batch = shuffle(&[0], &[0]);
+    batch.groups[0].senders[0].source = Source::Partitioned {
+        path: String::from_utf8(path).unwrap(),
+        index: String::new(),
+    };
+    for _ in 0..34 {
+        cluster.submit(0, batch.clone());
+        cluster.datagrams.clear();
+    }
+    cluster.replace(1);
+    for _ in 0..200 {
+        cluster.sleep(SECOND / 50);
+        cluster.datagrams.clear();
+    }
+    let stats = cluster.hosts[&1].stats();
+    assert_eq!((stats.coflows_kept, stats.handovers_left), (34, 0));
 }
 
 #[test]

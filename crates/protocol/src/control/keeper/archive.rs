@@ -1,6 +1,7 @@
 //! The last records of released coflows, kept until they expire.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeBounds;
 
 use crate::control::context::{Context, Timer};
 use crate::control::disk::{self, Key};
@@ -24,8 +25,8 @@ impl Archive {
         self.records.len()
     }
 
-    pub fn ids(&self) -> Vec<CoflowId> {
-        self.records.keys().copied().collect()
+    pub fn first_in(&self, range: impl RangeBounds<CoflowId>) -> Option<CoflowId> {
+        self.records.range(range).next().map(|(id, _)| *id)
     }
 
     pub fn get(&self, id: CoflowId) -> Option<Final> {

@@ -10,6 +10,7 @@ use crate::control::context::Context;
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, ToKeeper, Want, Welcome};
 use crate::control::placement::{self, Placement};
+use crate::control::register::Ballot;
 use crate::{CoflowId, HostId};
 
 /// A newcomer asks one host from the first half of the list, one from the first quarter, and so
@@ -56,6 +57,12 @@ impl CatchUp {
         }
     }
 
+    pub fn withdraw(&mut self, id: CoflowId, term: Ballot) {
+        self.postponed.retain(|(_, of, message)| {
+            !matches!(message, ToKeeper::Prepare { ballot, .. } if (*of, *ballot) == (id, term))
+        });
+    }
+
     pub fn unanswered(&self) -> usize {
         self.asked.len()
     }
@@ -63,12 +70,23 @@ impl CatchUp {
     pub fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
         for &host in hosts {
             if host != cx.host {
-                let (list, number) = (cx.placement.digests().0, cx.rng.u32(..));
-                let new = self.asked.insert((want, host), number).is_none();
-                cx.rewatch(None, new.then_some(host), Watch::Loose);
+                let (list, number) = (cx.placement.digests().0, self.defer(cx, want, host));
                 cx.send(host, Message::Hello(Hello { want, number, list }));
             }
         }
+    }
+
+    /// Opens a question that no answer so far can close, and returns its number.
+    fn defer(&mut self, cx: &mut Context, want: Want, host: HostId) -> u32 {
+        let number = cx.rng.u32(..);
+        let new = self.asked.insert((want, host), number).is_none();
+        cx.rewatch(None, new.then_some(host), Watch::Loose);
+        number
+    }
+
+    /// Whether the peer has yet to answer this question.
+    pub fn owes(&self, want: Want, peer: HostId) -> bool {
+        self.asked.contains_key(&(want, peer))
     }
 
     fn forget(&mut self, cx: &mut Context, done: impl Fn(&Context, Want, HostId) -> bool) {
@@ -132,13 +150,14 @@ impl Keeper {
 
     /// The peer has restarted or come back, so a question to it may have been lost.
     pub fn greet_again(&mut self, cx: &mut Context, peer: HostId) {
-        for want in [Want::Lists, Want::Restock, Want::Trust, Want::Receipt] {
-            if self.catch_up.asked.contains_key(&(want, peer)) {
-                if want == Want::Receipt {
-                    self.restock(cx, peer);
-                }
+        for want in [Want::Lists, Want::Restock, Want::Trust] {
+            if self.catch_up.owes(want, peer) {
                 self.catch_up.ask(cx, want, &[peer]);
             }
+        }
+        if self.catch_up.owes(Want::Receipt, peer) || self.handed_to.contains(&peer) {
+            self.catch_up.defer(cx, Want::Receipt, peer);
+            self.supply(cx, Some(peer), None);
         }
     }
 
@@ -165,11 +184,15 @@ impl Keeper {
         }
     }
 
-    pub fn on_hello(&self, cx: &mut Context, from: HostId, hello: Hello) {
-        let Hello { want, number, list } = hello;
-        if matches!(want, Want::Restock | Want::Trust) {
-            self.restock(cx, from);
+    pub fn on_hello(&mut self, cx: &mut Context, from: HostId, hello: Hello) {
+        match hello.want {
+            Want::Restock | Want::Trust => self.supply(cx, Some(from), Some(hello)),
+            Want::Lists | Want::Receipt => self.welcome(cx, from, hello),
         }
+    }
+
+    pub(super) fn welcome(&self, cx: &mut Context, from: HostId, hello: Hello) {
+        let Hello { want, number, list } = hello;
         let same = list == cx.placement.digests().0;
         let other = if same {
             cx.placement.previous()
@@ -184,30 +207,6 @@ impl Keeper {
             in_use: self.kept() > 0,
         };
         cx.send(from, Message::Welcome(welcome));
-    }
-
-    /// Sends a peer every register that it should keep.
-    fn restock(&self, cx: &mut Context, peer: HostId) {
-        let keeps = |cx: &Context, id| {
-            cx.placement
-                .sets(id)
-                .iter()
-                .any(|set| set.hosts.contains(&peer))
-        };
-        for (&id, copy) in &self.copies {
-            if keeps(cx, id) {
-                cx.tell_keeper(
-                    peer,
-                    id,
-                    ToKeeper::Copy(copy.slot.clone(), copy.log.since(0)),
-                );
-            }
-        }
-        for id in self.archive.ids() {
-            if keeps(cx, id) {
-                self.pass_final(cx, id, peer);
-            }
-        }
     }
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {

@@ -5,11 +5,16 @@
 
 use std::collections::BTreeMap;
 
+use smallvec::SmallVec;
+
 use crate::CoflowId;
 use crate::control::context::Context;
 use crate::control::disk::{self, Key};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};
+
+/// A copy that more terms than this are racing for is left to expire.
+const MAX_BIDDERS: usize = 16;
 
 /// Stored batches by ID and hash, each with the hash before it.
 pub type StoredBatches = BTreeMap<(CoflowId, u64), (u64, Entry)>;
@@ -21,6 +26,9 @@ pub struct RegisterCopy {
     pub watched: Option<Ballot>,
     /// That term is over, and this keeper will take over unless another does first.
     pub vacant: bool,
+    /// The terms that have been promised, if nothing else has ever happened to this copy. Once all
+    /// have withdrawn, it is as if their requests had been lost, and the copy can go.
+    pub bidders: Option<SmallVec<[Ballot; 1]>>,
 }
 
 impl RegisterCopy {
@@ -30,7 +38,27 @@ impl RegisterCopy {
             log,
             watched: None,
             vacant: false,
+            bidders: None,
         }
+    }
+
+    /// The copy of an ID that this keeper has heard nothing of.
+    pub fn fresh(floor: Option<u32>) -> Self {
+        Self {
+            bidders: Some(SmallVec::new()),
+            ..Self::new(Slot::new(floor), Log::default())
+        }
+    }
+
+    pub fn add_bidder(&mut self, ballot: Ballot) {
+        self.bidders.take_if(|all| all.len() >= MAX_BIDDERS);
+        if let Some(all) = self.bidders.as_mut().filter(|all| !all.contains(&ballot)) {
+            all.push(ballot);
+        }
+    }
+
+    pub fn is_unused(&self) -> bool {
+        self.bidders.as_ref().is_some_and(|all| all.is_empty())
     }
 
     /// Reads a copy back, taking its batches out of `batches`. One with a batch missing is lost.

@@ -1,15 +1,13 @@
 //! What a keeper does when the host list changes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Keeper;
 use super::catch_up::FEW_HOSTS;
+use crate::HostId;
 use crate::control::context::{Context, Timer};
 use crate::control::disk::{self, Key};
-use crate::control::message::{Message, Want};
 use crate::control::placement::Placement;
-use crate::{CoflowId, HostId};
 
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, hosts: Arc<[HostId]>) {
@@ -19,24 +17,15 @@ impl Keeper {
         self.hand_over(cx);
     }
 
-    /// Passes released coflows to all their keepers, since an old one may have missed the release.
-    /// The others move when a new term writes to both the old keepers and the new.
+    /// Passes on released coflows. The others move when a new term writes to both the old keepers
+    /// and the new.
     pub fn hand_over(&mut self, cx: &mut Context) {
         let hosts = cx.placement.current();
-        let mut told = if hosts.len() <= FEW_HOSTS {
-            hosts.iter().copied().collect()
-        } else {
-            BTreeSet::new()
-        };
-        for id in self.archive.ids() {
-            if let [now, _] = &cx.placement.sets(id)[..] {
-                now.hosts
-                    .iter()
-                    .for_each(|&host| self.pass_final(cx, id, host));
-                told.extend(&now.hosts);
-            }
+        self.handed_to.retain(|host| hosts.contains(host));
+        if hosts.len() <= FEW_HOSTS {
+            self.handed_to.extend(hosts.iter());
         }
-        self.catch_up.ask(cx, Want::Receipt, &Vec::from_iter(told));
+        self.supply(cx, None, None);
         for (&id, copy) in &mut self.copies {
             if copy.watched.is_some() && cx.placement.sets(id).len() > 1 {
                 // The steward starts a new term when it gets the list. Step in if it never does.
@@ -45,12 +34,6 @@ impl Keeper {
                 let at = cx.now + 4 * cx.link.patience() + super::turn(cx, id);
                 cx.timers.hasten(Timer::Keeper(id), at);
             }
-        }
-    }
-
-    pub(super) fn pass_final(&self, cx: &mut Context, id: CoflowId, to: HostId) {
-        if let Some(last) = self.archive.get(id).filter(|_| to != cx.host) {
-            cx.send(to, Message::Final(id, last));
         }
     }
 

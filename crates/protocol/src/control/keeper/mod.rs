@@ -4,6 +4,7 @@ mod archive;
 mod catch_up;
 mod copy;
 mod membership;
+mod supply;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -15,12 +16,14 @@ use super::disk::{self, Key};
 use super::link::Watch;
 use super::message::{Final, Message, Promise, ToKeeper, ToSteward};
 use super::record::{Entry, Log, Tip, Value};
-use super::register::{Ballot, Slot, Version};
-use crate::{CoflowId, HostId, Nanos};
+use super::register::{Ballot, Version};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 
 #[derive(Default)]
 pub struct Keeper {
     copies: BTreeMap<CoflowId, Box<RegisterCopy>>,
+    /// How many of them hold an admitted coflow.
+    admitted: usize,
     archive: Archive,
     /// Votes that wait for a sync, each with the token of the last write before it.
     unsynced: VecDeque<(u64, HostId, Message)>,
@@ -31,6 +34,9 @@ pub struct Keeper {
     catch_up: CatchUp,
     /// Unreleased coflows whose keepers have changed, and that no term has written since.
     handovers: BTreeSet<CoflowId>,
+    passes: supply::Passes,
+    /// The peers that will be asked for a receipt when the handover's pass ends.
+    handed_to: BTreeSet<HostId>,
 }
 
 impl Keeper {
@@ -71,7 +77,8 @@ impl Keeper {
 
     pub fn handovers(&self) -> usize {
         let unsynced = usize::from(self.synced_token < self.lists_token);
-        self.handovers.len() + self.catch_up.unanswered() + unsynced
+        let passing = usize::from(self.passes.contains_key(&None));
+        self.handovers.len() + self.catch_up.unanswered() + passing + unsynced
     }
 
     pub fn last(&self, id: CoflowId) -> Option<Final> {
@@ -93,6 +100,9 @@ impl Keeper {
     }
 
     pub fn handle(&mut self, cx: &mut Context, from: HostId, id: CoflowId, message: ToKeeper) {
+        if let ToKeeper::Withdraw(ballot) = message {
+            return self.withdraw(cx, id, ballot);
+        }
         if let Some(last) = self.last(id) {
             return cx.send(from, Message::Final(id, last));
         }
@@ -101,7 +111,7 @@ impl Keeper {
         }
         let mark = self.archive.mark();
         let floor = (id.created_ms() < mark.before_ms).then_some(mark.floor);
-        let fresh = || Box::new(RegisterCopy::new(Slot::new(floor), Log::default()));
+        let fresh = || Box::new(RegisterCopy::fresh(floor));
         let mut copy = self.copies.remove(&id).unwrap_or_else(fresh);
         let vote = match message {
             ToKeeper::Prepare {
@@ -126,6 +136,7 @@ impl Keeper {
                     (copy.log.len(), Vec::new())
                 };
                 copy.slot.merge(slot);
+                copy.bidders = None;
                 copy.store(cx, id, log, Some(self.next_token()));
                 if copy.slot.promised.host == cx.host {
                     // The term may be one of an earlier boot, which ended without a word.
@@ -133,9 +144,12 @@ impl Keeper {
                 }
                 None
             }
+            ToKeeper::Withdraw(_) => None,
         };
-        self.copies.insert(id, copy);
-        self.follow(cx, id);
+        if !copy.is_unused() {
+            self.copies.insert(id, copy);
+            self.follow(cx, id);
+        }
         // Even a vote that wrote nothing may speak of an earlier write that is not yet synced.
         match vote.map(|vote| Message::Steward(id, vote)) {
             Some(vote) if self.synced_token == self.last_token => cx.send(from, vote),
@@ -161,6 +175,7 @@ impl Keeper {
         if let Err(promised) = copy.slot.promise(ballot) {
             return ToSteward::Refused { ballot, promised };
         }
+        copy.add_bidder(ballot);
         copy.store(
             cx,
             id,
@@ -168,7 +183,6 @@ impl Keeper {
             Some(self.next_token()),
         );
         let same_lists = lists == cx.placement.digests();
-        let most = cx.config.max_coflows;
         let promise = Promise {
             slot: copy.slot.clone(),
             entries: (copy.log.tip() != have).then(|| copy.log.since(0)),
@@ -178,9 +192,31 @@ impl Keeper {
                 cx.placement.sets(id)
             },
             sure: self.is_sure(),
-            full: self.copies.len() >= most || self.archive.len() >= most.saturating_mul(4),
+            full: self.is_full(cx, id),
+            alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
         ToSteward::Promise(ballot, promise)
+    }
+
+    /// Registers that hold no live coflow only wait to expire, so they have room of their own. One
+    /// whose ID is from the future may wait for a day, and such IDs get half of that room.
+    fn is_full(&self, cx: &Context, id: CoflowId) -> bool {
+        let most = cx.config.max_coflows;
+        let soon_ms = cx.clock.wall_ms(cx.now) + Archive::least_retention(cx) / MILLISECOND;
+        let room = most.saturating_mul(if id.created_ms() > soon_ms { 2 } else { 4 });
+        self.admitted >= most || self.kept().saturating_sub(self.admitted) >= room
+    }
+
+    fn withdraw(&mut self, cx: &mut Context, id: CoflowId, ballot: Ballot) {
+        self.catch_up.withdraw(id, ballot);
+        if let Some(copy) = self.copies.get_mut(&id)
+            && let Some(bidders) = &mut copy.bidders
+        {
+            bidders.retain(|bidder| *bidder != ballot);
+            if bidders.is_empty() {
+                self.forget(cx, id);
+            }
+        }
     }
 
     fn accept(
@@ -205,6 +241,7 @@ impl Keeper {
         if let Err(promised) = copy.slot.accept(version, value) {
             return ToSteward::Refused { ballot, promised };
         }
+        copy.bidders = None;
         if !same_term {
             self.handovers.remove(&id);
         }
@@ -241,6 +278,7 @@ impl Keeper {
     pub fn forget(&mut self, cx: &mut Context, id: CoflowId) {
         if let Some(mut copy) = self.copies.remove(&id) {
             copy.erase(cx, id);
+            self.admitted -= usize::from(copy.watched.is_some());
             cx.rewatch(copy.watched.map(|term| term.host), None, Watch::Close);
             cx.timers.set(Timer::Keeper(id), None);
             self.handovers.remove(&id);
@@ -249,7 +287,8 @@ impl Keeper {
 
     /// A term on this host found that the other keepers have let the register expire.
     pub fn on_expired(&mut self, cx: &mut Context, id: CoflowId) {
-        let floor = self.copies.get(&id).map(|copy| copy.slot.promised.round);
+        let copy = self.copies.get(&id).filter(|copy| copy.bidders.is_none());
+        let floor = copy.map(|copy| copy.slot.promised.round);
         if floor.is_some_and(|floor| self.archive.retire(cx, id, floor, 0)) {
             self.forget(cx, id);
         }
@@ -263,6 +302,8 @@ impl Keeper {
         let term = copy.value().map(|_| copy.slot.promised);
         if term.is_none() || term != copy.watched {
             let old = std::mem::replace(&mut copy.watched, term);
+            self.admitted += usize::from(term.is_some());
+            self.admitted -= usize::from(old.is_some());
             cx.rewatch(old.map(|t| t.host), term.map(|t| t.host), Watch::Close);
             copy.vacant = false;
             let wait = term.map_or(Archive::least_retention(cx), |_| check_interval(cx));

@@ -23,6 +23,8 @@ const WIRE_VERSION: u8 = 1;
 /// The most that is queued for one peer, and for one that has stopped answering.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 const MAX_SILENT_BACKLOG_BYTES: usize = 1 << 20;
+/// Repairs wait while this much is queued, so that calls and votes do not wait behind them.
+const CONGESTED_BYTES: usize = 1 << 20;
 /// Frames of the link's own, which no message encodes to.
 const PROBE: &[u8] = &[];
 const GAP: &[u8] = &[0xff];
@@ -198,6 +200,18 @@ impl Link {
         self.backlog > bytes && live.map(|(_, peer)| peer.outbound.len()).sum::<usize>() > bytes
     }
 
+    /// Whether a repair should wait. A silent peer's queue is left to overflow, which tells it to ask
+    /// again when it returns.
+    pub fn is_congested(&self, host: HostId) -> bool {
+        let queued = self.peers.get(&host).map_or(0, |peer| peer.outbound.len());
+        queued > CONGESTED_BYTES && !self.is_gone(host)
+    }
+
+    /// A peer that is only busy with a huge manifest must not be made to start again.
+    fn is_gone(&self, host: HostId) -> bool {
+        self.silence(host) >= 4 * self.patience()
+    }
+
     /// Probes the peer whenever it is quiet, until as many calls to [`Self::unwatch`].
     pub fn watch(&mut self, now: Nanos, host: HostId, watch: Watch) {
         self.peer(now, host).watchers[watch as usize] += 1;
@@ -216,9 +230,7 @@ impl Link {
     }
 
     pub fn send(&mut self, now: Nanos, host: HostId, message: &[u8]) {
-        // A peer that is only busy with a huge manifest must not be made to start again.
-        let gone = self.silence(host) >= 4 * self.patience();
-        let cap = if gone {
+        let cap = if self.is_gone(host) {
             MAX_SILENT_BACKLOG_BYTES
         } else {
             MAX_BACKLOG_BYTES

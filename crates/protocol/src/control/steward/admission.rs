@@ -3,20 +3,19 @@
 
 use std::sync::Arc;
 
-use super::Steward;
 use super::calls::Hold;
 use super::crew::Crew;
+use super::{Asked, Steward};
 use crate::control::context::Context;
-use crate::control::message::{Ask, Op};
+use crate::control::message::{Answer, Op};
 use crate::control::record::{Log, Record, Tip};
 use crate::control::shares;
 use crate::request::{Code, Error};
-use crate::{HostId, Nanos, Ticket};
+use crate::{Nanos, Ticket};
 
 /// A coflow whose bytes may be moving, but that no keeper has been told of.
 pub struct Draft {
-    from: HostId,
-    ask: Ask,
+    asked: Asked,
     pub record: Record,
     pub log: Log,
     /// Members that have not answered by then cannot hold up admission.
@@ -24,7 +23,8 @@ pub struct Draft {
 }
 
 impl Steward {
-    pub(super) fn draft(&mut self, cx: &mut Context, from: HostId, ask: Ask) {
+    pub(super) fn draft(&mut self, cx: &mut Context, asked: Asked) {
+        let ask = &asked.ask;
         let Op::Submit {
             whole,
             estimate,
@@ -64,8 +64,7 @@ impl Steward {
         self.crew = Some(crew);
         let until = cx.now + cx.link.patience();
         self.draft = Some(Box::new(Draft {
-            from,
-            ask,
+            asked,
             record,
             log,
             until,
@@ -75,7 +74,7 @@ impl Steward {
     /// Gives up the draft's ticket, and puts its call back to be handled afresh.
     pub(super) fn scrap_draft(&mut self, cx: &mut Context) {
         if let Some(draft) = self.draft.take() {
-            self.parked.push_front((draft.from, draft.ask));
+            self.parked.push_front(draft.asked);
             if let Some(crew) = self.crew.take() {
                 crew.dismiss(cx, true);
             }
@@ -97,11 +96,14 @@ impl Steward {
         } else {
             crew.fault.as_deref().cloned()
         };
-        let (from, call) = (draft.from, draft.ask.call);
+        let (from, call) = (draft.asked.from, draft.asked.ask.call);
         if let Some(error) = refusal {
             self.scrap_draft(cx);
-            self.parked.pop_front();
-            self.hold(cx, from, call, Hold::Error(error));
+            // A call that is not early is drafted again in a term of its own.
+            let written = self.term.latest_write() > 0;
+            if let Some(asked) = self.parked.pop_front_if(|asked| asked.early || written) {
+                self.deny(cx, &asked, error);
+            }
         } else if (draft.until <= cx.now || crew.checked(cx) == crew.shared)
             && let Some(draft) = self.draft.take()
         {
@@ -112,6 +114,23 @@ impl Steward {
             self.term.value = Some(Arc::new(draft.record));
             self.take_charge(cx);
             self.hold(cx, from, call, Hold::Status);
+        }
+    }
+
+    /// Answers a call about an ID that is not admitted. Whatever is written for that stays on the
+    /// keepers until it expires, so a write is made only to shut out an admission still on its way.
+    pub(super) fn deny(&mut self, cx: &mut Context, asked: &Asked, error: Error) {
+        let Asked { from, ask, .. } = asked;
+        let must_fence = match ask.op {
+            Op::Submit { .. } => ask.again || !self.term.alone,
+            // The member will delete its bytes.
+            Op::Rejoin(_) => true,
+            _ => false,
+        };
+        if must_fence || self.term.latest_write() > 0 {
+            self.hold(cx, *from, ask.call, Hold::Error(error));
+        } else {
+            cx.answer(*from, ask.call, Answer::Error(error));
         }
     }
 }

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::Steward;
 use super::admission::expired;
 use super::crew::Crew;
+use super::{Asked, Steward};
 use crate::control::config::{MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::Context;
 use crate::control::message::{Answer, Ask, Op, Standing};
@@ -78,15 +78,17 @@ impl Steward {
         });
     }
 
-    pub(super) fn apply(&mut self, cx: &mut Context, from: HostId, ask: Ask) {
-        let call = ask.call;
-        let outcome = match self.term.value.clone() {
-            Some(record) => self.apply_to(cx, &record, ask),
-            None if self.term.is_too_old() => Err(expired()),
-            None if matches!(ask.op, Op::Submit { .. }) => return self.draft(cx, from, ask),
-            None => Err(record::not_found()),
-        };
-        self.hold(cx, from, call, outcome.unwrap_or_else(Hold::Error));
+    pub(super) fn apply(&mut self, cx: &mut Context, asked: Asked) {
+        match self.term.value.clone() {
+            Some(record) => {
+                let (from, call) = (asked.from, asked.ask.call);
+                let outcome = self.apply_to(cx, &record, asked.ask);
+                self.hold(cx, from, call, outcome.unwrap_or_else(Hold::Error));
+            }
+            None if self.term.is_too_old() => self.deny(cx, &asked, expired()),
+            None if matches!(asked.ask.op, Op::Submit { .. }) => self.draft(cx, asked),
+            None => self.deny(cx, &asked, record::not_found()),
+        }
     }
 
     fn apply_to(&mut self, cx: &mut Context, record: &Record, ask: Ask) -> Result<Hold, Error> {

@@ -43,6 +43,14 @@ pub enum End {
     Released(Final),
 }
 
+/// A call, and the host that took it.
+struct Asked {
+    from: HostId,
+    ask: Ask,
+    /// It came before the term asked for its promises, so they say how things stood during it.
+    early: bool,
+}
+
 pub struct Steward {
     id: CoflowId,
     term: Term,
@@ -51,7 +59,7 @@ pub struct Steward {
     draft: Option<Box<Draft>>,
     crew: Option<Crew>,
     /// Calls that must wait for the term to be prepared, or for the draft.
-    parked: VecDeque<(HostId, Ask)>,
+    parked: VecDeque<Asked>,
     held: Vec<Held>,
     lease_at: Nanos,
     end: Option<Box<End>>,
@@ -82,12 +90,14 @@ impl Steward {
         self.term.chosen.0 > 0 && !self.term.has_keeper(host)
     }
 
-    pub fn on_ask(&mut self, cx: &mut Context, from: HostId, ask: Ask) {
+    /// `early` is for the call that this steward was started for.
+    pub fn on_ask(&mut self, cx: &mut Context, from: HostId, ask: Ask, early: bool) {
         let untouched = self.ballot().round == 1 && !self.term.is_prepared();
-        if untouched && self.draft.is_none() && matches!(ask.op, Op::Submit { .. }) {
-            self.draft(cx, from, ask);
+        let asked = Asked { from, ask, early };
+        if untouched && self.draft.is_none() && matches!(asked.ask.op, Op::Submit { .. }) {
+            self.draft(cx, asked);
         } else {
-            self.parked.push_back((from, ask));
+            self.parked.push_back(asked);
         }
     }
 
@@ -125,13 +135,18 @@ impl Steward {
             Turn::Deposed(by) if self.may_outbid(by) => {
                 self.raised = true;
                 self.scrap_draft(cx);
-                self.term.end(cx, None);
-                let log = std::mem::take(&mut self.term.log);
-                self.term = Term::start(cx, self.id, by.round, log);
+                self.start_again(cx, by.round);
             }
             Turn::Deposed(by) => self.stop(End::Deposed(by)),
             Turn::Expired => self.stop(End::Expired),
         }
+    }
+
+    fn start_again(&mut self, cx: &mut Context, above_round: u32) {
+        self.term.end(cx, None);
+        let log = std::mem::take(&mut self.term.log);
+        self.term = Term::start(cx, self.id, above_round, log);
+        self.parked.iter_mut().for_each(|asked| asked.early = true);
     }
 
     /// A term that has callers sends them to the other steward instead. If that one is dead, they
@@ -189,13 +204,9 @@ impl Steward {
     pub fn advance(&mut self, cx: &mut Context) -> Option<End> {
         if self.end.is_none() && self.term.is_prepared() {
             self.settle_draft(cx);
-            while self.draft.is_none()
-                && let Some((from, ask)) = self.parked.pop_front()
-            {
-                self.apply(cx, from, ask);
-                self.settle_draft(cx);
-            }
-            self.parked.shrink_to(2 * self.parked.len());
+            self.apply_parked(cx);
+        }
+        if self.end.is_none() && self.term.is_prepared() {
             self.direct_crew(cx);
             self.judge(cx);
             self.term.flush(cx);
@@ -205,6 +216,23 @@ impl Steward {
             cx.timers.set(Timer::Steward(self.id), self.deadline(cx));
         }
         self.end.as_deref().cloned()
+    }
+
+    fn apply_parked(&mut self, cx: &mut Context) {
+        while self.draft.is_none()
+            && let Some(asked) = self.parked.pop_front()
+        {
+            if !asked.early && self.term.latest_write() == 0 {
+                // The ID may have been admitted since the promises. A write would tell, but would
+                // stay on the keepers, so they are asked again instead.
+                self.parked.push_front(asked);
+                let round = self.ballot().round;
+                return self.start_again(cx, if round == 1 { 0 } else { round });
+            }
+            self.apply(cx, asked);
+            self.settle_draft(cx);
+        }
+        self.parked.shrink_to(2 * self.parked.len());
     }
 
     /// Passes on to the members what the keepers have chosen.
@@ -324,7 +352,7 @@ impl Steward {
             End::Expired => Answer::Error(admission::expired()),
             End::Resigned | End::Released(_) => Answer::NotSteward,
         };
-        let parked = self.parked.iter().map(|(from, ask)| (*from, ask.call));
+        let parked = self.parked.iter().map(|asked| (asked.from, asked.ask.call));
         for (from, call) in parked.chain(self.held.iter().map(|held| (held.from, held.call))) {
             cx.answer(from, call, answer.clone());
         }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::control::context::Context;
+use crate::control::earlier;
 use crate::control::link::Watch;
 use crate::control::message::{Message, Promise, ToKeeper, ToSteward};
 use crate::control::record::{Entry, Log, Tip, Value};
@@ -25,6 +26,8 @@ pub struct Term {
     prepared: bool,
     /// A keeper has no room for another coflow.
     pub crowded: bool,
+    /// No keeper that has promised knows of another term.
+    pub alone: bool,
     /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
     pub value: Value,
     pub log: Log,
@@ -41,6 +44,8 @@ pub struct Term {
     waiting: Option<(Nanos, Nanos)>,
     /// Keepers that were sent the log again, and with which write.
     repaired: Vec<(HostId, u32)>,
+    /// Keepers that lack the log and whose links are busy, with how much of it they have.
+    behind: Vec<(HostId, Tip)>,
 }
 
 impl Term {
@@ -55,6 +60,7 @@ impl Term {
             proposer: Proposer::new(ballot),
             prepared: false,
             crowded: false,
+            alone: true,
             value: None,
             log,
             dirty: false,
@@ -65,6 +71,7 @@ impl Term {
             confirmed_at: cx.now,
             waiting: Some((cx.now, cx.now)),
             repaired: Vec::new(),
+            behind: Vec::new(),
         };
         for set in cx.placement.sets(id) {
             term.require(cx, set);
@@ -108,9 +115,13 @@ impl Term {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        if !std::mem::take(&mut self.dirty) {
-            return;
+        if std::mem::take(&mut self.dirty) {
+            self.write(cx);
         }
+        self.repair(cx);
+    }
+
+    fn write(&mut self, cx: &mut Context) {
         self.last_write += 1;
         self.unchosen
             .push_back((self.last_write, self.value.clone(), cx.now));
@@ -179,14 +190,8 @@ impl Term {
                 let covered =
                     |&(host, write): &(HostId, u32)| host == from && write >= version.write;
                 if !self.repaired.iter().any(covered) {
-                    self.repaired.retain(|repair| repair.0 != from);
-                    self.repaired.push((from, self.last_write));
-                    let kept = if self.log.starts_with(have) {
-                        have.len
-                    } else {
-                        0
-                    };
-                    self.send_write(cx, from, kept);
+                    self.behind.retain(|keeper| keeper.0 != from);
+                    self.behind.push((from, have));
                 }
             }
             _ => {}
@@ -194,8 +199,24 @@ impl Term {
         None
     }
 
+    /// Sends the log to keepers that lack it. An empty disk lacks every steward's at once, and
+    /// together those could overflow the link.
+    fn repair(&mut self, cx: &mut Context) {
+        for (keeper, have) in std::mem::take(&mut self.behind) {
+            if cx.link.is_congested(keeper) {
+                self.behind.push((keeper, have));
+                continue;
+            }
+            self.repaired.retain(|repair| repair.0 != keeper);
+            self.repaired.push((keeper, self.last_write));
+            let kept = self.log.starts_with(have).then_some(have.len);
+            self.send_write(cx, keeper, kept.unwrap_or(0));
+        }
+    }
+
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Turn> {
         self.crowded |= promise.full;
+        self.alone &= promise.alone;
         for mut set in promise.sets {
             set.hosts.retain(|&host| !cx.placement.has_left(host));
             self.require(cx, set);
@@ -234,15 +255,20 @@ impl Term {
         Some(Turn::Prepared { used })
     }
 
-    /// When to call [`Self::keep_trying`].
+    /// When to call [`Self::keep_trying`] and [`Self::flush`].
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
+        let repair = (!self.behind.is_empty()).then(|| cx.now + cx.link.patience() / 10);
+        earlier(self.repeat_at(cx), repair)
+    }
+
+    fn repeat_at(&self, cx: &Context) -> Option<Nanos> {
         self.waiting
             .map(|(_, repeated)| repeated + 2 * cx.link.patience())
     }
 
     /// Returns false once the keepers have had long enough.
     pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
-        let due = self.deadline(cx).is_some_and(|at| at <= cx.now);
+        let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now);
         let Some((since, _)) = self.waiting.filter(|_| due) else {
             return true;
         };
@@ -258,6 +284,9 @@ impl Term {
     /// Ends the term, perhaps with a last word to its keepers.
     pub fn end(&self, cx: &mut Context, farewell: Option<Message>) {
         for keeper in self.proposer.keepers() {
+            if self.last_write == 0 {
+                cx.tell_keeper(keeper, self.id, ToKeeper::Withdraw(self.ballot()));
+            }
             farewell
                 .iter()
                 .for_each(|word| cx.send(keeper, word.clone()));

@@ -1,0 +1,108 @@
+//! Sends registers to the peers that should keep them, no faster than the links take them. A link
+//! that overflows starts afresh, and so would a repair that queued everything at once.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::Keeper;
+use crate::control::context::{Context, Timer};
+use crate::control::message::{Hello, Message, ToKeeper, Want};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+
+/// Registers looked at in one step, and the pause that lets the host do its other work.
+const STEP_IDS: usize = 256;
+const STEP_PAUSE: Nanos = MILLISECOND;
+
+/// One pass over the registers, in order of ID.
+#[derive(Default)]
+pub struct Pass {
+    after: Option<CoflowId>,
+    /// The peer's questions that are answered when it ends.
+    questions: BTreeMap<Want, Hello>,
+}
+
+/// The passes under way: for one peer, or with `None` the handover of released coflows.
+pub type Passes = BTreeMap<Option<HostId>, Pass>;
+
+impl Keeper {
+    /// Sends a peer every register that it should keep, and then the answer to its question.
+    pub(super) fn supply(&mut self, cx: &mut Context, to: Option<HostId>, question: Option<Hello>) {
+        let pass = self.passes.entry(to).or_default();
+        pass.after = None;
+        pass.questions
+            .extend(question.map(|hello| (hello.want, hello)));
+        self.step(cx, to);
+    }
+
+    pub fn continue_supply(&mut self, cx: &mut Context) {
+        for to in self.passes.keys().copied().collect::<Vec<_>>() {
+            self.step(cx, to);
+        }
+    }
+
+    fn step(&mut self, cx: &mut Context, to: Option<HostId>) {
+        let Some(mut pass) = self.passes.remove(&to) else {
+            return;
+        };
+        let mut pause = STEP_PAUSE;
+        for _ in 0..STEP_IDS {
+            let Some(id) = self.next_id(pass.after) else {
+                return self.end_pass(cx, to, pass);
+            };
+            let peers = self.peers_for(cx, id, to);
+            if peers.iter().any(|&peer| cx.link.is_congested(peer)) {
+                pause *= 10;
+                break;
+            }
+            self.handed_to.extend(peers.iter().filter(|_| to.is_none()));
+            for peer in peers {
+                self.send_register(cx, id, peer);
+            }
+            pass.after = Some(id);
+        }
+        self.passes.insert(to, pass);
+        cx.timers.hasten(Timer::Supply, cx.now + pause);
+    }
+
+    fn next_id(&self, after: Option<CoflowId>) -> Option<CoflowId> {
+        let rest = (after.map_or(Unbounded, Excluded), Unbounded);
+        let live = self.copies.range(rest).next().map(|(id, _)| *id);
+        live.into_iter().chain(self.archive.first_in(rest)).min()
+    }
+
+    fn peers_for(&self, cx: &Context, id: CoflowId, to: Option<HostId>) -> Vec<HostId> {
+        let mut peers = match (to, &cx.placement.sets(id)[..]) {
+            (Some(peer), sets) if sets.iter().any(|set| set.hosts.contains(&peer)) => vec![peer],
+            // To all its keepers, since an old one may have missed the release.
+            (None, [now, _]) if !self.copies.contains_key(&id) => now.hosts.clone(),
+            _ => Vec::new(),
+        };
+        peers.retain(|&peer| peer != cx.host);
+        peers
+    }
+
+    fn send_register(&self, cx: &mut Context, id: CoflowId, to: HostId) {
+        if let Some(last) = self.archive.get(id) {
+            cx.send(to, Message::Final(id, last));
+        } else if let Some(copy) = self.copies.get(&id) {
+            cx.tell_keeper(to, id, ToKeeper::Copy(copy.slot.clone(), copy.log.since(0)));
+        }
+    }
+
+    fn end_pass(&mut self, cx: &mut Context, to: Option<HostId>, pass: Pass) {
+        let Some(peer) = to else {
+            let mut told = Vec::from_iter(std::mem::take(&mut self.handed_to));
+            // A peer with a pass of its own is asked when that ends.
+            told.retain(|&peer| {
+                !(self.passes.contains_key(&Some(peer)) && self.catch_up.owes(Want::Receipt, peer))
+            });
+            return self.catch_up.ask(cx, Want::Receipt, &told);
+        };
+        for hello in pass.questions.into_values() {
+            self.welcome(cx, peer, hello);
+        }
+        if self.catch_up.owes(Want::Receipt, peer) {
+            self.catch_up.ask(cx, Want::Receipt, &[peer]);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! Calls that admit nothing leave nothing behind, so overload ends when its cause does.
+
+use tagflow_protocol::control::Config;
+use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
+
+use crate::cluster::*;
+
+const LIMIT: usize = 20;
+const HOUR_MS: i64 = 3_600_000;
+
+fn small(hosts: HostId) -> Cluster {
+    let limits = Config {
+        max_coflows: LIMIT,
+        ..Config::default()
+    };
+    Cluster::with(hosts, limits)
+}
+
+fn dated(cluster: &mut Cluster, ahead_ms: i64) -> CoflowId {
+    let id = u128::from_be_bytes(cluster.id().0);
+    CoflowId((id.wrapping_add_signed(i128::from(ahead_ms) << 80)).to_be_bytes())
+}
+
+/// Registers in memory, and records on disk.
+fn held(cluster: &mut Cluster) -> (u64, usize) {
+    cluster.sleep(SECOND);
+    let records = cluster.disks.values().map(|disk| disk.records.len());
+    (cluster.total(|stats| stats.coflows_kept), records.sum())
+}
+
+#[test]
+fn lookups_of_unknown_and_expired_ids_leave_nothing() {
+    for size in [1, 3, 6, 12] {
+        let mut cluster = small(size);
+        // Gives every keeper a low-water mark.
+        for _ in 0..LIMIT {
+            let id = cluster.submit(0, shuffle(&[0], &[0]));
+            cluster.ok(0, id, Call::Release);
+        }
+        cluster.sleep(3_700 * SECOND);
+        let before = held(&mut cluster);
+        for (ahead_ms, code) in [
+            (0, Code::NotFound),
+            (23 * HOUR_MS, Code::NotFound),
+            (-5 * HOUR_MS, Code::Expired),
+        ] {
+            for _ in 0..LIMIT {
+                let id = dated(&mut cluster, ahead_ms);
+                let calls = [Call::Status, Call::Wait, Call::Release, locate(0, 0)];
+                let hosts = (0..size).cycle();
+                let start = |(call, host)| cluster.start(host, id, call);
+                for call in Vec::from_iter(calls.into_iter().zip(hosts).map(start)) {
+                    let answer = cluster.finish(call);
+                    assert!(
+                        matches!(&answer, Response::Error(e) if e.code == code),
+                        "{answer:?}"
+                    );
+                }
+            }
+            assert_eq!(held(&mut cluster), before, "{size} hosts, {code:?}");
+        }
+    }
+}
+
+#[test]
+fn refusals_leave_nothing_and_service_returns_at_once() {
+    let mut cluster = small(6);
+    let admit = |n| cluster.submit(n as HostId % 6, shuffle(&[1], &[0]));
+    let admitted: Vec<_> = (0..LIMIT).map(admit).collect();
+    let before = held(&mut cluster);
+    for n in 0..10 * LIMIT {
+        let id = cluster.id();
+        let refusal = cluster.refusal(n as HostId % 6, id, whole(shuffle(&[1], &[0])));
+        assert_eq!(refusal.code, Code::Overloaded);
+    }
+    assert_eq!(held(&mut cluster), before);
+    for id in admitted {
+        cluster.ok(0, id, Call::Release);
+    }
+    cluster.sleep(SECOND / 10);
+    cluster.submit(0, shuffle(&[1], &[0]));
+}
+
+#[test]
+fn ids_from_the_future_cannot_fill_the_keepers() {
+    let mut cluster = small(3);
+    for _ in 0..10 * LIMIT {
+        let id = dated(&mut cluster, 23 * HOUR_MS);
+        cluster.call(0, id, open());
+        cluster.call(0, id, Call::Release);
+    }
+    cluster.submit(0, shuffle(&[1], &[0]));
+}
+
+#[test]
+fn a_lookup_is_not_answered_from_promises_older_than_itself() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    // Host 0's term is prepared, and its draft waits for a sender that has not heard.
+    cluster.cuts.insert((0, 1));
+    cluster.start(0, id, whole(shuffle(&[1], &[2])));
+    cluster.sleep(SECOND / 10);
+    let paused = cluster.hosts.remove(&0).unwrap();
+    cluster.ok(3, id, open());
+    // It wakes, cut off, and finds that it must refuse the draft.
+    cluster.hosts.insert(0, paused);
+    cluster.cuts.extend((1..6).map(|host| (0, host)));
+    let mut limits = cluster.limits.clone();
+    limits.default_quota.coflows = Some(0);
+    cluster.on(0, |host, _| host.set_limits(limits));
+    let lookup = cluster.start(0, id, Call::Status);
+    cluster.sleep(SECOND);
+    cluster.cuts.clear();
+    assert!(matches!(cluster.finish(lookup), Response::Status(_)));
+}
