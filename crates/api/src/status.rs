@@ -74,6 +74,8 @@ pub enum Cause {
     LateSource,
     /// The host's disk is slower than its link.
     SlowDisk,
+    /// Flows of undeclared size wait for disk space or quota on the host.
+    NoRoom,
     /// The host is serving a better-ranked coflow.
     Behind,
     Transferring,

@@ -85,6 +85,8 @@ pub enum Holdup {
     Silent,
     LateSource,
     SlowDisk,
+    /// Flows of undeclared size wait for disk space or quota.
+    NoRoom,
     /// The host is serving a better-ranked coflow.
     Behind(CoflowId),
     Transferring,

@@ -180,6 +180,7 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         let (cause, coflow) = match holdup {
             Holdup::Silent => (api::Cause::Silent, None),
             Holdup::LateSource => (api::Cause::LateSource, None),
+            Holdup::NoRoom => (api::Cause::NoRoom, None),
             Holdup::SlowDisk => (api::Cause::SlowDisk, None),
             Holdup::Behind(other) => (api::Cause::Behind, Some(coflow_id(other))),
             Holdup::Transferring => (api::Cause::Transferring, None),

@@ -3,7 +3,7 @@
 use tagflow_protocol::control::{Config, Quota};
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::manifest::Batch;
-use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Holdup, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
@@ -107,6 +107,44 @@ fn a_reservation_outlasts_its_receivers_restart() {
 }
 
 #[test]
+fn a_coflow_admitted_while_its_receiver_was_cut_off_still_needs_room() {
+    for (mut cluster, code) in [
+        (with_disk(1), Code::NoSpace),
+        (with_quota(FLOW_BYTES), Code::OverQuota),
+    ] {
+        let reserved = reserve(&mut cluster, FLOW_BYTES);
+        cluster.cuts.insert((4, 2));
+        let late = cluster.submit(4, shuffle(&[3], &[2]));
+        // Another steward sends the share, which may not be refused.
+        cluster.kill(4);
+        assert_eq!(failure(&mut cluster, late), Some(code));
+        source_appears(&mut cluster);
+        assert_eq!(failure(&mut cluster, reserved), None);
+    }
+}
+
+#[test]
+fn progress_does_not_fall_while_a_receiver_restarts() {
+    let mut cluster = Cluster::new(8);
+    cluster.files.insert("data-1".into(), None);
+    let mut batch = shuffle(&[1, 3], &[2]);
+    batch.groups[0].senders[0].late = true;
+    let id = cluster.submit(0, batch);
+    cluster.sleep(SECOND);
+    for hops in 0..20 {
+        // The steward hears more and more of the restart, and then nothing.
+        cluster.ok(0, id, Call::Status);
+        cluster.boot(2);
+        cluster.sleep(hops * HOP);
+        cluster.cuts.insert((2, 0));
+        let status = cluster.ok(0, id, Call::Status);
+        assert_eq!((status.flows_saved, status.bytes_saved), (1, FLOW_BYTES));
+        cluster.cuts.clear();
+        cluster.sleep(2 * SECOND);
+    }
+}
+
+#[test]
 fn a_flow_over_the_quota_stores_nothing() {
     for declared in [None, Some(1)] {
         let mut cluster = with_quota(FLOW_BYTES - 1);
@@ -170,6 +208,8 @@ fn of_more_undeclared_coflows_than_fit_the_oldest_complete() {
         (with_quota(20 * FLOW_BYTES + 500), Code::OverQuota),
     ] {
         let ids = crowd(&mut cluster);
+        let holdups = cluster.ok(0, ids[23], Call::Status).holdups;
+        assert_eq!(holdups[0], (2, Holdup::NoRoom));
         let ends: Vec<_> = ids.iter().map(|&id| failure(&mut cluster, id)).collect();
         assert_eq!(ends[..5], [None; 5]);
         assert_eq!(ends[5..], [Some(code); 19]);

@@ -36,6 +36,7 @@ pub fn holdup(holdup: &Holdup) -> String {
     match (holdup.cause, holdup.coflow) {
         (Cause::Silent, _) => "not answering".into(),
         (Cause::LateSource, _) => "waiting for a late source file".into(),
+        (Cause::NoRoom, _) => "waiting for disk space or quota".into(),
         (Cause::SlowDisk, _) => "held back by a slow disk".into(),
         (Cause::Behind, Some(other)) => format!("serving coflow {other} first"),
         (Cause::Behind, None) => "serving another coflow first".into(),

@@ -60,6 +60,6 @@ async fn detail(client: &Client, holdup: &Holdup) -> Option<String> {
         Cause::Silent => {
             Some("The coflow resumes if the host returns within limits.host_timeout_ms.".into())
         }
-        Cause::LateSource | Cause::SlowDisk | Cause::Transferring => None,
+        Cause::LateSource | Cause::NoRoom | Cause::SlowDisk | Cause::Transferring => None,
     }
 }

@@ -126,7 +126,6 @@ impl Member {
                 .flatten()
                 .for_each(|flow| net.restore(flow));
             self.keep_room(all, net);
-            all.rejoining.remove(&self.ticket);
             self.renewed_at = cx.now;
         }
         let old = self.term.replace(brief.ballot);
@@ -140,7 +139,14 @@ impl Member {
         self.key = self.key.or(brief.key);
         self.check_at = cx.now + check_interval(cx);
         let undecided = brief.decision.is_none() && self.verdict.is_none();
+        // What it had before a restart was admitted then. The rest came while it was out of reach.
+        let restarted = all.rejoining.remove(&self.ticket);
+        let unadmitted = brief.again && !restarted;
+        let excess = unadmitted.then(|| self.excess(cx, all, &share)).flatten();
         self.take_on(cx, all, net, share, undecided);
+        if let Some(error) = excess.filter(|_| undecided && self.lacks_flows()) {
+            self.fail(error);
+        }
         if let Some(decision) = brief.decision {
             self.learn(cx, all, net, decision);
         }
@@ -188,7 +194,7 @@ impl Member {
         }
     }
 
-    fn has(&self, part: &Part) -> bool {
+    pub fn has(&self, part: &Part) -> bool {
         let batch = part.batch;
         let known = |index| self.incoming.contains_key(&FlowId { batch, index });
         part.incoming().next().is_some_and(known) || self.sources.has(part)
@@ -436,6 +442,8 @@ impl Member {
     pub fn report(&mut self, cx: &mut Context, net: &Transport, ahead: Option<CoflowId>) {
         let holdup = if self.sources.awaits_late() {
             Some(Holdup::LateSource)
+        } else if self.room.retry_at.is_some() {
+            Some(Holdup::NoRoom)
         } else if self.lacks_flows() && net.disk_bound() {
             Some(Holdup::SlowDisk)
         } else {

@@ -7,6 +7,7 @@ use super::coflow::Member;
 use super::ledger::{Charge, Disk};
 use super::{Members, Shared};
 use crate::control::context::Context;
+use crate::control::message::Share;
 use crate::control::shares::Part;
 use crate::request::Error;
 use crate::transport::Transport;
@@ -58,6 +59,14 @@ impl Member {
     pub(super) fn reserve(&mut self, all: &mut Shared, part: &Part) {
         self.set_charge(all, self.room.with([part].into_iter()).0);
         self.room.partly_undeclared |= part.reserve == 0 && !part.receives.is_empty();
+    }
+
+    /// Why the declared bytes that are new in this share do not fit, if they do not.
+    pub(super) fn excess(&self, cx: &Context, all: &Shared, share: &Share) -> Option<Error> {
+        let new = share.parts.iter().filter(|part| !self.has(part));
+        let more = self.room.with(new).0.bytes() - self.room.charge.bytes();
+        let fits = || all.ledger.check_room(cx, Some(&self.tenant), more, None);
+        (more > 0).then(fits)?.err()
     }
 
     /// Charges for the flows that were found on disk, which have had their room before.

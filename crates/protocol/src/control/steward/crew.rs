@@ -31,7 +31,8 @@ struct Seat {
     sends: u32,
     saved: Tally,
     opened: Tally,
-    bytes_saved: u64,
+    /// Flows and bytes for a status. Unlike `saved`, they stand until the next report.
+    progress: (u32, u64),
     sending: bool,
     holdup: Option<Holdup>,
 }
@@ -208,6 +209,7 @@ impl Crew {
         *seat = Seat {
             host,
             serial: seat.serial,
+            progress: seat.progress,
             checked: if again { 0 } else { self.shared - 1 },
             ..Seat::default()
         };
@@ -237,8 +239,7 @@ impl Crew {
     /// The host restarted, and may no longer have what it reported.
     pub fn forget_reports(&mut self, host: HostId) {
         if let Some(at) = self.find(host) {
-            let seat = &mut self.seats[at];
-            (seat.saved, seat.bytes_saved) = (Tally::default(), 0);
+            self.seats[at].saved = Tally::default();
         }
     }
 
@@ -256,7 +257,7 @@ impl Crew {
         seat.heard_serial = report.serial;
         seat.checked = seat.checked.max(report.checked);
         (seat.saved, seat.opened) = (report.saved, report.opened);
-        seat.bytes_saved = report.bytes_saved;
+        seat.progress = (report.saved.flows, report.bytes_saved);
         seat.holdup = report.holdup;
         if report.serial >= seat.busy_serial {
             seat.sending = report.sending;
@@ -400,8 +401,8 @@ impl Crew {
     pub fn saved(&self) -> (u64, u64) {
         self.seats.iter().fold((0, 0), |sum: (u64, u64), seat| {
             (
-                sum.0 + u64::from(seat.saved.flows),
-                sum.1.saturating_add(seat.bytes_saved),
+                sum.0 + u64::from(seat.progress.0),
+                sum.1.saturating_add(seat.progress.1),
             )
         })
     }
@@ -437,7 +438,7 @@ impl Crew {
         holdups.sort_by_key(|(_, holdup)| match holdup {
             Holdup::Silent => 0,
             Holdup::LateSource => 1,
-            Holdup::SlowDisk => 2,
+            Holdup::NoRoom | Holdup::SlowDisk => 2,
             Holdup::Behind(_) => 3,
             Holdup::Transferring => 4,
         });
