@@ -62,7 +62,8 @@ impl Config {
 /// What one tenant may hold on one host. `None` is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Quota {
-    /// Received or reserved bytes of unreleased coflows.
+    /// Received or reserved bytes of unreleased coflows. It also bounds, each on its own, their
+    /// flows and the manifests of those that the host is steward of.
     pub bytes: Option<u64>,
     /// Unreleased coflows that the host takes part in, and also that it is steward of.
     pub coflows: Option<u64>,

@@ -1,6 +1,6 @@
 //! What every role of the control plane shares: time, the host list, links, timers and the disk.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use serde::Serialize;
 
@@ -10,6 +10,7 @@ use super::link::{Link, Watch};
 use super::message::{Answer, Message, ToKeeper, ToMember, ToSteward};
 use super::packed::Packed;
 use super::placement::Placement;
+use super::stewarded::Stewarded;
 use super::timers::Timers;
 use super::{Config, Stats};
 use crate::io::Output;
@@ -51,8 +52,7 @@ pub struct Context {
     pub outputs: VecDeque<Output>,
     /// Requests whose clients are still waiting.
     pub requests: BTreeSet<RequestId>,
-    /// How many coflows of each tenant this host is steward of.
-    pub stewarded: BTreeMap<String, u64>,
+    pub stewarded: Stewarded,
     pub stats: Stats,
 }
 

@@ -23,6 +23,7 @@ mod record;
 mod register;
 mod shares;
 mod steward;
+mod stewarded;
 mod stored;
 mod tally;
 mod timers;
@@ -42,6 +43,7 @@ use self::member::Members;
 
 use self::placement::Placement;
 use self::steward::{End, Steward};
+use self::stewarded::Stewarded;
 use self::timers::Timers;
 use crate::io::{Boot, ENVELOPE_BYTES, Output, SourceInfo};
 use crate::request::{Code, Error, Request, RequestId};
@@ -126,7 +128,7 @@ impl Control {
             local: VecDeque::new(),
             outputs: VecDeque::new(),
             requests: BTreeSet::new(),
-            stewarded: BTreeMap::new(),
+            stewarded: Stewarded::default(),
             stats: Stats::default(),
         };
 

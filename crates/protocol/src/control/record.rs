@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::config::{MAX_BATCH_BYTES, MAX_MANIFEST_BYTES};
+use super::config::MAX_BATCH_BYTES;
 use super::disk;
 use super::message::{Decision, Op};
 use super::packed::Packed;
@@ -195,8 +195,12 @@ impl Log {
         (len..self.len()).map(|at| self.get(at).clone()).collect()
     }
 
-    pub fn has_room_for(&self, entry: &Entry) -> bool {
-        self.bytes + entry.body.len() <= MAX_MANIFEST_BYTES
+    pub fn bytes(&self) -> u64 {
+        self.bytes as u64
+    }
+
+    pub fn bytes_with(&self, entry: &Entry) -> u64 {
+        (self.bytes + entry.body.len()) as u64
     }
 
     pub fn push(&mut self, entry: Entry) {

@@ -2,7 +2,7 @@
 
 use tagflow_protocol::control::{Config, Quota};
 use tagflow_protocol::io::StoredFlow;
-use tagflow_protocol::manifest::Batch;
+use tagflow_protocol::manifest::{Batch, Source};
 use tagflow_protocol::request::{Call, Code, Holdup, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
@@ -162,6 +162,36 @@ fn undeclared_flows_count_against_a_quota_together() {
     let refused = outcome(&mut cluster, declaring(&[1, 3], None));
     assert_eq!(refused, Some(Code::OverQuota));
     assert!(cluster.stored_bytes(2) <= FLOW_BYTES);
+}
+
+#[test]
+fn manifests_count_against_a_quota() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    // Each goes to another host, so only its manifest adds up.
+    let mut wordy = |to: HostId, length| {
+        let mut batch = shuffle(&[1], &[to]);
+        let path = (0..length).map(|_| rng.alphanumeric()).collect();
+        let index = String::new();
+        batch.groups[0].senders[0].source = Source::Partitioned { path, index };
+        batch
+    };
+    let mut cluster = with_quota(2 * FLOW_BYTES);
+    let first = cluster.submit(0, wordy(2, 1_500));
+    let (whole_id, open_id) = (cluster.id(), cluster.id());
+    cluster.ok(0, open_id, open());
+    let add = |number, batch| Call::Add { number, batch };
+    for (length, could_fit) in [(1_500, true), (4_000, false)] {
+        let calls = [whole(wordy(3, length)), add(0, wordy(3, length))];
+        for (id, call) in [whole_id, open_id].into_iter().zip(calls) {
+            let error = cluster.refusal(0, id, call);
+            assert_eq!((error.code, error.host), (Code::OverQuota, Some(0)));
+            assert_eq!(error.retry_after_ms.is_some(), could_fit);
+        }
+    }
+    cluster.ok(0, first, Call::Release);
+    cluster.ok(0, open_id, add(0, wordy(3, 1_500)));
+    let error = cluster.refusal(0, open_id, add(1, wordy(4, 1_500)));
+    assert_eq!(error.code, Code::OverQuota);
 }
 
 #[test]

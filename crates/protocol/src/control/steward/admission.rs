@@ -10,6 +10,7 @@ use crate::control::context::Context;
 use crate::control::message::{Answer, Op};
 use crate::control::record::{Log, Record, Tip};
 use crate::control::shares;
+use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error};
 use crate::{Nanos, Ticket};
 
@@ -91,7 +92,9 @@ impl Steward {
         } else if self.term.crowded {
             let message = "a keeper of this ID holds as many coflows as it may";
             Some(Error::new(Code::Overloaded, message).retry_after(1_000))
-        } else if let Some(error) = over_quota(cx, &draft.record.tenant) {
+        } else if let Err(error) =
+            check_quota(cx, &draft.record.tenant, self.holding, draft.log.bytes())
+        {
             Some(error)
         } else {
             crew.fault.as_deref().cloned()
@@ -133,19 +136,6 @@ impl Steward {
             cx.answer(*from, ask.call, Answer::Error(error));
         }
     }
-}
-
-/// Members count a tenant's coflows too, but an open one may have no members.
-fn over_quota(cx: &Context, tenant: &str) -> Option<Error> {
-    let most = cx.config.quota(tenant).coflows?;
-    let message = format!(
-        "host {} allows tenant {tenant:?} {most} unreleased coflows",
-        cx.host
-    );
-    let error = Error::new(Code::OverQuota, message)
-        .at(cx.host)
-        .retry_after(1_000);
-    (*cx.stewarded.get(tenant).unwrap_or(&0) >= most).then_some(error)
 }
 
 pub fn expired() -> Error {

@@ -12,6 +12,7 @@ use crate::control::context::Context;
 use crate::control::message::{Answer, Ask, Op, Standing};
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
+use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error, Status, Verdict};
 use crate::{FlowId, HostId, MILLISECOND, Nanos};
 
@@ -100,7 +101,7 @@ impl Steward {
         }
         match ask.op {
             Op::Add(entry) => {
-                let position = self.add(record, entry)?;
+                let position = self.add(cx, record, entry)?;
                 let until = cx.now + cx.link.patience();
                 return Ok(Hold::Added { position, until });
             }
@@ -124,7 +125,7 @@ impl Steward {
     }
 
     /// Appends a batch to the log, unless it is there, and returns its position.
-    fn add(&mut self, record: &Record, entry: Entry) -> Result<u32, Error> {
+    fn add(&mut self, cx: &mut Context, record: &Record, entry: Entry) -> Result<u32, Error> {
         let (log, number) = (&self.term.log, entry.number);
         if let Some(position) = log.position_of(number) {
             let message = format!("batch {number} was added with other flows");
@@ -140,13 +141,16 @@ impl Steward {
         let unreadable = || Error::new(Code::BadManifest, "the batch cannot be decoded");
         let batch = entry.unpack().ok_or_else(unreadable)?;
         let flows = record.flows + shares::flows(&batch);
-        if flows > MAX_FLOWS || !log.has_room_for(&entry) {
+        let manifest_bytes = log.bytes_with(&entry);
+        if flows > MAX_FLOWS || manifest_bytes > MAX_MANIFEST_BYTES as u64 {
             let message = format!(
                 "a coflow may have {MAX_FLOWS} flows and {MAX_MANIFEST_BYTES} bytes of manifest"
             );
             return Err(Error::new(Code::TooLarge, message));
         }
+        check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
         self.term.log.push(entry);
+        self.charge_tenant(cx, true);
         let tip = self.term.log.tip();
         let bytes = record.bytes.zip(shares::bytes(&batch));
         self.change(|record| {

@@ -21,6 +21,7 @@ use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::record::{Log, Record};
 use super::register::Ballot;
+use super::stewarded::Holding;
 use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
@@ -61,6 +62,7 @@ pub struct Steward {
     /// Calls that must wait for the term to be prepared, or for the draft.
     parked: VecDeque<Asked>,
     held: Vec<Held>,
+    holding: Holding,
     lease_at: Nanos,
     end: Option<Box<End>>,
 }
@@ -76,6 +78,7 @@ impl Steward {
             crew: None,
             parked: VecDeque::new(),
             held: Vec::new(),
+            holding: Holding::default(),
             lease_at: Nanos::MAX,
             end: None,
         }
@@ -160,7 +163,19 @@ impl Steward {
     fn take_charge(&mut self, cx: &mut Context) {
         if let Some(record) = &self.term.value {
             self.lease_at = cx.now + record.lease_ms * MILLISECOND + lease_slack(record);
-            *cx.stewarded.entry(record.tenant.clone()).or_default() += 1;
+        }
+        self.charge_tenant(cx, true);
+    }
+
+    /// Counts the coflow against its tenant's quota, for as long as this steward `holds` it.
+    fn charge_tenant(&mut self, cx: &mut Context, holds: bool) {
+        if let Some(record) = &self.term.value {
+            let holding = Holding {
+                coflows: holds.into(),
+                manifest_bytes: if holds { self.term.log.bytes() } else { 0 },
+            };
+            let old = std::mem::replace(&mut self.holding, holding);
+            cx.stewarded.update(&record.tenant, old, holding);
         }
     }
 
@@ -330,14 +345,7 @@ impl Steward {
     /// Tells the keepers, the members and every caller that the stewardship is over.
     pub fn close(mut self, cx: &mut Context, end: &End) {
         cx.timers.set(Timer::Steward(self.id), None);
-        if let Some(record) = &self.term.value
-            && let Some(count) = cx.stewarded.get_mut(&record.tenant)
-        {
-            *count -= 1;
-            if *count == 0 {
-                cx.stewarded.remove(&record.tenant);
-            }
-        }
+        self.charge_tenant(cx, false);
         self.scrap_draft(cx);
         if let Some(crew) = self.crew.take() {
             crew.dismiss(cx, matches!(end, End::Released(_) | End::Expired));

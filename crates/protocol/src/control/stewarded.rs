@@ -1,0 +1,57 @@
+//! What each tenant has this host be steward of. Members count a tenant's coflows too, but an open
+//! one may have no members, and none of them holds the whole manifest.
+
+use std::collections::BTreeMap;
+
+use super::context::Context;
+use crate::request::{Code, Error};
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Holding {
+    pub coflows: u64,
+    /// Compressed, as the steward and each keeper hold them.
+    pub manifest_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct Stewarded(BTreeMap<String, Holding>);
+
+impl Stewarded {
+    /// Replaces what one coflow holds.
+    pub fn update(&mut self, tenant: &str, old: Holding, new: Holding) {
+        let sum = self.0.entry(tenant.into()).or_default();
+        sum.coflows = sum.coflows + new.coflows - old.coflows;
+        sum.manifest_bytes = sum.manifest_bytes + new.manifest_bytes - old.manifest_bytes;
+        if sum.coflows == 0 {
+            self.0.remove(tenant);
+        }
+    }
+}
+
+/// Refuses to let a coflow that holds `old` have a manifest of this size, if its tenant may not.
+pub fn check_quota(
+    cx: &Context,
+    tenant: &str,
+    old: Holding,
+    manifest_bytes: u64,
+) -> Result<(), Error> {
+    let quota = cx.config.quota(tenant);
+    let sum = cx.stewarded.0.get(tenant).copied().unwrap_or_default();
+    let others_bytes = sum.manifest_bytes - old.manifest_bytes;
+    let (limit, could_fit) = match (quota.bytes, quota.coflows) {
+        (Some(most), _) if others_bytes + manifest_bytes > most => {
+            (format!("{most} bytes of manifests"), manifest_bytes <= most)
+        }
+        (_, Some(most)) if old.coflows == 0 && sum.coflows >= most => {
+            (format!("{most} unreleased coflows"), most > 0)
+        }
+        _ => return Ok(()),
+    };
+    let message = format!("host {} allows tenant {tenant:?} {limit}", cx.host);
+    let error = Error::new(Code::OverQuota, message).at(cx.host);
+    Err(if could_fit {
+        error.retry_after(1_000)
+    } else {
+        error
+    })
+}
