@@ -273,6 +273,11 @@ impl Client {
         self.call(Method::GET, "/v1/hosts", None).await
     }
 
+    /// What the daemon cannot read under its roots. For operators.
+    pub async fn survey(&self) -> Result<Survey, Error> {
+        self.call(Method::GET, "/v1/host/roots", None).await
+    }
+
     /// Succeeds if the daemon has recovered its disk and is serving.
     pub async fn health(&self) -> Result<(), Error> {
         self.send(Method::GET, "/healthz", None).await.map(drop)

@@ -19,7 +19,7 @@ pub struct HostInfo {
     pub policy: String,
     pub link_bytes_per_s: u64,
     pub datagram_bytes: u32,
-    /// The directories that sources must be under.
+    /// The directories that the caller's sources must be under.
     pub roots: Vec<String>,
     /// The host takes part in no new coflow.
     pub draining: bool,
@@ -97,4 +97,25 @@ pub struct Peer {
     pub host: HostId,
     /// Its UDP address, as `ip:port`.
     pub address: String,
+}
+
+/// Whether the daemon can read what lies under its roots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Survey {
+    /// The daemon's user ID.
+    pub user: u32,
+    /// It may read files that are closed to that user.
+    pub privileged: bool,
+    pub roots: Vec<RootReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RootReport {
+    pub path: String,
+    /// Whose root it is, if not the host's.
+    pub tenant: Option<String>,
+    /// Why nothing can be sent from it.
+    pub unusable: Option<String>,
+    /// A file or directory that is closed to the daemon, if a sample found one.
+    pub unreadable: Option<String>,
 }

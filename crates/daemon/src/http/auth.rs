@@ -1,6 +1,8 @@
 //! Who is calling: a tenant, found from a token or from the socket's peer credentials, and within
 //! it an application, found from its key.
 
+use std::net::IpAddr;
+
 use aws_lc_rs::{constant_time, digest};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -8,14 +10,28 @@ use axum::http::{HeaderMap, header};
 use tagflow_api::{Code, KEY_HEADER};
 use tagflow_protocol::request::Caller;
 
+use super::connections::Connection;
 use super::{App, Refusal};
 use crate::config::{DEFAULT_TENANT, Tenant};
 
 /// The far end of a connection.
 #[derive(Clone, Copy, Debug)]
 pub enum Origin {
-    Socket { uid: u32, owner: bool },
-    Tcp,
+    Socket {
+        uid: u32,
+        pid: Option<i32>,
+        /// The user is root or the daemon's own.
+        owner: bool,
+    },
+    Tcp(IpAddr),
+}
+
+#[cfg(test)]
+impl Origin {
+    pub fn process(uid: u32, pid: i32) -> Self {
+        let (pid, owner) = (Some(pid), uid == 0);
+        Self::Socket { uid, pid, owner }
+    }
 }
 
 /// Any caller that is not a stranger.
@@ -32,8 +48,14 @@ impl FromRequestParts<App> for Author {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
-        let origin = parts.extensions.get().copied().unwrap_or(Origin::Tcp);
-        identify(&app.engine.config().tenants, origin, &parts.headers)
+        let connection = Connection::from_request_parts(parts, app).await?;
+        let author = identify(
+            &app.engine.config().tenants,
+            connection.origin(),
+            &parts.headers,
+        )?;
+        connection.belongs_to(&author.0.tenant);
+        Ok(author)
     }
 }
 
@@ -58,6 +80,12 @@ impl FromRequestParts<App> for Operator {
     }
 }
 
+/// The tenant that a connection's calls belong to if they carry no token.
+pub fn tenant_of(tenants: &[Tenant], origin: Origin) -> Option<String> {
+    let Author(caller, _) = identify(tenants, origin, &HeaderMap::new()).ok()?;
+    Some(caller.tenant)
+}
+
 fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<Author, Refusal> {
     let stranger = |message: String| Refusal::new(Code::Unauthorized, message);
     let (tenant, operator, user) = match (headers.get(header::AUTHORIZATION), origin) {
@@ -67,17 +95,19 @@ fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<A
                 tenant.ok_or_else(|| stranger("the bearer token is not a tenant's".into()))?;
             let user = match origin {
                 // A proxy that runs as root must not lend its rights to the tokens that it passes.
-                Origin::Socket { uid, owner: false } if tenant.roots.is_none() => Some(uid),
+                Origin::Socket {
+                    uid, owner: false, ..
+                } if tenant.roots.is_none() => Some(uid),
                 _ => None,
             };
             (tenant.name.as_str(), tenant.operator, user)
         }
-        (None, Origin::Tcp) => {
+        (None, Origin::Tcp(_)) => {
             return Err(stranger(
                 "calls over TCP need a tenant's bearer token".into(),
             ));
         }
-        (None, Origin::Socket { uid, owner }) => {
+        (None, Origin::Socket { uid, owner, .. }) => {
             match tenants.iter().find(|t| t.users.contains(&uid)) {
                 Some(tenant) => (tenant.name.as_str(), tenant.operator || owner, Some(uid)),
                 None if owner => (DEFAULT_TENANT, true, None),
@@ -129,11 +159,13 @@ mod tests {
 
     const OWNER: Origin = Origin::Socket {
         uid: 0,
+        pid: None,
         owner: true,
     };
+    const TCP: Origin = Origin::Tcp(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST));
 
     fn user(uid: u32) -> Origin {
-        Origin::Socket { uid, owner: false }
+        Origin::process(uid, 1)
     }
 
     fn who(origin: Origin, headers: &[(&'static str, &str)]) -> Result<Caller, Code> {
@@ -154,7 +186,7 @@ mod tests {
     #[test]
     fn strangers_are_refused() {
         assert_eq!(who(user(1002), &[]), Err(Code::Unauthorized));
-        assert_eq!(who(Origin::Tcp, &[]), Err(Code::Unauthorized));
+        assert_eq!(who(TCP, &[]), Err(Code::Unauthorized));
         for value in ["Bearer 0123456789abcdeX", "Bearer ", "0123456789abcdef"] {
             assert_eq!(
                 who(OWNER, &[("authorization", value)]),
@@ -165,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_token_and_a_listed_user_are_the_same_tenant() {
-        let by_token = who(Origin::Tcp, &[("authorization", "bearer 0123456789abcdef")]).unwrap();
+        let by_token = who(TCP, &[("authorization", "bearer 0123456789abcdef")]).unwrap();
         assert_eq!(
             (by_token.tenant.as_str(), by_token.operator),
             ("etl", false)

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use axum::Json;
-use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
@@ -13,6 +12,7 @@ use utoipa::IntoParams;
 
 use super::auth::{Author, Known};
 use super::extract::{Path, Query, require_version_7};
+use super::upload::Upload;
 use super::{App, Refusal, convert};
 
 type Answer = Result<Json<Status>, Refusal>;
@@ -32,7 +32,7 @@ pub async fn submit(
     State(app): State<App>,
     Author(caller, user): Author,
     Path(id): Path<CoflowId>,
-    body: Body,
+    body: Upload,
 ) -> Answer {
     let mut call = app
         .bodies
@@ -58,7 +58,7 @@ pub async fn add(
     State(app): State<App>,
     Author(caller, user): Author,
     Path((id, number)): Path<(CoflowId, u32)>,
-    body: Body,
+    body: Upload,
 ) -> Answer {
     let mut batch = app
         .bodies

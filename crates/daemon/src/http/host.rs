@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
-use tagflow_api::{Code, Counters, HostInfo, Peer, Queued, limits};
+use tagflow_api::{Code, Counters, HostInfo, Peer, Queued, Survey, limits};
 use tagflow_protocol::{MILLISECOND, request};
 use utoipa::IntoParams;
 
@@ -14,6 +14,7 @@ use super::auth::{Known, Operator};
 use super::extract::Query;
 use super::{App, Refusal, convert};
 use crate::engine::{QueueEntry, Snapshot};
+use crate::ops::survey::survey;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -30,7 +31,7 @@ pub struct Depth {
     responses((status = 200, description = "The host", body = HostInfo)))]
 pub async fn host(
     State(app): State<App>,
-    _: Known,
+    Known(caller): Known,
     Query(Depth { queue }): Query<Depth>,
 ) -> Result<Json<HostInfo>, Refusal> {
     let snapshot = app
@@ -38,6 +39,8 @@ pub async fn host(
         .snapshot(queue.min(limits::QUEUE_ENTRIES))
         .await?;
     let config = app.engine.config();
+    let tenant = config.tenants.iter().find(|t| t.name == caller.tenant);
+    let own_roots = tenant.and_then(|tenant| tenant.roots.as_ref());
     let clock = SystemTime::now()
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default();
@@ -50,8 +53,8 @@ pub async fn host(
         policy: config.link.policy.to_string(),
         link_bytes_per_s: config.link.bytes_per_s(),
         datagram_bytes: config.link.datagram_bytes,
-        roots: config
-            .roots
+        roots: own_roots
+            .unwrap_or(&config.roots)
             .iter()
             .map(|root| root.display().to_string())
             .collect(),
@@ -121,6 +124,17 @@ pub async fn hosts(State(app): State<App>, _: Known) -> Json<Vec<Peer>> {
         address: entry.address.to_string(),
     });
     Json(peers.collect())
+}
+
+/// Find what the daemon cannot read under its roots (operators only)
+#[utoipa::path(get, path = "/v1/host/roots", responses((status = 200, description = "The roots", body = Survey)))]
+pub async fn roots(State(app): State<App>, _: Operator) -> Result<Json<Survey>, Refusal> {
+    let config = app.engine.config();
+    let found = tokio::task::spawn_blocking(move || survey(&config)).await;
+    let found = found.map_err(|_| Refusal::stopping())?;
+    found
+        .map(Json)
+        .map_err(|error| Refusal::busy(format!("{error:#}")))
 }
 
 /// Have this host take part in no new coflow (operators only)

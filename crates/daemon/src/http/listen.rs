@@ -3,13 +3,15 @@
 use std::convert::Infallible;
 use std::fs::{self, Permissions};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use axum::Router;
+use axum::body::Body;
+use futures_util::TryFutureExt;
+use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,10 +19,11 @@ use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, geteuid, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, UnixListener};
-use tokio::sync::Semaphore;
 
-use super::auth::Origin;
-use super::{App, Shared};
+use super::auth::{Origin, tenant_of};
+use super::connections::Connections;
+use super::stream::Stream;
+use super::{App, Refusal, Shared};
 use crate::Engine;
 use crate::config::Config;
 
@@ -29,8 +32,9 @@ const SOCKET_CONNECTIONS: u64 = 8_192;
 const TCP_CONNECTIONS: u64 = 1_024;
 /// How long a TCP connection may sit without sending a request.
 const TCP_IDLE: Duration = Duration::from_secs(30);
-/// Fewer, larger writes for reads of saved bytes. The kernel uses it only while they run.
-const SEND_BUFFER_BYTES: usize = 1 << 20;
+const ACCEPTS_AT_ONCE: u64 = 16;
+/// A request's first line and headers.
+const HEAD_BYTES: usize = 32 << 10;
 
 /// The API's listeners. Dropping it removes the socket.
 pub struct Server {
@@ -71,38 +75,32 @@ impl Server {
 
     /// Serves until it is dropped.
     pub async fn run(&self) -> Infallible {
-        let router = super::router(self.app.clone());
         // The rest of the descriptors are for the log and the sources.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let own_user = geteuid().as_raw();
         let socket = serve(
-            &router,
+            &self.app,
             SOCKET_CONNECTIONS.min(descriptors / 2),
             None,
             async || {
                 let (stream, _) = self.socket.accept().await?;
-                rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
-                let uid = stream.peer_cred()?.uid();
-                Ok((
-                    stream,
-                    Origin::Socket {
-                        uid,
-                        owner: uid == 0 || uid == own_user,
-                    },
-                ))
+                let peer = stream.peer_cred()?;
+                let (uid, pid) = (peer.uid(), peer.pid());
+                let owner = uid == 0 || uid == own_user;
+                Ok((stream, Origin::Socket { uid, pid, owner }))
             },
         );
         let Some(listener) = &self.tcp else {
             return socket.await;
         };
         let tcp = serve(
-            &router,
+            &self.app,
             TCP_CONNECTIONS.min(descriptors / 8),
             Some(TCP_IDLE),
             async || {
-                let (stream, _) = listener.accept().await?;
+                let (stream, address) = listener.accept().await?;
                 stream.set_nodelay(true)?;
-                Ok((stream, Origin::Tcp))
+                Ok((stream, Origin::Tcp(address.ip())))
             },
         );
         futures_util::future::join(socket, tcp).await.0
@@ -143,39 +141,69 @@ pub fn set_socket_mode(config: &Config) -> Result<()> {
         .context("cannot set the socket's mode")
 }
 
-/// Past `most` connections, new ones wait in the kernel's backlog.
-async fn serve<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
-    router: &Router,
+async fn serve<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static>(
+    app: &App,
     most: u64,
     idle_limit: Option<Duration>,
     accept: impl AsyncFn() -> io::Result<(S, Origin)>,
 ) -> Infallible {
-    let slots = Arc::new(Semaphore::new(most as usize));
+    let (router, connections) = (super::router(app.clone()), Connections::new(most as usize));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())
+        .max_header_size(HEAD_BYTES)
         .header_read_timeout(idle_limit);
+    let mut accepted = 0u64;
     loop {
-        let slot = slots.clone().acquire_owned().await;
-        let (stream, origin) = match accept().await {
-            Ok(accepted) => accepted,
+        accepted += 1;
+        // Lets new connections show their tokens, and those that lost their places close.
+        if accepted.is_multiple_of(ACCEPTS_AT_ONCE) {
+            tokio::task::yield_now().await;
+        }
+        let (socket, origin) = match accept().await {
+            Ok(new) => new,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             }
         };
+        let tenant = tenant_of(&app.engine.config().tenants, origin);
+        let Some((connection, closed)) = connections.admit(tenant.as_deref(), origin) else {
+            turn_away(socket);
+            continue;
+        };
+        let stream = TokioIo::new(Stream::new(socket, connection.clone()));
         let router = TowerToHyperService::new(router.clone());
         let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
-            request.extensions_mut().insert(origin);
-            router.call(request)
+            let call = connection.begin_call();
+            request.extensions_mut().insert(connection.clone());
+            // The call lasts as long as its answer's body.
+            let hold = |body: Body| body.map_err(move |error| (&call, error).1);
+            router.call(request).map_ok(|answer| answer.map(hold))
         });
         // When the client goes, its call's future is dropped, and that abandons the call.
-        let connection = http.serve_connection(TokioIo::new(stream), service);
+        let serving = http.serve_connection(stream, service);
         tokio::spawn(async move {
-            if let Err(error) = connection.await {
-                tracing::debug!(%error, "a client's connection broke");
+            tokio::select! {
+                _ = closed => tracing::debug!(?origin, "closed a connection to make room"),
+                result = serving => if let Err(error) = result {
+                    tracing::debug!(%error, "a client's connection broke");
+                }
             }
-            drop(slot);
         });
     }
+}
+
+/// Answers without waiting for the request, which would hold a descriptor.
+fn turn_away(socket: impl AsFd) {
+    let Refusal(problem) = Refusal::busy("this client has too many connections");
+    let body = serde_json::to_string(&problem).unwrap_or_default();
+    let answer = format!(
+        "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    // A socket that closes with unread bytes is reset, and that can lose the answer.
+    let _ = rustix::io::read(&socket, &mut [0; HEAD_BYTES]);
+    let _ = rustix::io::write(&socket, answer.as_bytes());
 }

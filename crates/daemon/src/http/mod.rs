@@ -2,14 +2,19 @@
 
 mod auth;
 mod coflows;
+mod connections;
 mod convert;
 mod extract;
 mod host;
 mod listen;
+mod loads;
 mod metrics;
 mod openapi;
 mod read;
 mod refusal;
+mod shares;
+mod stream;
+mod upload;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -30,8 +35,8 @@ use refusal::Refusal;
 struct Shared {
     engine: Engine,
     calls: metrics::Calls,
-    bodies: extract::BodyBudget,
-    read_ahead: read::Budget,
+    bodies: upload::Uploads,
+    read_ahead: loads::ReadAhead,
 }
 
 type App = Arc<Shared>;
@@ -81,6 +86,7 @@ fn routes() -> OpenApiRouter<App> {
         .routes(routes!(host::hosts))
         .routes(routes!(host::drain, host::undrain))
         .routes(routes!(host::reload))
+        .routes(routes!(host::roots))
         .routes(routes!(host::health))
         .routes(routes!(metrics::metrics))
 }

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -16,35 +17,22 @@ use serde::Deserialize;
 use tagflow_api::frame::Header;
 use tagflow_api::{CRC32C_HEADER, Code, CoflowId, FlowId, FlowRange, ReadRequest, limits};
 use tagflow_protocol::request::{self, Call, Caller};
-use tagflow_store::{Content, Reader, Span};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tagflow_store::{Content, Span};
 use utoipa::{IntoParams, ToSchema};
 
 use super::auth::Known;
+use super::connections::Connection;
 use super::extract::{Path, Query};
+use super::loads::{Allowance, Room};
+use super::upload::Upload;
 use super::{App, Refusal};
 
 const LOADS_AHEAD: usize = 4;
-/// Full-sized loads held for all clients together.
-const LARGE_LOADS: usize = 24;
-/// The size of a load when those are taken, so that stalled readers slow the others but never
-/// stop them.
-const SMALL_LOAD_BYTES: u64 = 128 << 10;
-/// The most flows of one call that are being waited for at once.
-const LOCATES_AHEAD: usize = 1_024;
 /// Shorter runs are copied together, which costs less than writing each to the socket.
 const JOIN_BYTES: usize = 16 << 10;
 /// How often a load is read, with its flows fetched again in between, before the read fails.
 const ATTEMPTS: u32 = 8;
 const OCTETS: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/octet-stream");
-
-pub struct Budget(Arc<Semaphore>);
-
-impl Default for Budget {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(LARGE_LOADS)))
-    }
-}
 
 #[derive(ToSchema)]
 #[schema(value_type = String, format = Binary)]
@@ -73,6 +61,7 @@ pub struct Start {
 pub async fn read_flow(
     State(app): State<App>,
     Known(caller): Known,
+    connection: Connection,
     Path((id, batch, index)): Path<(CoflowId, u32, u32)>,
     Query(Start { offset, crc32c }): Query<Start>,
 ) -> Result<Response, Refusal> {
@@ -86,7 +75,9 @@ pub async fn read_flow(
     let mut part = reading.locate(flow).await?;
     let length = part.flow_bytes.saturating_sub(offset);
     (part.span.offset, part.span.length) = (offset.min(part.flow_bytes), length);
-    let (body, found) = reading.body(stream::iter([Ok(part)])).await?;
+    let (body, found) = reading
+        .body(stream::iter([Ok(part)]), 1, connection)
+        .await?;
     if crc32c.is_some_and(|wanted| wanted != found.crc32c) {
         return Err(replaced(flow));
     } else if offset > part.flow_bytes {
@@ -110,10 +101,15 @@ pub async fn read_flow(
 pub async fn read_flows(
     State(app): State<App>,
     Known(caller): Known,
+    connection: Connection,
     Path(id): Path<CoflowId>,
-    body: Body,
+    body: Upload,
 ) -> Result<Response, Refusal> {
     let request = app.bodies.json(body, Code::BadRequest, checked).await?;
+    let client = connection.client();
+    let ranges = app.bodies.keep(client, size_of_val(&request.flows[..]))?;
+    let (window, locates) = app.read_ahead.window(client, flow_count(&request));
+    let shares = (ranges, locates);
     let framing = match request.checksums {
         true => Framing::Checksums,
         false => Framing::Headers,
@@ -131,17 +127,26 @@ pub async fn read_flows(
         .filter_map(FlowRange::flows)
         .flatten();
     let locates = stream::iter(flows).map(move |flow| {
-        let locator = locator.clone();
+        // They last as long as the answer.
+        let (locator, _) = (locator.clone(), &shares);
         async move { locator.locate(flow).await }
     });
     let parts = match request.any_order {
-        true => locates.buffer_unordered(LOCATES_AHEAD).left_stream(),
-        false => locates.buffered(LOCATES_AHEAD).right_stream(),
+        true => locates.buffer_unordered(window).left_stream(),
+        false => locates.buffered(window).right_stream(),
     };
-    Ok(([OCTETS], reading.body(parts).await?.0).into_response())
+    Ok(([OCTETS], reading.body(parts, window, connection).await?.0).into_response())
 }
 
-fn checked(request: ReadRequest) -> Result<ReadRequest, Refusal> {
+fn flow_count(request: &ReadRequest) -> u64 {
+    request
+        .flows
+        .iter()
+        .map(|range| u64::from(range.count))
+        .sum()
+}
+
+fn checked(mut request: ReadRequest) -> Result<ReadRequest, Refusal> {
     if let Some(at) = request
         .flows
         .iter()
@@ -150,11 +155,7 @@ fn checked(request: ReadRequest) -> Result<ReadRequest, Refusal> {
         let message = format!("flows[{at}] runs past the largest flow number");
         return Err(Refusal::new(Code::BadRequest, message));
     }
-    let count: u64 = request
-        .flows
-        .iter()
-        .map(|range| u64::from(range.count))
-        .sum();
+    let count = flow_count(&request);
     if count > limits::READ_FLOWS {
         let message = format!(
             "one call reads at most {} flows, not {count}",
@@ -162,6 +163,8 @@ fn checked(request: ReadRequest) -> Result<ReadRequest, Refusal> {
         );
         return Err(Refusal::new(Code::TooLarge, message));
     }
+    request.flows.retain(|range| range.count > 0);
+    request.flows.shrink_to_fit();
     Ok(request)
 }
 
@@ -231,12 +234,11 @@ impl Failure {
 /// What is read from the disk in one call.
 struct Load {
     parts: Vec<Part>,
-    permit: Option<OwnedSemaphorePermit>,
+    room: Room,
 }
 
 struct Loaded {
     chunks: Vec<Bytes>,
-    permit: Option<OwnedSemaphorePermit>,
     /// The flow that it carries on from the load before, as it was found this time.
     continues: Option<(FlowId, Content)>,
     /// Of its last flow.
@@ -301,15 +303,19 @@ impl Reading {
     async fn body(
         self: Arc<Self>,
         parts: impl Stream<Item = Result<Part, Failure>> + Send + 'static,
+        window: usize,
+        connection: Connection,
     ) -> Result<(Body, Content), Refusal> {
         let framing = self.framing;
-        let budget = self.app.read_ahead.0.clone();
-        let mut loads = parts
-            .ready_chunks(LOCATES_AHEAD)
-            .flat_map(move |parts| {
-                let (mut parts, budget) = (VecDeque::from(parts), budget.clone());
-                stream::iter(std::iter::from_fn(move || next_load(&mut parts, &budget)))
-            })
+        let mut allowance = self.app.read_ahead.for_call(connection);
+        let (mut parts, mut waiting) = (parts.ready_chunks(window).boxed(), VecDeque::new());
+        let cut = stream::poll_fn(move |cx| {
+            if waiting.is_empty() {
+                waiting = ready!(parts.poll_next_unpin(cx)).unwrap_or_default().into();
+            }
+            Poll::Ready(next_load(&mut waiting, &mut allowance))
+        });
+        let mut loads = cut
             .map(move |load| self.clone().load(load))
             .buffered(LOADS_AHEAD)
             .boxed();
@@ -323,21 +329,21 @@ impl Reading {
         let chunks = stream::unfold(Some((loads, content)), move |state| async move {
             let (mut loads, before) = state?;
             let next = loads.next().await?;
-            let (chunks, permit, rest) = match next.and_then(|next| next.after(before)) {
+            let (chunks, rest) = match next.and_then(|next| next.after(before)) {
                 Ok(next) => {
                     let chunks = next.chunks.into_iter().map(Ok).collect();
-                    (chunks, next.permit, Some((loads, next.content)))
+                    (chunks, Some((loads, next.content)))
                 }
-                Err(failure) => (vec![failure.into_frame(framing)], None, None),
+                Err(failure) => (vec![failure.into_frame(framing)], None),
             };
-            // The load counts against the budget until the socket has taken its last chunk.
-            Some((stream::iter(chunks).inspect(move |_| _ = &permit), rest))
+            Some((stream::iter(chunks), rest))
         });
         Ok((Body::from_stream(chunks.flatten()), content))
     }
 
     async fn load(self: Arc<Self>, load: Result<Load, Failure>) -> Result<Loaded, Failure> {
-        let Load { parts, permit } = load?;
+        let Load { parts, mut room } = load?;
+        room.ready().await;
         let (flow, within_flow) = (parts[0].flow, !parts[0].leads);
         let fail = |refusal| Failure {
             flow,
@@ -362,8 +368,7 @@ impl Reading {
                         return Err(fail(replaced(part.flow)));
                     }
                     return Ok(Loaded {
-                        chunks,
-                        permit,
+                        chunks: room.fill(chunks),
                         continues: within_flow.then_some((flow, contents[0])),
                         content: contents[contents.len() - 1],
                     });
@@ -390,18 +395,18 @@ impl Reading {
 /// Takes a load's worth from the front of `parts`, or the failure that stands there.
 fn next_load(
     parts: &mut VecDeque<Result<Part, Failure>>,
-    budget: &Arc<Semaphore>,
+    allowance: &mut Allowance,
 ) -> Option<Result<Load, Failure>> {
-    let permit = budget.clone().try_acquire_owned().ok();
-    let mut room = if permit.is_some() {
-        Reader::BATCH_BYTES
-    } else {
-        SMALL_LOAD_BYTES
-    };
+    if parts.front()?.is_err() {
+        return parts.pop_front()?.err().map(Err);
+    }
+    let located = parts.iter().map_while(|part| part.as_ref().ok());
+    let room = allowance.take(located.map(|part| part.span.length).sum());
+    let mut left = room.bytes;
     let mut taken = Vec::new();
-    while let (Some(Ok(part)), 1..) = (parts.front_mut(), room) {
-        let length = part.span.length.min(room);
-        room -= length;
+    while let (Some(Ok(part)), 1..) = (parts.front_mut(), left) {
+        let length = part.span.length.min(left);
+        left -= length;
         taken.push(Part {
             span: Span {
                 length,
@@ -416,13 +421,7 @@ fn next_load(
             parts.pop_front();
         }
     }
-    if taken.is_empty() {
-        return parts.pop_front()?.err().map(Err);
-    }
-    Some(Ok(Load {
-        parts: taken,
-        permit,
-    }))
+    Some(Ok(Load { parts: taken, room }))
 }
 
 /// Puts each part's header before its bytes. `data` is all their bytes, cut anywhere.

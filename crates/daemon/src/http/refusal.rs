@@ -8,12 +8,22 @@ use tagflow_protocol::request;
 
 use super::convert;
 
+const BUSY_MS: u64 = 200;
+
 #[derive(Clone, Debug)]
 pub struct Refusal(pub Problem);
 
 impl Refusal {
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self(Problem::new(code, message))
+    }
+
+    /// The call is to be repeated soon, as after a broken connection.
+    pub fn busy(message: impl Into<String>) -> Self {
+        Self(Problem {
+            retry_after_ms: Some(BUSY_MS),
+            ..Problem::new(Code::Unavailable, message)
+        })
     }
 
     /// The engine gave an answer of the wrong kind, or a worker thread is gone.

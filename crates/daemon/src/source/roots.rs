@@ -102,7 +102,7 @@ impl Roots {
     }
 
     /// Only `directories`. A tenant may be able to replace its own, so no link to one is followed.
-    pub(super) fn narrowed(&self, directories: &[PathBuf]) -> Result<Self> {
+    pub fn narrowed(&self, directories: &[PathBuf]) -> Result<Self> {
         let narrow = |written: &PathBuf| {
             let descends = |below: &Path| !below.components().any(|c| c == Component::ParentDir);
             let found = self.find(written).filter(|(_, below)| descends(below));

@@ -5,6 +5,7 @@ use std::os::unix::fs::{PermissionsExt, chown, lchown, symlink};
 use std::process::Command;
 
 use rustix::process::Signal;
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use tagflow_api::*;
 use tagflow_daemon::config::Tenant;
 
@@ -150,7 +151,7 @@ fn only_an_operators_link_leads_to_a_hosts_root() {
 }
 
 /// As the packaged unit runs it, or without the unit's one capability.
-pub fn start_as_own_user(site: &mut Site, host: HostId, privileged: bool) {
+fn start_as_own_user(site: &mut Site, host: HostId, privileged: bool) {
     const DAEMON: u32 = 54_300;
     set_mode(site, "", 0o755);
     for name in ["", "tagflow.toml", "host.key"] {
@@ -229,4 +230,48 @@ fn a_user_gets_its_own_closed_files_and_no_other_users() {
             assert_eq!(send(&site, &client, 1, name), FORBIDDEN, "{name}");
         }
     });
+}
+
+#[test]
+fn check_finds_what_the_daemon_cannot_read() {
+    if !is_root() {
+        return;
+    }
+    let mut site = Site::new(1, 1.0);
+    set_mode(&site, "in", 0o755);
+    make(&site, "in/spark/", 0o755, Some(ALICE));
+    site.configure(|config| {
+        config.tenants = with_token(&site, Some("in/gone"));
+        config.tenants[0].users = vec![ALICE];
+    });
+    let check = |site: &Site| site.run(0, "check --config host-0/tagflow.toml");
+    start_as_own_user(&mut site, 0, false);
+    let said = check(&site).unwrap();
+    assert!(said.contains("CAP_DAC_READ_SEARCH"), "{said}");
+    assert!(said.contains("of tenant \"etl\": No such file"), "{said}");
+    make(&site, "in/spark/blocks/", 0o700, Some(ALICE));
+    let said = check(&site).unwrap_err();
+    assert!(said.contains("in/spark/blocks cannot be read"), "{said}");
+
+    site.stop(0, Signal::TERM);
+    start_as_own_user(&mut site, 0, true);
+    let said = check(&site).unwrap();
+    assert!(!said.contains("CAP_DAC_READ_SEARCH"), "{said}");
+    let host = block_on(site.client(0).with_token(TOKEN).host()).unwrap();
+    assert_eq!(host.roots, [site.path("in/gone").to_str().unwrap()]);
+}
+
+#[test]
+fn without_openat2_check_fails_and_the_daemon_does_not_start() {
+    let site = Site::new(1, 1.0);
+    let rules = [(libc::SYS_openat2, Vec::new())].into();
+    let absent = SeccompAction::Errno(libc::ENOSYS as u32);
+    let machine = std::env::consts::ARCH.try_into().unwrap();
+    let filter = SeccompFilter::new(rules, SeccompAction::Allow, absent, machine).unwrap();
+    // It holds for this thread, and the processes that it starts.
+    seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+    for command in ["check", "daemon"] {
+        let said = site.run(0, &format!("{command} --config host-0/tagflow.toml"));
+        assert!(said.unwrap_err().contains("openat2"));
+    }
 }

@@ -3,6 +3,7 @@
 
 mod commands;
 mod confinement;
+mod hogs;
 mod http;
 mod load;
 mod logging;

@@ -3,6 +3,7 @@
 mod disk;
 mod machine;
 mod peers;
+mod roots;
 
 use std::path::Path;
 
@@ -80,19 +81,15 @@ pub fn check(config_path: &Path, mut report: impl FnMut(Finding)) -> Result<()> 
         )
     })?;
     report(identity(&config, own, hosts.entries().len())?);
-    config
-        .roots
-        .iter()
-        .map(|path| root(path))
-        .for_each(&mut report);
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    runtime.block_on(roots::check(&config, &mut report));
     report(machine::address(config.link.bind.unwrap_or(own.address)));
     report(machine::clock());
     report(machine::buffers(&config.link));
     report(machine::mtu(&config, &hosts));
     report(disk::check(&config));
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
     runtime.block_on(peers::check(&config, &hosts, &mut report));
     Ok(())
 }
@@ -105,15 +102,4 @@ fn identity(config: &Config, own: &HostEntry, hosts: usize) -> Result<Finding> {
         config.key_file.display()
     );
     Ok(Finding::ok("config", found).fail_if(key != own.key, advice))
-}
-
-fn root(path: &Path) -> Finding {
-    match path.read_dir() {
-        Ok(_) => Finding::ok("root", path.display().to_string()),
-        Err(error) => Finding::failure(
-            "root",
-            format!("{}: {error}", path.display()),
-            "Create it, and let the daemon's user read it.",
-        ),
-    }
 }

@@ -148,6 +148,8 @@ fn records_keep_their_bytes() {
     let stored = |key: Key, value: String| format!("{}={value}", hex(&key));
     let lists: Lists = ([0, 1, 300].into(), Some([0, 1].into()));
     let digest = Entry::pack(0, &batch()).unwrap().digest;
+    let mut limited = batch();
+    limited.limit_to(41);
     let found = [
         ("hosts", stored(Key::Hosts, hex(&lists))),
         ("draining", stored(Key::Draining, hex(&()))),
@@ -161,6 +163,7 @@ fn records_keep_their_bytes() {
         // A client that repeats a submission after an upgrade must get the same digest.
         ("manifest", hex(&(batch(), digest))),
         ("chain", hex(&TIP.after(&entry()))),
+        ("as-user", hex(&limited)),
     ];
     assert_golden(&found, "stored/golden.txt");
 }

@@ -1,0 +1,144 @@
+//! The memory that reads hold between the disk and their sockets. A reader that finds the budgets
+//! spent reads in smaller loads, and at worst one at a time, so a stalled one costs little.
+
+use bytes::Bytes;
+use tagflow_store::Reader;
+use tokio::sync::oneshot;
+
+use super::connections::{Connection, Undo};
+use super::shares::{Budget, Client, Share};
+
+const LARGE_LOADS: usize = 36;
+const SMALL_LOADS: usize = 192;
+const SMALL_LOAD_BYTES: u64 = 128 << 10;
+/// What every reader may hold.
+const LEAST_LOAD_BYTES: u64 = 32 << 10;
+/// Reads whose sockets have a large send buffer.
+const BULK_READS: usize = 48;
+/// Flows being waited for: by all calls together, and by one.
+const ALL_LOCATES: usize = 48 << 10;
+const MOST_LOCATES: usize = 1_024;
+const LEAST_LOCATES: usize = 8;
+
+#[derive(Clone)]
+pub struct ReadAhead {
+    large: Budget,
+    small: Budget,
+    bulk: Budget,
+    locates: Budget,
+}
+
+impl Default for ReadAhead {
+    fn default() -> Self {
+        Self {
+            large: Budget::new(LARGE_LOADS),
+            small: Budget::new(SMALL_LOADS),
+            bulk: Budget::new(BULK_READS),
+            locates: Budget::new(ALL_LOCATES),
+        }
+    }
+}
+
+impl ReadAhead {
+    /// How many of a call's flows may be waited for at once.
+    pub fn window(&self, client: Client, flows: u64) -> (usize, Option<Share>) {
+        let wanted = flows.min(MOST_LOCATES as u64) as usize;
+        let mut sizes = [wanted, wanted / 8]
+            .into_iter()
+            .filter(|&size| size > LEAST_LOCATES);
+        let taken = sizes.find_map(|size| Some((size, Some(self.locates.try_take(client, size)?))));
+        taken.unwrap_or((LEAST_LOCATES, None))
+    }
+
+    pub fn for_call(&self, connection: Connection) -> Allowance {
+        Allowance {
+            budgets: self.clone(),
+            client: connection.client(),
+            connection,
+            granted: 0,
+            bulk: None,
+            last_written: None,
+        }
+    }
+}
+
+/// Gives one call room for each of its loads.
+pub struct Allowance {
+    budgets: ReadAhead,
+    connection: Connection,
+    client: Client,
+    granted: u64,
+    bulk: Option<(Share, Undo)>,
+    /// Ends when the last load that had no share has gone to the socket.
+    last_written: Option<oneshot::Receiver<()>>,
+}
+
+/// Room for one load.
+pub struct Room {
+    pub bytes: u64,
+    after: Option<oneshot::Receiver<()>>,
+    _held: Box<dyn Send + Sync>,
+}
+
+impl Allowance {
+    /// Room for up to `wanted` bytes, and perhaps fewer.
+    pub fn take(&mut self, wanted: u64) -> Room {
+        let ReadAhead {
+            large, small, bulk, ..
+        } = &self.budgets;
+        let take = |budget: &Budget| budget.try_take(self.client, 1);
+        self.granted = self.granted.saturating_add(wanted);
+        if self.bulk.is_none() && self.granted > SMALL_LOAD_BYTES {
+            self.bulk = take(bulk).map(|share| (share, self.connection.begin_bulk()));
+        }
+        let room = |bytes, share| Room {
+            bytes,
+            after: None,
+            _held: Box::new(share),
+        };
+        if wanted > SMALL_LOAD_BYTES
+            && let Some(share) = take(large)
+        {
+            return room(Reader::BATCH_BYTES, share);
+        } else if let Some(share) = take(small) {
+            return room(SMALL_LOAD_BYTES, share);
+        }
+        let (unwritten, written) = oneshot::channel();
+        Room {
+            bytes: LEAST_LOAD_BYTES,
+            after: self.last_written.replace(written),
+            _held: Box::new(unwritten),
+        }
+    }
+}
+
+impl Room {
+    /// Waits until the load may be read.
+    pub async fn ready(&mut self) {
+        if let Some(written) = self.after.take() {
+            let _ = written.await;
+        }
+    }
+
+    /// Keeps the room taken until the socket has the last of `chunks`.
+    pub fn fill(self, mut chunks: Vec<Bytes>) -> Vec<Bytes> {
+        // Each of the store's buffers has the size of a large load, however little of it is used.
+        if self.bytes < Reader::BATCH_BYTES && !chunks.is_empty() {
+            chunks = vec![chunks.concat().into()];
+        }
+        let last = chunks.pop().map(|bytes| Last { bytes, _room: self });
+        chunks.extend(last.map(Bytes::from_owner));
+        chunks
+    }
+}
+
+struct Last {
+    bytes: Bytes,
+    _room: Room,
+}
+
+impl AsRef<[u8]> for Last {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}

@@ -1,0 +1,299 @@
+//! Reads request bodies within a bound on memory. An upload is charged only for what has arrived.
+//! One that finds no room waits for the spare, which fits any body, so some upload always finishes.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
+use tagflow_api::{Code, limits};
+use tokio::sync::{Mutex as Turn, MutexGuard, Semaphore};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::Refusal;
+use super::connections::Connection;
+use super::shares::{Budget, Client, Group, Share};
+
+/// What any call may hold without a share of the budget.
+const FREE_BYTES: usize = 16 << 10;
+/// Bodies up to this size are parsed on the server's own thread.
+const SMALL_BODY_BYTES: usize = 64 << 10;
+const UPLOAD_TIME: Duration = Duration::from_secs(30);
+/// While others wait for room, an upload that holds some may fall this far behind this rate.
+const SLACK: Duration = Duration::from_secs(1);
+const LEAST_BYTES_PER_S: f64 = (16 << 20) as f64;
+const PACE_CHECK: Duration = Duration::from_millis(100);
+
+/// A request's body, and who sends it. It comes after the extractor that knows the tenant.
+pub struct Upload(Body, Client);
+
+impl<S: Sync + Send> FromRequest<S> for Upload {
+    type Rejection = Refusal;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
+        let (mut parts, body) = request.into_parts();
+        let connection = Connection::from_request_parts(&mut parts, state).await?;
+        Ok(Self(body, connection.client()))
+    }
+}
+
+pub struct Uploads {
+    budget: Budget,
+    spare: Turn<()>,
+    /// Each group has one upload at a time in the queue of the group around it.
+    queues: Mutex<FxHashMap<Group, Weak<Turn<()>>>>,
+    waiting: AtomicUsize,
+    /// Bytes being parsed, which take several times their size.
+    parsing: Arc<Semaphore>,
+}
+
+impl Default for Uploads {
+    fn default() -> Self {
+        Self {
+            budget: Budget::new(limits::BODY_BYTES),
+            spare: Turn::default(),
+            queues: Mutex::default(),
+            waiting: AtomicUsize::new(0),
+            parsing: Arc::new(Semaphore::new(limits::BODY_BYTES)),
+        }
+    }
+}
+
+/// The memory that one body holds.
+struct Room<'a> {
+    share: Share,
+    spare: Option<MutexGuard<'a, ()>>,
+}
+
+impl Uploads {
+    /// Reads a JSON body and passes it through `convert`. Bad JSON is refused with `code`.
+    pub async fn json<T: DeserializeOwned + 'static, U: Send + 'static>(
+        &self,
+        Upload(mut body, client): Upload,
+        code: Code,
+        convert: fn(T) -> Result<U, Refusal>,
+    ) -> Result<U, Refusal> {
+        let (bytes, _room) = match self.receive(&mut body, client).await {
+            Ok(received) => received,
+            Err(refusal) if refusal.0.code == Code::TooLarge => {
+                // Clients that are still sending would see a broken pipe in place of the refusal.
+                let discard = async { while let Some(Ok(_)) = body.frame().await {} };
+                let _ = timeout(UPLOAD_TIME, discard).await;
+                return Err(refusal);
+            }
+            Err(refusal) => return Err(refusal),
+        };
+        let size = bytes.len();
+        let parse = move || {
+            let value = tagflow_api::parse_json(&bytes).map_err(|cause| Refusal::new(code, cause));
+            drop(bytes);
+            convert(value?)
+        };
+        if size <= SMALL_BODY_BYTES {
+            return parse();
+        }
+        // The parser has the permit, because it goes on if the client leaves.
+        let permit = self.parsing.clone().acquire_many_owned(size as u32).await;
+        let parsed = tokio::task::spawn_blocking(move || (parse(), permit).0).await;
+        parsed.map_err(|_| Refusal::stopping())?
+    }
+
+    /// Charges a client for what its call keeps of a body.
+    pub fn keep(&self, client: Client, bytes: usize) -> Result<Share, Refusal> {
+        let mut share = self.budget.share(client);
+        let fits = bytes <= FREE_BYTES || share.try_grow(bytes);
+        let refusal = || Refusal::busy("this client's other calls hold too much memory");
+        fits.then_some(share).ok_or_else(refusal)
+    }
+
+    async fn receive(
+        &self,
+        body: &mut Body,
+        client: Client,
+    ) -> Result<(Vec<u8>, Room<'_>), Refusal> {
+        let (share, mut bytes) = (self.budget.share(client), Vec::new());
+        let mut room = Room { share, spare: None };
+        let (mut deadline, mut due) = (Instant::now() + UPLOAD_TIME, Instant::now() + SLACK);
+        loop {
+            if body.size_hint().lower() > (limits::BODY_BYTES - bytes.len()) as u64 {
+                return Err(too_large());
+            }
+            let holds_room = bytes.len() > FREE_BYTES;
+            let Some(data) = self.next(body, deadline, holds_room.then_some(due)).await? else {
+                return Ok((bytes, room));
+            };
+            let size = bytes.len() + data.len();
+            if size > limits::BODY_BYTES {
+                return Err(too_large());
+            }
+            if size > FREE_BYTES && room.spare.is_none() && !room.share.try_grow(data.len()) {
+                let start = Instant::now();
+                room.spare = Some(self.take_spare(client).await);
+                (deadline, due) = (deadline + start.elapsed(), due + start.elapsed());
+            }
+            bytes.extend_from_slice(&data);
+            let earned = Duration::from_secs_f64(data.len() as f64 / LEAST_BYTES_PER_S);
+            due = (due + earned).min(Instant::now() + SLACK);
+            // An upload that trickles never waits long enough for `next` to see that it is behind.
+            if holds_room && self.is_in_the_way(due) && body.size_hint().upper() != Some(0) {
+                return Err(too_slow());
+            }
+        }
+    }
+
+    /// The body's next bytes. `due` is when an upload that holds room has fallen behind.
+    async fn next(
+        &self,
+        body: &mut Body,
+        deadline: Instant,
+        due: Option<Instant>,
+    ) -> Result<Option<Bytes>, Refusal> {
+        loop {
+            let check = due.map(|due| due.max(Instant::now() + PACE_CHECK));
+            match timeout_at(deadline.min(check.unwrap_or(deadline)), body.frame()).await {
+                Ok(None) => return Ok(None),
+                Ok(Some(Ok(frame))) => return Ok(Some(frame.into_data().unwrap_or_default())),
+                Ok(Some(Err(error))) => {
+                    return Err(Refusal::new(Code::BadRequest, error.to_string()));
+                }
+                Err(_) if Instant::now() >= deadline => {
+                    let message = format!("the body took over {UPLOAD_TIME:?} to arrive");
+                    return Err(Refusal::new(Code::BadRequest, message));
+                }
+                Err(_) if due.is_some_and(|due| self.is_in_the_way(due)) => return Err(too_slow()),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn is_in_the_way(&self, due: Instant) -> bool {
+        self.waiting.load(Relaxed) > 0 && Instant::now() > due
+    }
+
+    async fn take_spare(&self, client: Client) -> MutexGuard<'_, ()> {
+        let _waiting = Counted::new(&self.waiting);
+        let mut turns = Vec::new();
+        for group in client.0.into_iter().rev() {
+            turns.push(self.queue(group).lock_owned().await);
+        }
+        self.spare.lock().await
+    }
+
+    fn queue(&self, group: Group) -> Arc<Turn<()>> {
+        let mut queues = self.queues.lock().unwrap();
+        queues.retain(|_, queue| queue.strong_count() > 0);
+        let queue = queues
+            .get(&group)
+            .and_then(Weak::upgrade)
+            .unwrap_or_default();
+        queues.insert(group, Arc::downgrade(&queue));
+        queue
+    }
+}
+
+struct Counted<'a>(&'a AtomicUsize);
+
+impl<'a> Counted<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+fn too_slow() -> Refusal {
+    Refusal::busy("the body was arriving too slowly while others waited for room")
+}
+
+fn too_large() -> Refusal {
+    let message = format!(
+        "the body is over the limit of {} MiB: use shuffles, or add the flows in batches",
+        limits::BODY_BYTES >> 20
+    );
+    Refusal::new(Code::TooLarge, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::future::join_all;
+    use futures_util::{StreamExt, stream};
+
+    use super::*;
+    use crate::http::auth::Origin;
+
+    const MIB: usize = 1 << 20;
+
+    /// Sends a JSON number after `mib` MiB of spaces, with `pause` before each further space.
+    async fn upload(
+        uploads: &Uploads,
+        tenant: &str,
+        mib: usize,
+        pause: Option<Duration>,
+    ) -> Result<u8, Code> {
+        let start = stream::repeat(Bytes::from(vec![b' '; MIB])).take(mib);
+        let start = start.then(async |bytes| (tokio::task::yield_now().await, bytes).1);
+        let end = match pause {
+            None => stream::iter([Bytes::from("7")]).boxed(),
+            Some(pause) => stream::repeat(Bytes::from(" "))
+                .then(move |bytes| async move { (tokio::time::sleep(pause).await, bytes).1 })
+                .boxed(),
+        };
+        let body = Body::from_stream(start.chain(end).map(Ok::<_, std::io::Error>));
+        let client = Client::new(Some(tenant), Origin::process(1, 1));
+        let parsed = uploads
+            .json(Upload(body, client), Code::BadRequest, Ok)
+            .await;
+        parsed.map_err(|refusal| refusal.0.code)
+    }
+
+    /// How long, on a virtual clock, an upload takes behind `count` of tenant a's that never end.
+    async fn behind(
+        count: usize,
+        their_mib: usize,
+        pause: Duration,
+        tenant: &str,
+        mib: usize,
+    ) -> Duration {
+        let uploads = Uploads::default();
+        let others = (0..count).map(|_| upload(&uploads, "a", their_mib, Some(pause)));
+        let timed = async {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            let start = Instant::now();
+            assert_eq!(upload(&uploads, tenant, mib, None).await, Ok(7));
+            start.elapsed()
+        };
+        tokio::select! {
+            _ = join_all(others) => panic!("they ended first"),
+            took = timed => took,
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn uploads_that_stall_or_trickle_cost_others_little() {
+        for pause in [Duration::from_secs(3_600), Duration::from_millis(10)] {
+            assert_eq!(behind(100, 0, pause, "a", 63).await, Duration::ZERO);
+            assert_eq!(behind(20, 63, pause, "b", 1).await, Duration::ZERO);
+            assert!(behind(20, 63, pause, "b", 63).await < 3 * SLACK);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn more_uploads_than_fit_all_finish() {
+        let uploads = Uploads::default();
+        let all = join_all((0..4).map(|_| upload(&uploads, "a", 63, None))).await;
+        assert_eq!(all, [Ok(7); 4]);
+        assert_eq!(upload(&uploads, "a", 64, None).await, Err(Code::TooLarge));
+    }
+}
