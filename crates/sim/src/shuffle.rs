@@ -1,40 +1,30 @@
 //! A workload's stage as a manifest, with one partitioned file for each sender entry.
 
-use std::ops::Range;
-
-use tagflow_measure::workload::Stage;
+use tagflow_measure::workload::{self, Stage};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 
-/// The flows of some of a stage's sender entries. `number` goes into the files' names.
-pub fn batch(number: usize, stage: &Stage, entries: Range<usize>) -> Batch {
+/// Some groups of a stage's flows. `number` goes into the files' names.
+pub fn batch(number: usize, stage: &Stage, groups: Vec<workload::Group>) -> Batch {
     let declared = |bytes| stage.declared.then_some(bytes);
-    let mut received = vec![0; stage.receivers.len()];
-    let mut senders = Vec::new();
-    for entry in entries {
-        let mut sent = 0;
-        for (total, length) in received.iter_mut().zip(stage.sent_by(entry)) {
-            *total += length;
-            sent += length;
-        }
-        senders.push(Sender {
-            host: stage.senders[entry].host,
-            source: Source::Partitioned {
-                path: format!("/var/lib/shuffle/{number}/{entry}.data"),
-                index: format!("/var/lib/shuffle/{number}/{entry}.index"),
-            },
-            late: stage.senders[entry].ready_ms > 0.0,
-            bytes: declared(sent),
-        });
-    }
-    let receivers = stage.receivers.iter().zip(received);
-    let receivers = receivers
-        .map(|(receiver, bytes)| Receiver {
-            host: receiver.host,
-            bytes: declared(bytes),
-        })
-        .collect();
+    let sender = |(entry, bytes): (usize, u64)| Sender {
+        host: stage.senders[entry].host,
+        source: Source::Partitioned {
+            path: format!("/var/lib/shuffle/{number}/{entry}.data"),
+            index: format!("/var/lib/shuffle/{number}/{entry}.index"),
+        },
+        late: stage.senders[entry].ready_ms > 0.0,
+        bytes: declared(bytes),
+    };
+    let receiver = |(entry, bytes): (usize, u64)| Receiver {
+        host: stage.receivers[entry].host,
+        bytes: declared(bytes),
+    };
+    let group = |group: workload::Group| Group {
+        senders: group.senders.into_iter().map(sender).collect(),
+        receivers: group.receivers.into_iter().map(receiver).collect(),
+    };
     Batch {
-        groups: vec![Group { senders, receivers }],
+        groups: groups.into_iter().map(group).collect(),
     }
 }
 

@@ -31,6 +31,9 @@ pub struct Args {
     /// The share of stages whose sizes are not declared
     #[arg(long, default_value_t = 0.0, value_parser = share)]
     undeclared: f64,
+    /// Make flows uneven, and leave a quarter of them out
+    #[arg(long)]
+    ragged: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -44,6 +47,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         undeclared: args.undeclared,
     };
     let mut out = BufWriter::new(io::stdout().lock());
-    shape.generate(args.seed).write(&mut out)?;
+    let mut workload = shape.generate(args.seed);
+    if args.ragged {
+        workload = workload.ragged(args.seed);
+    }
+    workload.write(&mut out)?;
     Ok(out.flush()?)
 }

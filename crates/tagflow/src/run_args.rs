@@ -1,5 +1,6 @@
 //! Flags that the commands which run workloads share.
 
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -23,12 +24,15 @@ pub struct WorkloadArgs {
     /// Declare no stage's size
     #[arg(long)]
     undeclared: bool,
+    /// Submit each stage as an open coflow, and add its senders in up to this many batches
+    #[arg(long, value_name = "COUNT")]
+    batches: Option<NonZeroU16>,
 }
 
 impl WorkloadArgs {
     /// The workload, not yet scaled.
     pub fn load(&self) -> anyhow::Result<Workload> {
-        let workload = Workload::load(&self.workload)?;
+        let workload = Workload::load(&self.workload)?.in_batches(self.batches);
         Ok(if self.undeclared {
             workload.undeclared()
         } else {

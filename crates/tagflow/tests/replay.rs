@@ -53,6 +53,20 @@ fn data_dir(dir: &Path) -> Option<PathBuf> {
 }
 
 #[test]
+fn ragged_stages_complete_whole_and_in_batches() {
+    let ragged = r#"{"id": "ragged", "arrival_ms": 9, "senders": [[0, 1, 0], [1, 1, 0], [2, 1, 30], [3, 1, 0]], "receivers": [[2, 4000], [3, 400]], "percents": [0, 250, 0, 0, 100, 5, 50, 0]}"#;
+    for flags in [&[][..], &["--batches", "3"]] {
+        let dir = TempDir::new().unwrap();
+        let workload = [AWKWARD, ragged].concat();
+        let output = replay(dir.path(), &workload, flags).output().unwrap();
+        assert!(output.status.success(), "{}", text(&output));
+        let figures = &report(dir.path(), "report.json")["figures"];
+        assert_eq!(figures["checked_bytes"], 2_439_306.0 + 1755.0);
+        assert_eq!(figures["checked_flows"], 16.0 + 4.0);
+    }
+}
+
+#[test]
 fn awkward_stages_complete_under_every_policy() {
     let dir = TempDir::new().unwrap();
     let flags = [

@@ -24,7 +24,7 @@ pub struct Checker {
 /// A flow, and where its bytes are in the pool.
 #[derive(Clone, Copy)]
 struct Expected {
-    index: u32,
+    id: FlowId,
     from: HostId,
     offset: u64,
     length: u64,
@@ -92,14 +92,16 @@ impl Checker {
     pub async fn read_back(&self, context: &Context, number: usize) -> Checked {
         let stage = &context.workload.stages[number];
         let mut by_receiver = vec![Vec::new(); stage.receivers.len()];
+        let numbering = stage.numbering();
         for (entry, sender) in stage.senders.iter().enumerate() {
             let offsets: Vec<u64> = context.sources.offsets(number, stage, entry).collect();
-            for (receiver, flows) in by_receiver.iter_mut().enumerate() {
+            let (batch, first) = numbering.first(entry);
+            for (nth, receiver) in stage.targets(entry).enumerate() {
                 if context.local.contains(&stage.receivers[receiver].host) {
-                    let index = (entry * stage.receivers.len() + receiver) as u32;
-                    let (offset, end) = (offsets[receiver], offsets[receiver + 1]);
-                    flows.push(Expected {
-                        index,
+                    let index = first + nth as u32;
+                    let (offset, end) = (offsets[nth], offsets[nth + 1]);
+                    by_receiver[receiver].push(Expected {
+                        id: FlowId { batch, index },
                         from: sender.host,
                         offset,
                         length: end - offset,
@@ -170,7 +172,7 @@ impl Checker {
         let mut events = Vec::with_capacity(2 * flows.len());
         for (
             Expected {
-                index,
+                id: FlowId { batch, index },
                 from,
                 length,
                 ..
@@ -180,7 +182,7 @@ impl Checker {
         {
             let flow = Flow {
                 coflow: number as u64,
-                batch: 0,
+                batch,
                 index,
             };
             let content = Content { length, digest: 0 };
@@ -215,27 +217,26 @@ impl Checker {
         results: &mut Vec<Result<Content, Cause>>,
     ) -> Result<(), Error> {
         let stride = context.workload.stages[number].receivers.len() as u32;
-        let range = [FlowRange {
-            batch: 0,
-            index: flows[0].index,
-            count: flows.len() as u32,
+        let follows = |a: &Expected, b: &Expected| {
+            (a.id.batch, a.id.index + stride) == (b.id.batch, b.id.index)
+        };
+        let range = |run: &[Expected]| FlowRange {
+            batch: run[0].id.batch,
+            index: run[0].id.index,
+            count: run.len() as u32,
             stride,
-        }];
-        let call = self.clients.of(host).read_many(context.id(number), &range);
+        };
+        let ranges: Vec<_> = flows.chunk_by(follows).map(range).collect();
+        let call = self.clients.of(host).read_many(context.id(number), &ranges);
         let mut reader = unless_silent(host, call).await?;
         for expected in flows {
             let named = unless_silent(host, reader.next_flow())
                 .await?
                 .map(|(flow, _)| flow);
-            if named
-                != Some(FlowId {
-                    batch: 0,
-                    index: expected.index,
-                })
-            {
+            if named != Some(expected.id) {
                 return Err(Error::Garbled(format!(
-                    "got {named:?} for flow {}",
-                    expected.index
+                    "got {named:?} for {:?}",
+                    expected.id
                 )));
             }
             let mut content = Content {

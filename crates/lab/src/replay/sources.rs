@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 
 use tagflow_api::{HostId, Receiver, Sender, Shuffle};
-use tagflow_measure::workload::{Stage, Workload};
+use tagflow_measure::workload::{Group, Stage, Workload};
 
 use super::pool::Pool;
 
@@ -39,7 +39,7 @@ impl Sources {
 
     /// Where each of a sender entry's flows starts in the pool, then where the last one ends.
     pub fn offsets(&self, number: usize, stage: &Stage, entry: usize) -> impl Iterator<Item = u64> {
-        let lengths = std::iter::once(0).chain(stage.sent_by(entry));
+        let lengths = std::iter::once(0).chain(stage.flows_of(entry).map(|(_, length)| length));
         lengths.scan(self.pool.start(number, entry), |end, length| {
             *end += length;
             Some(*end)
@@ -53,32 +53,25 @@ impl Sources {
         )
     }
 
-    pub fn shuffle(&self, number: usize, stage: &Stage) -> Shuffle {
-        let totals = stage.declared.then(|| stage.totals());
-        let senders = stage
-            .senders
-            .iter()
-            .enumerate()
-            .map(|(entry, sender)| Sender {
-                host: sender.host,
-                path: Some(self.data().display().to_string()),
-                index: Some(self.index(number, entry, false).display().to_string()),
-                bytes: totals.as_ref().map(|totals| totals.senders[entry]),
-                late: sender.ready_ms > 0.0,
-                ..Sender::default()
-            });
-        let receivers = stage
-            .receivers
-            .iter()
-            .enumerate()
-            .map(|(entry, receiver)| Receiver {
-                host: receiver.host,
-                bytes: totals.as_ref().map(|totals| totals.receivers[entry]),
-            });
-        Shuffle {
-            senders: senders.collect(),
-            receivers: receivers.collect(),
-        }
+    /// The flows of some of a stage's sender entries.
+    pub fn shuffles(&self, number: usize, stage: &Stage, senders: Range<usize>) -> Vec<Shuffle> {
+        let sender = |(entry, bytes): (usize, u64)| Sender {
+            host: stage.senders[entry].host,
+            path: Some(self.data().display().to_string()),
+            index: Some(self.index(number, entry, false).display().to_string()),
+            bytes: stage.declared.then_some(bytes),
+            late: stage.senders[entry].ready_ms > 0.0,
+            ..Sender::default()
+        };
+        let receiver = |(entry, bytes): (usize, u64)| Receiver {
+            host: stage.receivers[entry].host,
+            bytes: stage.declared.then_some(bytes),
+        };
+        let shuffle = |group: Group| Shuffle {
+            senders: group.senders.into_iter().map(sender).collect(),
+            receivers: group.receivers.into_iter().map(receiver).collect(),
+        };
+        stage.groups(senders).into_iter().map(shuffle).collect()
     }
 
     fn data(&self) -> PathBuf {

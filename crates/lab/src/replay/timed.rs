@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tagflow_api::{Code, Error, HostId, State, Status, Submission};
+use futures_util::future::try_join_all;
+use tagflow_api::{Batch, Code, Error, Estimate, HostId, State, Status, Submission};
 use tagflow_measure::history::Event;
 use tagflow_measure::report::Outcome;
 
@@ -25,11 +26,25 @@ pub struct Timing {
 pub async fn run(context: &Context, clients: &Clients, number: usize) -> Timing {
     let stage = &context.workload.stages[number];
     let (id, coflow) = (context.id(number), number as u64);
-    let submission = Submission {
-        shuffles: vec![context.sources.shuffle(number, stage)],
+    let batch = |senders| Batch {
+        shuffles: context.sources.shuffles(number, stage, senders),
+        ..Batch::default()
+    };
+    let mut batches: Vec<_> = stage.batches().map(batch).collect();
+    let mut submission = Submission {
+        open: stage.open_batches.is_some(),
         lease_ms: Some(LEASE_MS),
         ..Submission::default()
     };
+    if !submission.open {
+        submission.shuffles = batches.remove(0).shuffles;
+    } else if stage.declared {
+        let (total_bytes, bottleneck_bytes) = stage.estimate();
+        submission.estimate = Some(Estimate {
+            total_bytes,
+            bottleneck_bytes,
+        });
+    }
     let elapsed_ms = || context.now_ms() - stage.arrival_ms;
     context.sleep_until(stage.arrival_ms).await;
 
@@ -44,8 +59,17 @@ pub async fn run(context: &Context, clients: &Clients, number: usize) -> Timing 
     let admitted_ms = elapsed_ms();
     let (outcome, reason) = match admission {
         Ok(status) => {
-            context.record([Event::Added { coflow, batch: 0 }]);
-            match await_verdict(context, clients, number, host, status).await {
+            let verdict = async {
+                let status = if submission.open {
+                    let sealed = fill(context, clients, number, host, batches).await;
+                    sealed.map_err(|error| error.to_string())?
+                } else {
+                    context.record([Event::Added { coflow, batch: 0 }]);
+                    status
+                };
+                await_verdict(context, clients, number, host, status).await
+            };
+            match verdict.await {
                 Ok(status) if status.state == State::Complete => (Outcome::Complete, None),
                 Ok(status) => (
                     Outcome::Failed,
@@ -81,6 +105,38 @@ pub async fn run(context: &Context, clients: &Clients, number: usize) -> Timing 
         admitted_ms,
         completion_ms: elapsed_ms(),
     }
+}
+
+/// Adds an open coflow's batches, all at once, and seals it.
+async fn fill(
+    context: &Context,
+    clients: &Clients,
+    number: usize,
+    mut host: HostId,
+    batches: Vec<Batch>,
+) -> Result<Status, Error> {
+    let (id, coflow) = (context.id(number), number as u64);
+    let add = |(batch, flows): (u32, Batch)| async move {
+        let add = |host| clients.of(host).add(id, batch, &flows);
+        context.call(&mut { host }, Duration::ZERO, add).await?;
+        context.record([Event::Added { coflow, batch }]);
+        Ok::<(), Error>(())
+    };
+    let added = try_join_all(
+        (0..)
+            .zip(batches)
+            .filter(|(_, batch)| !batch.shuffles.is_empty())
+            .map(add),
+    )
+    .await;
+    if let Err(error) = added {
+        // A batch is refused if the coflow has failed meanwhile, and then that is the outcome.
+        let status = |host| clients.of(host).status(id);
+        let status = context.call(&mut host, Duration::ZERO, status).await?;
+        return status.state.is_verdict().then_some(status).ok_or(error);
+    }
+    let seal = |host| clients.of(host).seal(id);
+    context.call(&mut host, Duration::ZERO, seal).await
 }
 
 /// Gives up on a stage that has all its data and saves nothing for [`PATIENCE`].

@@ -16,6 +16,7 @@ const RUSH_ENDS: f64 = 0.05;
 const SIZE_RANGE: f64 = 300.0;
 const LATE_SENDERS: f64 = 0.08;
 const EMPTY_SENDERS: f64 = 0.02;
+const ABSENT_FLOWS: f64 = 0.25;
 /// This share of placements goes to the first tenth of the hosts, on top of their even part.
 const HOT_PLACEMENTS: f64 = 0.05;
 
@@ -89,6 +90,8 @@ impl Shape {
                 senders: senders.collect(),
                 receivers: receivers.collect(),
                 declared: rng.f64() >= self.undeclared,
+                percents: Vec::new(),
+                open_batches: None,
             });
         }
         workload
@@ -108,6 +111,24 @@ impl Shape {
             receivers: place(rng, receivers, volume, 0.4, downlinks),
             volume,
         }
+    }
+}
+
+impl Workload {
+    /// The same stages with uneven flows, and some flows absent. The mean load stays.
+    #[must_use]
+    pub fn ragged(mut self, seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(!seed);
+        for stage in &mut self.stages {
+            let percent = |flow| match flow > 0 && rng.f64() < ABSENT_FLOWS {
+                true => 0,
+                // The square of an exponential draw has a long tail, and a mean of 2.
+                false => ((1.0 - rng.f64()).ln().powi(2) * 50.0 / (1.0 - ABSENT_FLOWS)) as u32 + 1,
+            };
+            let pairs = stage.senders.len() * stage.receivers.len();
+            stage.percents = (0..pairs).map(percent).collect();
+        }
+        self
     }
 }
 
@@ -174,6 +195,19 @@ mod tests {
         assert_eq!(
             Workload::parse(str::from_utf8(&text).unwrap()).unwrap(),
             workload
+        );
+    }
+
+    #[test]
+    fn a_ragged_workload_keeps_its_load_and_survives_writing() {
+        let workload = SHAPE.generate(7).ragged(7);
+        assert!((workload.offered_load().unwrap() - 0.5).abs() < 0.05);
+        assert!(workload.flows() < SHAPE.generate(7).flows() * 4 / 5);
+        let mut text = Vec::new();
+        workload.write(&mut text).unwrap();
+        assert_eq!(
+            Workload::parse(str::from_utf8(&text).unwrap()),
+            Ok(workload)
         );
     }
 

@@ -1,15 +1,18 @@
 //! A stream of shuffle stages, and what follows from it without running it.
 
 mod generate;
+mod layout;
 mod parse;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::num::NonZeroU16;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
 pub use generate::Shape;
+pub use layout::{Group, Numbering};
 pub use parse::ParseError;
 
 /// Bytes a second on a link of one gigabit.
@@ -32,6 +35,10 @@ pub struct Stage {
     pub declared: bool,
     pub senders: Vec<Sender>,
     pub receivers: Vec<Receiver>,
+    /// If not empty, what each flow's length is scaled by, sender by sender. At 0 there is no flow.
+    pub percents: Vec<u32>,
+    /// The stage is submitted as an open coflow, in up to this many batches.
+    pub open_batches: Option<NonZeroU16>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -163,34 +170,48 @@ impl Workload {
             .for_each(|stage| stage.declared = false);
         self
     }
+
+    /// The same stages, each submitted as an open coflow in up to so many batches, or else whole.
+    #[must_use]
+    pub fn in_batches(mut self, batches: Option<NonZeroU16>) -> Self {
+        for stage in &mut self.stages {
+            stage.open_batches = batches;
+        }
+        self
+    }
 }
 
 impl Stage {
     pub fn flows(&self) -> u64 {
-        self.senders.len() as u64 * self.receivers.len() as u64
+        let absent = self.percents.iter().filter(|&&percent| percent == 0);
+        self.senders.len() as u64 * self.receivers.len() as u64 - absent.count() as u64
     }
 
+    /// The receivers' bytes, or for a ragged stage the flows'.
     pub fn nominal_bytes(&self) -> u64 {
+        if !self.percents.is_empty() {
+            return self.bytes();
+        }
         self.receivers
             .iter()
             .map(|receiver| receiver.bytes)
             .fold(0, u64::saturating_add)
     }
 
-    /// The lengths of one sender entry's flows, by receiver entry.
+    /// The lengths of one sender entry's flows, by receiver entry. An absent flow counts as empty.
     pub fn sent_by(&self, sender: usize) -> impl Iterator<Item = u64> + '_ {
         let (weight, weights) = (self.senders[sender].weight, self.weights());
-        self.receivers
-            .iter()
-            .map(move |receiver| share(receiver.bytes, weight, weights))
+        (self.receivers.iter().enumerate()).map(move |(entry, receiver)| {
+            share(receiver.bytes, weight, weights, self.percent(sender, entry))
+        })
     }
 
     /// The lengths of one receiver entry's flows, by sender entry.
     pub fn received_by(&self, receiver: usize) -> impl Iterator<Item = u64> + '_ {
         let (bytes, weights) = (self.receivers[receiver].bytes, self.weights());
-        self.senders
-            .iter()
-            .map(move |sender| share(bytes, sender.weight, weights))
+        (self.senders.iter().enumerate()).map(move |(entry, sender)| {
+            share(bytes, sender.weight, weights, self.percent(entry, receiver))
+        })
     }
 
     pub fn totals(&self) -> Totals {
@@ -245,6 +266,11 @@ impl Stage {
         alone_ms
     }
 
+    fn percent(&self, sender: usize, receiver: usize) -> u32 {
+        let at = sender * self.receivers.len() + receiver;
+        self.percents.get(at).copied().unwrap_or(100)
+    }
+
     fn weights(&self) -> u128 {
         self.senders
             .iter()
@@ -253,8 +279,12 @@ impl Stage {
     }
 }
 
-fn share(bytes: u64, weight: u64, weights: u128) -> u64 {
-    (u128::from(bytes) * u128::from(weight) / weights) as u64
+fn share(bytes: u64, weight: u64, weights: u128, percent: u32) -> u64 {
+    let even = u128::from(bytes) * u128::from(weight) / weights;
+    match percent {
+        100 => even as u64,
+        _ => (even * u128::from(percent) / 100) as u64,
+    }
 }
 
 #[cfg(test)]

@@ -41,6 +41,8 @@ struct Row {
     declared: bool,
     senders: Vec<(usize, u64, f64)>,
     receivers: Vec<(usize, u64)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    percents: Option<Vec<u32>>,
 }
 
 fn declared_by_default() -> bool {
@@ -119,6 +121,7 @@ pub(super) fn write(workload: &Workload, out: &mut impl Write) -> io::Result<()>
                 .iter()
                 .map(|r| (r.host.into(), r.bytes))
                 .collect(),
+            percents: (!stage.percents.is_empty()).then(|| stage.percents.clone()),
         };
         writeln!(out, "{}", serde_json::to_string(&row)?)?;
     }
@@ -187,6 +190,7 @@ fn trace_row(text: &str) -> Result<Row, String> {
         declared: true,
         senders,
         receivers,
+        percents: None,
     })
 }
 
@@ -246,12 +250,14 @@ fn check_row(row: Row, hosts: usize) -> Result<Stage, String> {
             bytes,
         })
     });
-    let stage = Stage {
+    let mut stage = Stage {
         id: row.id,
         arrival_ms: time("arrival_ms", row.arrival_ms)?,
         declared: row.declared,
         senders: senders.collect::<Result<_, String>>()?,
         receivers: receivers.collect::<Result<_, String>>()?,
+        percents: Vec::new(),
+        open_batches: None,
     };
     if stage.flows() == 0 {
         return Err("a stage needs at least one sender and one receiver".into());
@@ -259,7 +265,21 @@ fn check_row(row: Row, hosts: usize) -> Result<Stage, String> {
     if stage.weights() == 0 {
         return Err("every sender's weight is 0".into());
     }
-    if stage.nominal_bytes() > MAX_STAGE_BYTES {
+    let mut most_bytes = stage.nominal_bytes();
+    if let Some(percents) = row.percents {
+        let (given, pairs) = (percents.len() as u64, stage.flows());
+        if given != pairs {
+            return Err(format!(
+                "there are {given} percents for {pairs} pairs of a sender and a receiver"
+            ));
+        }
+        let Some(&most) = percents.iter().max().filter(|&&most| most > 0) else {
+            return Err("every percent is 0, which leaves no flow".into());
+        };
+        most_bytes = most_bytes.saturating_mul(most.div_ceil(100).into());
+        stage.percents = percents;
+    }
+    if most_bytes > MAX_STAGE_BYTES {
         return Err(format!("a stage may have at most {MAX_STAGE_BYTES} bytes"));
     }
     Ok(stage)
@@ -322,6 +342,14 @@ mod tests {
             (
                 row("\"senders\": [[1, 1, -1]], \"receivers\": [[0, 1]]"),
                 "line 3: ready_ms is -1",
+            ),
+            (
+                row("\"senders\": [[1, 1, 0]], \"receivers\": [[0, 1]], \"percents\": [1, 2]"),
+                "line 3: there are 2 percents for 1 pairs",
+            ),
+            (
+                row("\"senders\": [[1, 1, 0]], \"receivers\": [[0, 1]], \"percents\": [0]"),
+                "line 3: every percent is 0",
             ),
             (
                 row("\"Declared\": false"),

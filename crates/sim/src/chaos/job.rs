@@ -155,8 +155,10 @@ impl<'a> Job<'a> {
 
     /// The call for `ask`, from the job that is `number` in its run.
     pub fn call(&self, number: usize, ask: Ask) -> Call {
-        let batch =
-            |part: usize| shuffle::batch(number, self.stage, self.batches[part].entries.clone());
+        let batch = |part: usize| {
+            let mesh = self.stage.mesh(self.batches[part].entries.clone());
+            shuffle::batch(number, self.stage, vec![mesh])
+        };
         let total_bytes = self.stage.nominal_bytes();
         let estimate = Estimate {
             total_bytes,

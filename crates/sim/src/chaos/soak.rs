@@ -102,6 +102,8 @@ pub fn small_case(seed: u64) -> (Workload, Options) {
             declared: rng.u32(..3) > 0,
             senders: (0..rng.usize(1..=5)).map(|_| sender(&mut rng)).collect(),
             receivers: (0..rng.usize(1..=4)).map(|_| receiver(&mut rng)).collect(),
+            percents: Vec::new(),
+            open_batches: None,
         }
     };
     let stages = arrivals.into_iter().enumerate().map(stage).collect();

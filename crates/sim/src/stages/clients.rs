@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use tagflow_measure::report::{Outcome, Timeline};
-use tagflow_measure::workload::{Stage, Workload};
-use tagflow_protocol::request::{Call, Caller, Code, Request, Response, Verdict};
+use tagflow_measure::workload::{Numbering, Stage, Workload};
+use tagflow_protocol::request::{Call, Caller, Code, Estimate, Request, Response, Verdict};
 use tagflow_protocol::transport::Queued;
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND};
 
@@ -29,6 +29,7 @@ const MOST_VIOLATIONS: usize = 20;
 pub struct Cast<'a> {
     pub workload: &'a Workload,
     pub outage: &'a Outage,
+    numberings: Vec<Numbering>,
     accounts: Vec<Mutex<Account>>,
     pub stages_left: AtomicUsize,
     /// Queues are sampled at this many multiples of this interval.
@@ -47,6 +48,7 @@ impl<'a> Cast<'a> {
             quanta: super::focus::schedule(workload, wire),
             workload,
             outage,
+            numberings: workload.stages.iter().map(Stage::numbering).collect(),
             accounts: workload
                 .stages
                 .iter()
@@ -78,12 +80,22 @@ enum Alarm {
     Return,
 }
 
+/// Where a stage's client is. Each step ends when all its calls are answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    Submit,
+    Add { unanswered: usize },
+    Seal,
+    Wait,
+}
+
 /// The clients on one shard's hosts.
 pub struct Clients<'a> {
     cast: &'a Cast<'a>,
     alarms: Alarms<Alarm>,
-    /// Stages without an outcome, and whether each is admitted. A call's ID is its stage.
-    calls: BTreeMap<usize, (CoflowId, bool)>,
+    /// Stages without an outcome, each with its step and the ID of that step's calls: the stage in
+    /// the low 32 bits, then a count of steps. The top 16 bits tell a step's calls apart.
+    calls: BTreeMap<usize, (CoflowId, Step, u64)>,
     pub endings: Vec<Ending>,
     pub violations: Vec<(Nanos, String)>,
     pub views: Vec<Vec<View>>,
@@ -134,7 +146,8 @@ impl<'a> Clients<'a> {
     fn alarm(&mut self, world: &mut World, host: HostId, alarm: Alarm) {
         match alarm {
             Alarm::Arrival(stage) => {
-                self.calls.insert(stage, (world.coflow_id(host), false));
+                self.calls
+                    .insert(stage, (world.coflow_id(host), Step::Submit, stage as u64));
                 self.call_again(world, host, stage);
             }
             Alarm::Stop if self.cast.outage.killed.contains(&host) => world.crash(host),
@@ -167,25 +180,47 @@ impl<'a> Clients<'a> {
         }
     }
 
-    fn call_again(&mut self, world: &mut World, host: HostId, stage: usize) {
-        let (coflow, admitted) = self.calls[&stage];
-        let described = &self.cast.workload.stages[stage];
-        let submit = || Call::Submit {
-            whole: Some(shuffle::batch(stage, described, 0..described.senders.len())),
-            estimate: None,
-            lease_ms: Some(millis(LEASE) as u64),
+    /// Makes all the calls of a stage's step. Answers to earlier calls are ignored from now on.
+    fn call_again(&mut self, world: &mut World, host: HostId, number: usize) {
+        let (coflow, step, id) = self.calls.get_mut(&number).expect("the stage is under way");
+        *id = (*id + (1 << 32)) % (1 << 48);
+        let stage = &self.cast.workload.stages[number];
+        let batch = |senders| shuffle::batch(number, stage, stage.groups(senders));
+        let estimate = || {
+            let (total_bytes, bottleneck_bytes) = stage.estimate();
+            Estimate {
+                total_bytes,
+                bottleneck_bytes,
+            }
         };
-        call(
-            world,
-            host,
-            stage,
-            coflow,
-            if admitted { Call::Wait } else { submit() },
-        );
+        let open = stage.open_batches.is_some();
+        let calls = match step {
+            Step::Submit => vec![Call::Submit {
+                whole: (!open).then(|| batch(0..stage.senders.len())),
+                estimate: (open && stage.declared).then(estimate),
+                lease_ms: Some(millis(LEASE) as u64),
+            }],
+            Step::Add { unanswered } => {
+                *unanswered = stage.batches().count();
+                let batches = (0..).zip(stage.batches().map(batch));
+                let add = |(number, batch)| Call::Add { number, batch };
+                batches.map(add).collect()
+            }
+            Step::Seal => vec![Call::Seal],
+            Step::Wait => vec![Call::Wait],
+        };
+        for (nth, one) in (0..).zip(calls) {
+            call(world, host, *id | nth << 48, *coflow, one);
+        }
     }
 
-    fn reply(&mut self, world: &mut World, host: HostId, stage: usize, response: Response) {
-        let Some((coflow, admitted)) = self.calls.get_mut(&stage) else {
+    fn reply(&mut self, world: &mut World, host: HostId, id: u64, response: Response) {
+        let stage = id as u32 as usize;
+        let Some((coflow, step, _)) = self
+            .calls
+            .get_mut(&stage)
+            .filter(|call| call.2 == id % (1 << 48))
+        else {
             return;
         };
         let (outcome, error) = match response {
@@ -193,18 +228,25 @@ impl<'a> Clients<'a> {
                 Some(Verdict::Complete) => (Outcome::Complete, None),
                 Some(Verdict::Failed(error)) => (Outcome::Failed, Some(error)),
                 None => {
-                    *admitted = true;
+                    *step = match step {
+                        _ if status.sealed => Step::Wait,
+                        Step::Submit => Step::Add { unanswered: 0 },
+                        Step::Add {
+                            unanswered: left @ 2..,
+                        } => return *left -= 1,
+                        _ => Step::Seal,
+                    };
                     return self.call_again(world, host, stage);
                 }
             },
             Response::Error(error) if error.code == Code::Unavailable => {
                 return self.call_again(world, host, stage);
             }
-            Response::Error(error) if *admitted => (Outcome::Failed, Some(error)),
-            Response::Error(error) => (Outcome::Refused, Some(error)),
+            Response::Error(error) if *step == Step::Submit => (Outcome::Refused, Some(error)),
+            Response::Error(error) => (Outcome::Failed, Some(error)),
             Response::Located { .. } => return,
         };
-        call(world, host, stage, *coflow, Call::Release);
+        call(world, host, stage as u64, *coflow, Call::Release);
         self.calls.remove(&stage);
         let shortfall = self.cast.account(stage).shortfall();
         if let (Outcome::Complete, Some(shortfall)) = (outcome, shortfall) {
@@ -233,21 +275,20 @@ impl<'a> Clients<'a> {
                 .alarms
                 .set(world, host, ready, Alarm::SourceReady(request));
         }
-        if (host, request.parts as usize) != (stage.senders[entry].host, stage.receivers.len()) {
+        let lengths: Vec<_> = stage.flows_of(entry).map(|(_, length)| length).collect();
+        if (host, request.parts as usize) != (stage.senders[entry].host, lengths.len()) {
             self.violate(
                 world,
                 number,
                 format!("had source {entry} opened wrongly on host {host}"),
             );
         }
+        let (batch, index) = self.cast.numberings[number].first(entry);
         let opened = Opened {
             coflow: number as u32,
-            first: FlowId {
-                batch: 0,
-                index: (entry * stage.receivers.len()) as u32,
-            },
+            first: FlowId { batch, index },
             version: number as u32,
-            lengths: stage.sent_by(entry).collect(),
+            lengths,
         };
         world.open_source(host, &request, Ok(opened));
     }
@@ -258,11 +299,15 @@ impl<'a> Clients<'a> {
         // An empty flow has only its source's stamp to say where it came from.
         let number = origin.map_or(piece.meta.stamp as usize, |origin| origin.coflow as usize);
         let stage = &self.cast.workload.stages[number];
-        let (index, width) = (piece.key.flow.index as usize, stage.receivers.len());
+        let FlowId { batch, index } = piece.key.flow;
+        let Some((sender, receiver)) = self.cast.numberings[number].ends(stage, batch, index)
+        else {
+            return self.violate(world, number, format!("has no flow for {piece:?}"));
+        };
         let placed = (piece.key.ticket.salt, piece.key.flow, piece.offset);
         if origin.is_some_and(|origin| (origin.salt, origin.flow, origin.offset) != placed) {
             self.violate(world, number, format!("had {origin:?} stored as {piece:?}"));
-        } else if stage.receivers[index % width].host != host {
+        } else if stage.receivers[receiver].host != host {
             self.violate(
                 world,
                 number,
@@ -280,7 +325,7 @@ impl<'a> Clients<'a> {
                 .timeline
                 .as_mut()
                 .filter(|timeline| timeline.host == host);
-            if let Some(timeline) = watched.filter(|_| stage.senders[index / width].host != host) {
+            if let Some(timeline) = watched.filter(|_| stage.senders[sender].host != host) {
                 timeline.record(millis(world.now), number, bytes);
             }
         }
@@ -299,7 +344,7 @@ impl Scenario for Clients<'_> {
     fn notice(&mut self, world: &mut World, host: HostId, notice: Notice) {
         match notice {
             Notice::Written(written) => self.written(world, host, written),
-            Notice::Reply(id, response) => self.reply(world, host, id as usize / 2, *response),
+            Notice::Reply(id, response) => self.reply(world, host, id, *response),
             Notice::OpenSource(request) => self.open_source(world, host, request),
             Notice::Wake(token) => {
                 let alarm = self.alarms.take(token);
@@ -315,8 +360,7 @@ fn client_host(number: usize, stage: &Stage) -> HostId {
     stage.receivers[number % stage.receivers.len()].host
 }
 
-fn call(world: &mut World, host: HostId, stage: usize, coflow: CoflowId, call: Call) {
-    let id = 2 * stage as u64 + u64::from(matches!(call, Call::Release));
+fn call(world: &mut World, host: HostId, id: u64, coflow: CoflowId, call: Call) {
     let request = Request {
         coflow,
         caller: Caller::default(),
