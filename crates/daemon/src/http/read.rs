@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::task::{Poll, ready};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -32,6 +33,8 @@ const LOADS_AHEAD: usize = 4;
 const JOIN_BYTES: usize = 16 << 10;
 /// How often a load is read, with its flows fetched again in between, before the read fails.
 const ATTEMPTS: u32 = 8;
+/// How long a read that is being repaired waits for its host to recover the disk.
+const RECOVERY: Duration = Duration::from_secs(3);
 const OCTETS: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/octet-stream");
 
 #[derive(ToSchema)]
@@ -71,6 +74,7 @@ pub async fn read_flow(
         id,
         caller,
         framing,
+        repairing: AtomicBool::new(false),
     });
     let mut part = reading.locate(flow).await?;
     let length = part.flow_bytes.saturating_sub(offset);
@@ -119,6 +123,7 @@ pub async fn read_flows(
         id,
         caller,
         framing,
+        repairing: AtomicBool::new(false),
     });
     let locator = reading.clone();
     let flows = request
@@ -265,10 +270,26 @@ struct Reading {
     id: CoflowId,
     caller: Caller,
     framing: Framing,
+    /// It has found damage. Repairing that can make the host recover its disk.
+    repairing: AtomicBool,
 }
 
 impl Reading {
     async fn locate(&self, flow: FlowId) -> Result<Part, Failure> {
+        let mut since = None;
+        loop {
+            match self.locate_once(flow).await {
+                Err(failure)
+                    if failure.refusal.0.code == Code::Unavailable
+                        && self.repairing.load(Relaxed)
+                        && since.get_or_insert_with(Instant::now).elapsed() < RECOVERY => {}
+                outcome => return outcome,
+            }
+            tokio::time::sleep(RECOVERY / 100).await;
+        }
+    }
+
+    async fn locate_once(&self, flow: FlowId) -> Result<Part, Failure> {
         let call = Call::Locate {
             flow: tagflow_protocol::FlowId {
                 batch: flow.batch,
@@ -377,6 +398,7 @@ impl Reading {
                 Err(error) => return Err(fail(error.into())),
             }
             // A damaged flow is being fetched again, and locating it waits for that.
+            self.repairing.store(true, Relaxed);
             tokio::time::sleep(Duration::from_millis(1 << attempt)).await;
             for part in parts.iter() {
                 let located = self.locate(part.flow).await;
