@@ -105,13 +105,14 @@ fn every_host_can_be_replaced_in_turn() {
 #[test]
 fn an_empty_disk_is_restocked_with_more_than_a_link_can_queue() {
     let mut cluster = Cluster::new(2);
-    let mut path = vec![0; 8 << 20];
-    fastrand::Rng::with_seed(1).fill(&mut path);
-    path.iter_mut().for_each(|byte| *byte = b'0' + *byte % 64);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut name = || (0..4_096).map(|_| rng.alphanumeric()).collect();
     let mut batch = shuffle(&[0], &[0]);
-    batch.groups[0].senders[0].source = Source::Partitioned {
-        path: String::from_utf8(path).unwrap(),
-        index: String::new(),
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: String::new(),
+        files: (0..(8 << 20) / 8_192).map(|_| (name(), name())).collect(),
+        first: 0,
+        end: 0,
     };
     for _ in 0..34 {
         cluster.submit(0, batch.clone());
