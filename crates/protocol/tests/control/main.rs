@@ -3,6 +3,7 @@
 mod calls;
 mod cluster;
 mod cost;
+mod cuts;
 mod faults;
 mod limits;
 mod membership;

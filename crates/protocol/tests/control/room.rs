@@ -113,10 +113,11 @@ fn a_coflow_admitted_while_its_receiver_was_cut_off_still_needs_room() {
         (with_quota(FLOW_BYTES), Code::OverQuota),
     ] {
         let reserved = reserve(&mut cluster, FLOW_BYTES);
-        cluster.cuts.insert((4, 2));
+        cluster.cuts.extend((0..8).map(|host| (host, 2)));
         let late = cluster.submit(4, shuffle(&[3], &[2]));
         // Another steward sends the share, which may not be refused.
         cluster.kill(4);
+        cluster.cuts.clear();
         assert_eq!(failure(&mut cluster, late), Some(code));
         source_appears(&mut cluster);
         assert_eq!(failure(&mut cluster, reserved), None);

@@ -1,11 +1,12 @@
 //! Carries out a plan's faults, and looks for what they left behind.
 
+use fastrand::Rng;
 use tagflow_fabric::model::Cut;
 use tagflow_measure::history::{Coflow, Disk, Event, Fault};
 use tagflow_protocol::{HostId, MILLISECOND};
 
-use super::Chaos;
 use super::job::Phase;
+use super::{Alarm, Chaos};
 use crate::world::{Image, Input, Node, World};
 
 impl Chaos<'_> {
@@ -39,13 +40,52 @@ impl Chaos<'_> {
             }
             Fault::Partition { side, one_way } => {
                 world.faults.cuts = Cut::around(&side, world.nodes.len() as HostId, one_way);
+                world.faults.cuts.extend(self.cut_links.clone());
             }
-            Fault::Reconnect => world.faults.cuts.clear(),
+            Fault::Reconnect => world.faults.cuts.clone_from(&self.cut_links),
             Fault::Clock { host, offset_ms } => {
                 world.node_mut(host).clock_offset = offset_ms * MILLISECOND as i64;
             }
             Fault::ChangeSource(host) => self.change_source(world, host),
         }
+    }
+
+    /// Some runs also lose a few single links for a while, which leaves ways around.
+    pub(super) fn plan_link_cuts(&mut self, world: &mut World, rng: &mut Rng) {
+        let hosts = world.nodes.len() as HostId;
+        if hosts < 3 || rng.u32(..4) > 0 {
+            return;
+        }
+        let (start, count) = (rng.u64(..=self.healed), rng.u16(1..=hosts));
+        let link = |_| {
+            let from = rng.u16(..hosts);
+            let to = vec![(from + rng.u16(1..hosts)) % hosts];
+            let from = vec![from];
+            Cut { from, to }
+        };
+        self.later(
+            world,
+            start,
+            Alarm::CutLinks((0..count).map(link).collect()),
+        );
+        let end = rng.u64(start..=self.healed);
+        self.later(world, end + 1, Alarm::CutLinks(Vec::new()));
+    }
+
+    pub(super) fn cut_links(&mut self, world: &mut World, cuts: Vec<Cut>) {
+        let side = cuts.iter().map(|cut| cut.from[0]).collect();
+        let fault = match cuts.is_empty() {
+            true => Fault::Reconnect,
+            false => Fault::Partition {
+                side,
+                one_way: true,
+            },
+        };
+        self.recorder.record(world.now, Event::Fault(fault));
+        let all = &mut world.faults.cuts;
+        all.truncate(all.len() - self.cut_links.len());
+        all.extend(cuts.clone());
+        self.cut_links = cuts;
     }
 
     fn spoil_disk(&mut self, host: HostId, image: &mut Image, disk: Disk) {

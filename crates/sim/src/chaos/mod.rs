@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use fastrand::Rng;
+use tagflow_fabric::model::Cut;
 use tagflow_measure::history::{self, Budget, Event, Fault, FaultKind, History, Plan, Violation};
 use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
@@ -53,6 +54,7 @@ enum Alarm {
     Quit(usize),
     Source(HostId, Box<SourceRequest>),
     Fault(Fault),
+    CutLinks(Vec<Cut>),
     Operator(Task),
     Audit,
     End,
@@ -63,6 +65,7 @@ struct Chaos<'a> {
     operator: Operator,
     limits: control::Config,
     standing_loss: f64,
+    cut_links: Vec<Cut>,
     /// About as long as a stage takes, and when the last fault is mended.
     short: Nanos,
     healed: Nanos,
@@ -98,6 +101,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         operator,
         limits: setup.control.clone(),
         standing_loss: options.loss,
+        cut_links: Vec::new(),
         short: nanos(10.0 + 2.0 * alone.sum::<f64>() / workload.stages.len().max(1) as f64),
         healed: plan.healed_ms() * MILLISECOND,
         jobs: Vec::new(),
@@ -120,6 +124,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
             Alarm::Fault(step.fault),
         );
     }
+    chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
     let first_audit = chaos.healed.max(nanos(workload.span_ms())) + SECOND;
     chaos.latest_progress = first_audit;
     chaos.later(&mut world, first_audit, Alarm::Audit);
@@ -213,6 +218,7 @@ impl<'a> Chaos<'a> {
             Alarm::Quit(job) => self.quit(world, job),
             Alarm::Source(host, request) => self.open_source(world, host, request),
             Alarm::Fault(fault) => self.inject(world, fault),
+            Alarm::CutLinks(cuts) => self.cut_links(world, cuts),
             Alarm::Operator(task) => self.operate(world, task),
             Alarm::Audit => self.audit(world),
             Alarm::End => {

@@ -101,6 +101,7 @@ impl CatchUp {
 impl Keeper {
     pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
         let hosts = cx.placement.current().clone();
+        cx.link.set_hosts(cx.host, hosts.clone());
         self.catch_up.restocked = !empty_disk;
         if empty_disk && hosts.len() <= FEW_HOSTS {
             self.catch_up.ask(cx, Want::Lists, &hosts);

@@ -11,6 +11,7 @@ use crate::control::placement::Placement;
 
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, hosts: Arc<[HostId]>) {
+        cx.link.set_hosts(cx.host, hosts.clone());
         cx.placement = Placement::new(hosts, Some(cx.placement.current().clone()));
         self.catch_up_if_three(cx);
         self.store_lists(cx);

@@ -4,6 +4,7 @@
 //! coflows depend on it. Silence is counted in this host's own ticks, so a host that was paused
 //! does not wake to find everyone else dead.
 
+mod detour;
 mod pace;
 mod stream;
 
@@ -12,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::detour::{Detours, HOP_BYTES, Hop, Path};
 pub use self::pace::Pace;
 use self::stream::{Inbound, Outbound, WINDOW_BYTES};
 use super::clock::Clock;
@@ -91,6 +93,7 @@ struct Peer {
     /// The backlog was dropped, and nothing more is taken until the peer answers.
     overflowed: bool,
     listed: bool,
+    path: Path,
 }
 
 impl Peer {
@@ -124,6 +127,7 @@ pub struct Link {
     tick_at: Option<Nanos>,
     forget_ticks: u32,
     backlog: usize,
+    detours: Detours,
     pub retransmits: u64,
 }
 
@@ -145,7 +149,7 @@ impl Link {
             timers: Timers::default(),
             events: VecDeque::new(),
             pace: Pace::new(bytes_per_s),
-            segment_bytes: room - MAX_HEADER_BYTES,
+            segment_bytes: room - MAX_HEADER_BYTES - HOP_BYTES,
             fresh_offset: 0,
             wronged: BTreeSet::new(),
             young_until: now + 2 * host_timeout,
@@ -153,6 +157,7 @@ impl Link {
             tick_at: None,
             forget_ticks: 0,
             backlog: 0,
+            detours: Detours::default(),
             retransmits: 0,
         };
         link.set_host_timeout(host_timeout);
@@ -253,6 +258,13 @@ impl Link {
 
     /// Takes a datagram. Returns the sender's clock reading, unless it is malformed.
     pub fn receive(&mut self, now: Nanos, from: HostId, datagram: &[u8]) -> Option<u32> {
+        match Hop::of(datagram) {
+            Some((hop, rest)) => self.on_hop(now, from, hop, rest),
+            None => self.take(now, from, datagram),
+        }
+    }
+
+    fn take(&mut self, now: Nanos, from: HostId, datagram: &[u8]) -> Option<u32> {
         let (header, bytes) = postcard::take_from_bytes::<Header>(datagram).ok()?;
         if header.version != WIRE_VERSION {
             return None;
@@ -330,24 +342,30 @@ impl Link {
 
     #[inline]
     pub fn can_transmit(&self, now: Nanos) -> bool {
-        !self.ready.is_empty() && self.pace.ready_at() <= now
+        self.has_work() && self.pace.ready_at() <= now
+    }
+
+    #[inline]
+    fn has_work(&self) -> bool {
+        !self.ready.is_empty() || !self.detours.queue.is_empty()
     }
 
     pub fn poll_transmit(&mut self, now: Nanos, clock: &Clock) -> Option<(HostId, Vec<u8>)> {
         while self.can_transmit(now) {
+            if let Some((to, datagram)) = self.detours.queue.pop_front() {
+                self.pace.charge(now, datagram.len() + ENVELOPE_BYTES);
+                return Some((to, datagram));
+            }
             let host = self.ready.pop_front()?;
             let retransmits = self.retransmits;
             let datagram = self.cut(now, host, clock.reading(now));
             self.schedule(now, host);
             if let Some(datagram) = datagram {
-                let cost = if self.retransmits > retransmits {
-                    REPEAT_COST
-                } else {
-                    1
-                };
+                let repeat = self.retransmits > retransmits;
+                let cost = if repeat { REPEAT_COST } else { 1 };
                 self.pace
                     .charge(now, cost * (datagram.len() + ENVELOPE_BYTES));
-                return Some((host, datagram));
+                return Some(self.route(host, datagram, repeat));
             }
         }
         None
@@ -398,7 +416,7 @@ impl Link {
 
     #[inline]
     pub fn next_deadline(&self) -> Option<Nanos> {
-        let paced = (!self.ready.is_empty()).then(|| self.pace.ready_at());
+        let paced = self.has_work().then(|| self.pace.ready_at());
         super::earlier(super::earlier(self.timers.earliest(), self.tick_at), paced)
     }
 
@@ -430,7 +448,9 @@ impl Link {
                 longest_silence = longest_silence.max((peer.silent, host));
                 return true;
             }
-            let done = peer.outbound.len() == 0 && peer.idle > LINGER_TICKS;
+            // A detour takes time to find, and flows fail by how long it has been needed.
+            let linger = peer.path.via.map_or(LINGER_TICKS, |_| self.forget_ticks);
+            let done = peer.outbound.len() == 0 && peer.idle > linger;
             let keep = !done && peer.silent <= self.forget_ticks;
             if !keep {
                 self.fresh_offset = self.fresh_offset.max(peer.outbound.end());
@@ -443,6 +463,7 @@ impl Link {
         if self.peers.len() < self.peers.capacity() / 4 {
             self.peers.shrink_to_fit();
         }
+        self.tick_paths();
         quiet.into_iter().for_each(|host| self.probe(now, host));
         if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {
             self.events.push_back(Event::Silence);

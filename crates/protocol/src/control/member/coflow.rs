@@ -421,7 +421,7 @@ impl Member {
         }
         if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
             for receiver in self.sources.awaited() {
-                if cx.is_lost(receiver) {
+                if cx.link.direct_silence(receiver) >= cx.config.host_timeout {
                     self.fail(host_lost(cx, receiver));
                 } else if receiver != cx.host && net.suspects(receiver) {
                     // Probing every receiver of every waiting coflow would grow with the backlog.

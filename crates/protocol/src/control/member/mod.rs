@@ -268,6 +268,8 @@ impl Members {
 
     pub fn on_event(&mut self, cx: &mut Context, net: &mut Transport, event: Event) {
         match event {
+            // The coflow may have been discarded since, and nothing would delete this piece.
+            Event::AppendEmpty(piece) if !self.members.contains_key(&piece.key.ticket) => {}
             Event::AppendEmpty(piece) => cx.outputs.push_back(Output::AppendEmpty(piece)),
             Event::WantsRoom(ticket) => _ = self.with(cx, net, ticket, Member::recharge),
             Event::Saved { key, .. } => {

@@ -1,0 +1,183 @@
+//! Reaches a peer by way of a third host, while the direct path does not work.
+//!
+//! Two live hosts that cannot hear each other would each take the other for dead, and take over its
+//! coflows in turn. So a repeat that goes unanswered is also sent through another host, and the
+//! answer comes back that way. Both ends then knock on the direct path until it works again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Link;
+use crate::control::disk;
+use crate::io::kind;
+use crate::{HostId, Nanos};
+
+/// Stands where other datagrams have the wire version.
+const MARK: u8 = 0;
+/// The most that a hop adds to a datagram.
+pub const HOP_BYTES: u64 = 7;
+/// Datagrams past this many are lost, as at any full queue.
+const MAX_QUEUED: usize = 1_024;
+/// A detour is tried after this many repeats, and then once a tick. For a peer that seems to be gone,
+/// it is tried once in this many ticks.
+const REPEATS_BEFORE: u32 = 3;
+const TICKS_IF_GONE: u32 = 4;
+
+/// `listed` is whether the first host has the last in its host list.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Hop {
+    To { host: HostId, listed: bool },
+    From { host: HostId, listed: bool },
+    Knock,
+    Answer,
+}
+
+impl Hop {
+    pub fn before(self, datagram: &[u8]) -> Vec<u8> {
+        let mut bytes = disk::encode(&(kind::CONTROL, MARK, self));
+        bytes.extend(datagram);
+        bytes
+    }
+
+    pub fn of(datagram: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(datagram.strip_prefix(&[kind::CONTROL, MARK])?).ok()
+    }
+}
+
+/// The way to one peer.
+#[derive(Default)]
+pub struct Path {
+    pub via: Option<HostId>,
+    /// For how long the direct path has been known not to work.
+    pub cut_ticks: u32,
+    /// Ticks until another host may be tried, and how many have been.
+    rest: u32,
+    tries: u32,
+}
+
+#[derive(Default)]
+pub struct Detours {
+    own: HostId,
+    hosts: Arc<[HostId]>,
+    /// Peers that answered directly at the last tick.
+    sound: Vec<HostId>,
+    ticks: u64,
+    pub queue: VecDeque<(HostId, Vec<u8>)>,
+}
+
+impl Detours {
+    fn lists(&self, host: HostId) -> bool {
+        self.hosts.binary_search(&host).is_ok()
+    }
+
+    fn push(&mut self, to: HostId, hop: Hop, datagram: &[u8]) {
+        if self.queue.len() < MAX_QUEUED && self.lists(to) {
+            self.queue.push_back((to, hop.before(datagram)));
+        }
+    }
+}
+
+impl Link {
+    pub fn set_hosts(&mut self, own: HostId, hosts: Arc<[HostId]>) {
+        (self.detours.own, self.detours.hosts) = (own, hosts);
+    }
+
+    /// For how long nothing has come back on the direct path, which is the only one for flows.
+    pub fn direct_silence(&self, host: HostId) -> Nanos {
+        let cut = self.peers.get(&host).map_or(0, |peer| peer.path.cut_ticks);
+        self.silence(host).max(u64::from(cut) * self.tick)
+    }
+
+    /// Returns the clock reading of the host that made the datagram, if it is for this one.
+    pub(super) fn on_hop(&mut self, now: Nanos, by: HostId, hop: Hop, rest: &[u8]) -> Option<u32> {
+        match hop {
+            Hop::To { host, listed } => {
+                self.detours
+                    .push(host, Hop::From { host: by, listed }, rest)
+            }
+            Hop::From { host, listed } if host != self.detours.own => {
+                let reading = self.take(now, host, rest)?;
+                let path = &mut self.peers.get_mut(&host)?.path;
+                // A host list that is still on its way is no cut.
+                if !listed || !self.detours.lists(host) {
+                    path.cut_ticks = 0;
+                }
+                if path.via.replace(by).is_none() {
+                    self.detours.push(host, Hop::Knock, &[]);
+                }
+                return Some(reading);
+            }
+            Hop::From { .. } => {}
+            Hop::Knock => self.detours.push(by, Hop::Answer, &[]),
+            Hop::Answer => self.peers.get_mut(&by)?.path = Path::default(),
+        }
+        None
+    }
+
+    /// Where a datagram for `host` goes, and as what. A repeat may go a second way too.
+    pub(super) fn route(
+        &mut self,
+        host: HostId,
+        bytes: Vec<u8>,
+        repeat: bool,
+    ) -> (HostId, Vec<u8>) {
+        let listed = || self.detours.lists(host);
+        let (peer, gone) = (&self.peers[&host], self.is_gone(host));
+        let (via, tries) = (peer.path.via, peer.path.tries);
+        let due = repeat && peer.path.rest == 0;
+        let due = due && (peer.retries >= REPEATS_BEFORE || peer.silent >= 2);
+        if via.is_none() && !due {
+            return (host, bytes);
+        }
+        let hop = Hop::To {
+            host,
+            listed: listed(),
+        };
+        if due && let Some(peer) = self.peers.get_mut(&host) {
+            peer.path.rest = if gone { TICKS_IF_GONE } else { 1 };
+            peer.path.tries = tries.wrapping_add(1);
+            if let Some(other) = self.third_host(host, tries.is_multiple_of(2)) {
+                self.detours.push(other, hop, &bytes);
+            }
+        }
+        match via {
+            Some(via) => (via, hop.before(&bytes)),
+            None => (host, bytes),
+        }
+    }
+
+    /// A peer that is `known` to answer costs no handshake, but may be cut off in the same way. The
+    /// choice changes with each tick, so that a host with many silent peers troubles few others.
+    fn third_host(&self, to: HostId, known: bool) -> Option<HostId> {
+        let all = &self.detours;
+        let usable = |&host: &HostId| {
+            let direct = self.peers.get(&host).is_none_or(|p| p.path.via.is_none());
+            host != to && host != all.own && direct && !self.is_suspect(host)
+        };
+        let draw = xxh3_64_with_seed(&self.boot, all.ticks) as usize;
+        let among = |hosts: &[HostId]| {
+            let (before, after) = hosts.split_at(draw.checked_rem(hosts.len())?);
+            after.iter().chain(before).copied().find(usable)
+        };
+        let sound = known.then(|| among(&all.sound)).flatten();
+        sound.or_else(|| among(&all.hosts))
+    }
+
+    pub(super) fn tick_paths(&mut self) {
+        let all = &mut self.detours;
+        all.ticks += 1;
+        all.sound = Vec::new();
+        for (&host, peer) in &mut self.peers {
+            peer.path.rest = peer.path.rest.saturating_sub(1);
+            if peer.path.via.is_some() {
+                peer.path.cut_ticks = peer.path.cut_ticks.saturating_add(1);
+                all.push(host, Hop::Knock, &[]);
+            } else if peer.boot.is_some() && peer.retries == 0 {
+                all.sound.push(host);
+            }
+        }
+    }
+}

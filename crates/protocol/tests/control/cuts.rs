@@ -1,0 +1,70 @@
+//! Live hosts that cannot reach each other, while others can reach both.
+
+use tagflow_protocol::request::{Call, Verdict};
+use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
+
+use crate::cluster::*;
+
+/// Runs a coflow from host 0 to host 1, with calls at `first` and `then`. Returns how long it took.
+#[track_caller]
+fn run(cluster: &mut Cluster, first: HostId, then: HostId) -> Nanos {
+    let (start, id) = (cluster.now, cluster.id());
+    cluster.ok(first, id, open());
+    let batch = shuffle(&[0], &[1]);
+    cluster.ok(then, id, Call::Add { number: 0, batch });
+    cluster.ok(first, id, Call::Seal);
+    let verdict = cluster.ok(then, id, Call::Wait).verdict;
+    assert_eq!(verdict, Some(Verdict::Complete));
+    cluster.now - start
+}
+
+#[test]
+fn a_cut_link_costs_other_coflows_seconds_at_most() {
+    let one_way = vec![(5, 4)];
+    let steward_and_member = vec![(5, 1), (1, 5)];
+    let bridged = [2, 3, 4].into_iter().flat_map(|h| [(5, h), (h, 5)]);
+    for cuts in [one_way, steward_and_member, bridged.collect()] {
+        for size in [6, 20] {
+            let mut cluster = Cluster::new(size);
+            cluster.cuts.extend(&cuts);
+            for pair in 0..72 {
+                let took = run(&mut cluster, pair % 6, pair / 6 % 6);
+                assert!(took < 4 * SECOND, "{cuts:?}, {size} hosts: {took}");
+                cluster.sleep(2 * SECOND);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_direct_path_is_used_again_when_it_heals() {
+    let mut cluster = Cluster::new(6);
+    let direct = run(&mut cluster, 5, 4);
+    cluster.cuts.insert((5, 4));
+    run(&mut cluster, 5, 4);
+    assert!(run(&mut cluster, 5, 4) < direct + 5 * MILLISECOND);
+    cluster.cuts.clear();
+    cluster.sleep(SECOND);
+    assert!(run(&mut cluster, 5, 4) <= direct);
+}
+
+#[test]
+fn a_host_list_rolled_out_in_the_wrong_order_blames_no_one() {
+    let mut cluster = Cluster::new(8);
+    // Host 8 starts while host 1, a member of its coflow, has yet to hear of it.
+    cluster.list = (0..9).collect();
+    let list = cluster.list.clone();
+    for host in (0..8).filter(|&host| host != 1) {
+        let reload = cluster.on(host, |host, now| host.set_hosts(now, list.clone()));
+        reload.unwrap();
+    }
+    cluster.boot(8);
+    cluster.sleep(5 * SECOND);
+    assert!(run(&mut cluster, 8, 8) < 4 * SECOND);
+
+    // Then host 1 drops host 7, which keeps running, long before the others do.
+    let shorter = (0..7).collect();
+    let reload = cluster.on(1, |host, now| host.set_hosts(now, shorter));
+    reload.unwrap();
+    assert!(run(&mut cluster, 7, 7) < 4 * SECOND);
+}
