@@ -31,6 +31,8 @@ pub struct Sources {
     stored: BTreeMap<FlowId, Tally>,
     /// Sources being checked, each after the length of log that came before it.
     checking: BTreeSet<(u32, FlowId)>,
+    /// Late sources that have not appeared. Every report asks, so it must not search them all.
+    absent: BTreeSet<FlowId>,
     flows: u32,
     opened: Tally,
     /// How many the driver has.
@@ -47,6 +49,7 @@ impl Sources {
             sources: BTreeMap::new(),
             stored: BTreeMap::new(),
             checking: BTreeSet::new(),
+            absent: BTreeSet::new(),
             flows: 0,
             opened: Tally::default(),
             busy: 0,
@@ -90,7 +93,7 @@ impl Sources {
     }
 
     pub fn awaits_late(&self) -> bool {
-        !self.has_opened_all() && self.sources.values().any(|s| s.late && s.is_opening())
+        !self.has_opened_all() && !self.absent.is_empty()
     }
 
     /// How much of a log of length `upto` has had its sources checked.
@@ -123,8 +126,10 @@ impl Sources {
                 self.opened = self.opened.plus(source.fingerprint.unwrap_or_default());
                 self.flows += source.parts() as u32;
                 if let Some(before) = start {
-                    self.checking
-                        .extend((!source.late).then_some((before, flow)));
+                    match source.late {
+                        true => self.absent.insert(flow),
+                        false => self.checking.insert((before, flow)),
+                    };
                     source.want_all();
                     self.busy += usize::from(source.open(cx, tokens, true));
                 }
@@ -146,6 +151,9 @@ impl Sources {
         if self.checking.remove(&(source.before, first)) && self.checking.is_empty() {
             // An emptied tree keeps its root, which adds up over many coflows.
             self.checking.clear();
+        }
+        if self.absent.remove(&first) && self.absent.is_empty() {
+            self.absent.clear();
         }
         let new = source.fingerprint.is_none();
         if let Err(error) = result.and_then(|info| source.verify(cx, info)) {
@@ -249,6 +257,7 @@ impl Sources {
             source.close(cx, tokens, net);
         }
         self.checking.clear();
+        self.absent.clear();
         (self.busy, self.vetting) = (0, false);
     }
 
