@@ -5,20 +5,27 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.ShuffledRDD;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerJobStart;
+import org.apache.spark.serializer.KryoSerializer;
 import scala.Tuple2;
 
 /** Jobs on JVM RDDs, whose shuffles combine and sort in the reader as no SQL or Python job does. */
 public final class RddJobs {
   private static final int MAPS = 6;
+  private static final int MANY = 102;
   private static final int GATED_RECORDS_PER_MAP = 600;
 
   private static JavaPairRDD<Integer, Long> kept;
+  private static JavaPairRDD<Integer, byte[]> keptMany;
 
   private static JavaPairRDD<Integer, Long> pairs(JavaSparkContext spark, int salt) {
     return spark
@@ -40,6 +47,36 @@ public final class RddJobs {
             .groupByKey(4)
             .mapValues(all -> StreamSupport.stream(all.spliterator(), false).count());
     return lines(combined.join(grouped, 3).sortByKey(false, 4).collect());
+  }
+
+  /** The same, while a listener blocks the queue that the plugin's shares. */
+  public static String unheard(JavaSparkContext spark) {
+    var done = new CompletableFuture<Void>();
+    spark
+        .sc()
+        .addSparkListener(
+            new SparkListener() {
+              @Override
+              public void onJobStart(SparkListenerJobStart job) {
+                done.join();
+              }
+            });
+    try {
+      return operators(spark);
+    } finally {
+      done.complete(null);
+    }
+  }
+
+  public static String first(JavaSparkContext spark) {
+    return pairs(spark, 5).groupByKey(200).take(1).size() + " row";
+  }
+
+  /** Gives back a host's executor, by the call that dynamic allocation makes. */
+  public static String retire(JavaSparkContext spark, String host) {
+    var managers = spark.env().blockManager().master().getMemoryStatus().keysIterator();
+    var executor = managers.find(manager -> manager.host().equals(host)).get().executorId();
+    return "killed: " + spark.sc().killExecutor(executor);
   }
 
   /** The first attempt of one reducer throws, and that of another hangs until it is killed. */
@@ -86,13 +123,75 @@ public final class RddJobs {
                     var record = records.next();
                     seen.add(record._1() + " " + Arrays.hashCode(record._2()));
                     if (seen.size() == (MAPS - 2) * GATED_RECORDS_PER_MAP + 50) {
-                      Files.writeString(Path.of(gate, "reached"), "");
-                      while (!Files.exists(Path.of(gate, "open"))) {
-                        Thread.sleep(20);
-                      }
+                      waitAt(gate);
                     }
                   }
                   return seen.iterator();
+                })
+            .collect());
+  }
+
+  private static void waitAt(String gate) throws Exception {
+    Files.writeString(Path.of(gate, "reached"), "");
+    while (!Files.exists(Path.of(gate, "open"))) {
+      Thread.sleep(20);
+    }
+  }
+
+  /**
+   * Most blocks are tiny or empty, but the last partition's are too large for an executor to pack
+   * at once. Its reader waits at {@code gate}, unless that is empty, inside its last flow.
+   */
+  public static String uneven(JavaSparkContext spark, boolean kryo, String gate) {
+    return digests(unevenPairs(spark, kryo, 30), gate);
+  }
+
+  /** Like {@link #reread}, with enough maps and tasks for packs. */
+  public static String rereadMany(JavaSparkContext spark) {
+    if (keptMany == null) {
+      keptMany = unevenPairs(spark, true, 1);
+    }
+    return digests(keptMany, "");
+  }
+
+  private static JavaPairRDD<Integer, byte[]> unevenPairs(
+      JavaSparkContext spark, boolean kryo, int largeRecords) {
+    var pairs =
+        spark
+            .parallelize(IntStream.range(0, MANY).boxed().toList(), MANY)
+            .flatMapToPair(
+                map -> {
+                  var random = new SplittableRandom(map);
+                  List<Tuple2<Integer, byte[]>> records = new ArrayList<>();
+                  for (int i = 0; i < 100 + largeRecords; i++) {
+                    byte[] bytes = new byte[i < 100 ? 20 : 10_000];
+                    random.nextBytes(bytes);
+                    records.add(new Tuple2<>(i < 100 ? random.nextInt(5, 90) : MANY - 1, bytes));
+                  }
+                  return records.iterator();
+                })
+            .partitionBy(new HashPartitioner(MANY));
+    if (kryo) {
+      ((ShuffledRDD<?, ?, ?>) pairs.rdd()).setSerializer(new KryoSerializer(spark.getConf()));
+    }
+    return pairs;
+  }
+
+  private static String digests(JavaPairRDD<Integer, byte[]> pairs, String gate) {
+    return lines(
+        pairs
+            .mapPartitions(
+                records -> {
+                  long count = 0;
+                  long sum = 0;
+                  while (records.hasNext()) {
+                    var record = records.next();
+                    sum += record._1() + Arrays.hashCode(record._2());
+                    if (++count == MANY * 25 && !gate.isEmpty()) {
+                      waitAt(gate);
+                    }
+                  }
+                  return List.of(count + " " + sum).iterator();
                 })
             .collect());
   }

@@ -4,7 +4,7 @@ import json
 import re
 import select
 import shlex
-import sys
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,6 +15,9 @@ from harness.testbed import Testbed, kill_group, require
 
 Job = tuple[str | int | bool, ...]
 """The name of a method of `jobs.Jobs`, and its arguments."""
+
+Settings = Mapping[str, str | None]
+"""Spark properties. None leaves one unset."""
 
 JOB_TIMEOUT_SECONDS = 600
 
@@ -41,7 +44,7 @@ class Outcome:
 
 class Application:
     def __init__(
-        self, bed: Testbed, name: str, tpch: Path, cores: int, settings: dict[str, str]
+        self, bed: Testbed, name: str, tpch: Path, cores: int, settings: Settings
     ) -> None:
         """Each worker gives it one executor with `cores` cores."""
         self.name = name
@@ -73,13 +76,15 @@ class Application:
             "spark.eventLog.rolling.enabled": "false",
         }
         options = [
-            f"--conf={key}={value}" for key, value in (standard | settings).items()
+            f"--conf={key}={value}"
+            for key, value in {**standard, **settings}.items()
+            if value is not None
         ]
         environment = {
             "PYTHONPATH": f"{HOME}:{bed.spark.home.parent}",
             "PYSPARK_SUBMIT_ARGS": shlex.join([*options, "pyspark-shell"]),
         }
-        command = [sys.executable, "-m", "harness.driver", str(tpch)]
+        command = [bed.python, "-m", "harness.driver", str(tpch)]
         self._process = bed.spawn(name, 0, command, environment)
         assert self._process.stdout
         self._answers = self._process.stdout

@@ -6,8 +6,17 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from harness import faults, install, network
-from harness.application import PLUGIN, Application, Job
+from harness import (
+    departed,
+    driver_side,
+    faults,
+    install,
+    isolation,
+    network,
+    versions,
+    width,
+)
+from harness.application import PLUGIN, Application, Job, Settings
 from harness.judge import BULK, GATE, Judge
 from harness.testbed import Failure, Testbed, require, testbed
 
@@ -18,6 +27,8 @@ SETTINGS = PLUGIN | {
     # Tasks then also run far from their input, so even "local" reads cross hosts.
     "spark.locality.wait": "0",
     "spark.tagflow.lease": "30s",
+    # A restart of every daemon on a busy machine is still a restart.
+    "spark.tagflow.patience": "30s",
     # A true fetch failure then shows at once, and holds no cores during the next scenario.
     "spark.shuffle.io.maxRetries": "0",
 }
@@ -76,53 +87,103 @@ def metrics_and_verdicts(judge: Judge) -> None:
     require(state == "complete", f"the stage's coflow is {state}")
 
 
-def check(bed: Testbed, tpch: Path, short: bool, only: list[str]) -> None:
+Group = tuple[str, Settings, list[Scenario]]
+"""An application's name, how its settings differ from `SETTINGS`, and what it runs."""
+
+
+def groups(spark: install.Spark, short: bool) -> list[Group]:
     main: list[Scenario] = [
         queries(SHORT_QUERIES if short else list(range(1, 23))),
         sort,
         adaptive_execution,
         rdds,
         metrics_and_verdicts,
+        driver_side.partial_stage,
+        width.small_blocks,
         faults.daemons_restart,
         faults.daemon_restarts_inside_a_block,
         faults.strangers_and_cancellation,
         faults.map_output_is_lost,
         faults.executor_is_lost,
     ]
-    groups = [("main", SETTINGS, main)]
-    if not short:
-        encrypted = {
-            "spark.io.encryption.enabled": "true",
-            "spark.io.compression.codec": "zstd",
-        }
-        groups += [
-            ("encrypted", SETTINGS | encrypted, [adaptive_execution, rdds]),
-            (
-                "speculative",
-                SETTINGS | faults.SPECULATION,
-                [faults.retry_and_speculation],
-            ),
-            ("impatient", SETTINGS | faults.IMPATIENCE, faults.FALLBACKS),
-            ("orphan", SETTINGS, [faults.no_daemon_at_start]),
-            ("doomed", SETTINGS | {"spark.tagflow.lease": "3s"}, [faults.driver_dies]),
-        ]
+    if short:
+        return [("main", {}, main)]
+    encrypted = {
+        "spark.io.encryption.enabled": "true",
+        "spark.io.compression.codec": "zstd",
+    }
+    fallbacks = [*faults.FALLBACKS, width.daemon_dies_inside_a_pack]
+    fallbacks.append(versions.block_changes_before_fallback)
+    return [
+        ("main", {}, main),
+        ("encrypted", encrypted, [adaptive_execution, rdds, width.uneven_packs]),
+        ("wide", {}, [width.uneven_packs, width.packed_output_is_lost, width.widest]),
+        ("serial", width.SMALL_COFLOWS, [width.coflows_in_turn, width.many_batches]),
+        ("jars", driver_side.by_jars(spark), [driver_side.loaded_by_jars]),
+        ("deaf", driver_side.SMALL_EVENT_QUEUE, [driver_side.events_are_dropped]),
+        ("no-plugin", driver_side.NO_PLUGIN, [driver_side.half_configured]),
+        ("no-manager", driver_side.NO_MANAGER, [driver_side.half_configured]),
+        ("changing", {}, [versions.flow_changes_between_resumes]),
+        ("speculative", faults.SPECULATION, [faults.retry_and_speculation]),
+        ("impatient", faults.IMPATIENCE, fallbacks),
+        ("elastic", departed.SHUFFLE_SERVICE, [departed.one_bad_host]),
+        ("orphan", {}, [faults.no_daemon_at_start]),
+        ("doomed", {"spark.tagflow.lease": "3s"}, [faults.driver_dies]),
+    ]
+
+
+ISOLATED_GROUPS: list[Group] = [
+    ("packaged", {}, [isolation.separate_users]),
+    ("unlisted", {}, [isolation.unlisted_user]),
+    ("token", isolation.WITH_TOKEN, [isolation.tenants_token]),
+    ("unmapped", isolation.WITHOUT_MOUNTS, [isolation.unmapped_paths]),
+]
+
+
+def chosen(every: list[Group], only: list[str]) -> list[Group]:
+    kept = [
+        (name, settings, [s for s in scenarios if not only or s.__name__ in only])
+        for name, settings, scenarios in every
+    ]
+    return [group for group in kept if group[2]]
+
+
+def run(bed: Testbed, tpch: Path, wanted: list[Group], *options: str) -> None:
+    bed.start_tagflow(LINK_GBPS, "--set", "limits.host_timeout_ms=20000", *options)
+    bed.start_spark()
     (bed.folder / GATE).mkdir()
+    (bed.folder / GATE).chmod(0o777)
     stock = Application(bed, "stock", tpch, 2, {"spark.master": "local[4]"})
-    for name, settings, scenarios in groups:
-        scenarios = [each for each in scenarios if not only or each.__name__ in only]
-        if scenarios:
-            judge = Judge(bed, stock, Application(bed, name, tpch, 2, settings))
-            for scenario in scenarios:
-                start = time.monotonic()
-                print(
-                    f"Spark {bed.spark.version} {name}: {scenario.__name__}",
-                    end="",
-                    flush=True,
-                )
-                scenario(judge)
-                print(f" ok ({time.monotonic() - start:.0f} s)", flush=True)
-            judge.app.stop()
-            judge.await_release()
+    for name, settings, scenarios in wanted:
+        if settings is departed.SHUFFLE_SERVICE:
+            bed.start_shuffle_service()
+        app = Application(bed, name, tpch, 2, {**SETTINGS, **settings})
+        judge = Judge(bed, stock, app)
+        for scenario in scenarios:
+            start = time.monotonic()
+            title = f"Spark {bed.spark.version} {name}: {scenario.__name__}"
+            print(title, end="", flush=True)
+            scenario(judge)
+            print(f" ok ({time.monotonic() - start:.0f} s)", flush=True)
+        app.stop()
+        judge.await_release()
+
+
+def check(
+    spark: install.Spark, tagflow: Path, tpch: Path, short: bool, only: list[str]
+) -> None:
+    if wanted := chosen(groups(spark, short), only):
+        with testbed(spark, tagflow, network.loopback(4)) as bed:
+            if short:
+                bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
+            run(bed, tpch, wanted)
+    if not short and (wanted := chosen(ISOLATED_GROUPS, only)):
+        if obstacle := isolation.obstacle():
+            print(f"Skipped the scenarios with several users: {obstacle}")
+            return
+        kind = isolation.IsolatedTestbed
+        with testbed(spark, tagflow, network.loopback(4), kind) as bed:
+            run(bed, tpch, wanted, "--set", isolation.TENANTS)
 
 
 def main() -> None:
@@ -140,12 +201,7 @@ def main() -> None:
     tpch = install.tpch(0.05 if args.short else 1)
     for version in args.spark or install.VERSIONS[: 1 if args.short else None]:
         try:
-            with testbed(install.spark(version), tagflow, network.loopback(4)) as bed:
-                if args.short:
-                    bed.java_options = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
-                bed.start_tagflow(LINK_GBPS, "--set", "limits.host_timeout_ms=20000")
-                bed.start_spark()
-                check(bed, tpch, args.short, args.only)
+            check(install.spark(version), tagflow, tpch, args.short, args.only)
         except Failure as failure:
             sys.exit(
                 f" FAILED: {failure}\nLogs are in {install.TARGET / 'logs' / version}"

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from harness.application import Job, Outcome
+from harness.driver_side import said_once
 from harness.judge import BULK, GATE, Judge
 from harness.testbed import await_true, require
 
@@ -30,10 +31,12 @@ def daemons_restart(judge: Judge) -> None:
         judge.on_tagflow(judge.run(BULK, partial(crash, hosts)))
 
 
-def at_gate(judge: Judge, action: Callable[[], object]) -> Outcome:
+def at_gate(
+    judge: Judge, action: Callable[[], object], job: Job = ("jvm_rdd", "gated")
+) -> Outcome:
     """Acts while a task is held in the middle of a block from another host."""
     gate = judge.bed.folder / GATE
-    job: Job = ("jvm_rdd", "gated", str(gate))
+    job = (*job, str(gate))
     (gate / "open").touch()
     judge.expected(job)
     for sign in gate.iterdir():
@@ -88,6 +91,10 @@ def strangers_and_cancellation(judge: Judge) -> None:
 def map_output_is_lost(judge: Judge) -> None:
     """A deleted or corrupt map output is a true fetch failure, so Spark runs the map again."""
     judge.on_tagflow(judge.run(REREAD))
+    damage_in_turn(judge, REREAD)
+
+
+def damage_in_turn(judge: Judge, job: Job) -> None:
     for damage in ("corrupt", "delete"):
         outputs = judge.bed.folder.glob("scratch-*/*/*/blockmgr-*/*/shuffle_*.data")
         newest = max(outputs, key=lambda path: path.stat().st_mtime_ns)
@@ -95,7 +102,7 @@ def map_output_is_lost(judge: Judge) -> None:
             newest.write_bytes(bytes(byte ^ 1 for byte in newest.read_bytes()))
         else:
             newest.unlink()
-        events = judge.run(REREAD).events
+        events = judge.run(job).events
         require(events.retried_stages, f"no stage ran again after the {damage}")
         require(events.stages[-1].tagflow_bytes, "the new attempt did not use Tagflow")
 
@@ -181,13 +188,13 @@ def quota_refuses(judge: Judge) -> None:
 
 
 def one_daemon_dies(judge: Judge) -> None:
-    """Its own tasks give up after the patience, and the others' when the coflow fails."""
+    """Its own tasks and the others' give up on it after the patience."""
 
     def kill() -> None:
         judge.await_transfer()
         judge.bed.daemon("kill", 2)
 
-    fell_back(judge, judge.run(BULK, kill), "host_lost")
+    fell_back(judge, judge.run(BULK, kill), "is silent")
     events = judge.undisturbed(judge.run(BULK)).events
     require(events.tagflow_bytes, "the hosts that are left do not use Tagflow")
     judge.bed.daemon("restart", 2)
@@ -221,6 +228,8 @@ def no_daemon_at_start(judge: Judge) -> None:
     require(
         "Repeating" not in outcome.log, "it waited for a daemon that it had never seen"
     )
+    judge.run(("jvm_rdd", "operators"))
+    said_once(judge, "no daemon answers")
     for host in everyone:
         judge.bed.daemon("restart", host)
     await_return(judge)

@@ -29,9 +29,9 @@ def spark(version: str) -> Spark:
     subprocess.run([HOME / "build", version], check=True, stdout=subprocess.DEVNULL)
     home = TARGET / f"pyspark-{version}" / "pyspark"
     classes = TARGET / f"job-classes-{version}"
-    source = HOME / "harness" / "RddJobs.java"
+    sources = (HOME / "harness").glob("*.java")
     subprocess.run(
-        ["javac", "-proc:none", "-cp", f"{home}/jars/*", "-d", classes, source],
+        ["javac", "-proc:none", "-cp", f"{home}/jars/*", "-d", classes, *sources],
         check=True,
     )
     return Spark(version, home, TARGET / f"tagflow-spark-{version}.jar", classes)

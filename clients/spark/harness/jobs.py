@@ -97,11 +97,18 @@ class Jobs:
         rows = self.spark.range(0, megabytes * ROWS_PER_MEGABYTE, 1, 12).select(
             *columns
         )
+        return self._summary(rows.orderBy("c0"))
+
+    def wide(self, maps: int, tasks: int, rows: int) -> list[str]:
+        """The result is the same for any width, unless a row goes to the wrong task."""
+        numbers = self.spark.range(0, rows, 1, maps).select("id", f.xxhash64("id"))
+        placed = f.pmod(f.hash("id"), f.lit(tasks)) == f.spark_partition_id()
+        return self._summary(numbers.repartition(tasks, "id").withColumn("ok", placed))
+
+    def _summary(self, rows: DataFrame) -> list[str]:
         seen = Observation()
         total = f.sum(f.hash(*rows.columns)).alias("sum")
-        observed = rows.orderBy("c0").observe(
-            seen, f.count(f.lit(1)).alias("count"), total
-        )
+        observed = rows.observe(seen, f.count(f.lit(1)).alias("count"), total)
         observed.write.format("noop").mode("overwrite").save()
         return [json.dumps(seen.get, sort_keys=True)]
 

@@ -1,5 +1,6 @@
 """Runs a job on Tagflow and on stock shuffle, and compares."""
 
+import re
 from collections.abc import Callable
 
 from harness.application import Application, Job, Outcome
@@ -72,6 +73,11 @@ class Judge:
         """Returns early in the running job's first large transfer."""
         goal = self.counter("bytes_received") + 5_000_000
         await_true("a transfer", lambda: self.counter("bytes_received") > goal)
+
+    def final_state(self, coflow: str) -> str:
+        pattern = f"Released coflow {coflow} .*: (\\w+)\n"
+        found = await_true("a release", lambda: re.search(pattern, self.app.log()))
+        return found[1]
 
     def await_release(self, seconds: float = 20) -> None:
         """The default is less than the lease, so that only a release is quick enough."""

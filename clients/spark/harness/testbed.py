@@ -43,6 +43,8 @@ def await_true(what: str, probe: Callable[[], T | None], seconds: float = 120) -
 class Testbed:
     """Host 0 runs the master and the drivers, and every other host a worker."""
 
+    python = sys.executable
+
     def __init__(
         self,
         spark: Spark,
@@ -58,11 +60,18 @@ class Testbed:
         self.master = f"spark://{hosts[0].address}:7077"
         self.workers = range(1, len(hosts))
         self.java_options = ""
-        self._tagflow = tagflow
+        self.tagflow = tagflow
         self._cleanup = cleanup
         self._sockets: list[str] = []
         self._worker_pids: dict[int, int] = {}
         self.logs.mkdir()
+
+    def wrapper(self, name: str, host: int) -> list[str]:
+        """Goes before the command of one of Spark's processes."""
+        return []
+
+    def daemon_wrapper(self) -> list[str]:
+        return []
 
     def spawn(
         self, name: str, host: int, command: list[str], variables: dict[str, str]
@@ -70,7 +79,7 @@ class Testbed:
         """Starts a process in a group of its own, which is killed when the test bed closes."""
         with (self.logs / f"{name}.log").open("w") as log:
             process = subprocess.Popen(
-                [*self.hosts[host].enter, *command],
+                [*self.hosts[host].enter, *self.wrapper(name, host), *command],
                 cwd=self.folder,
                 env=self._environment(host) | variables,
                 stdin=subprocess.PIPE,
@@ -122,7 +131,8 @@ class Testbed:
         name = self.hosts[host].namespace or f"spark-{os.getpid()}"
         command = [
             *self.hosts[host].enter,
-            str(self._tagflow),
+            *self.daemon_wrapper(),
+            str(self.tagflow),
             "cluster",
             "--name",
             name,
@@ -133,27 +143,40 @@ class Testbed:
         require(done.returncode == 0, f"tagflow cluster {arguments[0]}: {done.stderr}")
         return done.stdout
 
-    def command(self, host: int, *arguments: str) -> None:
+    def command(self, host: int, *arguments: str) -> str:
         """Runs a command of `tagflow` against a host's daemon."""
         variables = self._environment(host)
-        subprocess.run(
-            [self._tagflow, *arguments], env=variables, check=True, capture_output=True
+        command = [str(self.tagflow), *arguments]
+        return subprocess.check_output(
+            command, env=variables, stderr=subprocess.STDOUT, text=True
         )
 
+    def socket(self, host: int) -> Path:
+        return Path(self._sockets[host])
+
+    def disk(self, host: int) -> Path:
+        return self.socket(host).parent.parent / "data" / f"disk-{host}"
+
     def config_file(self, host: int) -> Path:
-        return Path(self._sockets[host]).with_name("tagflow.toml")
+        return self.socket(host).with_name("tagflow.toml")
 
     def call(
-        self, host: int, method: str, path: str, key: str | None = None
+        self,
+        host: int,
+        method: str,
+        path: str,
+        key: str | None = None,
+        body: object = None,
     ) -> tuple[int, Any]:
         """Calls a daemon's API, and returns the HTTP status and the JSON answer."""
         connection = http.client.HTTPConnection("tagflow")
         with socket.socket(socket.AF_UNIX) as connection.sock:
             connection.sock.settimeout(60)
             connection.sock.connect(self._sockets[host])
-            connection.request(
-                method, path, headers={"Tagflow-Key": key} if key else {}
-            )
+            headers = {"Content-Type": "application/json"}
+            headers |= {"Tagflow-Key": key} if key else {}
+            text = None if body is None else json.dumps(body)
+            connection.request(method, path, text, headers)
             response = connection.getresponse()
             return response.status, json.load(response)
 
@@ -169,7 +192,7 @@ class Testbed:
             "SPARK_LOCAL_DIRS": str(self.scratch(host)),
             "SPARK_DAEMON_JAVA_OPTS": "-XX:+UseSerialGC -XX:TieredStopAtLevel=1"
             " -Dspark.master.rest.enabled=false",
-            "PYSPARK_PYTHON": sys.executable,
+            "PYSPARK_PYTHON": self.python,
             "TAGFLOW_SOCKET": self._sockets[host],
         }
 
@@ -210,9 +233,20 @@ class Testbed:
             lambda: self.log("master").count("Registering worker") == len(self.workers),
         )
 
+    def start_shuffle_service(self) -> None:
+        jars = f"{self.spark.home}/jars/*:{self.spark.job_classes}"
+        addresses = [self.hosts[host].address for host in self.workers]
+        command = ["java", "-Xmx512m", "-cp", jars, "ShuffleService", *addresses]
+        self.spawn("service", 0, command, {})
+        await_true("the shuffle service", lambda: "listening" in self.log("service"))
+
+    def executors(self, host: int) -> list[str]:
+        """Their process IDs."""
+        return re.findall(rf"(\d+) +{self._worker_pids[host]}\n", processes())
+
     def kill_executors(self, host: int) -> None:
         """Kills a worker's executors and deletes their map outputs. The worker starts new ones."""
-        pids = re.findall(rf"(\d+) +{self._worker_pids[host]}\n", processes())
+        pids = self.executors(host)
         require(pids, f"host {host} has no executor")
         for pid in pids:
             os.kill(int(pid), signal.SIGKILL)
@@ -232,13 +266,15 @@ def kill_group(process: subprocess.Popen[str]) -> None:
 
 
 @contextmanager
-def testbed(spark: Spark, tagflow: Path, hosts: list[Host]) -> Iterator[Testbed]:
+def testbed(
+    spark: Spark, tagflow: Path, hosts: list[Host], kind: type[Testbed] = Testbed
+) -> Iterator[Testbed]:
     """Leaves no process and no data behind, only its logs in target/logs."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    kept = TARGET / "logs" / spark.version
+    kept = TARGET / "logs" / spark.version / kind.__name__.lower()
     with ExitStack() as cleanup:
         folder = Path(tempfile.mkdtemp(prefix="tagflow-spark-")).resolve()
         cleanup.callback(shutil.rmtree, folder, ignore_errors=True)
         cleanup.callback(shutil.copytree, folder / "logs", kept)
         cleanup.callback(shutil.rmtree, kept, ignore_errors=True)
-        yield Testbed(spark, tagflow, hosts, folder, cleanup)
+        yield kind(spark, tagflow, hosts, folder, cleanup)

@@ -1,18 +1,22 @@
 package tagflow.spark;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.network.shuffle.ExecutorDiskUtils;
+import org.apache.spark.storage.ShuffleBlockId;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Read.Block;
 
 /** The flows of one read, one from each executor that holds some of its blocks. */
-record Batch(Coflow coflow, int number, List<Flow> flows) {
+record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
   static final int SEATS = 1 << 16;
   static final int PER_SEAT = 1 << 15;
 
@@ -24,31 +28,50 @@ record Batch(Coflow coflow, int number, List<Flow> flows) {
     return batchesBefore * SEATS + seat;
   }
 
+  /** What Spark calls a map's two files, without their endings. */
+  static String outputName(int shuffle, long map) {
+    return "shuffle_" + shuffle + "_" + map + "_0";
+  }
+
   /**
-   * Partitions {@code first} up to {@code end} of some maps' outputs. For each map the sender's
-   * daemon sends that part of the index and then that part of the data.
+   * Partitions {@code first} up to {@code end} of an executor's outputs. For each pair of files the
+   * sender's daemon sends that part of the index and then that part of the data.
+   *
+   * @param pack null if the files are the maps' own
+   * @param runs the blocks as they come: a run for each map, or in a pack for each partition
    */
-  record Flow(Site sender, List<List<Block>> byMap, int first, int end) {
-    static Flow of(Site sender, List<Block> blocks) {
-      Map<Long, List<Block>> byMap = new LinkedHashMap<>();
+  record Flow(Site sender, Pack pack, List<List<Block>> runs, int first, int end) {
+    static Flow of(Site sender, Pack pack, List<Block> blocks) {
+      Map<Long, List<Block>> runs = pack == null ? new LinkedHashMap<>() : new TreeMap<>();
       var partitions = new IntSummaryStatistics();
       for (Block block : blocks) {
-        byMap.computeIfAbsent(block.id().mapId(), map -> new ArrayList<>()).add(block);
+        long key = pack == null ? block.id().mapId() : block.id().reduceId();
+        runs.computeIfAbsent(key, k -> new ArrayList<>()).add(block);
         partitions.accept(block.id().reduceId());
       }
+      if (pack != null) {
+        runs.values().forEach(run -> run.sort(Comparator.comparingLong(b -> b.id().mapId())));
+      }
       return new Flow(
-          sender, List.copyOf(byMap.values()), partitions.getMin(), partitions.getMax() + 1);
+          sender, pack, List.copyOf(runs.values()), partitions.getMin(), partitions.getMax() + 1);
+    }
+
+    int indexBytes() {
+      return Long.BYTES * (end - first + 1);
     }
 
     private Map<String, Object> slices() {
       String prefix = StringUtils.getCommonPrefix(sender.dirs());
-      List<List<String>> files = new ArrayList<>();
-      for (List<Block> blocks : byMap) {
-        var id = blocks.get(0).id();
-        String name = "shuffle_" + id.shuffleId() + "_" + id.mapId() + "_0";
-        files.add(List.of(path(name + ".data", prefix), path(name + ".index", prefix)));
-      }
-      return Map.of("prefix", prefix, "files", files, "first", first, "end", end);
+      Stream<String> names =
+          pack != null
+              ? Stream.of(pack.name())
+              : runs.stream().map(run -> run.get(0).id()).map(Flow::nameOf);
+      var files = names.map(n -> List.of(path(n + ".data", prefix), path(n + ".index", prefix)));
+      return Map.of("prefix", prefix, "files", files.toList(), "first", first, "end", end);
+    }
+
+    private static String nameOf(ShuffleBlockId id) {
+      return outputName(id.shuffleId(), id.mapId());
     }
 
     private String path(String name, String prefix) {
@@ -57,7 +80,7 @@ record Batch(Coflow coflow, int number, List<Flow> flows) {
     }
   }
 
-  Map<String, Object> manifest(int receiver) {
+  Map<String, Object> manifest() {
     List<Object> listed = new ArrayList<>();
     for (Flow flow : flows) {
       listed.add(Map.of("from", flow.sender.host(), "to", receiver, "slices", flow.slices()));

@@ -3,10 +3,13 @@ package tagflow.spark;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskKilledException;
 import org.slf4j.Logger;
@@ -16,7 +19,7 @@ import tagflow.spark.Messages.Coflow;
 /**
  * This host's daemon. Calls outlast a restart, and give up once it has been silent too long.
  *
- * <p>A read may rightly wait for minutes behind other stages, so calls have no timeout of their
+ * <p>A read may rightly wait for minutes behind other stages, so reads have no timeout of their
  * own. The owner calls {@link #probe} regularly, and that tells queued from dead.
  */
 final class Daemon implements AutoCloseable {
@@ -26,20 +29,23 @@ final class Daemon implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
   private static final long RETRY_INTERVAL_MS = 50;
+  private static final long VERDICT_WAIT_MS = 1000;
 
   /** An attempt that lasted this long before it broke had reached a working daemon. */
   private static final Duration WORKING_ATTEMPT = Duration.ofSeconds(1);
 
   private final Path socket;
   private final Duration patience;
+  private final Duration lease;
   private final Http http;
   private volatile long goneAtNanos = System.nanoTime();
-  private volatile String lastTrouble = "silent";
+  private volatile String lastTrouble;
 
   Daemon(Settings settings) {
     socket = settings.socket();
     patience = settings.patience();
-    http = new Http(socket);
+    lease = settings.lease();
+    http = new Http(socket, settings.token());
   }
 
   /** What the daemon says about itself, or null if it does not answer. */
@@ -54,17 +60,24 @@ final class Daemon implements AutoCloseable {
     try (var response = succeed(http.send("GET", "/v1/host", null, new byte[0], timeout))) {
       JsonNode host = JSON.readTree(response.finish());
       goneAtNanos = System.nanoTime() + patience.toNanos();
+      lastTrouble = null;
       return host;
-    } catch (IOException | Unserved e) {
-      lastTrouble = e.getMessage();
-      return null;
+    } catch (IOException e) {
+      lastTrouble = noAnswer(e.getMessage());
+    } catch (Unserved e) {
+      lastTrouble = "the daemon at " + socket + " refuses this caller (" + e.getMessage() + ")";
     }
+    return null;
+  }
+
+  private String noAnswer(String cause) {
+    return "no daemon answers at " + socket + " (" + cause + ")";
   }
 
   /** Throws if the daemon has never answered a probe, or has not for longer than the patience. */
   void requirePresent() throws Unserved {
     if (gone()) {
-      throw new Unserved("no daemon answers at " + socket + " (" + lastTrouble + ")");
+      throw new Unserved(Objects.requireNonNullElse(lastTrouble, noAnswer("silent")));
     }
   }
 
@@ -72,27 +85,77 @@ final class Daemon implements AutoCloseable {
     return System.nanoTime() - goneAtNanos >= 0;
   }
 
-  void open(Coflow coflow, Estimate estimate, Duration lease) throws Unserved {
+  void open(Coflow coflow, Estimate estimate) throws Unserved {
     var sizes = Map.of("total_bytes", estimate.total(), "bottleneck_bytes", estimate.bottleneck());
     call("PUT", coflow, "", Map.of("open", true, "estimate", sizes, "lease_ms", lease.toMillis()));
   }
 
-  /** Makes a call about a coflow, as often as it takes. {@code body} may be null. */
+  /** Returns about how many bytes of JSON the coflow's batches come to, if they are like this. */
+  long add(Batch batch) throws Unserved {
+    byte[] json = encode(batch.manifest());
+    JsonNode status = call("PUT", batch.coflow(), "/batches/" + batch.number(), json);
+    return status.path("flows").asLong() * json.length / batch.flows().size();
+  }
+
+  /** Waits briefly for a sealed coflow's verdict, and gives its state. */
+  String awaitVerdict(Coflow coflow) throws Unserved {
+    return call("GET", coflow, "?wait_ms=" + VERDICT_WAIT_MS, null).path("state").asText();
+  }
+
+  /** Runs a few empty flows as a coflow of their own, and gives the state that it soon reaches. */
+  String trial(List<Object> flows) throws Unserved {
+    Coflow coflow = Coflow.create();
+    call("PUT", coflow, "", Map.of("flows", flows, "lease_ms", lease.toMillis()));
+    try {
+      return awaitVerdict(coflow);
+    } finally {
+      call("DELETE", coflow, "", null);
+    }
+  }
+
+  /** Makes a call that should be quick, as often as the patience allows. It may have no body. */
   JsonNode call(String method, Coflow coflow, String suffix, Object body) throws Unserved {
+    long start = System.nanoTime();
+    UnixSocket.Watch deadline =
+        () -> {
+          if (passed(start, patience)) {
+            throw new SocketTimeoutException("late");
+          }
+        };
     return persist(
         () -> {
-          try (var response = send(method, coflow, suffix, body)) {
+          if (passed(start, patience)) {
+            throw new Unserved("Tagflow left a call unanswered for " + patience.toSeconds() + " s");
+          }
+          try (var response = send(method, coflow, suffix, body, deadline)) {
             return JSON.readTree(response.finish());
           }
         });
   }
 
   /** Makes a call once, and leaves the body of a successful answer to the caller. */
-  Http.Response send(String method, Coflow coflow, String suffix, Object body)
+  Http.Response send(
+      String method, Coflow coflow, String suffix, Object body, UnixSocket.Watch callersWatch)
       throws IOException, Unserved {
-    byte[] json = body == null ? new byte[0] : JSON.writeValueAsBytes(body);
+    byte[] json = encode(body);
     String target = "/v1/coflows/" + coflow.id() + suffix;
-    return succeed(http.send(method, target, coflow.key(), json, this::watch));
+    UnixSocket.Watch both =
+        () -> {
+          watch();
+          callersWatch.check();
+        };
+    return succeed(http.send(method, target, coflow.key(), json, both));
+  }
+
+  private static byte[] encode(Object body) {
+    if (body instanceof byte[] json) {
+      return json;
+    }
+    try {
+      return body == null ? new byte[0] : JSON.writeValueAsBytes(body);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Http.Response succeed(Http.Response response) throws IOException, Unserved {
@@ -111,11 +174,11 @@ final class Daemon implements AutoCloseable {
     if (code.isEmpty()) {
       throw new IOException("the daemon's answer was cut short");
     }
-    String text = code + ": " + error.path("message").asText();
+    var refusal = new Unserved(error);
     if (code.equals("unavailable")) {
-      throw new Unavailable(text);
+      throw new Unavailable(refusal.getMessage());
     }
-    return new Unserved(text);
+    return refusal;
   }
 
   private static final class Unavailable extends IOException {
@@ -147,7 +210,7 @@ final class Daemon implements AutoCloseable {
           throw new Unserved("calls to " + socket + " keep failing (" + e.getMessage() + ")");
         }
       }
-      pause();
+      pause(RETRY_INTERVAL_MS);
     }
   }
 
@@ -158,9 +221,10 @@ final class Daemon implements AutoCloseable {
     }
   }
 
-  private static void pause() {
+  /** Sleeps, unless the task is killed. */
+  static void pause(long millis) {
     try {
-      Thread.sleep(RETRY_INTERVAL_MS);
+      Thread.sleep(millis);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -1,106 +1,130 @@
 package tagflow.spark;
 
 import com.codahale.metrics.Counter;
-import java.security.SecureRandom;
+import java.io.Serializable;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.util.ThreadUtils;
+import org.apache.spark.rpc.RpcEndpointRef;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Declined;
+import tagflow.spark.Messages.Failure;
 import tagflow.spark.Messages.FellBack;
+import tagflow.spark.Messages.FindPacks;
 import tagflow.spark.Messages.Join;
 import tagflow.spark.Messages.Joined;
+import tagflow.spark.Messages.PackReport;
+import tagflow.spark.Messages.Packed;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
 
 /** Opens a coflow for each stage attempt that reads across hosts, and keeps it until the end. */
 final class DriverAgent implements DriverPlugin {
   private static final Logger LOG = LoggerFactory.getLogger(DriverAgent.class);
-  private static final SecureRandom RANDOM = new SecureRandom();
 
-  /** After this many have failed, the rest of a stage attempt uses stock shuffle. */
-  private static final int COFLOWS_PER_STAGE_MAX = 3;
+  /** After this many coflows have failed, the rest of a stage attempt uses stock shuffle. */
+  private static final int FAILURES_PER_STAGE_MAX = 8;
 
-  /** How long a finished stage's coflow may wait for flows that no task read. */
-  private static final long VERDICT_WAIT_MS = 1000;
+  private static final int REASONS_REMEMBERED = 1000;
 
-  private static final Duration STOP_WAIT = Duration.ofSeconds(5);
-
-  /** A running stage attempt. Only the thread that answers executors changes it. */
-  private static final class Stage {
-    final List<Coflow> coflows = new ArrayList<>();
-    final Set<String> reasonsLogged = new HashSet<>();
-    int seatsTaken;
-    String declined;
-  }
-
-  private record VersionedSite(long version, Site site) {}
-
-  private final String key = HexFormat.of().formatHex(randomBytes(32));
-  private final Map<StageAttempt, Stage> stages = new HashMap<>();
-  private final Set<Coflow> leased = ConcurrentHashMap.newKeySet();
-  private final Map<String, VersionedSite> sites = new HashMap<>();
+  private final Map<StageAttempt, Stage> stages = new ConcurrentHashMap<>();
+  private final Map<String, Boolean> reasonsWarned = new Newest<>(REASONS_REMEMBERED);
   private final Counter coflowsOpened = new Counter();
   private final Counter fallbacks = new Counter();
-  private final StageListener listener = new StageListener(this::end);
-  private final ScheduledExecutorService prober = thread("tagflow-probe");
-  private final ScheduledExecutorService renewer = thread("tagflow-lease");
-  private final ScheduledExecutorService closer = thread("tagflow-release");
-  private long sitesVersion;
-  private Settings settings;
+  private final Executors executors = new Executors();
+  private final StageListener listener = new StageListener(this::sweep, executors);
+  private final ScheduledExecutorService prober = Threads.named("probe");
+  private final ScheduledExecutorService trier = Threads.named("trial");
+  private SparkContext spark;
+  private Duration patience;
   private Daemon daemon;
+  private Health health;
+  private Leases leases;
 
   @Override
   public Map<String, String> init(SparkContext spark, PluginContext context) {
-    settings = Settings.of(context.conf());
+    this.spark = spark;
+    Setup.requireLoadable(spark);
+    Settings settings = Settings.of(context.conf());
     daemon = new Daemon(settings);
-    String manager = TagflowShuffleManager.class.getName();
-    if (!context.conf().get("spark.shuffle.manager", "").equals(manager)) {
-      LOG.warn("Using stock shuffle: spark.shuffle.manager is not {}", manager);
-    }
-    daemon.probe();
-    every(prober, Daemon.PROBE_INTERVAL, daemon::probe);
-    every(renewer, settings.lease().dividedBy(4), this::renew);
-    spark.addSparkListener(listener);
+    patience = settings.patience();
+    health = new Health(daemon, executors, patience);
+    leases = new Leases(daemon, health, settings.lease());
     context.metricRegistry().register("coflows", coflowsOpened);
     context.metricRegistry().register("fallbacks", fallbacks);
+    String obstacle = Setup.obstacle(context.conf());
+    if (obstacle != null) {
+      Setup.warnUnused(obstacle);
+      return Map.of();
+    }
+    probe();
+    Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);
+    Threads.every(prober, Daemon.PROBE_INTERVAL, this::sweep);
+    Threads.every(trier, Health.TRIAL_INTERVAL, health::tryAgain);
+    spark.addSparkListener(listener);
     return Map.of();
+  }
+
+  private void probe() {
+    daemon.probe();
+    try {
+      daemon.requirePresent();
+    } catch (Unserved e) {
+      health.noteOutage(e.getMessage());
+    }
   }
 
   /** Spark calls this from one thread. */
   @Override
-  public Object receive(Object message) {
-    if (message instanceof Join join) {
-      return join(join);
-    } else if (message instanceof Site site) {
-      sites.put(site.executor(), new VersionedSite(++sitesVersion, site));
+  public Object receive(Object bytes) {
+    if (bytes instanceof Object[] hello) {
+      executors.update((Site) Wire.decode(hello[0]), (RpcEndpointRef) hello[1]);
       return true;
     }
-    log((FellBack) message);
+    Object message = Wire.decode(bytes);
+    if (message instanceof Join join) {
+      return Wire.encode(join(join));
+    } else if (message instanceof FindPacks find) {
+      return Wire.encode(findPacks(find));
+    } else if (message instanceof PackReport report) {
+      Stage stage = stages.get(report.pack().stage());
+      if (stage != null) {
+        stage.packings.get(report.pack()).onReport(report);
+      }
+    } else {
+      log((FellBack) message);
+    }
     return null;
   }
 
-  private Object join(Join join) {
+  private synchronized Packed findPacks(FindPacks find) {
+    Stage stage = stages.get(find.pack().stage());
+    if (stage == null) {
+      return new Packed(Set.of());
+    }
+    return stage
+        .packings
+        .computeIfAbsent(
+            find.pack(),
+            pack -> new Packing(pack, stage.tasks(), find.partitions(), executors, patience))
+        .outcome();
+  }
+
+  private Serializable join(Join join) {
     Stage stage = running(join.stage());
     if (stage == null) {
-      return new Declined(StageListener.ENDED);
+      return new Declined(Messages.ENDED);
     }
-    if (stage.declined == null && (stage.coflows.isEmpty() || last(stage).equals(join.failed()))) {
+    if (stage.declined == null && (stage.coflow == null || blame(stage, join.failure()))) {
       try {
         open(join, stage);
       } catch (Unserved e) {
@@ -113,131 +137,134 @@ final class DriverAgent implements DriverPlugin {
     if (stage.declined != null) {
       return new Declined(stage.declined);
     }
-    List<Site> changed = new ArrayList<>();
-    for (VersionedSite each : sites.values()) {
-      if (each.version > join.sitesSeen()) {
-        changed.add(each.site);
+    return new Joined(
+        stage.coflow,
+        stage.seatsTaken++,
+        stage.avoided,
+        health.shunned(),
+        executors.changedSince(join.sitesSeen()),
+        executors.version());
+  }
+
+  private Stage running(StageAttempt attempt) {
+    return stages.computeIfAbsent(attempt, a -> Stage.find(spark, a));
+  }
+
+  /** Returns whether the stage needs a new coflow, which will leave out the host at fault. */
+  private boolean blame(Stage stage, Failure failure) {
+    if (failure == null || !failure.coflow().equals(stage.coflow)) {
+      return false;
+    }
+    LOG.info("Coflow {} takes no more flows: {}", failure.coflow(), failure.reason());
+    if (!failure.isFull()) {
+      stage.failures++;
+    }
+    if (failure.host() != null) {
+      stage.avoided.put(failure.host(), failure.reason());
+      // Other troubles, such as a lack of space, may not stop the next stage.
+      if (failure.code().equals("host_lost") || failure.code().equals("draining")) {
+        health.shun(failure.host(), failure.reason());
       }
     }
-    return new Joined(last(stage), stage.seatsTaken++, changed, sitesVersion);
-  }
-
-  private synchronized Stage running(StageAttempt attempt) {
-    return listener.ended(attempt) ? null : stages.computeIfAbsent(attempt, a -> new Stage());
-  }
-
-  private static Coflow last(Stage stage) {
-    return stage.coflows.get(stage.coflows.size() - 1);
+    return true;
   }
 
   private void open(Join join, Stage stage) throws Unserved {
-    if (stage.coflows.size() == COFLOWS_PER_STAGE_MAX) {
-      throw new Unserved(COFLOWS_PER_STAGE_MAX + " coflows of this stage have failed");
+    health.requireService();
+    if (stage.failures == FAILURES_PER_STAGE_MAX) {
+      throw new Unserved(FAILURES_PER_STAGE_MAX + " coflows of this stage have failed");
     }
     Set<Integer> shuffles = new HashSet<>(listener.shufflesRead(join.stage()));
     shuffles.add(join.shuffle());
-    long hosts = sites.values().stream().map(each -> each.site.host()).distinct().count();
-    Estimate estimate = Estimate.of(shuffles, join.tasks(), (int) hosts);
-    var coflow = new Coflow(newId(), key);
-    daemon.open(coflow, estimate, settings.lease());
+    var estimate = Estimate.of(shuffles, stage.tasksLeft(), join.partitions(), executors.hosts());
+    Coflow coflow = Coflow.create();
+    try {
+      daemon.open(coflow, estimate);
+    } catch (Unserved e) {
+      if (e.code.isEmpty()) {
+        health.noteOutage(e.getMessage());
+      }
+      throw e;
+    }
     coflowsOpened.inc();
     LOG.info("Stage {} is coflow {}, of about {} bytes", join.stage(), coflow, estimate.total());
-    synchronized (this) {
-      stage.coflows.add(coflow);
-      leased.add(coflow);
-      if (stages.get(join.stage()) != stage) {
-        closer.execute(() -> close(join.stage(), coflow, false));
+    leases.hold(coflow);
+    if (stage.coflow != null) {
+      // Other executors learn of the successor when they are refused.
+      leases.seal(stage.coflow);
+    }
+    succeed(stage, coflow);
+  }
+
+  private synchronized void succeed(Stage stage, Coflow next) {
+    if (stages.get(stage.attempt) != stage) {
+      leases.release(stage.attempt, next, false);
+    } else if (stage.coflow != null) {
+      stage.retired.put(stage.coflow, stage.runningTasks().getMax());
+    }
+    stage.coflow = next;
+    stage.seatsTaken = 0;
+  }
+
+  /** The scheduler says which stages have ended, since the events that tell of it can be lost. */
+  private void sweep() {
+    for (Stage stage : stages.values()) {
+      if (stage.hasEnded()) {
+        end(stage, stage.hasSucceeded());
+      } else {
+        releaseRetired(stage);
       }
     }
   }
 
-  /** Spark is done with an attempt's input: a later attempt or stage fetches it afresh. */
-  private synchronized void end(StageAttempt attempt, boolean succeeded) {
-    Stage stage = stages.remove(attempt);
-    if (stage != null) {
-      stage.coflows.forEach(coflow -> closer.execute(() -> close(attempt, coflow, succeeded)));
-    }
-  }
-
-  private void close(StageAttempt attempt, Coflow coflow, boolean seal) {
-    try {
-      if (seal) {
-        daemon.call("POST", coflow, "/seal", null);
-        daemon.call("GET", coflow, "?wait_ms=" + VERDICT_WAIT_MS, null);
-      }
-    } catch (Unserved e) {
-      LOG.info("Could not seal coflow {}: {}", coflow, e.getMessage());
-    }
-    leased.remove(coflow);
-    try {
-      String state = daemon.call("DELETE", coflow, "", null).path("state").asText();
-      LOG.info("Released coflow {} of stage {}: {}", coflow, attempt, state);
-    } catch (Unserved e) {
-      LOG.warn("Coflow {} is left until its lease ends: {}", coflow, e.getMessage());
-    }
-  }
-
-  private void renew() {
-    for (Coflow coflow : leased) {
-      try {
-        daemon.call("GET", coflow, "", null);
-      } catch (Unserved e) {
-        LOG.warn("Could not renew the lease of coflow {}: {}", coflow, e.getMessage());
+  /** So a stage of any width holds only a few coflows' worth of the daemons' memory and disks. */
+  private synchronized void releaseRetired(Stage stage) {
+    long oldest = stage.retired.isEmpty() ? 0 : stage.runningTasks().getMin();
+    for (Coflow coflow : List.copyOf(stage.retired.keySet())) {
+      if (stage.retired.get(coflow) < oldest) {
+        stage.retired.remove(coflow);
+        leases.release(stage.attempt, coflow, true);
       }
     }
   }
 
+  private synchronized void end(Stage stage, boolean succeeded) {
+    if (stages.remove(stage.attempt, stage)) {
+      stage.retired.keySet().forEach(coflow -> leases.release(stage.attempt, coflow, succeeded));
+      stage.retired.clear();
+      if (stage.coflow != null) {
+        leases.release(stage.attempt, stage.coflow, succeeded);
+      }
+      stage.packings.values().forEach(packing -> leases.afterReleases(packing::discard));
+    }
+  }
+
+  /** Warns once of each reason, and then only notes it, once for each stage. */
   private void log(FellBack report) {
     Stage stage = running(report.stage());
-    if (stage == null && report.afterRelease()) {
+    if (report.afterRelease() && (stage == null || stage.hasEnded())) {
       // A task that outlived its stage, such as the loser of a speculation.
       return;
     }
     fallbacks.inc();
     if (stage == null || stage.reasonsLogged.add(report.reason())) {
-      LOG.warn(
-          "Stage {} is using stock shuffle on executor {}: {}",
-          report.stage(),
-          report.executor(),
-          report.reason());
+      String line =
+          "Stage %s is using stock shuffle on executor %s: %s"
+              .formatted(report.stage(), report.executor(), report.reason());
+      if (health.outage() == null && reasonsWarned.put(report.reason(), true) == null) {
+        LOG.warn(line);
+      } else {
+        LOG.info(line);
+      }
     }
   }
 
   @Override
   public void shutdown() {
-    renewer.shutdownNow();
-    synchronized (this) {
-      List.copyOf(stages.keySet()).forEach(attempt -> end(attempt, false));
-    }
-    closer.shutdown();
-    try {
-      closer.awaitTermination(STOP_WAIT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
     prober.shutdownNow();
+    trier.shutdownNow();
+    stages.values().forEach(stage -> end(stage, stage.hasSucceeded()));
+    leases.stop();
     daemon.close();
-  }
-
-  /** A version 7 UUID: a random one with the time in front. */
-  private static String newId() {
-    UUID random = UUID.randomUUID();
-    long high = System.currentTimeMillis() << 16 | 0x7000 | random.getMostSignificantBits() & 0xfff;
-    return new UUID(high, random.getLeastSignificantBits()).toString();
-  }
-
-  private static byte[] randomBytes(int count) {
-    byte[] bytes = new byte[count];
-    RANDOM.nextBytes(bytes);
-    return bytes;
-  }
-
-  static ScheduledExecutorService thread(String name) {
-    return ThreadUtils.newDaemonSingleThreadScheduledExecutor(name);
-  }
-
-  static void every(ScheduledExecutorService thread, Duration interval, Runnable job) {
-    long millis = interval.toMillis();
-    thread.scheduleWithFixedDelay(job, millis, millis, TimeUnit.MILLISECONDS);
   }
 }

@@ -1,8 +1,11 @@
 package tagflow.spark;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.scheduler.MapStatus;
@@ -12,43 +15,57 @@ record Estimate(long total, long bottleneck) {
   /** Past this many blocks in a shuffle, only some maps are looked at, as tasks are waiting. */
   private static final long BLOCKS_MAX = 2_000_000;
 
-  /** {@code hosts} is how many can run the stage's tasks. */
-  static Estimate of(Collection<Integer> shuffles, int tasks, int hosts) {
-    var tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+  /** The stage has {@code tasks} of its {@code possibleTasks}, and {@code hosts} can run them. */
+  static Estimate of(Collection<Integer> shuffles, int tasks, int possibleTasks, int hosts) {
     Map<String, Long> held = new HashMap<>();
     long largestPartition = 0;
     for (int shuffle : shuffles) {
-      var status = tracker.shuffleStatuses().get(shuffle);
-      int partitions = TagflowShuffleManager.partitionsOf(shuffle);
-      if (status.isEmpty() || partitions == 0) {
-        continue;
-      }
-      MapStatus[] maps = status.get().withMapStatuses(MapStatus[]::clone);
-      int step = (int) (1 + (long) maps.length * partitions / BLOCKS_MAX);
-      long[] byPartition = new long[partitions];
-      for (int map = 0; map < maps.length; map += step) {
-        if (maps[map] != null) {
-          long bytes = 0;
-          for (int partition = 0; partition < partitions; partition++) {
-            long size = maps[map].getSizeForBlock(partition) * step;
-            byPartition[partition] += size;
-            bytes += size;
-          }
-          held.merge(maps[map].location().host(), bytes, Long::sum);
-        }
-      }
-      for (long bytes : byPartition) {
+      for (long bytes : sample(shuffle, held)) {
         largestPartition = Math.max(largestPartition, bytes);
       }
     }
-    long total = held.values().stream().mapToLong(Long::longValue).sum();
-    long mostHeld = held.values().stream().mapToLong(Long::longValue).max().orElse(0);
+    double share = Math.min(1, (double) tasks / possibleTasks);
+    double total = share * held.values().stream().mapToLong(Long::longValue).sum();
+    double mostHeld = share * held.values().stream().mapToLong(Long::longValue).max().orElse(0);
     // Adaptive execution can leave fewer tasks than hosts, or a few more.
     double busiestShare = Math.ceil((double) tasks / Math.max(1, hosts)) / tasks;
-    long mostRead = Math.max(largestPartition, (long) (total * busiestShare));
-    long bottleneck = Math.max(mostHeld, mostRead);
+    double mostRead = Math.max(Math.min(largestPartition, total), total * busiestShare);
+    double bottleneck = Math.max(mostHeld, mostRead);
     // A task finds about one part in `hosts` on its own host, and that uses no link.
     double crossing = 1 - 1.0 / Math.max(2, hosts);
     return new Estimate((long) (total * crossing), (long) (bottleneck * crossing));
+  }
+
+  /** The size of a whole shuffle. */
+  static long bytes(int shuffle) {
+    return Arrays.stream(sample(shuffle, new HashMap<>())).sum();
+  }
+
+  /** The outputs that a shuffle has now. */
+  static List<MapStatus> maps(int shuffle) {
+    var tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+    var status = tracker.shuffleStatuses().get(shuffle);
+    if (status.isEmpty()) {
+      return List.of();
+    }
+    MapStatus[] maps = status.get().withMapStatuses(MapStatus[]::clone);
+    return Arrays.stream(maps).filter(Objects::nonNull).toList();
+  }
+
+  /** Returns each partition's bytes, and adds each host's to {@code held}. */
+  private static long[] sample(int shuffle, Map<String, Long> held) {
+    List<MapStatus> maps = maps(shuffle);
+    long[] byPartition = new long[TagflowShuffleManager.partitionsOf(shuffle)];
+    int step = (int) (1 + (long) maps.size() * byPartition.length / BLOCKS_MAX);
+    for (int map = 0; map < maps.size(); map += step) {
+      long bytes = 0;
+      for (int partition = 0; partition < byPartition.length; partition++) {
+        long size = maps.get(map).getSizeForBlock(partition) * step;
+        byPartition[partition] += size;
+        bytes += size;
+      }
+      held.merge(maps.get(map).location().host(), bytes, Long::sum);
+    }
+    return byPartition;
   }
 }

@@ -1,37 +1,45 @@
 package tagflow.spark;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.File;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.rpc.RpcEndpointRef;
+import org.apache.spark.rpc.RpcEnv;
 import org.apache.spark.unsafe.Platform;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Declined;
+import tagflow.spark.Messages.Discard;
+import tagflow.spark.Messages.Failure;
 import tagflow.spark.Messages.FellBack;
+import tagflow.spark.Messages.FindPacks;
 import tagflow.spark.Messages.Join;
 import tagflow.spark.Messages.Joined;
+import tagflow.spark.Messages.PackOrder;
+import tagflow.spark.Messages.PackReport;
+import tagflow.spark.Messages.PackState;
+import tagflow.spark.Messages.Packed;
+import tagflow.spark.Messages.Shunned;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
-import tagflow.spark.Read.Block;
 
-/** Tells the driver where this executor's map outputs are, and adds its tasks' reads to coflows. */
+/** An executor's dealings with the driver: its own site, the others', and its stages' coflows. */
 final class ExecutorAgent implements ExecutorPlugin {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorAgent.class);
   private static final int STAGES_REMEMBERED = 1024;
+  private static final long POLL_MS_MAX = 500;
 
   private static volatile ExecutorAgent current;
 
@@ -39,21 +47,29 @@ final class ExecutorAgent implements ExecutorPlugin {
   private static final class Membership {
     Object answer;
     int batchesAdded;
-    Coflow failed;
+    Failure failure;
+    final Map<Pack, Set<String>> packed = new HashMap<>();
   }
 
-  private record Slot(Coflow coflow, int batch) {}
+  /** Where one batch goes, and the hosts that it must leave out. */
+  record Slot(Coflow coflow, int batch, Map<Integer, String> avoided) {}
 
   private final Map<StageAttempt, Membership> stages =
       Collections.synchronizedMap(new Newest<>(STAGES_REMEMBERED));
   private final Map<String, Site> sites = new ConcurrentHashMap<>();
-  private final ScheduledExecutorService prober = DriverAgent.thread("tagflow-probe");
+  private final ScheduledExecutorService prober = Threads.named("probe");
+  private final ScheduledExecutorService reassurer = Threads.named("progress");
+  private final Packer packer = new Packer(this::reportPack);
   private volatile long sitesSeen;
   private volatile Site own;
+  private volatile Shunned shunned = new Shunned(0, Map.of());
   private PluginContext context;
+  private Settings settings;
   private Daemon daemon;
+  private Surveyor surveyor;
+  private RpcEndpointRef mailbox;
 
-  /** Null if the plugin is not loaded. */
+  /** Null if the application does not use Tagflow. */
   static ExecutorAgent current() {
     return current;
   }
@@ -61,18 +77,26 @@ final class ExecutorAgent implements ExecutorPlugin {
   @Override
   public void init(PluginContext context, Map<String, String> fromDriver) {
     this.context = context;
-    daemon = new Daemon(Settings.of(context.conf()));
+    settings = Settings.of(context.conf());
+    daemon = new Daemon(settings);
+    if (Setup.obstacle(context.conf()) != null) {
+      return;
+    }
+    surveyor = new Surveyor(context.executorID(), daemon, settings);
+    RpcEnv rpc = SparkEnv.get().rpcEnv();
+    mailbox = rpc.setupEndpoint("tagflow", new Mailbox(rpc, this::hear));
     // No task runs before this returns, so the driver knows the site of every map output.
     announce();
-    DriverAgent.every(prober, Daemon.PROBE_INTERVAL, this::announce);
+    Threads.every(prober, Daemon.PROBE_INTERVAL, this::announce);
+    Threads.every(reassurer, Daemon.PROBE_INTERVAL, packer::reassure);
     current = this;
   }
 
   private void announce() {
     try {
-      Site site = survey();
+      Site site = surveyor.survey();
       if (site != null && (own == null || !Objects.equals(own.host(), site.host()))) {
-        context.ask(site);
+        context.ask(new Object[] {Wire.encode(site), mailbox});
         own = site;
       }
     } catch (Exception e) {
@@ -80,139 +104,101 @@ final class ExecutorAgent implements ExecutorPlugin {
     }
   }
 
-  /** This executor's site, or null while its daemon may be restarting. */
-  private Site survey() throws IOException {
-    JsonNode host = daemon.probe();
-    var disks = SparkEnv.get().blockManager().diskBlockManager();
-    String executor = context.executorID();
-    try {
-      daemon.requirePresent();
-      if (host == null) {
-        return null;
-      }
-      if (host.path("draining").asBoolean()) {
-        throw new Unserved("host " + host.path("host") + " is draining");
-      }
-      List<String> dirs = new ArrayList<>();
-      for (File dir : disks.localDirs()) {
-        dirs.add(underRoots(dir.toPath().toRealPath(), host));
-      }
-      int number = host.path("host").asInt();
-      return new Site(
-          executor, number, null, dirs.toArray(String[]::new), disks.subDirsPerLocalDir());
-    } catch (Unserved e) {
-      return new Site(executor, null, e.getMessage(), null, 0);
+  private synchronized void hear(Object message) {
+    if (message instanceof Shunned news && news.version() > shunned.version()) {
+      shunned = news;
+    } else if (message instanceof PackOrder order) {
+      packer.start(order);
+    } else if (message instanceof Discard discard) {
+      packer.discard(discard.pack());
     }
   }
 
-  private static String underRoots(Path dir, JsonNode host) throws Unserved {
-    for (JsonNode root : host.path("roots")) {
-      if (dir.startsWith(root.asText())) {
-        return dir.toString();
-      }
-    }
-    throw new Unserved(dir + " is not under the daemon's roots " + host.path("roots"));
+  private void reportPack(Pack pack, PackState state) {
+    tell(new PackReport(pack, context.executorID(), state));
   }
 
-  /**
-   * Asks Tagflow to bring a read's remote blocks to this host.
-   *
-   * @param stock gains the blocks that stay on this host, and those that Tagflow cannot bring
-   * @return null if that is all of them
-   */
-  Batch add(Read read, List<List<Block>> byExecutor, List<Block> stock) {
-    String here = SparkEnv.get().blockManager().blockManagerId().host();
-    List<List<Block>> remote = new ArrayList<>();
-    for (List<Block> blocks : byExecutor) {
-      if (blocks.get(0).address().host().equals(here)) {
-        stock.addAll(blocks);
-      } else {
-        remote.add(blocks);
-      }
-    }
-    if (remote.isEmpty()) {
-      return null;
-    }
-    try {
-      int receiver = usable(own, context.executorID()).host();
-      Slot slot = slot(read);
-      List<Batch.Flow> flows = new ArrayList<>();
-      for (var each = remote.iterator(); each.hasNext(); ) {
-        List<Block> blocks = each.next();
-        String executor = blocks.get(0).address().executorId();
-        try {
-          flows.add(Batch.Flow.of(usable(sites.get(executor), executor), blocks));
-        } catch (Unserved e) {
-          reportFallback(read.task(), e.getMessage());
-          stock.addAll(blocks);
-          each.remove();
+  /** The executors that have this pack, once they have all had their chance. */
+  Set<String> findPacks(Pack pack, TaskContext task) throws Unserved {
+    var known = stages.computeIfAbsent(pack.stage(), a -> new Membership()).packed;
+    // One task asks for all.
+    synchronized (known) {
+      for (long pause = 5; !known.containsKey(pack); pause = Math.min(pause + 5, POLL_MS_MAX)) {
+        if (ask(new FindPacks(pack, task.numPartitions())) instanceof Packed packed) {
+          known.put(pack, packed.executors());
+        } else {
+          Daemon.pause(pause);
         }
       }
-      return flows.isEmpty()
-          ? null
-          : submit(read, new Batch(slot.coflow, slot.batch, flows), receiver);
-    } catch (Unserved e) {
-      reportFallback(read.task(), e.getMessage());
-      remote.forEach(stock::addAll);
-      return null;
+      return known.get(pack);
     }
   }
 
-  private Batch submit(Read read, Batch batch, int receiver) throws Unserved {
-    try {
-      daemon.call("PUT", batch.coflow(), "/batches/" + batch.number(), batch.manifest(receiver));
-      return batch;
-    } catch (Unserved e) {
-      noteFailure(read.task(), batch.coflow(), e);
-      throw e;
-    }
+  /** This executor's host, if it can receive. */
+  int receiver(Slot slot) throws Unserved {
+    return usable(own, context.executorID(), slot.avoided).host();
   }
 
-  private static Site usable(Site site, String executor) throws Unserved {
-    if (site == null || site.host() == null) {
-      String trouble = site == null ? "it has not reported a daemon" : site.trouble();
+  /** An executor's site, if its map outputs can be sent. */
+  Site sender(String executor, Slot slot) throws Unserved {
+    return usable(sites.get(executor), executor, slot.avoided);
+  }
+
+  private Site usable(Site site, String executor, Map<Integer, String> avoided) throws Unserved {
+    String trouble;
+    if (site == null) {
+      trouble = "it has not reported a daemon";
+    } else if (site.host() == null) {
+      trouble = site.trouble();
+    } else {
+      trouble = avoided.getOrDefault(site.host(), whyShunned(site.host()));
+    }
+    if (trouble != null) {
       throw new Unserved("executor " + executor + ": " + trouble);
     }
     return site;
   }
 
-  private Slot slot(Read read) throws Unserved {
+  /** Null if the host is not shunned. */
+  String whyShunned(int host) {
+    return shunned.hosts().get(host);
+  }
+
+  Slot slot(Read read) throws Unserved {
+    // A read that could not use a coflow need not wait for one.
+    usable(own, context.executorID(), Map.of());
     StageAttempt attempt = StageAttempt.of(read.task());
     Membership stage = stages.computeIfAbsent(attempt, a -> new Membership());
     synchronized (stage) {
-      if (stage.answer == null
-          || stage.answer instanceof Joined joined
-              && (stage.batchesAdded == Batch.PER_SEAT || joined.coflow().equals(stage.failed))) {
-        stage.answer =
-            ask(
-                new Join(
-                    attempt,
-                    read.task().numPartitions(),
-                    read.dependency().shuffleId(),
-                    stage.failed,
-                    sitesSeen));
+      if (stage.answer == null || stage.failure != null || stage.batchesAdded == Batch.PER_SEAT) {
+        int partitions = read.task().numPartitions();
+        int shuffle = read.dependency().shuffleId();
+        stage.answer = ask(new Join(attempt, partitions, shuffle, stage.failure, sitesSeen));
+        stage.failure = null;
+        stage.batchesAdded = 0;
         if (stage.answer instanceof Joined joined) {
-          stage.batchesAdded = 0;
           learn(joined);
         }
       }
       if (stage.answer instanceof Joined joined) {
-        return new Slot(joined.coflow(), Batch.number(joined.seat(), stage.batchesAdded++));
+        int batch = Batch.number(joined.seat(), stage.batchesAdded++);
+        return new Slot(joined.coflow(), batch, joined.avoided());
       }
       throw new Unserved(((Declined) stage.answer).reason());
     }
   }
 
   private synchronized void learn(Joined joined) {
+    hear(joined.shunned());
     if (joined.sitesVersion() > sitesSeen) {
       joined.changedSites().forEach(site -> sites.put(site.executor(), site));
       sitesSeen = joined.sitesVersion();
     }
   }
 
-  private Object ask(Join join) throws Unserved {
+  private Object ask(Serializable message) throws Unserved {
     try {
-      return context.ask(join);
+      return Wire.decode(context.ask(Wire.encode(message)));
     } catch (InterruptedException e) {
       Platform.throwException(e);
       throw new AssertionError(e);
@@ -221,23 +207,32 @@ final class ExecutorAgent implements ExecutorPlugin {
     }
   }
 
-  /** If an error means that the coflow has failed, later tasks of the stage ask for a new one. */
-  void noteFailure(TaskContext task, Coflow coflow, Unserved error) {
-    Membership stage = stages.get(StageAttempt.of(task));
-    if (stage != null && error.endsCoflow()) {
-      synchronized (stage) {
-        stage.failed = coflow;
+  /** The stage's next {@link #slot} is in another coflow, if it gets one at all. */
+  void noteFailure(TaskContext task, Failure failure) {
+    Membership stage = stages.computeIfAbsent(StageAttempt.of(task), a -> new Membership());
+    synchronized (stage) {
+      if (stage.answer == null
+          || stage.answer instanceof Joined joined && joined.coflow().equals(failure.coflow())) {
+        stage.failure = failure;
       }
     }
   }
 
   void reportFallback(TaskContext task, String reason) {
     LOG.info("Task {} is using stock shuffle: {}", task.taskAttemptId(), reason);
+    tell(new FellBack(StageAttempt.of(task), context.executorID(), reason));
+  }
+
+  private void tell(Serializable message) {
     try {
-      context.send(new FellBack(StageAttempt.of(task), context.executorID(), reason));
+      context.send(Wire.encode(message));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  Settings settings() {
+    return settings;
   }
 
   Daemon daemon() {
@@ -248,6 +243,8 @@ final class ExecutorAgent implements ExecutorPlugin {
   public void shutdown() {
     current = null;
     prober.shutdownNow();
+    reassurer.shutdownNow();
+    packer.stop();
     daemon.close();
   }
 }

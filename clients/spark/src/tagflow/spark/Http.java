@@ -19,10 +19,12 @@ final class Http implements AutoCloseable {
   private record Connection(UnixSocket socket, DefaultBHttpClientConnection http) {}
 
   private final Path path;
+  private final String token;
   private final BlockingDeque<Connection> idle = new LinkedBlockingDeque<>(IDLE_CONNECTIONS_MAX);
 
-  Http(Path path) {
+  Http(Path path, String token) {
     this.path = path;
+    this.token = token;
   }
 
   Response send(String method, String target, String key, byte[] json, UnixSocket.Watch watch)
@@ -31,6 +33,9 @@ final class Http implements AutoCloseable {
     request.setHeader("Host", "tagflow");
     request.setHeader("Content-Type", "application/json");
     request.setHeader("Content-Length", Integer.toString(json.length));
+    if (!token.isEmpty()) {
+      request.setHeader("Authorization", "Bearer " + token);
+    }
     if (key != null) {
       request.setHeader("Tagflow-Key", key);
     }

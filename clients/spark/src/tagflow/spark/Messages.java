@@ -1,11 +1,18 @@
 package tagflow.spark;
 
 import java.io.Serializable;
+import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import org.apache.spark.TaskContext;
 
 /** What executors and the driver tell each other over Spark's RPC. */
 final class Messages {
+  static final String ENDED = "the stage has ended";
+
   private Messages() {}
 
   record StageAttempt(int stage, int attempt) implements Serializable {
@@ -21,6 +28,19 @@ final class Messages {
 
   /** A coflow and the secret that lets this application use it. */
   record Coflow(String id, String key) implements Serializable {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    static Coflow create() {
+      byte[] key = new byte[32];
+      RANDOM.nextBytes(key);
+      // A version 7 UUID is a random one with the time in front.
+      UUID random = UUID.randomUUID();
+      long high =
+          System.currentTimeMillis() << 16 | 0x7000 | random.getMostSignificantBits() & 0xfff;
+      var id = new UUID(high, random.getLeastSignificantBits());
+      return new Coflow(id.toString(), HexFormat.of().formatHex(key));
+    }
+
     @Override
     public String toString() {
       return id;
@@ -28,34 +48,82 @@ final class Messages {
   }
 
   /**
-   * Where an executor keeps its map outputs and which Tagflow host can send them.
+   * Where the daemon finds an executor's map outputs, and which Tagflow host that is.
    *
-   * @param host null if none can, and then {@code trouble} says why
+   * @param host null if none can send them, and then {@code trouble} says why
    */
   record Site(String executor, Integer host, String trouble, String[] dirs, int subDirs)
       implements Serializable {}
 
+  /** The hosts that no stage should use for now, each with the reason. */
+  record Shunned(long version, Map<Integer, String> hosts) implements Serializable {}
+
+  /** Why a coflow can take no more flows. {@code host} is the one at fault, or null. */
+  record Failure(Coflow coflow, String code, Integer host, String reason) implements Serializable {
+    private static final String FULL = "too_large";
+
+    static Failure full(Coflow coflow) {
+      return new Failure(coflow, FULL, null, "it is full");
+    }
+
+    boolean isFull() {
+      return host == null && code.equals(FULL);
+    }
+  }
+
   /**
    * An executor asks for a stage's coflow. The answer is a {@link Joined} or a {@link Declined}.
    *
-   * @param failed a coflow of this stage that can take no more flows, or null
+   * @param partitions of the stage, which may have tasks for only some
+   * @param failure of the coflow that the executor had, or null
    * @param sitesSeen {@link Joined#sitesVersion} of the executor's last answer
    */
-  record Join(StageAttempt stage, int tasks, int shuffle, Coflow failed, long sitesSeen)
+  record Join(StageAttempt stage, int partitions, int shuffle, Failure failure, long sitesSeen)
       implements Serializable {}
 
-  /** The executor numbers its batches with {@link Batch#number(int, int)} and this seat. */
-  record Joined(Coflow coflow, int seat, List<Site> changedSites, long sitesVersion)
+  /**
+   * @param seat the executor numbers its batches with this and {@link Batch#number(int, int)}
+   * @param avoided hosts that have failed a coflow of this stage, each with the reason
+   */
+  record Joined(
+      Coflow coflow,
+      int seat,
+      Map<Integer, String> avoided,
+      Shunned shunned,
+      List<Site> changedSites,
+      long sitesVersion)
       implements Serializable {}
 
   record Declined(String reason) implements Serializable {}
+
+  /**
+   * An executor asks which others have a pack. The answer is a {@link Packed}, or null for "ask
+   * again".
+   *
+   * @param partitions as in {@link Join}
+   */
+  record FindPacks(Pack pack, int partitions) implements Serializable {}
+
+  record Packed(Set<String> executors) implements Serializable {}
+
+  /** {@code maps} are the IDs that the driver has for this executor, in ascending order. */
+  record PackOrder(Pack pack, int partitions, long[] maps) implements Serializable {}
+
+  enum PackState {
+    UNDER_WAY,
+    READY,
+    FAILED
+  }
+
+  record PackReport(Pack pack, String executor, PackState state) implements Serializable {}
+
+  record Discard(Pack pack) implements Serializable {}
 
   /** A task has read some blocks by stock shuffle. */
   record FellBack(StageAttempt stage, String executor, String reason) implements Serializable {
     /** Whether the cause is that the driver took the stage to be over. */
     boolean afterRelease() {
-      return reason.equals(StageListener.ENDED)
-          || reason.matches("(?s)(released|sealed|cancelled): .*");
+      return reason.equals(ENDED) || reason.matches("(?s)(released|sealed|cancelled): .*");
     }
   }
 }

@@ -2,6 +2,7 @@ package tagflow.spark;
 
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ import scala.collection.Seq;
 /** One task's read of a range of a shuffle's partitions, and the calls into Spark that it needs. */
 record Read(
     ShuffleDependency<?, ?, ?> dependency,
+    int startMap,
+    int endMap,
     int startPartition,
     int endPartition,
     TaskContext task,
@@ -35,11 +38,15 @@ record Read(
 
   private static final package$ CONFIG = package$.MODULE$;
 
+  private static final Comparator<Tuple3<BlockId, Object, Object>> IN_FILE_ORDER =
+      Comparator.comparing((Tuple3<BlockId, Object, Object> block) -> (Integer) block._3())
+          .thenComparingInt(block -> ((ShuffleBlockId) block._1()).reduceId());
+
   /** One partition of one map's output. It is never empty, and its size is approximate. */
   record Block(BlockManagerId address, ShuffleBlockId id, long size, int mapIndex) {}
 
   /** The blocks to read, by the executor that holds them, and then by map and partition. */
-  List<List<Block>> locate(int startMap, int endMap) {
+  List<List<Block>> locate() {
     var tracker = SparkEnv.get().mapOutputTracker();
     var found =
         tracker.getMapSizesByExecutorId(
@@ -58,12 +65,20 @@ record Read(
     return byExecutor;
   }
 
-  /** Whether a map's adjacent blocks can be decoded as one stream. */
-  boolean joinsBlocks() {
+  boolean coversAllMaps() {
+    return startMap == 0 && endMap == Integer.MAX_VALUE;
+  }
+
+  /** Whether a map's adjacent blocks may be decoded as one stream. */
+  boolean joinsPartitions() {
+    return SortShuffleManager.canUseBatchFetch(startPartition, endPartition, task) && joinsMaps();
+  }
+
+  /** Whether the blocks of one partition can. Spark's push-based shuffle relies on the same. */
+  boolean joinsMaps() {
     SparkConf conf = SparkEnv.get().conf();
     var codecs = CompressionCodec$.MODULE$;
-    return SortShuffleManager.canUseBatchFetch(startPartition, endPartition, task)
-        && dependency.serializer().supportsRelocationOfSerializedObjects()
+    return dependency.serializer().supportsRelocationOfSerializedObjects()
         && !(Boolean) conf.get(CONFIG.IO_ENCRYPTION_ENABLED())
         && (!(Boolean) conf.get(CONFIG.SHUFFLE_COMPRESS())
             || codecs.supportsConcatenationOfSerializedStreams(codecs.createCodec(conf)));
@@ -76,7 +91,7 @@ record Read(
 
   /** Reads blocks by stock shuffle, decoded and in any order. */
   Iterator<InputStream> fetch(List<Block> blocks) {
-    return fetch(blocks, this::decode, joinsBlocks());
+    return fetch(blocks, this::decode, joinsPartitions());
   }
 
   /** Reads one block by stock shuffle, as it is stored. */
@@ -97,6 +112,8 @@ record Read(
           .add(new Tuple3<>(block.id(), block.size(), block.mapIndex()));
     }
     List<Tuple2<BlockManagerId, Seq<Tuple3<BlockId, Object, Object>>>> wanted = new ArrayList<>();
+    // The fetcher reads a map's neighbours in the list as one range, from the first to the last.
+    grouped.values().forEach(each -> each.sort(IN_FILE_ORDER));
     grouped.forEach(
         (address, each) -> wanted.add(new Tuple2<>(address, JavaConverters.asScalaBuffer(each))));
 

@@ -4,7 +4,6 @@ import java.io.InputStream;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.apache.spark.InterruptibleIterator;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.serializer.SerializerInstance;
@@ -21,23 +20,20 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
   private final ShuffleDependency<K, Object, C> dependency;
   private final Read read;
   private final List<List<Block>> blocks;
-  private final ExecutorAgent agent;
+  private final Router router;
 
   RecordReader(
-      ShuffleDependency<K, Object, C> dependency,
-      Read read,
-      List<List<Block>> blocks,
-      ExecutorAgent agent) {
+      ShuffleDependency<K, Object, C> dependency, Router router, List<List<Block>> blocks) {
     this.dependency = dependency;
-    this.read = read;
+    this.router = router;
     this.blocks = blocks;
-    this.agent = agent;
+    read = router.read;
   }
 
   @Override
   @SuppressWarnings({"unchecked", "rawtypes"})
   public Iterator<Product2<K, C>> read() {
-    Iterator records = new InterruptibleIterator<>(read.task(), new Records(start()));
+    Iterator records = new InterruptibleIterator<>(read.task(), new Records(router.fetch(blocks)));
     if (dependency.aggregator().isDefined()) {
       var aggregator = dependency.aggregator().get();
       records =
@@ -49,16 +45,6 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
       records = sorter().insertAllAndUpdateMetrics(records);
     }
     return new InterruptibleIterator<>(read.task(), records);
-  }
-
-  /** Starts the transfer. This host's own blocks come first, to be worked on meanwhile. */
-  private java.util.Iterator<InputStream> start() {
-    List<Block> stock = new ArrayList<>();
-    long start = System.nanoTime();
-    Batch batch = agent.add(read, blocks, stock);
-    read.metrics().incFetchWaitTime(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
-    java.util.Iterator<InputStream> streams = read.fetch(stock);
-    return batch == null ? streams : new Chain<>(streams, new BatchBlocks(batch, read, agent));
   }
 
   /** Spark 4.1 added a parameter, whose default Java cannot leave out. */

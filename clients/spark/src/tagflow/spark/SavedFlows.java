@@ -10,10 +10,11 @@ import java.util.Map;
 
 /**
  * The bytes of a batch's flows, in the order that this host's daemon saves them. If the daemon
- * restarts, reading goes on from the same byte.
+ * restarts, reading goes on from the same byte, if the flow still has the same checksum.
  */
-final class SavedFlows implements AutoCloseable {
+final class SavedFlows implements Flows {
   private final Daemon daemon;
+  private final Router router;
   private final Batch batch;
   private final BitSet unstarted = new BitSet();
 
@@ -24,34 +25,59 @@ final class SavedFlows implements AutoCloseable {
 
   private int flow;
   private long length;
+  private long crc32c;
   private long position;
 
-  SavedFlows(Daemon daemon, Batch batch) {
-    this.daemon = daemon;
+  SavedFlows(Router router, Batch batch) {
+    daemon = router.agent.daemon();
+    this.router = router;
     this.batch = batch;
     unstarted.set(0, batch.flows().size());
   }
 
-  /** Waits until another flow is saved, and gives its index. */
-  int next() throws Unserved {
+  @Override
+  public int next() throws Unserved {
     if (position != length) {
       throw new Unserved("flow " + flow + " is longer than its index entries say");
     }
-    return daemon.persist(closingOnError(this::readHeader));
+    return persist(this::readHeader);
+  }
+
+  /** Why no other flow can be expected, or null while one of their senders is in use. */
+  private String hopeless() {
+    String reason = null;
+    for (int i = unstarted.nextSetBit(0); i >= 0; i = unstarted.nextSetBit(i + 1)) {
+      reason = router.agent.whyShunned(batch.flows().get(i).sender().host());
+      if (reason == null) {
+        return router.agent.whyShunned(batch.receiver());
+      }
+    }
+    return reason;
+  }
+
+  private void stopIfHopeless() throws IOException {
+    if (position == length && hopeless() != null) {
+      throw new IOException(hopeless());
+    }
   }
 
   private int readHeader() throws IOException, Unserved {
     if (response == null) {
+      String reason = hopeless();
+      if (reason != null) {
+        throw new Unserved(reason);
+      }
       List<Object> wanted = new ArrayList<>();
       unstarted.stream().forEach(i -> wanted.add(Map.of("batch", batch.number(), "index", i)));
-      var request = Map.of("flows", wanted, "any_order", true);
-      response = daemon.send("POST", batch.coflow(), "/read", request);
+      var request = Map.of("flows", wanted, "any_order", true, "checksums", true);
+      response = daemon.send("POST", batch.coflow(), "/read", request, this::stopIfHopeless);
       framed = true;
     }
     var header = new DataInputStream(response.body);
     int number = header.readInt();
     int index = header.readInt();
     long size = header.readLong();
+    int identity = header.readInt();
     if (size == -1) {
       throw Daemon.refusal(response.body.readAllBytes());
     }
@@ -61,16 +87,17 @@ final class SavedFlows implements AutoCloseable {
     unstarted.clear(index);
     flow = index;
     length = size;
+    crc32c = Integer.toUnsignedLong(identity);
     position = 0;
     return index;
   }
 
-  /** Reads from one byte up to {@code count} of the current flow. */
-  int read(byte[] into, int offset, int count) throws Unserved {
+  @Override
+  public int read(byte[] into, int offset, int count) throws Unserved {
     if (count > length - position) {
       throw new Unserved("flow " + flow + " is shorter than its index entries say");
     }
-    int read = daemon.persist(closingOnError(() -> readBody(into, offset, count)));
+    int read = persist(() -> readBody(into, offset, count));
     position += read;
     if (position == length && (!framed || unstarted.isEmpty())) {
       try (var finished = response) {
@@ -85,8 +112,9 @@ final class SavedFlows implements AutoCloseable {
 
   private int readBody(byte[] into, int offset, int count) throws IOException, Unserved {
     if (response == null) {
-      String rest = "/flows/" + batch.number() + "/" + flow + "?offset=" + position;
-      response = daemon.send("GET", batch.coflow(), rest, null);
+      String rest =
+          "/flows/" + batch.number() + "/" + flow + "?offset=" + position + "&crc32c=" + crc32c;
+      response = daemon.send("GET", batch.coflow(), rest, null, () -> {});
       framed = false;
     }
     int read = response.body.read(into, offset, count);
@@ -96,15 +124,21 @@ final class SavedFlows implements AutoCloseable {
     return read;
   }
 
-  private <T> Daemon.Attempt<T> closingOnError(Daemon.Attempt<T> attempt) {
-    return () -> {
-      try {
-        return attempt.run();
-      } catch (IOException e) {
-        close();
-        throw e;
-      }
-    };
+  private <T> T persist(Daemon.Attempt<T> attempt) throws Unserved {
+    long start = System.nanoTime();
+    try {
+      return daemon.persist(
+          () -> {
+            try {
+              return attempt.run();
+            } catch (IOException e) {
+              close();
+              throw e;
+            }
+          });
+    } finally {
+      router.countWait(start);
+    }
   }
 
   @Override

@@ -2,17 +2,62 @@ package tagflow.spark;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.spark.SparkConf;
 
-/** The {@code spark.tagflow.*} properties. */
-record Settings(Path socket, Duration patience, Duration lease) {
+/**
+ * The {@code spark.tagflow.*} properties.
+ *
+ * @param token empty if the daemon knows the tenant by its user
+ * @param mounts directories as this process sees them, and as the daemon does
+ * @param manifestBytes a coflow with this much JSON in its batches is full
+ */
+record Settings(
+    Path socket,
+    String token,
+    Map<Path, Path> mounts,
+    Duration patience,
+    Duration lease,
+    long manifestBytes) {
+
   static Settings of(SparkConf conf) {
-    // The environment wins, because only it can differ from host to host.
-    String socket = conf.get("spark.tagflow.socket", "/run/tagflow/api.sock");
     return new Settings(
-        Path.of(System.getenv().getOrDefault("TAGFLOW_SOCKET", socket)),
-        duration(conf, "spark.tagflow.patience", "30s"),
-        duration(conf, "spark.tagflow.lease", "120s"));
+        Path.of(local(conf, "spark.tagflow.socket", "TAGFLOW_SOCKET", "/run/tagflow/api.sock")),
+        local(conf, "spark.tagflow.token", "TAGFLOW_TOKEN", ""),
+        mounts(local(conf, "spark.tagflow.mounts", "TAGFLOW_MOUNTS", "")),
+        duration(conf, "spark.tagflow.patience", "5s"),
+        duration(conf, "spark.tagflow.lease", "120s"),
+        conf.getSizeAsBytes("spark.tagflow.manifestBytes", "32m"));
+  }
+
+  /** The daemon's name for a path. The innermost mount decides. */
+  Path forDaemon(Path path) {
+    for (Path mount = path; mount != null; mount = mount.getParent()) {
+      if (mounts.containsKey(mount)) {
+        return mounts.get(mount).resolve(mount.relativize(path));
+      }
+    }
+    return path;
+  }
+
+  /** The environment wins, because only it can differ from host to host. */
+  private static String local(SparkConf conf, String key, String variable, String standard) {
+    return System.getenv().getOrDefault(variable, conf.get(key, standard)).strip();
+  }
+
+  private static Map<Path, Path> mounts(String text) {
+    Map<Path, Path> mounts = new HashMap<>();
+    for (String mount : text.split(",")) {
+      String[] sides = mount.strip().split("\\s*=\\s*", 2);
+      if (sides.length == 2 && sides[0].startsWith("/") && sides[1].startsWith("/")) {
+        mounts.put(Path.of(sides[0]).normalize(), Path.of(sides[1]).normalize());
+      } else if (!mount.isBlank()) {
+        throw new IllegalArgumentException(
+            "spark.tagflow.mounts must list /executor/path=/daemon/path, not " + mount);
+      }
+    }
+    return mounts;
   }
 
   private static Duration duration(SparkConf conf, String key, String standard) {
@@ -21,5 +66,11 @@ record Settings(Path socket, Duration patience, Duration lease) {
       throw new IllegalArgumentException(key + " must be at least 3s, not " + conf.get(key));
     }
     return Duration.ofSeconds(seconds);
+  }
+
+  /** Leaves out the token. */
+  @Override
+  public String toString() {
+    return "Settings[" + socket + "]";
   }
 }

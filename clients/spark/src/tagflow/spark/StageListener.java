@@ -4,37 +4,31 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.apache.spark.scheduler.SparkListenerStageCompleted;
 import org.apache.spark.scheduler.StageInfo;
 import tagflow.spark.Messages.StageAttempt;
 
 /**
- * Learns which shuffles each stage reads, and when it ends. Spark delivers these events late at
- * times, so no result depends on them.
+ * Learns which shuffles each stage reads, and says when to look for stages that have ended. Spark
+ * delivers these events late at times, and drops them under load, so they are only hints.
  */
 final class StageListener extends SparkListener {
-  static final String ENDED = "the stage has ended";
-
   private static final int STAGES_REMEMBERED = 10_000;
 
   private final Map<Integer, List<Integer>> shuffles = new Newest<>(STAGES_REMEMBERED);
-  private final Map<StageAttempt, Boolean> ended = new Newest<>(STAGES_REMEMBERED);
-  private final BiConsumer<StageAttempt, Boolean> onEnd;
+  private final Runnable onStageEnd;
+  private final Executors executors;
 
-  /** {@code onEnd} is told whether the attempt succeeded. */
-  StageListener(BiConsumer<StageAttempt, Boolean> onEnd) {
-    this.onEnd = onEnd;
+  StageListener(Runnable onStageEnd, Executors executors) {
+    this.onStageEnd = onStageEnd;
+    this.executors = executors;
   }
 
   synchronized List<Integer> shufflesRead(StageAttempt attempt) {
     return shuffles.getOrDefault(attempt.stage(), List.of());
-  }
-
-  synchronized boolean ended(StageAttempt attempt) {
-    return ended.containsKey(attempt);
   }
 
   @Override
@@ -55,11 +49,11 @@ final class StageListener extends SparkListener {
 
   @Override
   public void onStageCompleted(SparkListenerStageCompleted event) {
-    StageInfo stage = event.stageInfo();
-    var attempt = new StageAttempt(stage.stageId(), stage.attemptNumber());
-    synchronized (this) {
-      ended.put(attempt, true);
-    }
-    onEnd.accept(attempt, stage.failureReason().isEmpty());
+    onStageEnd.run();
+  }
+
+  @Override
+  public void onExecutorRemoved(SparkListenerExecutorRemoved event) {
+    executors.onExit(event.executorId());
   }
 }

@@ -2,7 +2,6 @@ package tagflow.spark;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
 import org.apache.spark.TaskContext;
@@ -11,8 +10,6 @@ import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
 import org.apache.spark.shuffle.ShuffleReader;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Spark's sort shuffle, with the fetches between hosts made by Tagflow.
@@ -20,17 +17,15 @@ import org.slf4j.LoggerFactory;
  * <p>The map side is Spark's own, so stock shuffle can take over any read at any point.
  */
 public final class TagflowShuffleManager extends SortShuffleManager {
-  private static final Logger LOG = LoggerFactory.getLogger(TagflowShuffleManager.class);
-
   /** On the driver, each live shuffle's number of partitions. */
   private static final Map<Integer, Integer> PARTITIONS = new ConcurrentHashMap<>();
 
-  private final boolean oldFetchProtocol;
-  private final AtomicBoolean warnedOfMissingPlugin = new AtomicBoolean();
-
   public TagflowShuffleManager(SparkConf conf) {
     super(conf);
-    oldFetchProtocol = conf.getBoolean("spark.shuffle.useOldFetchProtocol", false);
+    // The plugin speaks of every other obstacle.
+    if (conf.get("spark.executor.id", "").equals("driver") && !Setup.hasPlugin(conf)) {
+      Setup.warnUnused(Setup.obstacle(conf));
+    }
   }
 
   static int partitionsOf(int shuffle) {
@@ -61,18 +56,12 @@ public final class TagflowShuffleManager extends SortShuffleManager {
       ShuffleReadMetricsReporter metrics) {
     var dependency = ((BaseShuffleHandle<K, Object, C>) handle).dependency();
     ExecutorAgent agent = ExecutorAgent.current();
-    if (agent == null) {
-      if (!warnedOfMissingPlugin.getAndSet(true)) {
-        LOG.warn("Using stock shuffle: spark.plugins lacks {}", TagflowPlugin.class.getName());
-      }
-    } else if (oldFetchProtocol) {
-      // Attempts of a map then share one file name, so a resumed read could mix their bytes.
-      agent.reportFallback(task, "spark.shuffle.useOldFetchProtocol is set");
-    } else if (dependency.isShuffleMergeFinalizedMarked()) {
+    if (agent != null && dependency.isShuffleMergeFinalizedMarked()) {
       agent.reportFallback(task, "push-based shuffle has merged the map outputs");
-    } else {
-      var read = new Read(dependency, startPartition, endPartition, task, metrics);
-      return new RecordReader<>(dependency, read, read.locate(startMap, endMap), agent);
+    } else if (agent != null) {
+      var read =
+          new Read(dependency, startMap, endMap, startPartition, endPartition, task, metrics);
+      return new RecordReader<>(dependency, new Router(read, agent), read.locate());
     }
     return super.getReader(handle, startMap, endMap, startPartition, endPartition, task, metrics);
   }

@@ -1,19 +1,36 @@
 package tagflow.spark;
 
+import com.fasterxml.jackson.databind.JsonNode;
+
 /**
- * Tagflow will not do what was asked, and asking again is no use. Stock shuffle takes over.
+ * Tagflow will not do what was asked, and asking the same again is no use.
  *
  * <p>It is no {@code IOException}, which Spark could take for lost map output.
  */
 final class Unserved extends Exception {
   private static final long serialVersionUID = 1;
 
+  /** The API's code, or empty if the daemon gave no answer. */
+  final String code;
+
+  /** The host at fault, or null. */
+  final Integer host;
+
   Unserved(String reason) {
     super(reason);
+    code = "";
+    host = null;
   }
 
-  /** Whether the coflow has failed, as opposed to refusing one call. */
+  /** From an error of the API. */
+  Unserved(JsonNode error) {
+    super(error.path("code").asText() + ": " + error.path("message").asText());
+    code = error.path("code").asText();
+    host = error.hasNonNull("host") ? error.get("host").asInt() : null;
+  }
+
+  /** Whether another coflow may do better, if it leaves out any host at fault. */
   boolean endsCoflow() {
-    return getMessage().matches("(?s)(source_[a-z]+|host_lost|data_lost|lease_expired): .*");
+    return host != null || code.matches("data_lost|lease_expired|sealed|released|too_large");
   }
 }

@@ -10,74 +10,86 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.unsafe.Platform;
 import org.apache.spark.util.TaskCompletionListener;
 import tagflow.spark.Read.Block;
 
 /**
- * Cuts a batch's flows into decoded blocks. If Tagflow stops serving them, even inside a block,
- * stock shuffle fetches exactly the bytes that are left.
+ * Cuts flows into decoded blocks. If their bytes stop coming, even inside a block, exactly those
+ * that are left come another way.
  */
-final class BatchBlocks implements Iterator<InputStream> {
+final class FlowBlocks implements Iterator<InputStream> {
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Fetches, decoded, the blocks that were not reached. Each list is one executor's. */
+  interface Rescue {
+    Iterator<InputStream> fetch(Unserved cause, List<List<Block>> left);
+  }
 
   private record Part(Block block, long length) {}
 
-  private final Batch batch;
+  private final Flows bytes;
+  private final boolean remote;
   private final Read read;
-  private final ExecutorAgent agent;
-  private final SavedFlows saved;
-  private final boolean joinsBlocks;
+  private final Rescue rescue;
 
   /** Every block not yet handed out is in one of these three. */
   private final List<Batch.Flow> flows;
 
-  private final Deque<List<Block>> maps = new ArrayDeque<>();
+  private final Deque<List<Block>> runs = new ArrayDeque<>();
   private final Deque<Part> parts = new ArrayDeque<>();
 
   private int flowsStarted;
   private Batch.Flow flow;
+  private final boolean joinsMaps;
+  private final boolean joinsPartitions;
   private Stored current;
-  private long waitedNanos;
 
-  /** Null until Tagflow has stopped serving this read. */
-  private Iterator<InputStream> stock;
+  /** Null until the flows have failed. */
+  private Iterator<InputStream> rescued;
 
-  BatchBlocks(Batch batch, Read read, ExecutorAgent agent) {
-    this.batch = batch;
+  FlowBlocks(List<Batch.Flow> flows, Flows bytes, boolean remote, Read read, Rescue rescue) {
+    this.flows = new ArrayList<>(flows);
+    this.bytes = bytes;
+    this.remote = remote;
     this.read = read;
-    this.agent = agent;
-    saved = new SavedFlows(agent.daemon(), batch);
-    joinsBlocks = read.joinsBlocks();
-    flows = new ArrayList<>(batch.flows());
-    read.task().addTaskCompletionListener((TaskCompletionListener) task -> saved.close());
+    this.rescue = rescue;
+    joinsMaps = read.joinsMaps();
+    joinsPartitions = joinsMaps && read.joinsPartitions();
+    read.task().addTaskCompletionListener((TaskCompletionListener) task -> bytes.close());
   }
 
   @Override
   public boolean hasNext() {
-    if (stock == null) {
+    if (rescued == null) {
       try {
         return advance();
       } catch (Unserved e) {
         fallBack(e);
       }
     }
-    return stock.hasNext();
+    return rescued.hasNext();
   }
 
   @Override
   public InputStream next() {
     hasNext();
-    if (stock != null) {
-      return stock.next();
+    if (rescued != null) {
+      return rescued.next();
     }
+    boolean joins = flow.pack() == null ? joinsPartitions : joinsMaps;
     Deque<Part> taken = new ArrayDeque<>();
     do {
       taken.add(parts.remove());
-    } while (joinsBlocks && !parts.isEmpty());
-    read.metrics().incRemoteBlocksFetched(taken.size());
+    } while (joins && !parts.isEmpty());
+    if (remote) {
+      read.metrics().incRemoteBlocksFetched(taken.size());
+    } else {
+      read.metrics().incLocalBlocksFetched(taken.size());
+    }
     current = new Stored(taken);
     return new Decoded(taken.element().block(), current);
   }
@@ -89,66 +101,68 @@ final class BatchBlocks implements Iterator<InputStream> {
       current.skipRest();
       current = null;
     }
-    if (parts.isEmpty() && maps.isEmpty()) {
+    if (parts.isEmpty() && runs.isEmpty()) {
       if (flowsStarted == flows.size()) {
         return false;
       }
-      long start = System.nanoTime();
-      flow = flows.set(saved.next(), null);
+      flow = flows.set(bytes.next(), null);
       flowsStarted++;
-      countWait(start);
-      maps.addAll(flow.byMap());
+      runs.addAll(flow.runs());
+      if (flow.pack() != null) {
+        // A pack's headers say all that its index does.
+        bytes.read(flow.indexBytes());
+      }
     }
     if (parts.isEmpty()) {
-      parts.addAll(measure(maps.element()));
-      maps.remove();
+      List<Block> run = runs.element();
+      long[] lengths = flow.pack() == null ? measureByIndex(run) : measureByHeader(run);
+      if (lengths == null) {
+        int shuffle = read.dependency().shuffleId();
+        throw new Unserved("the files of shuffle " + shuffle + " disagree with its map statuses");
+      }
+      for (int i = 0; i < lengths.length; i++) {
+        parts.add(new Part(run.get(i), lengths[i]));
+      }
+      runs.remove();
     }
     return true;
   }
 
-  /** Reads the index entries that come before a map's blocks. */
-  private List<Part> measure(List<Block> blocks) throws Unserved {
-    byte[] entries = new byte[Long.BYTES * (flow.end() - flow.first() + 1)];
-    for (int filled = 0; filled < entries.length; ) {
-      filled += saved.read(entries, filled, entries.length - filled);
-    }
-    LongBuffer offsets = ByteBuffer.wrap(entries).asLongBuffer();
-    List<Part> measured = new ArrayList<>();
+  /** Reads the index entries before a map's blocks. Null unless they list just those blocks. */
+  private long[] measureByIndex(List<Block> blocks) throws Unserved {
+    LongBuffer offsets = ByteBuffer.wrap(bytes.read(flow.indexBytes())).asLongBuffer();
+    long[] lengths = new long[blocks.size()];
     long unclaimed = offsets.get(offsets.limit() - 1) - offsets.get(0);
-    for (Block block : blocks) {
-      int entry = block.id().reduceId() - flow.first();
-      measured.add(new Part(block, offsets.get(entry + 1) - offsets.get(entry)));
-      unclaimed -= offsets.get(entry + 1) - offsets.get(entry);
+    for (int i = 0; i < lengths.length; i++) {
+      int entry = blocks.get(i).id().reduceId() - flow.first();
+      lengths[i] = offsets.get(entry + 1) - offsets.get(entry);
+      unclaimed -= lengths[i];
+      if (lengths[i] <= 0) {
+        return null;
+      }
     }
-    if (unclaimed != 0 || measured.stream().anyMatch(part -> part.length <= 0)) {
-      throw new Unserved("the index of " + blocks.get(0).id() + " disagrees with its map status");
-    }
-    return measured;
+    return unclaimed == 0 ? lengths : null;
   }
 
-  private void countWait(long sinceNanos) {
-    waitedNanos += System.nanoTime() - sinceNanos;
-    long millis = TimeUnit.NANOSECONDS.toMillis(waitedNanos);
-    if (millis > 0) {
-      read.metrics().incFetchWaitTime(millis);
-      read.metrics().incRemoteReqsDuration(millis);
-      waitedNanos -= TimeUnit.MILLISECONDS.toNanos(millis);
-    }
+  /** The same, from the header before a partition's blocks in a pack. */
+  private long[] measureByHeader(List<Block> blocks) throws Unserved {
+    int length = ByteBuffer.wrap(bytes.read(Integer.BYTES)).getInt();
+    boolean possible = length > 0 && length <= Pack.Header.longest(blocks.size());
+    return possible ? Pack.Header.lengths(bytes.read(length), blocks) : null;
   }
 
   private void fallBack(Unserved cause) {
-    saved.close();
-    agent.noteFailure(read.task(), batch.coflow(), cause);
-    agent.reportFallback(read.task(), cause.getMessage());
-    List<Block> left = new ArrayList<>();
-    parts.forEach(part -> left.add(part.block()));
-    maps.forEach(left::addAll);
+    bytes.close();
+    List<Block> started = new ArrayList<>();
+    parts.forEach(part -> started.add(part.block()));
+    runs.forEach(started::addAll);
+    List<List<Block>> left = new ArrayList<>(started.isEmpty() ? List.of() : List.of(started));
     for (Batch.Flow unstarted : flows) {
       if (unstarted != null) {
-        unstarted.byMap().forEach(left::addAll);
+        left.add(Router.flatten(unstarted.runs()));
       }
     }
-    stock = read.fetch(left);
+    rescued = rescue.fetch(cause, left);
   }
 
   /**
@@ -157,6 +171,7 @@ final class BatchBlocks implements Iterator<InputStream> {
    */
   private final class Stored extends BulkInputStream {
     private final Deque<Part> unread;
+    private final CRC32C handedOut = new CRC32C();
     private long position;
     private InputStream fetched;
 
@@ -169,7 +184,7 @@ final class BatchBlocks implements Iterator<InputStream> {
       if (unread.isEmpty()) {
         return -1;
       }
-      if (stock == null) {
+      if (rescued == null) {
         try {
           return readSaved(into, offset, length);
         } catch (Unserved e) {
@@ -184,18 +199,25 @@ final class BatchBlocks implements Iterator<InputStream> {
     }
 
     private int readSaved(byte[] into, int offset, int length) throws Unserved {
-      long start = System.nanoTime();
-      int count = saved.read(into, offset, limit(length));
-      countWait(start);
-      read.metrics().incRemoteBytesRead(count);
-      read.metrics().incRemoteBytesReadToDisk(count);
+      int count = bytes.read(into, offset, limit(length));
+      if (remote) {
+        read.metrics().incRemoteBytesRead(count);
+        read.metrics().incRemoteBytesReadToDisk(count);
+      } else {
+        read.metrics().incLocalBytesRead(count);
+      }
+      handedOut.update(into, offset, count);
       return consume(count);
     }
 
     private int readFetched(byte[] into, int offset, int length) throws IOException {
       if (fetched == null) {
         fetched = read.fetchStored(unread.element().block());
-        fetched.skipNBytes(position);
+        var skipped = new CheckedInputStream(fetched, new CRC32C());
+        skipped.skipNBytes(position);
+        if (skipped.getChecksum().getValue() != handedOut.getValue()) {
+          throw new IOException(unread.element().block().id() + " changed while it was being read");
+        }
       }
       int count = fetched.read(into, offset, limit(length));
       if (count < 0) {
@@ -217,6 +239,7 @@ final class BatchBlocks implements Iterator<InputStream> {
       if (position == unread.element().length()) {
         unread.remove();
         position = 0;
+        handedOut.reset();
       }
       return count;
     }
@@ -231,7 +254,8 @@ final class BatchBlocks implements Iterator<InputStream> {
 
   /**
    * Tagflow checks bytes from the sender's file to here, so a block that cannot be decoded is
-   * corrupt at its source. As under stock shuffle, that is a fetch failure, and the map runs again.
+   * corrupt at its source. As under stock shuffle, that is a fetch failure, and Spark runs all of
+   * that executor's maps again, so any block of a joined stream can take the blame.
    */
   private final class Decoded extends BulkInputStream {
     private final Block block;

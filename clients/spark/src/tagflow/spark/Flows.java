@@ -1,0 +1,21 @@
+package tagflow.spark;
+
+/** The bytes of some flows, one flow after another. */
+interface Flows extends AutoCloseable {
+  /** Waits for another flow, and gives its index. */
+  int next() throws Unserved;
+
+  /** Reads from one byte up to {@code count} of the current flow. */
+  int read(byte[] into, int offset, int count) throws Unserved;
+
+  default byte[] read(int count) throws Unserved {
+    byte[] bytes = new byte[count];
+    for (int filled = 0; filled < count; ) {
+      filled += read(bytes, filled, count - filled);
+    }
+    return bytes;
+  }
+
+  @Override
+  void close();
+}

@@ -1,0 +1,125 @@
+package tagflow.spark;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tagflow.spark.Messages.Coflow;
+import tagflow.spark.Messages.Shunned;
+
+/**
+ * Remembers on the driver what has stopped working, so that only one stage waits to find it out.
+ * It relies on no executor: a host's map outputs can outlive them all.
+ */
+final class Health {
+  static final Duration TRIAL_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Health.class);
+
+  private final Daemon daemon;
+  private final Executors executors;
+  private final Duration patience;
+  private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
+  private volatile Shunned shunned = new Shunned(0, Map.of());
+
+  /** Why no coflow can be opened, or null. */
+  private volatile String outage;
+
+  /** Whether a stage has wanted Tagflow since the last trial. An idle application makes none. */
+  private volatile boolean wanted;
+
+  Health(Daemon daemon, Executors executors, Duration patience) {
+    this.daemon = daemon;
+    this.executors = executors;
+    this.patience = patience;
+  }
+
+  Shunned shunned() {
+    return shunned;
+  }
+
+  String outage() {
+    return outage;
+  }
+
+  void requireService() throws Unserved {
+    wanted = true;
+    String reason = outage;
+    if (reason != null) {
+      throw new Unserved(reason);
+    }
+  }
+
+  synchronized void noteOutage(String reason) {
+    if (outage == null) {
+      Setup.warnUnused(reason);
+    }
+    outage = reason;
+  }
+
+  /** Takes the hosts that the running stages are waiting for, and that do not answer. */
+  synchronized void noteSilent(Set<Integer> hosts) {
+    long now = System.nanoTime();
+    silentSinceNanos.keySet().retainAll(hosts);
+    for (int host : hosts) {
+      if (now - silentSinceNanos.computeIfAbsent(host, h -> now) >= patience.toNanos()) {
+        shun(host, "host " + host + " is silent");
+      }
+    }
+  }
+
+  synchronized void shun(int host, String reason) {
+    var hosts = new HashMap<>(shunned.hosts());
+    if (hosts.putIfAbsent(host, reason) == null) {
+      publish(hosts);
+    }
+  }
+
+  private synchronized void welcome(int host) {
+    LOG.info("Host {} is in use again", host);
+    silentSinceNanos.remove(host);
+    var hosts = new HashMap<>(shunned.hosts());
+    hosts.remove(host);
+    publish(hosts);
+  }
+
+  private void publish(Map<Integer, String> hosts) {
+    shunned = new Shunned(shunned.version() + 1, hosts);
+    executors.tellAll(shunned);
+  }
+
+  /** Makes a trial coflow wherever there was trouble, to see whether it is over. */
+  void tryAgain() {
+    if (outage != null) {
+      tryOpening();
+    } else if (wanted) {
+      wanted = false;
+      shunned.hosts().keySet().stream().filter(this::works).forEach(this::welcome);
+    }
+  }
+
+  private void tryOpening() {
+    try {
+      Coflow coflow = Coflow.create();
+      daemon.open(coflow, new Estimate(0, 0));
+      daemon.call("DELETE", coflow, "", null);
+      LOG.info("Tagflow is in use again");
+      outage = null;
+    } catch (Unserved e) {
+      // A refusal comes at once, so stages can ask for themselves.
+      outage = e.code.isEmpty() ? e.getMessage() : null;
+    }
+  }
+
+  private boolean works(int host) {
+    try {
+      var empty = Map.of("from", host, "to", host, "extents", List.of());
+      return daemon.trial(List.of(empty)).equals("complete");
+    } catch (Unserved e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package tagflow.spark;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.apache.spark.scheduler.TaskSetManager;
+import tagflow.spark.Messages.Coflow;
+import tagflow.spark.Messages.StageAttempt;
+
+/** A stage attempt on the driver. Its coflows and packings are under the driver agent's lock. */
+final class Stage {
+  final StageAttempt attempt;
+  final Map<Integer, String> avoided = new HashMap<>();
+  final Set<String> reasonsLogged = new HashSet<>();
+  final Map<Pack, Packing> packings = new HashMap<>();
+
+  /** Coflows that take no more flows, each with the newest task that may be reading from it. */
+  final Map<Coflow, Long> retired = new HashMap<>();
+
+  /** Null until the first is opened. */
+  Coflow coflow;
+
+  int failures;
+  int seatsTaken;
+  String declined;
+
+  private final TaskSchedulerImpl scheduler;
+  private final TaskSetManager tasks;
+
+  private Stage(StageAttempt attempt, TaskSchedulerImpl scheduler, TaskSetManager tasks) {
+    this.attempt = attempt;
+    this.scheduler = scheduler;
+    this.tasks = tasks;
+  }
+
+  /** Null if the attempt has ended. */
+  static Stage find(SparkContext spark, StageAttempt attempt) {
+    var scheduler = (TaskSchedulerImpl) spark.taskScheduler();
+    var tasks = scheduler.taskSetManagerForAttempt(attempt.stage(), attempt.attempt());
+    Stage stage = tasks.isEmpty() ? null : new Stage(attempt, scheduler, tasks.get());
+    return stage == null || stage.hasEnded() ? null : stage;
+  }
+
+  /** Fewer than its partitions in a retry, or for an action such as {@code take}. */
+  int tasks() {
+    return tasks.numTasks();
+  }
+
+  int tasksLeft() {
+    synchronized (scheduler) {
+      return Math.max(1, tasks.numTasks() - tasks.tasksSuccessful());
+    }
+  }
+
+  /** The IDs of its running tasks, which rise in the order that tasks start. */
+  LongSummaryStatistics runningTasks() {
+    var ids = new LongSummaryStatistics();
+    synchronized (scheduler) {
+      for (var each = tasks.runningTasksSet().iterator(); each.hasNext(); ) {
+        ids.accept((Long) each.next());
+      }
+    }
+    return ids;
+  }
+
+  /** Whether Spark is done with this attempt's input. A later one fetches it afresh. */
+  boolean hasEnded() {
+    synchronized (scheduler) {
+      return tasks.isZombie();
+    }
+  }
+
+  boolean hasSucceeded() {
+    synchronized (scheduler) {
+      return tasks.tasksSuccessful() == tasks.numTasks();
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package tagflow.spark;
+
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.util.ThreadUtils;
+import org.slf4j.LoggerFactory;
+
+/** The plugin's background threads. */
+final class Threads {
+  private Threads() {}
+
+  static ScheduledExecutorService named(String name) {
+    return ThreadUtils.newDaemonSingleThreadScheduledExecutor("tagflow-" + name);
+  }
+
+  /** A job that throws is still run again. */
+  static void every(ScheduledExecutorService thread, Duration interval, Runnable job) {
+    Runnable guarded =
+        () -> {
+          try {
+            job.run();
+          } catch (RuntimeException e) {
+            if (!thread.isShutdown()) {
+              LoggerFactory.getLogger(Threads.class).warn("A periodic job of Tagflow failed", e);
+            }
+          }
+        };
+    long millis = interval.toMillis();
+    thread.scheduleWithFixedDelay(guarded, millis, millis, TimeUnit.MILLISECONDS);
+  }
+}
