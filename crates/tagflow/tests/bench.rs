@@ -35,3 +35,27 @@ fn the_report_has_the_fixed_keys() {
     assert!(report["cpu_s_per_gb"].is_f64());
     assert_eq!(report["recovery_refetched_bytes"], 0.0);
 }
+
+#[test]
+fn cold_sources_come_from_the_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_tagflow"))
+        .args("bench --only cold-source --scale 0.01 --runs 2 --json report".split(' '))
+        .current_dir(&dir)
+        .output()
+        .unwrap();
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{complaint}");
+    if complaint.contains("held in memory") || !std::path::Path::new("/proc/self/io").exists() {
+        return;
+    }
+    let report = std::fs::read(dir.path().join("report")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    for key in ["cold_disk_read_share", "cold_short_disk_read_share"] {
+        let shares = report["runs"][key].as_array().unwrap();
+        assert!(
+            shares.iter().all(|share| share.as_f64() > Some(0.9)),
+            "{key}: {shares:?}"
+        );
+    }
+}

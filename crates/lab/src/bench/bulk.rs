@@ -110,7 +110,7 @@ pub async fn limited(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
 }
 
 /// Runs a stage, and returns its rate in Gbps and all daemons' CPU seconds for each GB.
-async fn transfer(rig: &Rig, stage: &Stage) -> Result<(f64, f64)> {
+pub async fn transfer(rig: &Rig, stage: &Stage) -> Result<(f64, f64)> {
     let before = rig.cpu_seconds()?;
     let took = stage.run(rig).await?.complete;
     let cpu = rig.cpu_seconds()? - before;

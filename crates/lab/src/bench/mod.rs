@@ -3,6 +3,7 @@
 
 mod baseline;
 mod bulk;
+mod cold;
 mod disk;
 mod figures;
 mod live;
@@ -29,6 +30,8 @@ pub enum Scenario {
     Incast,
     /// One host to another's disk and back out, beside the disk's own rates and a TLS copy
     Durable,
+    /// One host's disk to another's memory, with no source byte in the page cache
+    ColdSource,
     /// 40,000 flows of 64 KiB into one receiver, beside a TLS copy
     SmallFlows,
     /// A 2-flow stage of 1 MiB, alone and beside a giant
@@ -88,6 +91,7 @@ pub fn run(options: &Options, mut progress: impl FnMut(&Figures)) -> Result<Figu
                     Duplex => bulk::duplex(bench, &mut figures).await,
                     Incast => bulk::incast(bench, &mut figures).await,
                     Durable => bulk::durable(bench, &mut figures).await,
+                    ColdSource => cold::source(bench, &mut figures).await,
                     Limited => bulk::limited(bench, &mut figures).await,
                     SmallFlows => small::flows(bench, &mut figures).await,
                     SmallStage => small::stage(bench, &mut figures).await,

@@ -43,6 +43,18 @@ impl Bench<'_> {
 
     /// Starts `hosts` hosts under `root`, to send runs of up to `longest` bytes.
     pub fn start(self, hosts: HostId, root: &Path, longest: u64, settings: &[&str]) -> Result<Rig> {
+        self.start_with(hosts, root, None, longest, settings)
+    }
+
+    /// The same, with the source bytes in `sources` if it is given.
+    pub fn start_with(
+        self,
+        hosts: HostId,
+        root: &Path,
+        sources: Option<&Path>,
+        longest: u64,
+        settings: &[&str],
+    ) -> Result<Rig> {
         // A local cluster turns this off, but it is what a real host runs with. Another binary may
         // not know the key.
         let shipped = self
@@ -58,6 +70,7 @@ impl Bench<'_> {
             datagram_bytes: self.mtu - HEADER_BYTES,
             fabric: false,
             data_root: root.into(),
+            roots: sources.into_iter().map(Into::into).collect(),
             settings: settings.map(String::from).collect(),
             program: self.options.program.clone(),
             ..cluster::Options::new(hosts)
@@ -65,7 +78,9 @@ impl Bench<'_> {
         let pool = Pool {
             seed: fastrand::u64(..),
         };
-        let pool_path = cluster.source_root().join("pool");
+        let pool_path = sources
+            .map_or(cluster.source_root(), Into::into)
+            .join("pool");
         pool.write(&pool_path, longest)?;
         let expected = fs::read(&pool_path)?;
         ensure!(
@@ -150,8 +165,9 @@ impl Rig {
 
     /// Makes the next read of a host's saved bytes come from its disk.
     pub fn evict(&self, host: HostId) -> Result<()> {
-        for file in self.segments(host)?.flat_map(fs::File::open) {
-            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+        for segment in self.segments(host)? {
+            // One that has been deleted meanwhile is not in the cache either.
+            let _ = crate::testbed::machine::evict(&segment);
         }
         Ok(())
     }

@@ -42,10 +42,18 @@ pub struct Timing {
 impl Stage {
     /// A manifest that lists each flow, given as (from, to, length).
     pub fn listed(rig: &Rig, flows: impl IntoIterator<Item = (HostId, HostId, u64)>) -> Self {
-        let (path, draw) = (rig.pool_path.display().to_string(), fastrand::usize(..));
-        let mut stage = Self::empty();
-        for (number, (from, to, length)) in flows.into_iter().enumerate() {
+        let draw = fastrand::usize(..);
+        let place = |(number, (from, to, length))| {
             let offset = rig.pool.start(draw, number);
+            (from, Part { to, offset, length })
+        };
+        Self::placed(rig, flows.into_iter().enumerate().map(place))
+    }
+
+    /// The same, given each flow's sender and its place in the pool.
+    pub fn placed(rig: &Rig, flows: impl Iterator<Item = (HostId, Part)>) -> Self {
+        let (path, mut stage) = (rig.pool_path.display().to_string(), Self::empty());
+        for (from, Part { to, offset, length }) in flows {
             let extents = Some(vec![Extent {
                 path: path.clone(),
                 offset,

@@ -1,5 +1,6 @@
 //! What a timed run needs from the machine: priority, warm memory, room, and accounts of CPU.
 
+use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
@@ -93,6 +94,12 @@ pub fn warm(dir: &Path, bytes: u64) -> Result<()> {
         in_parallel(files, |file| Ok(file.set_len(0)?))?;
     }
     Ok(())
+}
+
+/// Makes the next read of any byte of a synced file come from the disk.
+pub fn evict(file: &Path) -> Result<()> {
+    let advice = rustix::fs::Advice::DontNeed;
+    Ok(rustix::fs::fadvise(File::open(file)?, 0, None, advice)?)
 }
 
 /// What some processes have used so far.

@@ -1,6 +1,5 @@
 //! The file that every flow of a testbed is cut from.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -32,16 +31,5 @@ impl Source {
 
     pub fn path(&self) -> PathBuf {
         self.root().join("pool")
-    }
-
-    /// Makes the next read of any byte come from the disk.
-    pub fn evict(&self) -> Result<()> {
-        let advice = rustix::fs::Advice::DontNeed;
-        Ok(rustix::fs::fadvise(
-            File::open(self.path())?,
-            0,
-            None,
-            advice,
-        )?)
     }
 }

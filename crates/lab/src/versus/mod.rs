@@ -88,7 +88,7 @@ fn run(options: &Options, plan: &Plan, contender: Contender, site: Site) -> Resu
     let others = (!plan.others.is_empty()).then(|| tcp::Hosts::discarding(site));
     let others = others.transpose()?;
     if options.cold {
-        site.source.evict()?;
+        machine::evict(&site.source.path())?;
     }
     let busy = (0..options.busy).map(|_| machine::spin());
     let busy = busy.collect::<Result<Vec<_>>>()?;
