@@ -32,4 +32,5 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | Tools | [simulator-speed.md](simulator-speed.md) | Sharding the simulator |
 | | [relay-timing.md](relay-timing.md) | How the fabric keeps time |
 | | [replay-checking-bytes.md](replay-checking-bytes.md) | Checking every byte without changing the timing |
+| | [measuring-against-tcp.md](measuring-against-tcp.md) | Links that the kernel enforces, and delay without `netem` |
 | | [cluster-cleanup.md](cluster-cleanup.md) | Leaving nothing behind |
