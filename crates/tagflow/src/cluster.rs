@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use tagflow_fabric::model::{Cut, Faults, HostId};
 use tagflow_fabric::relay::Status;
 use tagflow_lab::cluster::{self, Cluster, Options, State};
@@ -150,15 +150,9 @@ fn each(
     hosts: &[HostId],
     act: fn(&Cluster, HostId) -> Result<()>,
 ) -> Result<()> {
-    let local = cluster.options().local_hosts();
-    for host in hosts {
-        let (first, last) = (local.start, local.end - 1);
-        let known = local.contains(host);
-        ensure!(
-            known,
-            "there is no host {host} here, only {first} to {last}"
-        );
-    }
+    hosts
+        .iter()
+        .try_for_each(|&host| cluster.options().check_local(host))?;
     hosts.iter().try_for_each(|&host| act(cluster, host))
 }
 

@@ -16,14 +16,14 @@ pub struct ClusterArgs {
     #[arg(long)]
     no_fabric: bool,
     /// Put this many hosts in each rack
-    #[arg(long, value_name = "HOSTS")]
-    rack_size: Option<u16>,
+    #[arg(long, alias = "rack-size", value_name = "HOSTS")]
+    rack_hosts: Option<u16>,
     /// The summed rate of a rack's hosts over that of its link to the core
     #[arg(
         long,
         value_name = "RATIO",
         default_value_t = 4.0,
-        requires = "rack_size"
+        requires = "rack_hosts"
     )]
     oversubscription: f64,
     /// The size of each fabric queue [default: 1.3 ms of the link, and at least 256 KiB]
@@ -85,7 +85,7 @@ impl ClusterArgs {
         Options {
             link_gbps,
             fabric: !self.no_fabric,
-            racks: self.rack_size.map(|hosts_per_rack| Racks {
+            racks: self.rack_hosts.map(|hosts_per_rack| Racks {
                 hosts_per_rack,
                 oversubscription: self.oversubscription,
             }),

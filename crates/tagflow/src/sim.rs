@@ -63,7 +63,7 @@ struct ConditionArgs {
     #[arg(long, value_name = "MS", default_value_t = 1.0, value_parser = positive)]
     sync_ms: f64,
     /// Put this many hosts in each rack
-    #[arg(long, value_name = "HOSTS", value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, alias = "rack-size", value_name = "HOSTS", value_parser = value_parser!(u16).range(1..))]
     rack_hosts: Option<u16>,
     /// The summed rate of a rack's hosts over the rate of its link
     #[arg(

@@ -99,6 +99,17 @@ impl Options {
         self.first_host(machine)..self.first_host(machine + 1)
     }
 
+    /// Fails unless `host` runs on this machine.
+    pub fn check_local(&self, host: HostId) -> Result<()> {
+        let local = self.local_hosts();
+        let (first, last) = (local.start, local.end - 1);
+        ensure!(
+            local.contains(&host),
+            "there is no host {host} here, only {first} to {last}"
+        );
+        Ok(())
+    }
+
     /// The position of the machine that runs `host`.
     pub fn machine_of(&self, host: HostId) -> usize {
         (1..self.machines())

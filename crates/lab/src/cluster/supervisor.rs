@@ -169,11 +169,9 @@ impl Supervisor {
 
     fn act(&self, host: HostId, action: Action) -> Result<State> {
         let mut children = self.children();
-        let local = self.options.local_hosts();
-        let process = children.hosts.get_mut(&host).with_context(|| {
-            let (first, last) = (local.start, local.end - 1);
-            format!("there is no host {host} here, only {first} to {last}")
-        })?;
+        self.options.check_local(host)?;
+        let process = children.hosts.get_mut(&host);
+        let process = process.with_context(|| format!("host {host} has not started yet"))?;
         match action {
             Action::Look => Ok(()),
             Action::Kill => {

@@ -1,5 +1,6 @@
 //! What every task of one replay shares: the clock, the hosts and the record.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -27,6 +28,8 @@ pub struct Context {
     pub start_ms: u64,
     /// Faults are being injected, so a host that does not answer soon is passed over.
     pub faulty: bool,
+    /// The hosts that the run's plan kills.
+    pub victims: BTreeSet<HostId>,
     pub history: Mutex<History>,
     /// What went wrong that the history has no event for.
     pub complaints: Mutex<Vec<String>>,

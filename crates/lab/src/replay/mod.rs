@@ -1,6 +1,7 @@
 //! Replays a workload on a cluster of real daemons, as a client of their public API, and checks
 //! every byte. `docs/workloads.md` is the manual.
 
+mod census;
 mod check;
 mod context;
 mod faults;
@@ -11,13 +12,14 @@ mod rendezvous;
 mod run;
 mod sources;
 mod timed;
+mod waits;
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use tagflow_fabric::model::standard_queue_bytes;
-use tagflow_measure::history::{self, Event, History, Plan};
+use tagflow_measure::history::{self, Event, Fault, History, Plan};
 use tagflow_measure::report::{Conditions, Kind, Part, Report};
 use tagflow_measure::workload::{Scale, Workload};
 use tokio::time::Instant;
@@ -105,6 +107,7 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         start: Instant::now() + Duration::from_millis(start_ms - now_ms),
         workload: workload.clone(),
         faulty: options.chaos_seed.is_some() || options.kill_share.is_some(),
+        victims: victims(&plan).collect(),
         history: Mutex::new(History {
             patience_ms: chaos.as_ref().map_or(HOST_PATIENCE_MS, Chaos::patience_ms),
             ..History::default()
@@ -142,6 +145,9 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     report
         .violations
         .append(&mut context.complaints.lock().expect("no task panics"));
+    if !spans {
+        report.violations.extend(report.unchecked());
+    }
     report.verified = report.violations.is_empty();
     Ok((report, history))
 }
@@ -151,6 +157,13 @@ fn plan(workload: &Workload, options: &Options) -> Plan {
         Some(share) => faults::kill_at_peak(workload, share),
         None => Plan::default(),
     }
+}
+
+fn victims(plan: &Plan) -> impl Iterator<Item = tagflow_api::HostId> {
+    plan.steps.iter().filter_map(|step| match step.fault {
+        Fault::Crash(host) => Some(host),
+        _ => None,
+    })
 }
 
 /// Applies the plan on a thread of its own, which a run that fails early need not wait for.

@@ -1,23 +1,18 @@
-//! What the hosts and the fabric say of a run, beside its completion times.
+//! What one link and the fabric say of a run, beside its completion times.
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::{StreamExt, stream};
-use procfs::process::Process;
-use tagflow_api::{CoflowId, Counters};
-use tagflow_measure::report::{Report, Timeline};
+use tagflow_api::CoflowId;
+use tagflow_measure::report::Timeline;
 use tagflow_measure::workload::Stage;
-use tokio::time::{sleep, timeout};
 
+use super::census::Used;
 use super::context::{Clients, Context};
 use crate::cluster::{Cluster, State};
 
 const QUEUE_ENTRIES: usize = 64;
 const SHORTEST_POLL_MS: f64 = 25.0;
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-const HOSTS_AT_ONCE: usize = 8;
 
 /// Builds a timeline by polling one host's queue.
 pub struct LinkWatch {
@@ -105,89 +100,18 @@ impl LinkWatch {
     }
 }
 
-/// Raises the report's worst-host figures to what the hosts say now, and returns their counters.
-pub async fn sweep(context: &Context, clients: &Clients, report: &mut Report) -> Vec<Counters> {
-    let ask = async |host| {
-        timeout(ANSWER_WITHIN, clients.of(host).host())
-            .await
-            .ok()?
-            .ok()
+/// What the fabric has cost so far, and the signs that the machine, not the policy, set the times.
+pub fn fabric_costs(cluster: &Cluster) -> Result<Vec<(&'static str, f64)>> {
+    let Some(State::Running { pid }) = cluster.states()?.fabric else {
+        return Ok(Vec::new());
     };
-    let answers = stream::iter(context.local.clone())
-        .map(ask)
-        .buffer_unordered(HOSTS_AT_ONCE);
-    let all: Vec<Counters> = answers
-        .filter_map(async |info| Some(info?.counters))
-        .collect()
-        .await;
-    for counters in &all {
-        report.control_share_max = report.control_share_max.max(counters.control_share_max);
-        report.overhead_share_max = report.overhead_share_max.max(counters.overhead_share_max);
-        report.longest_wait_ms = report.longest_wait_ms.max(counters.longest_wait_ms);
-    }
-    all
-}
-
-/// A restart clears a host's counters, so a run with faults reads them as it goes. Never returns.
-pub async fn keep_sweeping(context: &Context, clients: &Clients, report: &mut Report) {
-    if !context.faulty {
-        std::future::pending::<()>().await;
-    }
-    loop {
-        sleep(Duration::from_secs(2)).await;
-        sweep(context, clients, report).await;
-    }
-}
-
-/// What the run has cost so far, and the signs that the machine, not the policy, set its times.
-pub fn costs(cluster: &Cluster, hosts: &[Counters]) -> Result<Vec<(&'static str, f64)>> {
-    let sum = |counter: fn(&Counters) -> u64| hosts.iter().map(counter).sum::<u64>() as f64;
-    let states = cluster.states()?;
-    let used: Vec<(f64, f64)> = states.hosts.values().filter_map(usage).collect();
-    let mut figures = vec![
-        ("hosts_cpu_s", used.iter().map(|used| used.0).sum()),
-        (
-            "host_cpu_max_s",
-            used.iter().map(|used| used.0).fold(0.0, f64::max),
-        ),
-        (
-            "host_memory_max_mib",
-            used.iter().map(|used| used.1).fold(0.0, f64::max),
-        ),
-        ("wire_mb", sum(|counters| counters.wire_bytes_sent) / 1e6),
-        (
-            "control_mb",
-            sum(|counters| counters.control_bytes_sent) / 1e6,
-        ),
-        ("lost_mb", sum(|counters| counters.bytes_lost) / 1e6),
-        (
-            "duplicate_mb",
-            sum(|counters| counters.bytes_duplicate) / 1e6,
-        ),
-    ];
-    if let Some(state) = &states.fabric {
-        let fabric = cluster.fabric_counters()?;
-        let drops = fabric.uplinks.drops + fabric.rack_links.drops + fabric.downlinks.drops;
-        figures.extend([
-            ("fabric_cpu_s", usage(state).map_or(0.0, |used| used.0)),
-            ("fabric_queue_drops", drops as f64),
-            ("fabric_overruns", fabric.overruns as f64),
-            (
-                "fabric_mean_lateness_max_ms",
-                fabric.late_nanos as f64 / fabric.sent.max(1) as f64 / 1e6,
-            ),
-        ]);
-    }
-    Ok(figures)
-}
-
-/// CPU seconds, and peak resident MiB.
-fn usage(state: &State) -> Option<(f64, f64)> {
-    let (State::Running { pid } | State::Paused { pid }) = *state else {
-        return None;
-    };
-    let process = Process::new(pid as i32).ok()?;
-    let (stat, status) = (process.stat().ok()?, process.status().ok()?);
-    let cpu_s = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
-    Some((cpu_s, status.vmhwm? as f64 / 1024.0))
+    let fabric = cluster.fabric_counters()?;
+    let drops = fabric.uplinks.drops + fabric.rack_links.drops + fabric.downlinks.drops;
+    let lateness_ms = fabric.late_nanos as f64 / fabric.sent.max(1) as f64 / 1e6;
+    Ok(vec![
+        ("fabric_cpu_s", Used::by(pid).unwrap_or_default().cpu_s),
+        ("fabric_queue_drops", drops as f64),
+        ("fabric_overruns", fabric.overruns as f64),
+        ("fabric_mean_lateness_max_ms", lateness_ms),
+    ])
 }

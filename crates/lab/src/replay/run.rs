@@ -10,6 +10,7 @@ use tagflow_measure::report::{Outcome, Report, StageResult, quantile};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinHandle, JoinSet};
 
+use super::census::Census;
 use super::check::{Checked, Checker};
 use super::context::{Clients, Context};
 use super::observe::{self, LinkWatch};
@@ -31,6 +32,7 @@ pub struct Run<'a> {
     checker: Arc<Checker>,
     /// This many stages, from the first, stay on disk unread until every stage has ended.
     put_off: usize,
+    cores: usize,
     timing: Runtime,
     checking: Runtime,
 }
@@ -64,6 +66,7 @@ impl<'a> Run<'a> {
             cluster,
             context,
             put_off,
+            cores,
             timing,
         })
     }
@@ -72,6 +75,7 @@ impl<'a> Run<'a> {
     pub fn play(&self, report: &mut Report, healed: impl FnOnce() -> Result<()>) -> Result<()> {
         let (context, clients) = (&*self.context, &*self.clients);
         let mut link = LinkWatch::new(context);
+        let mut census = Census::new(context, clients, self.cores);
         let ended = self.timing.block_on(async {
             let watch = async {
                 match &mut link {
@@ -83,16 +87,15 @@ impl<'a> Run<'a> {
                 ended = self.submit_all() => ended,
                 crashed = self.first_crash() => Err(crashed),
                 () = watch => unreachable!("the watch has no end"),
-                () = observe::keep_sweeping(context, clients, report) => unreachable!("nor has the sweep"),
+                () = census.watch() => unreachable!("nor has the census"),
             }
         })?;
         healed()?;
         let met = self.meet(0);
 
-        let counters = self
-            .timing
-            .block_on(observe::sweep(context, clients, report));
-        let mut figures = observe::costs(self.cluster, &counters)?;
+        report.stages = ended.iter().map(|ended| self.result(ended)).collect();
+        self.timing.block_on(census.finish(report));
+        let mut figures = observe::fabric_costs(self.cluster)?;
         figures.extend(delays(&ended));
         let failed = |number| {
             ended
@@ -100,7 +103,6 @@ impl<'a> Run<'a> {
                 .any(|e| e.number == number && e.timing.outcome != Outcome::Complete)
         };
         report.timeline = link.map(|link| link.finish(&context.workload.stages, failed));
-        report.stages = ended.iter().map(|ended| self.result(ended)).collect();
         let named = |(name, value): (&str, f64)| (name.into(), value);
         report.figures.extend(figures.into_iter().map(named));
         if let Err(error) = met {

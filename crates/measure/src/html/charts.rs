@@ -152,8 +152,9 @@ pub fn gain_by_load(reports: &[Report]) -> String {
             .iter()
             .filter(|report| report.conditions.offered_load == Some(load))
         {
-            let gain = fair.summary().mean_ms / report.summary().mean_ms;
-            curves.entry(&report.policy).or_default().push((load, gain));
+            if let Some(gain) = report.gain_over(fair) {
+                curves.entry(&report.policy).or_default().push((load, gain));
+            }
         }
     }
     let most =

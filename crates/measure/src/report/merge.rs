@@ -47,7 +47,7 @@ impl Report {
         parts.sort_by_key(|report| report.part.map(|part| part.machine));
 
         let mut whole = Report::new(&parts[0].policy, parts[0].kind, parts[0].conditions.clone());
-        whole.verified = parts.iter().all(|part| part.verified);
+        let all_verified = parts.iter().all(|part| part.verified);
         for round in 0..parts[0].stages.len() {
             whole.stages.extend(
                 parts
@@ -71,6 +71,9 @@ impl Report {
                 };
             }
         }
+        // Each machine checks only what its own hosts received, and cannot tell what is missing.
+        whole.violations.extend(whole.unchecked());
+        whole.verified = all_verified && whole.violations.is_empty();
         Ok(whole)
     }
 }
@@ -117,6 +120,26 @@ mod tests {
             (4.0, 3.0)
         );
         assert!(!whole.verified);
+    }
+
+    #[test]
+    fn the_whole_is_verified_only_if_the_parts_checked_every_flow() {
+        let merged = |flows: [f64; 2]| {
+            let checked = |machine: usize| {
+                let mut report = part(machine);
+                let bytes = flows[machine] * report.stages[0].bytes as f64;
+                report
+                    .figures
+                    .insert("checked_flows".into(), flows[machine]);
+                report.figures.insert("checked_bytes".into(), bytes);
+                report.verified = true;
+                report
+            };
+            Report::merge(vec![checked(0), checked(1)]).unwrap()
+        };
+        assert!(merged([1.0, 2.0]).passed());
+        let short = merged([1.0, 1.0]);
+        assert!(!short.verified && short.violations[0].contains("2 of 3 flows"));
     }
 
     #[test]

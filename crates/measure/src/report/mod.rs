@@ -35,6 +35,7 @@ pub struct Report {
     pub control_share_max: f64,
     /// The same for every UDP payload byte that is not flow data.
     pub overhead_share_max: f64,
+    /// The longest gap between durable advances of a stage that had data ready.
     pub longest_wait_ms: f64,
     pub conditions: Conditions,
     /// Wrong bytes and broken promises, in words.
@@ -168,6 +169,37 @@ impl Report {
         self.stages
             .iter()
             .filter(|stage| stage.outcome == Outcome::Complete)
+    }
+
+    /// The other run's mean time over this one's, on the stages that completed in both. Otherwise a
+    /// run would gain by failing its slowest stages.
+    pub fn gain_over(&self, other: &Report) -> Option<f64> {
+        let others: BTreeMap<&str, f64> = (other.complete_stages())
+            .map(|stage| (&*stage.id, stage.completion_ms))
+            .collect();
+        let (mut own_ms, mut other_ms) = (0.0, 0.0);
+        for stage in self.complete_stages() {
+            if let Some(ms) = others.get(&*stage.id) {
+                own_ms += stage.completion_ms;
+                other_ms += ms;
+            }
+        }
+        (own_ms > 0.0).then(|| other_ms / own_ms)
+    }
+
+    /// A violation, if a real run read back less than its complete stages hold. Under seeded faults
+    /// a read may rightly fail, and the history's checkers judge each.
+    pub fn unchecked(&self) -> Option<String> {
+        let figure = |name| self.figures.get(name).map_or(0, |&count| count as u64);
+        let (flows, bytes) = (figure("checked_flows"), figure("checked_bytes"));
+        let due = self.summary();
+        let is_short = flows < due.flows || bytes < due.bytes;
+        (is_short && self.conditions.chaos_seed.is_none()).then(|| {
+            format!(
+                "only {flows} of {} flows and {bytes} of {} bytes were read back and found right",
+                due.flows, due.bytes
+            )
+        })
     }
 
     /// Whether the run counts, which decides the exit status. Only injected faults excuse a stage

@@ -34,7 +34,6 @@ pub fn count(number: u64) -> String {
 /// One row for each report, under a row of headings. Gain is against the `fair` run, if any.
 pub(crate) fn table(reports: &[Report]) -> Vec<Vec<String>> {
     let fair = reports.iter().find(|report| report.policy == "fair");
-    let fair_ms = fair.map(|report| report.summary().mean_ms);
     let headings = [
         "policy",
         "mean",
@@ -48,9 +47,7 @@ pub(crate) fn table(reports: &[Report]) -> Vec<Vec<String>> {
     ];
     let row = |report: &Report| {
         let summary = report.summary();
-        let gain = fair_ms
-            .filter(|_| summary.complete > 0)
-            .map(|fair_ms| fair_ms / summary.mean_ms);
+        let gain = fair.and_then(|fair| report.gain_over(fair));
         vec![
             report.policy.clone(),
             duration(summary.mean_ms),
@@ -203,5 +200,32 @@ impl Display for Report {
             "verified",
             if self.verified { "yes" } else { "NO" }.into(),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::report::StageResult;
+    use crate::workload::{Scale, Workload};
+
+    #[test]
+    fn failing_a_slow_stage_is_no_gain() {
+        let workload = Workload::parse("2 2\na 0 1 0 1 1:1\nb 1 1 0 1 1:1").unwrap();
+        let run = |policy, results: [(Outcome, f64); 2]| {
+            let conditions = Conditions::new("w", &workload, Scale::default());
+            let stages = workload.stages.iter().zip(results);
+            let result = |(stage, (outcome, ms))| StageResult::new(stage, 1, outcome, ms);
+            Report {
+                stages: stages.map(result).collect(),
+                ..Report::new(policy, Kind::Real, conditions)
+            }
+        };
+        let fair = run(
+            "fair",
+            [(Outcome::Complete, 10.0), (Outcome::Complete, 990.0)],
+        );
+        let other = run("other", [(Outcome::Complete, 20.0), (Outcome::Failed, 1.0)]);
+        assert_eq!(table(&[fair, other])[2][2], "0.50x");
     }
 }

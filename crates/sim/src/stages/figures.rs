@@ -38,6 +38,10 @@ pub fn report(
     let nodes: Vec<&Node> = shards.iter().flat_map(|shard| &shard.world.nodes).collect();
     add_links(&mut report, &nodes, end, cast.workload.link_bytes_per_s());
     add_counters(&mut report, &nodes);
+    let hosts = nodes.iter().filter_map(|node| node.running());
+    let queue_wait = hosts
+        .map(|host| host.transport().counters().longest_wait)
+        .max();
     let mut divergence = Divergence::default();
     for sample in 0..cast.samples.0 {
         let views = shards
@@ -47,15 +51,21 @@ pub fn report(
     }
     let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
     let events: u64 = shards.iter().map(|shard| shard.world.events_run).sum();
+    // Queues are listed by rank. The other policies serve by something else, so for them both
+    // shares would be 0 whatever happened.
+    if policy == Policy::FifoTiers {
+        let disagreement = share(divergence.disagreements, divergence.comparisons);
+        let overtaken = share(divergence.overtaken, divergence.pairs);
+        add(
+            &mut report,
+            [
+                ("order_disagreement_share", disagreement),
+                ("out_of_arrival_order_share", overtaken),
+            ],
+        );
+    }
     let figures = [
-        (
-            "order_disagreement_share",
-            share(divergence.disagreements, divergence.comparisons),
-        ),
-        (
-            "out_of_arrival_order_share",
-            share(divergence.overtaken, divergence.pairs),
-        ),
+        ("queue_wait_max_ms", millis(queue_wait.unwrap_or(0))),
         ("peak_active_stages", peak_active(&report.stages) as f64),
         ("simulated_ms", millis(end)),
         ("simulator_events", events as f64),

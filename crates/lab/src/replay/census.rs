@@ -1,0 +1,170 @@
+//! Asks every host for its counters and its queue, round after round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use procfs::process::Process;
+use tagflow_api::{Counters, HostId, HostInfo, limits};
+use tagflow_measure::report::Report;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::context::{Clients, Context};
+use super::waits::Waits;
+
+/// So many calls cost about 1% of the machine.
+const CALLS_PER_CORE_SECOND: f64 = 30.0;
+const SHORTEST_ROUND: Duration = Duration::from_millis(50);
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// How long the last round goes on asking a host that does not answer.
+const LAST_ROUND_PATIENCE: Duration = Duration::from_secs(30);
+const HOSTS_AT_ONCE: usize = 8;
+/// A link's share is that of its worst span of this length, or of the whole run if that is shorter.
+const SHARE_SPAN_SECONDS: f64 = 10.0;
+
+pub struct Census<'a> {
+    context: &'a Context,
+    clients: &'a Clients,
+    period: Duration,
+    /// The last that was heard from each process, since a restart clears a host's counters.
+    boots: BTreeMap<(HostId, u32), Boot>,
+    waits: Waits<'a>,
+}
+
+struct Boot {
+    counters: Counters,
+    used: Used,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Used {
+    pub cpu_s: f64,
+    pub peak_mib: f64,
+}
+
+impl Used {
+    pub fn by(pid: u32) -> Option<Self> {
+        let process = Process::new(pid as i32).ok()?;
+        Some(Self {
+            cpu_s: crate::bench::cpu_seconds(&process).ok()?,
+            peak_mib: process.status().ok()?.vmhwm? as f64 / 1024.0,
+        })
+    }
+}
+
+impl<'a> Census<'a> {
+    pub fn new(context: &'a Context, clients: &'a Clients, cores: usize) -> Self {
+        let seconds = context.local.len() as f64 / (CALLS_PER_CORE_SECOND * cores as f64);
+        let stages = context.workload.stages.iter().enumerate();
+        let spared = stages.filter(|(_, stage)| {
+            let senders = stage.senders.iter().map(|sender| sender.host);
+            let mut hosts = senders.chain(stage.receivers.iter().map(|receiver| receiver.host));
+            !hosts.any(|host| context.victims.contains(&host))
+        });
+        Self {
+            context,
+            clients,
+            period: Duration::from_secs_f64(seconds).max(SHORTEST_ROUND),
+            boots: BTreeMap::new(),
+            waits: Waits::new(spared.map(|(number, stage)| (context.id(number), stage))),
+        }
+    }
+
+    /// Never returns.
+    pub async fn watch(&mut self) {
+        loop {
+            let next = Instant::now() + self.period;
+            // Reading /proc is needed as the run goes only if processes may vanish.
+            let hosts = self
+                .ask(self.context.local.clone(), self.context.faulty)
+                .await;
+            self.waits.observe(self.context.now_ms(), &hosts);
+            sleep_until(next).await;
+        }
+    }
+
+    /// Asks once more, and fills in the report. Its stages must be there already.
+    pub async fn finish(mut self, report: &mut Report) {
+        let mut unheard: BTreeSet<HostId> = self.context.local.clone().collect();
+        let begun = Instant::now();
+        loop {
+            for info in self.ask(unheard.iter().copied(), true).await {
+                unheard.remove(&info.host);
+            }
+            if unheard.is_empty() || begun.elapsed() > LAST_ROUND_PATIENCE {
+                break;
+            }
+            sleep(SHORTEST_ROUND).await;
+        }
+        let complain = |host| format!("host {host} gave no counters, so the figures omit it");
+        report.violations.extend(unheard.into_iter().map(complain));
+
+        self.add_shares(report);
+        let queue_wait_ms = self.most(|boot| boot.counters.longest_wait_ms);
+        report.longest_wait_ms = match report.conditions.chaos_seed {
+            // As in the simulator: under such faults no stage has only live, connected hosts.
+            Some(_) => queue_wait_ms,
+            None => self.waits.longest_ms,
+        };
+        let mb = |bytes: fn(&Counters) -> u64| self.sum(|boot| bytes(&boot.counters) as f64) / 1e6;
+        let figures = [
+            ("queue_wait_max_ms", queue_wait_ms),
+            ("wait_step_max_ms", self.waits.step_ms),
+            ("hosts_cpu_s", self.sum(|boot| boot.used.cpu_s)),
+            ("host_cpu_max_s", self.most(|boot| boot.used.cpu_s)),
+            ("host_memory_max_mib", self.most(|boot| boot.used.peak_mib)),
+            ("wire_mb", mb(|counters| counters.wire_bytes_sent)),
+            ("control_mb", mb(|counters| counters.control_bytes_sent)),
+            ("lost_mb", mb(|counters| counters.bytes_lost)),
+            ("duplicate_mb", mb(|counters| counters.bytes_duplicate)),
+        ];
+        (report.figures).extend(figures.map(|(name, value)| (name.into(), value)));
+    }
+
+    /// A daemon knows nothing of the run's length, and spreads a short one over the whole span.
+    fn add_shares(&self, report: &mut Report) {
+        let ends = (report.stages.iter()).map(|stage| stage.arrival_ms + stage.completion_ms);
+        let seconds = ends.fold(1.0, f64::max) / 1e3;
+        let capacity = seconds * self.context.workload.link_bytes_per_s() as f64;
+        let shares = |counters: &Counters| {
+            if seconds >= SHARE_SPAN_SECONDS {
+                return [counters.control_share_max, counters.overhead_share_max];
+            }
+            let control = (counters.control_bytes_sent).max(counters.control_bytes_received);
+            // No counter has the overhead alone, but both shares are of the same span.
+            let factor = counters.overhead_share_max / counters.control_share_max;
+            [1.0, factor].map(|factor| factor * control as f64 / capacity)
+        };
+        report.control_share_max = self.most(|boot| shares(&boot.counters)[0]);
+        report.overhead_share_max = self.most(|boot| shares(&boot.counters)[1]);
+    }
+
+    async fn ask(&mut self, hosts: impl Iterator<Item = HostId>, with_use: bool) -> Vec<HostInfo> {
+        let clients = self.clients;
+        let ask = async |host| {
+            let call = clients.of(host).host_with_queues(limits::QUEUE_ENTRIES);
+            timeout(ANSWER_WITHIN, call).await.ok()?.ok()
+        };
+        let answers = stream::iter(hosts).map(ask).buffer_unordered(HOSTS_AT_ONCE);
+        let answers: Vec<HostInfo> = answers.filter_map(async |info| info).collect().await;
+        for info in &answers {
+            let key = (info.host, info.pid);
+            let used = with_use.then(|| Used::by(info.pid)).flatten();
+            let known = self.boots.get(&key).map(|boot| boot.used);
+            let boot = Boot {
+                counters: info.counters,
+                used: used.or(known).unwrap_or_default(),
+            };
+            self.boots.insert(key, boot);
+        }
+        answers
+    }
+
+    fn sum(&self, figure: impl Fn(&Boot) -> f64) -> f64 {
+        self.boots.values().map(figure).sum()
+    }
+
+    fn most(&self, figure: impl Fn(&Boot) -> f64) -> f64 {
+        self.boots.values().map(figure).fold(0.0, f64::max)
+    }
+}
