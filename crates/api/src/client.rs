@@ -67,6 +67,7 @@ pub struct Client {
     key: Option<String>,
     token: Option<String>,
     patience: Duration,
+    checksums: bool,
 }
 
 impl Client {
@@ -89,6 +90,7 @@ impl Client {
             key: None,
             token: None,
             patience: Duration::ZERO,
+            checksums: true,
         }
     }
 
@@ -112,6 +114,13 @@ impl Client {
     /// a restart. By default nothing is repeated. A stream that breaks is never resumed.
     pub fn with_patience(mut self, patience: Duration) -> Self {
         self.patience = patience;
+        self
+    }
+
+    /// Asks for no checksums in a read of many flows, which then cannot be resumed. Every release
+    /// of the daemon takes such a call.
+    pub fn without_checksums(mut self) -> Self {
+        self.checksums = false;
         self
     }
 
@@ -229,7 +238,7 @@ impl Client {
         self.read_request(id, &request).await
     }
 
-    /// The same with options. Checksums are always asked for.
+    /// The same with options. The client, not the request, decides on checksums.
     pub async fn read_request(
         &self,
         id: CoflowId,
@@ -241,7 +250,7 @@ impl Client {
             .map(|range| u64::from(range.count))
             .sum();
         let request = &ReadRequest {
-            checksums: true,
+            checksums: self.checksums,
             ..request.clone()
         };
         let response = self
@@ -254,6 +263,7 @@ impl Client {
         Ok(FlowsReader::new(
             Body::new(response, self.endpoint.clone()),
             count,
+            self.checksums,
         ))
     }
 

@@ -190,7 +190,7 @@ pub struct ReadRequest {
     #[serde(default)]
     pub any_order: bool,
     /// Follow each header with the flow's CRC-32C, which a read that resumes must give.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub checksums: bool,
 }
 

@@ -128,16 +128,18 @@ pub struct FlowsReader {
     flows_left: u64,
     left: u64,
     length: u64,
+    checksums: bool,
     crc32c: u32,
 }
 
 impl FlowsReader {
-    pub(crate) fn new(body: Body, flows: u64) -> Self {
+    pub(crate) fn new(body: Body, flows: u64, checksums: bool) -> Self {
         Self {
             body,
             flows_left: flows,
             left: 0,
             length: 0,
+            checksums,
             crc32c: 0,
         }
     }
@@ -160,7 +162,10 @@ impl FlowsReader {
         }
         let header = self.body.exactly(&mut (Header::BYTES as u64)).await?;
         let header = Header::decode(header.try_into().expect("read exactly"));
-        let crc32c = self.body.exactly(&mut 4).await?;
+        let crc32c = match self.checksums {
+            true => self.body.exactly(&mut 4).await?,
+            false => vec![0; 4],
+        };
         if header.length == Header::FAILED {
             return Err(
                 match serde_json::from_slice::<Problem>(&self.body.rest().await?) {

@@ -88,7 +88,10 @@ impl Bench<'_> {
             "the source file reads wrong"
         );
         Ok(Rig {
-            clients: (0..hosts).map(|host| cluster.client(host)).collect(),
+            // Another release may be measured, and must get the same calls.
+            clients: (0..hosts)
+                .map(|host| cluster.client(host).without_checksums())
+                .collect(),
             cluster,
             pool,
             pool_path,

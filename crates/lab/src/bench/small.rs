@@ -149,7 +149,11 @@ pub async fn recovery(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
         stage.run(&rig).await?;
         let start = Instant::now();
         rig.cluster.restart(0)?;
-        let client = rig.cluster.client(0).with_patience(Duration::from_secs(60));
+        let client = rig
+            .cluster
+            .client(0)
+            .without_checksums()
+            .with_patience(Duration::from_secs(60));
         stage
             .check_flow(&rig, client, stage.parts.len() - 1)
             .await?;

@@ -9,7 +9,7 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
 use crate::testbed::{
@@ -58,6 +58,10 @@ pub struct Row {
 /// Runs the cases in turn, each on a new network with new hosts, and shows `progress` each row.
 pub fn run(options: &Options, mut progress: impl FnMut(&Row)) -> Result<Vec<Row>> {
     let cases = cases::pick(&options.cases)?;
+    ensure!(
+        options.link_gbps >= 0.01 && (0.1..=600.0).contains(&options.seconds),
+        "the link must have at least 0.01 Gbps, and a transfer must last from 0.1 to 600 s"
+    );
     testbed::check_machine()?;
     let source = Source::write(&options.data_root, options.bytes(1.0))?;
     let mut rows = Vec::new();

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tagflow_api::{Client, CoflowId, Extent, FlowId, HostId, State, Submission, new_id};
+use tagflow_api::{Client, CoflowId, Extent, FlowId, FlowRange, HostId, State, Submission, new_id};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -55,7 +55,10 @@ impl Daemons {
             .output()
             .with_context(|| format!("cannot run {program}"))?;
         let complaint = String::from_utf8_lossy(&init.stderr);
-        ensure!(init.status.success(), "`{program} init`: {complaint}");
+        ensure!(
+            init.status.success(),
+            "`{program} init` failed: {complaint}"
+        );
 
         let mut processes = Vec::new();
         for host in 0..hosts {
@@ -219,12 +222,15 @@ async fn check_flow(
     flow: Flow,
     pool: Pool,
 ) -> Result<()> {
-    let mut reader = client.read(id, FlowId { batch: 0, index }).await?;
+    let flows = [FlowRange::single(FlowId { batch: 0, index })];
+    let mut reader = client.without_checksums().read_many(id, &flows).await?;
+    reader.next_flow().await?;
     let (mut length, mut wrong) = (0, 0);
     while let Some(chunk) = reader.chunk().await? {
         wrong += pool.mismatches(flow.offset + length, &chunk);
         length += chunk.len() as u64;
     }
+    reader.next_flow().await?;
     ensure!(
         (length, wrong) == (flow.length, 0),
         "flow {index} of {id} has {length} of its {} bytes, and {wrong} are wrong",

@@ -17,6 +17,8 @@ use super::in_parallel;
 use crate::cluster::process::Process as Child;
 
 const WARMING_THREADS: u64 = 16;
+/// For buffers, and for what other programs take meanwhile.
+const SPARE_BYTES: u64 = 6 << 30;
 
 /// Puts this thread ahead of ordinary ones, if it may, so that busy cores do not make it late.
 /// Threads and processes that it starts are ordinary.
@@ -79,12 +81,12 @@ pub fn ensure_room(dir: &Path, bytes: u64) -> Result<()> {
     Ok(())
 }
 
-/// Touches the memory that `bytes` in `dir` will fill, and some more for buffers. In a virtual
+/// Touches the memory that `bytes` in `dir` will fill, and some more. In a virtual
 /// machine the first touch is many times slower than a later one.
 pub fn warm(dir: &Path, bytes: u64) -> Result<()> {
     ensure_room(dir, bytes)?;
     if is_memory(dir)? {
-        let each = (bytes + bytes / 5).min(room(dir)? / 10 * 9) / WARMING_THREADS + 1;
+        let each = (bytes + bytes.min(SPARE_BYTES)).min(room(dir)? / 10 * 9) / WARMING_THREADS + 1;
         let fill = |_| -> io::Result<_> {
             let file = tempfile::tempfile_in(dir)?;
             rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, each)?;
