@@ -26,6 +26,8 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | A storm of retries |
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
+| | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |
+| | [sharing-the-api.md](sharing-the-api.md) | Keeping one client from holding what all need |
 | | [operator-tools.md](operator-tools.md) | Installing, watching and maintaining |
 | | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
 | | [spark-width.md](spark-width.md), [spark-bad-hosts.md](spark-bad-hosts.md) | Wide stages and small blocks, and going round a bad host |

@@ -4,14 +4,17 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::StatusCode;
-use serde::Deserialize;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::{Deserialize, Serialize};
 use tagflow_api::{Code, Counters, HostInfo, Peer, Queued, Survey, limits};
 use tagflow_protocol::{MILLISECOND, request};
 use utoipa::IntoParams;
 
 use super::auth::{Known, Operator};
+use super::connections::Connection;
 use super::extract::Query;
+use super::shares::holding;
 use super::{App, Refusal, convert};
 use crate::engine::{QueueEntry, Snapshot};
 use crate::ops::survey::survey;
@@ -32,8 +35,9 @@ pub struct Depth {
 pub async fn host(
     State(app): State<App>,
     Known(caller): Known,
+    connection: Connection,
     Query(Depth { queue }): Query<Depth>,
-) -> Result<Json<HostInfo>, Refusal> {
+) -> Result<Response, Refusal> {
     let snapshot = app
         .engine
         .snapshot(queue.min(limits::QUEUE_ENTRIES))
@@ -44,7 +48,7 @@ pub async fn host(
     let clock = SystemTime::now()
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default();
-    Ok(Json(HostInfo {
+    let info = HostInfo {
         host: config.host,
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),
@@ -71,7 +75,20 @@ pub async fn host(
         uplink: snapshot.uplink.iter().map(queued).collect(),
         downlink: snapshot.downlink.iter().map(queued).collect(),
         warnings: snapshot.limits_met,
-    }))
+    };
+    long_answer(&app, &connection, &info)
+}
+
+/// JSON that counts against the client's memory until it has taken it.
+fn long_answer(
+    app: &App,
+    connection: &Connection,
+    value: &impl Serialize,
+) -> Result<Response, Refusal> {
+    let json = serde_json::to_vec(value).expect("the API's types are plain JSON");
+    let share = app.bodies.keep(connection.client(), json.capacity())?;
+    let kind = [(header::CONTENT_TYPE, "application/json")];
+    Ok((kind, holding(json.into(), share)).into_response())
 }
 
 fn counters(snapshot: &Snapshot) -> Counters {
@@ -117,13 +134,17 @@ fn queued(entry: &QueueEntry) -> Queued {
 
 /// Get the cluster's host list
 #[utoipa::path(get, path = "/v1/hosts", responses((status = 200, description = "The hosts", body = Vec<Peer>)))]
-pub async fn hosts(State(app): State<App>, _: Known) -> Json<Vec<Peer>> {
+pub async fn hosts(
+    State(app): State<App>,
+    _: Known,
+    connection: Connection,
+) -> Result<Response, Refusal> {
     let list = app.engine.hosts();
     let peers = list.entries().iter().map(|entry| Peer {
         host: entry.host,
         address: entry.address.to_string(),
     });
-    Json(peers.collect())
+    long_answer(&app, &connection, &peers.collect::<Vec<_>>())
 }
 
 /// Find what the daemon cannot read under its roots (operators only)

@@ -6,7 +6,7 @@ use tagflow_store::Reader;
 use tokio::sync::oneshot;
 
 use super::connections::{Connection, Undo};
-use super::shares::{Budget, Client, Share};
+use super::shares::{Budget, Client, Share, holding};
 
 const LARGE_LOADS: usize = 36;
 const SMALL_LOADS: usize = 192;
@@ -126,19 +126,8 @@ impl Room {
         if self.bytes < Reader::BATCH_BYTES && !chunks.is_empty() {
             chunks = vec![chunks.concat().into()];
         }
-        let last = chunks.pop().map(|bytes| Last { bytes, _room: self });
-        chunks.extend(last.map(Bytes::from_owner));
+        let last = chunks.pop().map(|bytes| holding(bytes, self));
+        chunks.extend(last);
         chunks
-    }
-}
-
-struct Last {
-    bytes: Bytes,
-    _room: Room,
-}
-
-impl AsRef<[u8]> for Last {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
     }
 }

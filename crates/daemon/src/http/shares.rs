@@ -3,6 +3,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::auth::Origin;
@@ -130,6 +131,20 @@ impl Drop for Share {
         let mut holdings = self.budget.holdings.lock().unwrap();
         holdings.remove(self.client, self.amount);
     }
+}
+
+/// The same bytes, which keep `held` for as long as they wait for a socket.
+pub fn holding<T: Send + 'static>(bytes: Bytes, held: T) -> Bytes {
+    struct Both<T> {
+        bytes: Bytes,
+        _held: T,
+    }
+    impl<T> AsRef<[u8]> for Both<T> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    Bytes::from_owner(Both { bytes, _held: held })
 }
 
 #[cfg(test)]

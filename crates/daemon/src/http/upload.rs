@@ -105,7 +105,7 @@ impl Uploads {
         parsed.map_err(|_| Refusal::stopping())?
     }
 
-    /// Charges a client for what its call keeps of a body.
+    /// Charges a client for what its call keeps of a request's body, or of an answer's.
     pub fn keep(&self, client: Client, bytes: usize) -> Result<Share, Refusal> {
         let mut share = self.budget.share(client);
         let fits = bytes <= FREE_BYTES || share.try_grow(bytes);

@@ -150,7 +150,13 @@ fn only_an_operators_link_leads_to_a_hosts_root() {
     assert_eq!(send(&site, &site.client(0), 0, "users/a"), FORBIDDEN);
 }
 
-/// As the packaged unit runs it, or without the unit's one capability.
+/// Root in a container often lacks the capability.
+fn may_grant_privilege() -> bool {
+    let held = rustix::thread::capabilities(None).unwrap().permitted;
+    is_root() && held.contains(rustix::thread::CapabilitySet::DAC_READ_SEARCH)
+}
+
+/// As the packaged unit runs it, or without the unit's right to read.
 fn start_as_own_user(site: &mut Site, host: HostId, privileged: bool) {
     const DAEMON: u32 = 54_300;
     set_mode(site, "", 0o755);
@@ -171,7 +177,7 @@ fn start_as_own_user(site: &mut Site, host: HostId, privileged: bool) {
 
 #[test]
 fn a_user_gets_its_own_closed_files_and_no_other_users() {
-    if !is_root() {
+    if !may_grant_privilege() {
         return;
     }
     let mut site = Site::new(2, 1.0);
@@ -234,7 +240,7 @@ fn a_user_gets_its_own_closed_files_and_no_other_users() {
 
 #[test]
 fn check_finds_what_the_daemon_cannot_read() {
-    if !is_root() {
+    if !may_grant_privilege() {
         return;
     }
     let mut site = Site::new(1, 1.0);

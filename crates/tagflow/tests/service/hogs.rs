@@ -117,6 +117,25 @@ fn an_upload_does_not_wait_for_stalled_ones_to_time_out() {
 }
 
 #[test]
+fn long_answers_that_are_never_read_count_against_their_client() {
+    allow_many_connections();
+    let mut site = Site::new(1, 1.0);
+    let mut list = std::fs::read_to_string(site.path("hosts.txt")).unwrap();
+    list.extend(
+        (1..10_000).map(|n| format!("{n} {}:{} {n:064x}\n", site.claim.address, 10_000 + n)),
+    );
+    std::fs::write(site.path("hosts.txt"), list).unwrap();
+    site.start(0);
+    let mut unread = Vec::new();
+    let refused = (0..400).any(|_| {
+        unread.push(begin(&site, "GET /v1/hosts", "\r\n"));
+        status(unread.last_mut().unwrap()) == "503"
+    });
+    assert!(refused && unread.len() > 50, "after {}", unread.len());
+    site.run(0, "reload").unwrap();
+}
+
+#[test]
 fn stalled_readers_hold_little_memory_and_lose_nothing() {
     const READERS: u64 = 600;
     allow_many_connections();
