@@ -2,7 +2,7 @@
 //! without network namespaces, only their refusal is tested.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -88,6 +88,40 @@ fn the_links_hold_a_transfer_back() {
             row["case"] != "loss-1" || row["share"] == 0.0
         );
         assert_eq!(row["greedy_share"].is_null(), row["case"] != "beside-up-5");
+    }
+}
+
+#[test]
+fn one_wrong_byte_fails_either_system() {
+    if !can_run() {
+        return;
+    }
+    for system in ["cubic", "tagflow"] {
+        let dir = TempDir::new().unwrap();
+        let line = format!("links rtt-2 --systems {system} --link-gbps 0.1 --seconds 0.2");
+        let mut command = tagflow(&format!("{line} --data-root ."));
+        command.current_dir(&dir).stdout(Stdio::null());
+        let child = command.stderr(Stdio::piped()).spawn().unwrap();
+        // As soon as the source has its first bytes, which is long before any host starts.
+        let spoil = || {
+            let scratch = fs::read_dir(&dir).ok()?.next()?.ok()?.path();
+            let mut options = fs::File::options();
+            let pool = options
+                .read(true)
+                .write(true)
+                .open(scratch.join("pool"))
+                .ok()?;
+            let mut byte = [0];
+            pool.read_exact_at(&mut byte, 5).ok()?;
+            pool.write_all_at(&[!byte[0]], 5).ok()
+        };
+        wait_until(|| spoil().is_some());
+        let output = child.wait_with_output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && complaint.contains("wrong"),
+            "{complaint}"
+        );
     }
 }
 
