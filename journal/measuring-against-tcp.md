@@ -27,6 +27,14 @@ can be checked. The first version changed the round trip after a third of the *b
 never reached, so `rtt-down` reported 2% without having changed anything. The change now also comes after a third
 of the time limit, and the same release gets 54%.
 
+## Is the TCP side fair?
+
+A weak baseline would flatter us, so cubic was also timed by a second, separately written driver, in turns, on 149
+stages at 25 Gbps. At first ours gave 60 to 116 ms and the other 60 to 90, with three slow runs in six against one.
+The slow runs used *less* CPU, which suggested first touches of memory: we warmed a fifth more than the run's bytes,
+and it 6 GB more. With that margin, four pairs gave 59 to 64 ms against 58 to 67, and 1.18 to 1.26 CPU-s/GB against
+1.20 to 1.26. Other load on the machine varied too, so the cause is likely and not proved.
+
 ## Leaving nothing behind
 
 Named namespaces and signal handlers would leak on SIGKILL and on a panic. A namespace here is only a descriptor,
