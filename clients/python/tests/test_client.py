@@ -57,6 +57,15 @@ def test_refusals_and_failures_name_their_cause(cluster: Cluster) -> None:
         client.wait(coflow)
 
 
+def test_an_operator_finds_a_coflow_by_its_label(cluster: Cluster) -> None:
+    client, coflow = cluster.client(1), new_id()
+    client.submit(coflow, [Flow(0, 1, source(cluster, 500)[0])], label="nightly ü")
+    assert client.wait(coflow).label == "nightly ü"
+    [held] = [held for held in client.coflows() if held.label == "nightly ü"]
+    assert (held.id, held.tenant, held.bytes) == (coflow, "default", 500)
+    assert client.release(held.id).released
+
+
 def test_another_key_is_refused(cluster: Cluster) -> None:
     coflow = new_id()
     cluster.client(0, key="a").open(coflow)

@@ -278,6 +278,13 @@ impl Client {
             .await
     }
 
+    /// A page of the host's unreleased coflows, in order of ID. The last is empty. For operators.
+    pub async fn list(&self, after: Option<CoflowId>, limit: usize) -> Result<Vec<Held>, Error> {
+        let after = after.map(|id| format!("&after={id}")).unwrap_or_default();
+        let path = format!("/v1/coflows?limit={limit}{after}");
+        self.call(Method::GET, &path, None).await
+    }
+
     /// The cluster's host list.
     pub async fn hosts(&self) -> Result<Vec<Peer>, Error> {
         self.call(Method::GET, "/v1/hosts", None).await

@@ -76,10 +76,13 @@ pub struct Counters {
 }
 
 /// One coflow's place in a link's queue.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Queued {
     #[schema(value_type = Option<uuid::Uuid>)]
     pub coflow: Option<CoflowId>,
+    /// Only operators are told it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
     pub ticket: Ticket,
     /// Lower goes first.
     pub rank: u64,
@@ -88,6 +91,20 @@ pub struct Queued {
     pub bytes_moved: u64,
     /// Time since it was last served.
     pub idle_ms: f64,
+}
+
+/// An unreleased coflow that a host sends or receives for, or is steward of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Held {
+    #[schema(value_type = uuid::Uuid)]
+    pub id: CoflowId,
+    /// After a restart, the host knows neither this nor the label until it has reached the keepers.
+    pub tenant: Option<String>,
+    pub label: Option<String>,
+    /// Time since it was admitted.
+    pub age_ms: u64,
+    /// Stored on this host, or promised room there.
+    pub bytes: u64,
 }
 
 /// An entry of the cluster's host list.

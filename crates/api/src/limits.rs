@@ -11,3 +11,9 @@ pub const WAIT_MS: u64 = 600_000;
 
 /// The most coflows listed from each of a host's queues.
 pub const QUEUE_ENTRIES: usize = 1_000;
+
+/// The most coflows in one page of a host's list.
+pub const LISTED_COFLOWS: usize = 1_000;
+
+/// The longest label.
+pub const LABEL_BYTES: usize = 200;

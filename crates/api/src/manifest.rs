@@ -22,7 +22,11 @@ pub struct Submission {
     pub open: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub estimate: Option<Estimate>,
-    /// The coflow is released if its owner makes no call about it for this long.
+    /// Text by which operators can tell what the coflow is for.
+    #[serde(skip_serializing_if = "is_default")]
+    pub label: Option<String>,
+    /// The coflow is released if it is neither read nor asked about by its owner for this long.
+    /// Without it, a complete coflow stays until it is released, unless the host sets a lease.
     #[serde(skip_serializing_if = "is_default")]
     pub lease_ms: Option<u64>,
 }

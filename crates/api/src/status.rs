@@ -9,6 +9,8 @@ use crate::{CoflowId, HostId, Problem};
 pub struct Status {
     #[schema(value_type = uuid::Uuid)]
     pub id: CoflowId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<String>,
     pub state: State,
     /// Why the coflow failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -64,6 +64,7 @@ impl Pair {
 
     async fn call(&self, host: usize, coflow: CoflowId, call: Call) -> Response {
         let caller = tagflow_protocol::request::Caller {
+            label: String::new(),
             tenant: "default".into(),
             ..Default::default()
         };

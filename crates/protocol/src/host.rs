@@ -157,8 +157,8 @@ impl Host {
         self.control.set_limits(config);
     }
 
-    /// A draining host refuses to send or receive for new coflows. This survives a restart. The
-    /// host can leave the list once `coflows_joined` is 0.
+    /// A draining host refuses to send or receive for new coflows. This survives a restart
+    /// once `settings_synced` is true. The host can leave the list once `coflows_joined` is 0.
     pub fn set_draining(&mut self, draining: bool) {
         self.control.set_draining(draining);
     }

@@ -22,6 +22,14 @@ pub struct Caller {
     pub key: [u8; 16],
     /// An operator may use any coflow.
     pub operator: bool,
+    /// What the application calls its work. A coflow keeps that of the call that admits it.
+    pub label: String,
+}
+
+impl Caller {
+    pub fn is_owner(&self, tenant: &str, key: &[u8; 16]) -> bool {
+        self.tenant == tenant && self.key == *key
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -48,6 +56,32 @@ pub enum Call {
     Locate {
         flow: FlowId,
     },
+    /// Keeps the lease alive for a read on this host, until it is abandoned.
+    Hold,
+    /// Answered at once, by this host alone. The request's coflow and caller are not looked at.
+    List(Selection),
+}
+
+#[derive(Clone, Debug)]
+pub enum Selection {
+    /// In order of ID.
+    Page {
+        after: Option<CoflowId>,
+        limit: usize,
+    },
+    These(Vec<CoflowId>),
+}
+
+/// An unreleased coflow, as one host knows it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Listed {
+    pub id: CoflowId,
+    pub ticket: Ticket,
+    /// After a restart, neither is known until a steward has spoken.
+    pub tenant: Option<String>,
+    pub label: String,
+    /// Stored on this host, or promised room there.
+    pub bytes: u64,
 }
 
 /// A client's guess at the size of a coflow whose flows it cannot list yet.
@@ -62,12 +96,14 @@ pub struct Estimate {
 pub enum Response {
     Status(Status),
     Located { key: FlowKey, length: u64 },
+    Listed(Vec<Listed>),
     Error(Error),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub ticket: Ticket,
+    pub label: String,
     pub sealed: bool,
     pub verdict: Option<Verdict>,
     pub released: bool,

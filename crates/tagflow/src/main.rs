@@ -56,7 +56,7 @@ subcommands! {
     Read => client::read,
     /// Fail a coflow, unless it already has a verdict
     Cancel => client::simple::cancel,
-    /// Free a coflow's bytes on every host
+    /// Free coflows' bytes on every host
     Release => client::simple::release,
     /// Print a new coflow ID
     NewId => client::new_id,
@@ -68,6 +68,8 @@ subcommands! {
     Daemon => daemon,
     /// Watch a host's links and queues
     Top => operator::top,
+    /// List the coflows that a host holds, with their tenants, ages, bytes and labels
+    List => operator::list,
     /// Have a host take no new coflows, so that it can be removed
     Drain => operator::drain,
     /// Have a host read its configuration and host list again

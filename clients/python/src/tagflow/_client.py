@@ -18,9 +18,11 @@ from ._types import (
     Estimate,
     Flow,
     FlowRange,
+    Held,
     Path,
     Shuffle,
     Status,
+    from_json,
     status_from_json,
     to_json,
 )
@@ -73,10 +75,11 @@ class Client:
         shuffles: Sequence[Shuffle] = (),
         *,
         estimate: Estimate | None = None,
+        label: str | None = None,
         lease_ms: int | None = None,
     ) -> Status:
         """Admits a whole coflow, as batch 0."""
-        body = {"estimate": estimate, "lease_ms": lease_ms}
+        body = {"estimate": estimate, "label": label, "lease_ms": lease_ms}
         return self._status("PUT", coflow, "", body | _batch(flows, shuffles))
 
     def open(
@@ -84,10 +87,11 @@ class Client:
         coflow: str,
         *,
         estimate: Estimate | None = None,
+        label: str | None = None,
         lease_ms: int | None = None,
     ) -> Status:
         """Admits a coflow whose flows come later, through `add` and then `seal`."""
-        body = {"open": True, "estimate": estimate, "lease_ms": lease_ms}
+        body = {"open": True, "estimate": estimate, "label": label, "lease_ms": lease_ms}
         return self._status("PUT", coflow, "", body)
 
     def add(
@@ -141,6 +145,13 @@ class Client:
     def host(self) -> dict[str, Any]:
         """The host's number, roots and counters."""
         return dict(json.loads(self._call("GET", "/v1/host")))
+
+    def coflows(self) -> Iterator[Held]:
+        """The unreleased coflows that this host holds, oldest first. For operators."""
+        path = "/v1/coflows"
+        while page := json.loads(self._call("GET", path)):
+            yield from (from_json(Held, fields) for fields in page)
+            path = f"/v1/coflows?after={page[-1]['id']}"
 
     def read(self, coflow: str, index: int, *, batch: int = 0) -> bytes:
         """A flow that this host receives, once it is saved."""

@@ -114,6 +114,18 @@ class Status:
     bytes_saved: int
     holdups: Sequence[Holdup]
     failure: Problem | None = None
+    label: str | None = None
+
+
+@dataclass(frozen=True)
+class Held:
+    """An unreleased coflow on one host. `bytes` is what it has or is promised there."""
+
+    id: str
+    tenant: str | None
+    label: str | None
+    age_ms: int
+    bytes: int
 
 
 _SENT = (Flow, Extent, Shuffle, Sender, Receiver, FlowRange, Estimate)

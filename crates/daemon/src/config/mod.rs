@@ -148,6 +148,8 @@ pub struct Limits {
     pub call_timeout_ms: u64,
     #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
     pub lease_ms: u64,
+    #[serde(deserialize_with = "range::some_within::<_, 100, YEAR_MS>")]
+    pub complete_lease_ms: Option<u64>,
     #[serde(deserialize_with = "within::<_, _, 100, YEAR_MS>")]
     pub max_lease_ms: u64,
     #[serde(deserialize_with = "within::<_, _, 1_000, YEAR_MS>")]
@@ -170,6 +172,7 @@ impl Default for Limits {
             host_timeout_ms: control.host_timeout / MILLISECOND,
             call_timeout_ms: control.call_timeout / MILLISECOND,
             lease_ms: control.lease / MILLISECOND,
+            complete_lease_ms: control.complete_lease.map(|lease| lease / MILLISECOND),
             max_lease_ms: control.max_lease / MILLISECOND,
             retention_ms: control.retention / MILLISECOND,
             max_coflows: control.max_coflows,
@@ -291,6 +294,7 @@ impl Config {
             host_timeout: limits.host_timeout_ms * MILLISECOND,
             call_timeout: limits.call_timeout_ms * MILLISECOND,
             lease: limits.lease_ms * MILLISECOND,
+            complete_lease: limits.complete_lease_ms.map(|ms| ms * MILLISECOND),
             max_lease: limits.max_lease_ms * MILLISECOND,
             retention: limits.retention_ms * MILLISECOND,
             max_coflows: limits.max_coflows,

@@ -16,6 +16,12 @@ where
         .ok_or_else(|| D::Error::custom(format!("{value} is not between {MIN} and {MAX}")))
 }
 
+pub fn some_within<'de, D: Deserializer<'de>, const MIN: u64, const MAX: u64>(
+    input: D,
+) -> Result<Option<u64>, D::Error> {
+    within::<D, u64, MIN, MAX>(input).map(Some)
+}
+
 pub fn gbps<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     Some(f64::deserialize(input)?)
         .filter(|gbps| (0.0001..=1_000.0).contains(gbps))

@@ -34,7 +34,7 @@ pub async fn submit(
     Path(id): Path<CoflowId>,
     body: Upload,
 ) -> Answer {
-    let mut call = app
+    let (mut call, label) = app
         .bodies
         .json(body, Code::BadManifest, convert::submission)
         .await?;
@@ -47,7 +47,7 @@ pub async fn submit(
     {
         batch.limit_to(user);
     }
-    answer(&app, id, &caller, call).await
+    answer(&app, id, &Caller { label, ..caller }, call).await
 }
 
 /// Add a batch of flows to an open coflow

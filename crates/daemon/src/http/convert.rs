@@ -12,14 +12,22 @@ fn bad(message: impl Into<String>) -> Refusal {
     Refusal::new(api::Code::BadManifest, message)
 }
 
-pub fn submission(submission: api::Submission) -> Result<Call, Refusal> {
+/// Also gives the label.
+pub fn submission(submission: api::Submission) -> Result<(Call, String), Refusal> {
     let api::Submission {
         flows,
         shuffles,
         open,
         estimate,
         lease_ms,
+        label,
     } = submission;
+    let (label, most) = (label.unwrap_or_default(), api::limits::LABEL_BYTES);
+    if label.len() > most || label.contains(char::is_control) {
+        return Err(bad(format!(
+            "a label is at most {most} bytes, with no control characters"
+        )));
+    }
     let whole = match (open, flows.is_empty() && shuffles.is_empty()) {
         (true, true) => None,
         (true, false) => {
@@ -38,11 +46,12 @@ pub fn submission(submission: api::Submission) -> Result<Call, Refusal> {
         total_bytes: estimate.total_bytes,
         bottleneck_bytes: estimate.bottleneck_bytes,
     });
-    Ok(Call::Submit {
+    let call = Call::Submit {
         whole,
         estimate,
         lease_ms,
-    })
+    };
+    Ok((call, label))
 }
 
 pub fn batch(batch: api::Batch) -> Result<Batch, Refusal> {
@@ -165,6 +174,10 @@ pub fn coflow_id(id: CoflowId) -> api::CoflowId {
     api::CoflowId::from_bytes(id.0)
 }
 
+pub fn label(text: String) -> Option<String> {
+    (!text.is_empty()).then_some(text)
+}
+
 pub fn ticket(Ticket { micros, host, .. }: Ticket) -> api::Ticket {
     api::Ticket { micros, host }
 }
@@ -193,6 +206,7 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
     };
     api::Status {
         id,
+        label: label(status.label),
         state,
         failure,
         released: status.released,
@@ -245,7 +259,8 @@ mod tests {
     use super::*;
 
     fn convert(json: &str) -> Result<Call, String> {
-        submission(api::parse_json(json.as_bytes())?).map_err(|refusal| refusal.0.message)
+        let call = submission(api::parse_json(json.as_bytes())?).map(|(call, _)| call);
+        call.map_err(|refusal| refusal.0.message)
     }
 
     #[test]

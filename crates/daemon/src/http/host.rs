@@ -1,6 +1,6 @@
 //! The calls about the host itself.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::State;
@@ -15,7 +15,7 @@ use super::auth::{Known, Operator};
 use super::connections::Connection;
 use super::extract::Query;
 use super::shares::holding;
-use super::{App, Refusal, convert};
+use super::{App, Refusal, convert, list};
 use crate::engine::{QueueEntry, Snapshot};
 use crate::ops::survey::survey;
 
@@ -48,7 +48,7 @@ pub async fn host(
     let clock = SystemTime::now()
         .duration_since(UNIX_EPOCH)
         .unwrap_or_default();
-    let info = HostInfo {
+    let mut info = HostInfo {
         host: config.host,
         version: env!("CARGO_PKG_VERSION").into(),
         pid: std::process::id(),
@@ -76,6 +76,9 @@ pub async fn host(
         downlink: snapshot.downlink.iter().map(queued).collect(),
         warnings: snapshot.limits_met,
     };
+    if caller.operator {
+        list::label_queues(&app, &mut info).await?;
+    }
     long_answer(&app, &connection, &info)
 }
 
@@ -123,6 +126,7 @@ fn counters(snapshot: &Snapshot) -> Counters {
 fn queued(entry: &QueueEntry) -> Queued {
     Queued {
         coflow: entry.coflow.map(convert::coflow_id),
+        label: None,
         ticket: convert::ticket(entry.queued.ticket),
         rank: entry.queued.rank,
         flows: entry.queued.flows,
@@ -173,7 +177,15 @@ pub async fn undrain(State(app): State<App>, _: Operator) -> Result<StatusCode, 
 async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> {
     app.engine.set_draining(draining);
     // The engine takes commands in order, so its answer to this one shows that it took the last.
-    app.engine.snapshot(0).await?;
+    let mut stats = app.engine.snapshot(0).await?.control;
+    while !stats.settings_synced {
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        stats = app.engine.snapshot(0).await?.control;
+    }
+    if stats.draining != draining {
+        let message = "the disk failed, or another call changed the drain meanwhile";
+        return Err(Refusal::new(Code::Unavailable, message));
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -48,7 +48,7 @@ pub fn timed_name(call: &Call) -> Option<&'static str> {
         Call::Status => Some("status"),
         Call::Cancel => Some("cancel"),
         Call::Release => Some("release"),
-        Call::Wait | Call::Locate { .. } => None,
+        Call::Wait | Call::Locate { .. } | Call::Hold | Call::List(_) => None,
     }
 }
 

@@ -6,6 +6,8 @@ mod connections;
 mod convert;
 mod extract;
 mod host;
+mod lease;
+mod list;
 mod listen;
 mod loads;
 mod metrics;
@@ -76,6 +78,7 @@ impl Shared {
 fn routes() -> OpenApiRouter<App> {
     OpenApiRouter::new()
         .routes(routes!(coflows::submit, coflows::status, coflows::release))
+        .routes(routes!(list::list))
         .routes(routes!(coflows::add))
         .routes(routes!(coflows::seal))
         .routes(routes!(coflows::cancel))

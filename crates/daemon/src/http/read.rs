@@ -24,6 +24,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::auth::Known;
 use super::connections::Connection;
 use super::extract::{Path, Query};
+use super::lease::Hold;
 use super::loads::{Allowance, Room};
 use super::upload::Upload;
 use super::{App, Refusal};
@@ -70,6 +71,7 @@ pub async fn read_flow(
 ) -> Result<Response, Refusal> {
     let (flow, framing) = (FlowId { batch, index }, Framing::Bare);
     let reading = Arc::new(Reading {
+        _hold: Hold::start(&app, id, &caller),
         app,
         id,
         caller,
@@ -119,6 +121,7 @@ pub async fn read_flows(
         false => Framing::Headers,
     };
     let reading = Arc::new(Reading {
+        _hold: Hold::start(&app, id, &caller),
         app,
         id,
         caller,
@@ -272,6 +275,7 @@ struct Reading {
     framing: Framing,
     /// It has found damage. Repairing that can make the host recover its disk.
     repairing: AtomicBool,
+    _hold: Hold,
 }
 
 impl Reading {

@@ -118,6 +118,7 @@ mod tests {
                 info.counters.bytes_saved = synced;
                 info.downlink
                     .extend((bytes_moved < 200).then_some(tagflow_api::Queued {
+                        label: None,
                         coflow: Some(id),
                         ticket: Ticket { micros: 0, host: 0 },
                         rank: 0,

@@ -18,8 +18,10 @@ pub struct Config {
     pub host_timeout: Nanos,
     /// How long a call tries to reach a quorum of keepers before it answers `Unavailable`.
     pub call_timeout: Nanos,
-    /// How long a coflow outlives its owner's last call, unless the owner asks for another lease.
+    /// How long a coflow outlives its owner's last call, unless the owner asks for another lease:
+    /// while it is undecided or failed, and once it is complete. `None` is until its release.
     pub lease: Nanos,
+    pub complete_lease: Option<Nanos>,
     /// The longest lease that an owner may ask for.
     pub max_lease: Nanos,
     /// How long a verdict is kept after its coflow's release. An ID older than this may be refused.
@@ -42,6 +44,7 @@ impl Default for Config {
             host_timeout: 60 * SECOND,
             call_timeout: 20 * SECOND,
             lease: 600 * SECOND,
+            complete_lease: None,
             max_lease: 86_400 * SECOND,
             retention: 3_600 * SECOND,
             max_coflows: 100_000,
@@ -87,6 +90,8 @@ pub struct Stats {
     /// Peers that this host is waiting for and that do not answer.
     pub peers_silent: u64,
     pub draining: bool,
+    /// Whether the drain and the host list, as they now stand, would survive a crash.
+    pub settings_synced: bool,
     /// Admissions and verdicts that this host decided, and calls that it refused.
     pub admitted: u64,
     pub completed: u64,

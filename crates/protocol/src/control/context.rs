@@ -27,6 +27,8 @@ pub enum Timer {
     Steward(CoflowId),
     Keeper(CoflowId),
     Member(Ticket),
+    /// Renews the lease of a coflow that has had a reader.
+    Renewal(Ticket),
     /// Expires the oldest released coflows.
     Expiry,
     /// Sends peers more of the registers that they should keep.

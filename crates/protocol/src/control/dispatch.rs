@@ -188,6 +188,11 @@ impl Control {
                     self.rejoin(id, ticket);
                 }
             }
+            Timer::Renewal(ticket) => {
+                if let Some(id) = self.members.start_renewal(ticket) {
+                    self.renew(id, ticket);
+                }
+            }
             Timer::Supply => self.keeper.continue_supply(cx),
             Timer::Expiry => self.keeper.expire(cx),
             Timer::PreviousList => self.keeper.forget_previous_list(cx),

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use super::context::Timer;
 use super::link::Watch;
-use super::member::Lookup;
 use super::message::{Answer, Ask, Message, Op, Route, Standing};
-use super::record::Entry;
+use super::record::{Entry, Leases};
 use super::register::Ballot;
 use super::{Control, shares};
 use crate::manifest::Batch;
@@ -28,7 +27,7 @@ enum Origin {
     /// A reader, and those parked behind it.
     Reader(RequestId),
     Member(Ticket),
-    Lease,
+    Lease(Ticket),
 }
 
 struct Pending {
@@ -71,6 +70,15 @@ impl Control {
             call,
         } = call;
         self.cx.requests.insert(request);
+        // These cost nothing beyond the connection that they stand for, and must work in overload.
+        let call = match call {
+            Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
+            Call::List(selection) => {
+                let found = self.list(selection);
+                return self.cx.reply(request, Response::Listed(found));
+            }
+            call => call,
+        };
         let checked = self.check_load(&call).and_then(|()| self.op_for(id, call));
         match checked {
             Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
@@ -129,7 +137,10 @@ impl Control {
                 Op::Submit {
                     whole: whole.map(|batch| pack(0, batch)).transpose()?,
                     estimate,
-                    lease_ms: lease_ms.unwrap_or(cx.config.lease / MILLISECOND),
+                    lease: Leases {
+                        ms: lease_ms.unwrap_or(cx.config.lease / MILLISECOND),
+                        complete_ms: lease_ms.or(cx.config.complete_lease.map(|n| n / MILLISECOND)),
+                    },
                 }
             }
             Call::Add { number, batch } => Op::Add(pack(number, batch)?),
@@ -139,6 +150,7 @@ impl Control {
             Call::Cancel => Op::Cancel,
             Call::Release => Op::Release,
             Call::Locate { flow } => Op::Locate(flow, Standing::Outside),
+            Call::Hold | Call::List(_) => unreachable!("these do not leave the host"),
         })
     }
 
@@ -182,25 +194,16 @@ impl Control {
         if !self.cx.requests.contains(&request) {
             return None;
         }
-        match self
-            .members
+        self.members
             .locate(&mut self.cx, net, (request, caller), id, flow)
-        {
-            Lookup::Unknown(standing) => return Some(standing),
-            Lookup::Taken { renew: true } => {
-                self.start_call(id, caller.clone(), Op::Renew, Origin::Lease)
-            }
-            Lookup::Taken { renew: false } => {}
-        }
-        None
     }
 
     pub(super) fn rejoin(&mut self, id: CoflowId, ticket: Ticket) {
-        let caller = Caller {
-            operator: true,
-            ..Caller::default()
-        };
-        self.start_call(id, caller, Op::Rejoin(ticket), Origin::Member(ticket));
+        self.start_call(id, own_caller(), Op::Rejoin(ticket), Origin::Member(ticket));
+    }
+
+    pub(super) fn renew(&mut self, id: CoflowId, ticket: Ticket) {
+        self.start_call(id, own_caller(), Op::Renew, Origin::Lease(ticket));
     }
 
     fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
@@ -363,7 +366,11 @@ impl Control {
                     self.members.leave(&mut self.cx, net, ticket);
                 }
             }
-            (Origin::Member(_) | Origin::Lease, _) => {}
+            (Origin::Member(_), _) => {}
+            (Origin::Lease(ticket), response) => {
+                let renewed = matches!(response, Response::Status(_));
+                self.members.end_renewal(&mut self.cx, ticket, renewed);
+            }
         }
     }
 
@@ -395,5 +402,13 @@ impl Control {
                 self.read(net, request, id, caller, flow);
             }
         }
+    }
+}
+
+/// The caller of what a host asks for itself.
+fn own_caller() -> Caller {
+    Caller {
+        operator: true,
+        ..Caller::default()
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::packed::Packed;
-use super::record::{Entry, Record, Tip, Value};
+use super::record::{Entry, Leases, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Slot, Version};
 use super::shares::Part;
 use super::tally::Tally;
@@ -107,7 +107,7 @@ pub enum Op {
     Submit {
         whole: Option<Entry>,
         estimate: Option<Estimate>,
-        lease_ms: u64,
+        lease: Leases,
     },
     Add(Entry),
     Seal,
@@ -119,6 +119,7 @@ pub enum Op {
     Locate(FlowId, Standing),
     /// Asks for this ticket's share again.
     Rejoin(Ticket),
+    /// The asking host has a reader.
     Renew,
 }
 
@@ -248,6 +249,7 @@ pub struct Brief {
     pub profile: Profile,
     pub load: Load,
     pub tenant: String,
+    pub label: String,
     /// The owner's key, once the ticket is admitted.
     pub key: Option<[u8; 16]>,
     pub lease_ms: u64,

@@ -15,6 +15,7 @@ mod dispatch;
 mod front;
 mod keeper;
 mod link;
+mod listing;
 mod member;
 mod message;
 mod packed;
@@ -292,9 +293,7 @@ impl Control {
     }
 
     pub fn set_draining(&mut self, draining: bool) {
-        self.cx.draining = draining;
-        self.cx
-            .persist(Key::Draining, draining.then(Vec::new), None);
+        self.keeper.set_draining(&mut self.cx, draining);
     }
 
     pub fn coflow_of(&self, ticket: Ticket) -> Option<CoflowId> {
@@ -315,6 +314,7 @@ impl Control {
             bytes_reserved: self.members.reserved(),
             peers_silent: self.cx.link.suspects() as u64,
             draining: self.cx.draining,
+            settings_synced: self.keeper.settings_synced(),
             retransmits: self.cx.link.retransmits,
             ..self.cx.stats
         }

@@ -23,7 +23,8 @@ pub struct Record {
     pub ticket: Ticket,
     pub tenant: String,
     pub key: [u8; 16],
-    pub lease_ms: u64,
+    pub label: String,
+    pub lease: Leases,
     pub estimate: Option<Estimate>,
     /// The digest of batch 0, if the coflow was submitted whole.
     pub whole: Option<u64>,
@@ -40,7 +41,30 @@ pub struct Record {
     pub released: bool,
 }
 
+/// How long a coflow outlives its owner's last call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leases {
+    pub ms: u64,
+    /// The same once it is complete, if its owner or the operator chose that.
+    pub complete_ms: Option<u64>,
+}
+
+impl Leases {
+    pub fn shortest_ms(self) -> u64 {
+        self.ms.min(self.complete_ms.unwrap_or(u64::MAX))
+    }
+}
+
 impl Record {
+    /// The lease that runs now, if one does.
+    pub fn lease_ms(&self) -> Option<u64> {
+        match self.verdict {
+            _ if self.released => None,
+            Some(Verdict::Complete) => self.lease.complete_ms,
+            _ => Some(self.lease.ms),
+        }
+    }
+
     /// Refuses a call that can never succeed on this coflow.
     pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
         permit_owner(caller, &self.tenant, &self.key)?;
@@ -72,6 +96,7 @@ impl Record {
     pub fn status(&self) -> Status {
         Status {
             ticket: self.ticket,
+            label: self.label.clone(),
             sealed: self.sealed,
             verdict: self.verdict.clone(),
             released: self.released,
@@ -85,7 +110,7 @@ impl Record {
 }
 
 pub fn permit_owner(caller: &Caller, tenant: &str, key: &[u8; 16]) -> Result<(), Error> {
-    if caller.operator || (caller.tenant == tenant && caller.key == *key) {
+    if caller.operator || caller.is_owner(tenant, key) {
         return Ok(());
     }
     let message = "this coflow belongs to another application";

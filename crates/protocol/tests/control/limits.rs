@@ -141,7 +141,11 @@ fn manifests_queued_for_dead_keepers_do_not_stop_new_work() {
 
 #[test]
 fn a_vanished_client_leaves_nothing_and_its_id_expires() {
-    let mut cluster = Cluster::new(8);
+    let limits = Config {
+        complete_lease: Some(600 * SECOND),
+        ..Config::default()
+    };
+    let mut cluster = Cluster::with(8, limits);
     let baseline = cluster.disks[&2].records.len();
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     cluster.sleep(590 * SECOND);
@@ -183,6 +187,7 @@ fn waiting_or_reading_keeps_a_lease() {
         6,
         Config {
             lease: 4 * SECOND,
+            complete_lease: Some(4 * SECOND),
             ..Config::default()
         },
     );

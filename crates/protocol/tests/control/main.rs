@@ -5,6 +5,7 @@ mod cluster;
 mod cost;
 mod cuts;
 mod faults;
+mod leases;
 mod limits;
 mod membership;
 mod overload;

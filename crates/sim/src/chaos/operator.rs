@@ -51,6 +51,7 @@ impl Operator {
             host_timeout,
             call_timeout: host_timeout / 2,
             lease: 4 * host_timeout,
+            complete_lease: Some(4 * host_timeout),
             retention: rng.u64(4..=10) * host_timeout,
             ..control::Config::default()
         };

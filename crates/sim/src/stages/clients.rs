@@ -244,7 +244,7 @@ impl<'a> Clients<'a> {
             }
             Response::Error(error) if *step == Step::Submit => (Outcome::Refused, Some(error)),
             Response::Error(error) => (Outcome::Failed, Some(error)),
-            Response::Located { .. } => return,
+            Response::Located { .. } | Response::Listed(_) => return,
         };
         call(world, host, stage as u64, *coflow, Call::Release);
         self.calls.remove(&stage);

@@ -21,8 +21,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let mut manifest = args.manifest.load()?;
     ensure!(
-        !manifest.open && manifest.estimate.is_none() && manifest.lease_ms.is_none(),
-        "a batch has only flows and shuffles: open, estimate and lease_ms belong to `submit`"
+        !manifest.open
+            && manifest.estimate.is_none()
+            && manifest.lease_ms.is_none()
+            && manifest.label.is_none(),
+        "a batch has only flows and shuffles: open, estimate, label and lease_ms belong to `submit`"
     );
     args.connect.run(async |session| {
         sizes::declare(&session.client, &mut manifest).await?;

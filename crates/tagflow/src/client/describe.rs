@@ -14,7 +14,9 @@ pub fn status(status: &Status) -> String {
         (State::Failed, _) => "failed".into(),
     };
     let released = if status.released { " (released)" } else { "" };
-    format!("{state}{released}")
+    let label = status.label.as_deref().map(plain);
+    let label = label.map(|text| format!(" [{text}]")).unwrap_or_default();
+    format!("{state}{released}{label}")
 }
 
 pub fn progress(status: &Status) -> String {

@@ -1,14 +1,16 @@
-//! The commands that make one call about a coflow and print its status.
+//! The commands that make one call about each coflow and print its status.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tagflow_api::{Client, CoflowId, Error, Status};
 
 use super::connect::{Connect, prompt};
 use super::describe;
+use crate::plain;
 
 #[derive(clap::Args)]
 pub struct Args {
-    id: CoflowId,
+    #[arg(required = true, value_name = "ID")]
+    ids: Vec<CoflowId>,
     /// Print the API's own answer
     #[arg(long)]
     json: bool,
@@ -17,16 +19,23 @@ pub struct Args {
 }
 
 impl Args {
-    fn call(
-        self,
-        call: impl AsyncFnOnce(&Client, CoflowId) -> Result<Status, Error>,
-    ) -> Result<()> {
+    fn call(self, call: impl AsyncFn(&Client, CoflowId) -> Result<Status, Error>) -> Result<()> {
         self.connect.run(async |session| {
-            let status = prompt(call(&session.client, self.id)).await?;
-            match self.json {
-                true => println!("{}", serde_json::to_string_pretty(&status)?),
-                false => println!("{}", describe::status(&status)),
+            let mut failed = 0;
+            for &id in &self.ids {
+                match (prompt(call(&session.client, id)).await, self.ids.len()) {
+                    (Ok(status), _) if self.json => {
+                        println!("{}", serde_json::to_string_pretty(&status)?)
+                    }
+                    (status, 1) => println!("{}", describe::status(&status?)),
+                    (Ok(status), _) => println!("{id} {}", describe::status(&status)),
+                    (Err(error), _) => {
+                        eprintln!("{id}: {}", plain(&error.to_string()));
+                        failed += 1;
+                    }
+                }
             }
+            ensure!(failed == 0, "{failed} of the calls failed");
             Ok(())
         })
     }

@@ -17,7 +17,10 @@ pub struct Args {
     /// The coflow's ID, from `new-id`. With it, the command is safe to repeat
     #[arg(long)]
     id: Option<CoflowId>,
-    /// Free the coflow once nobody has asked about it for this long [default: the daemon's]
+    /// Text by which operators can tell what the coflow is for
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
+    /// Free the coflow, even if it is complete, once nobody has read it or asked about it for this long
     #[arg(long, value_name = "SECONDS")]
     lease: Option<u32>,
     /// Wait for the verdict
@@ -30,6 +33,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let mut manifest = args.manifest.load()?;
     manifest.open |= args.open;
+    manifest.label = args.label.or(manifest.label);
     manifest.lease_ms = args
         .lease
         .map(|seconds| u64::from(seconds) * 1_000)

@@ -7,6 +7,9 @@ use tagflow_api::HostInfo;
 
 use crate::client::connect::Connect;
 
+/// How many of the coflows that hold up a drain are named, oldest first.
+const SHOWN: usize = 5;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Wait until the host can be removed
@@ -42,6 +45,10 @@ pub fn run(args: Args) -> Result<()> {
             };
             if line != last {
                 println!("{line}");
+                if draining && live_coflows > 0 {
+                    let oldest = session.client.list(None, SHOWN).await?;
+                    print!("{}", super::list::table(&oldest));
+                }
             }
             last = line;
             if empty || !args.wait {

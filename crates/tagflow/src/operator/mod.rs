@@ -3,5 +3,6 @@
 pub mod check;
 pub mod drain;
 pub mod init;
+pub mod list;
 pub mod reload;
 pub mod top;

@@ -129,8 +129,9 @@ fn table(queue: &[Queued]) -> String {
     if queue.is_empty() {
         return "  nothing queued\n".into();
     }
-    let row = |[id, flows, left, moved, idle]: [&str; 5]| {
-        format!("  {id:<36} {flows:>7} {left:>10} {moved:>10} {idle:>9}")
+    let row = |[id, flows, left, moved, idle, label]: [&str; 6]| {
+        let line = format!("  {id:<36} {flows:>7} {left:>10} {moved:>10} {idle:>9}  {label}");
+        plain(line.trim_end())
     };
     let mut text = format!(
         "{}\n",
@@ -139,7 +140,8 @@ fn table(queue: &[Queued]) -> String {
             "flows",
             "left",
             "moved",
-            "unserved"
+            "unserved",
+            "label"
         ]))
         .dim()
     );
@@ -152,6 +154,7 @@ fn table(queue: &[Queued]) -> String {
             &bytes(entry.bytes_left),
             &bytes(entry.bytes_moved),
             &idle,
+            entry.label.as_deref().unwrap_or(""),
         ]);
         text.push('\n');
     }

@@ -5,6 +5,7 @@ mod commands;
 mod confinement;
 mod hogs;
 mod http;
+mod leases;
 mod load;
 mod logging;
 mod maintenance;

@@ -1,4 +1,4 @@
-//! What a keeper does when the host list changes.
+//! What a keeper does when the host list changes, or its host drains.
 
 use std::sync::Arc;
 
@@ -44,6 +44,16 @@ impl Keeper {
         self.store_lists(cx);
     }
 
+    pub fn set_draining(&mut self, cx: &mut Context, draining: bool) {
+        cx.draining = draining;
+        self.store_setting(cx, Key::Draining, draining.then(Vec::new));
+    }
+
+    fn store_setting(&mut self, cx: &mut Context, key: Key, value: Option<Vec<u8>>) {
+        self.settings_token = self.next_token();
+        cx.persist(key, value, Some(self.settings_token));
+    }
+
     /// Stores the host lists, and starts the time for which the previous one counts. A disk
     /// without them is an empty one, so they wait for the end of its repair.
     pub(super) fn store_lists(&mut self, cx: &mut Context) {
@@ -52,12 +62,7 @@ impl Keeper {
             cx.placement.previous().cloned(),
         );
         if !self.is_empty_disk() {
-            self.lists_token = self.next_token();
-            cx.persist(
-                Key::Hosts,
-                Some(disk::encode(&lists)),
-                Some(self.lists_token),
-            );
+            self.store_setting(cx, Key::Hosts, Some(disk::encode(&lists)));
         }
         let wait = cx.config.retention.max(10 * cx.config.host_timeout);
         cx.timers

@@ -29,8 +29,8 @@ pub struct Keeper {
     unsynced: VecDeque<(u64, HostId, Message)>,
     last_token: u64,
     synced_token: u64,
-    /// The write of the host lists, which follows those of any repair.
-    lists_token: u64,
+    /// The latest write of the drain or the host lists, which follows those of any repair.
+    settings_token: u64,
     catch_up: CatchUp,
     /// Unreleased coflows whose keepers have changed, and that no term has written since.
     handovers: BTreeSet<CoflowId>,
@@ -76,9 +76,13 @@ impl Keeper {
     }
 
     pub fn handovers(&self) -> usize {
-        let unsynced = usize::from(self.synced_token < self.lists_token);
+        let unsynced = usize::from(!self.settings_synced());
         let passing = usize::from(self.passes.contains_key(&None));
         self.handovers.len() + self.catch_up.unanswered() + passing + unsynced
+    }
+
+    pub fn settings_synced(&self) -> bool {
+        self.synced_token >= self.settings_token
     }
 
     pub fn last(&self, id: CoflowId) -> Option<Final> {

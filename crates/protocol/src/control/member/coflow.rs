@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Shared;
+use super::lease::Lease;
 use super::room::Room;
 use super::source::too_short;
 use super::sources::Sources;
@@ -30,8 +31,8 @@ pub struct Member {
     pub tenant: String,
     /// The owner's key, once the ticket is known to be admitted.
     pub key: Option<[u8; 16]>,
-    pub lease_ms: u64,
-    pub renewed_at: Nanos,
+    pub label: Box<str>,
+    pub lease: Lease,
     pub verdict: Option<Box<Verdict>>,
     /// The flows that this host receives, with what it has saved of each.
     pub incoming: FxHashMap<FlowId, Option<FlowMeta>>,
@@ -66,8 +67,8 @@ impl Member {
             rejoin_at: None,
             tenant: String::new(),
             key: None,
-            lease_ms: 0,
-            renewed_at: 0,
+            label: Box::default(),
+            lease: Lease::default(),
             verdict: None,
             incoming: FxHashMap::default(),
             saved: Tally::default(),
@@ -126,7 +127,8 @@ impl Member {
                 .flatten()
                 .for_each(|flow| net.restore(flow));
             self.keep_room(all, net);
-            self.renewed_at = cx.now;
+            self.label = brief.label.into();
+            self.lease = Lease::new(cx, brief.lease_ms, brief.again);
         }
         let old = self.term.replace(brief.ballot);
         cx.rewatch(
@@ -135,7 +137,7 @@ impl Member {
             Watch::Loose,
         );
         (self.rejoin_at, self.reported, self.upto) = (None, None, 0);
-        (self.serial, self.lease_ms) = (brief.serial, brief.lease_ms);
+        self.serial = brief.serial;
         self.key = self.key.or(brief.key);
         self.check_at = cx.now + check_interval(cx);
         let undecided = brief.decision.is_none() && self.verdict.is_none();
@@ -498,6 +500,7 @@ impl Member {
             cx.rewatch(Some(term.host), None, Watch::Loose);
         }
         cx.timers.set(Timer::Member(self.ticket), None);
+        cx.timers.set(Timer::Renewal(self.ticket), None);
     }
 
     fn key_of(&self, flow: FlowId) -> FlowKey {

@@ -4,6 +4,7 @@
 //! it asks each steward for its share again, so an old disk and a current one take the same path.
 
 mod coflow;
+mod lease;
 mod ledger;
 mod readers;
 mod room;
@@ -11,6 +12,7 @@ mod source;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use smallvec::SmallVec;
 
@@ -26,9 +28,9 @@ use super::message::{Brief, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
 use crate::io::{Output, SourceInfo, StoredFlow};
-use crate::request::{Caller, Code, Error, RequestId, Response};
+use crate::request::{Caller, Code, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Transport};
-use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, MILLISECOND, Nanos, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What all of a host's coflows draw on.
 #[derive(Default)]
@@ -43,14 +45,6 @@ struct Shared {
     booted_at: Nanos,
     /// Since when the disk has had less free than is promised.
     short_since: Option<Nanos>,
-}
-
-/// What became of a reader's request.
-pub enum Lookup {
-    /// It is answered, or will be. With `renew`, the coflow's lease needs renewing.
-    Taken { renew: bool },
-    /// The steward must be asked first.
-    Unknown(Standing),
 }
 
 #[derive(Default)]
@@ -130,6 +124,22 @@ impl Members {
 
     pub fn id_of(&self, ticket: Ticket) -> Option<CoflowId> {
         self.members.get(&ticket).map(|member| member.id)
+    }
+
+    pub fn ids(&self, range: impl RangeBounds<CoflowId>) -> impl Iterator<Item = CoflowId> {
+        self.tickets.range(range).map(|(id, _)| *id)
+    }
+
+    pub fn describe(&self, id: CoflowId) -> Option<Listed> {
+        let member = self.of(id).max_by_key(|member| member.key.is_some())?;
+        let unclaimed = self.all.stored.get(&member.ticket).into_iter().flatten();
+        Some(Listed {
+            id,
+            ticket: member.ticket,
+            tenant: member.term.map(|_| member.tenant.clone()),
+            label: member.label.to_string(),
+            bytes: member.room.charge.bytes() + unclaimed.map(|flow| flow.durable).sum::<u64>(),
+        })
     }
 
     fn of(&self, id: CoflowId) -> impl Iterator<Item = &Member> {
@@ -368,6 +378,7 @@ impl Members {
         })?
     }
 
+    /// Answers a reader, now or later. If the steward must be asked first, returns why.
     pub fn locate(
         &mut self,
         cx: &mut Context,
@@ -375,7 +386,7 @@ impl Members {
         (request, caller): (RequestId, &Caller),
         id: CoflowId,
         flow: FlowId,
-    ) -> Lookup {
+    ) -> Option<Standing> {
         let receives = |member: &&Member| member.incoming.contains_key(&flow);
         let ready = self
             .of(id)
@@ -387,10 +398,10 @@ impl Members {
                 Some(_) if receives(&member) => Standing::Receives,
                 Some(_) => Standing::Joined,
             };
-            return Lookup::Unknown(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
+            return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
         };
         let key = FlowKey { ticket, flow };
-        let renew = self.with(cx, net, ticket, |member, cx, all, _| {
+        self.with(cx, net, ticket, |member, cx, all, _| {
             let permitted = record::permit_owner(caller, &member.tenant, &owner_key);
             match (&permitted, member.incoming[&flow], member.failure()) {
                 (Err(error), ..) | (_, None, Some(error)) => {
@@ -404,16 +415,11 @@ impl Members {
                     member.hurry(cx);
                 }
             }
-            let due = member.renewed_at + member.lease_ms * MILLISECOND / 8 <= cx.now;
-            let renew = due && caller.key == owner_key && permitted.is_ok();
-            if renew {
-                member.renewed_at = cx.now;
+            if permitted.is_ok() {
+                member.note_reader(cx);
             }
-            renew
         });
-        Lookup::Taken {
-            renew: renew == Some(true),
-        }
+        None
     }
 
     pub fn abandon(&mut self, request: RequestId) {

@@ -34,13 +34,16 @@ impl Readers {
     }
 
     pub fn refuse_all(&mut self, cx: &mut Context, ticket: Ticket, error: &Error) {
-        let key = |n| FlowKey {
-            ticket,
-            flow: FlowId { batch: n, index: n },
-        };
-        self.answer(cx, key(0)..=key(u32::MAX), || {
-            Response::Error(error.clone())
-        });
+        self.answer(cx, flows_of(ticket), || Response::Error(error.clone()));
+    }
+
+    pub fn any_of(&self, ticket: Ticket) -> bool {
+        self.first_of(&flows_of(ticket)).is_some()
+    }
+
+    fn first_of(&self, keys: &RangeInclusive<FlowKey>) -> Option<RequestId> {
+        let range = (*keys.start(), 0)..=(*keys.end(), RequestId::MAX);
+        self.by_flow.range(range).next().map(|reader| reader.1)
     }
 
     fn answer(
@@ -49,10 +52,17 @@ impl Readers {
         keys: RangeInclusive<FlowKey>,
         with: impl Fn() -> Response,
     ) {
-        let range = (*keys.start(), 0)..=(*keys.end(), RequestId::MAX);
-        while let Some(&(_, request)) = self.by_flow.range(range.clone()).next() {
+        while let Some(request) = self.first_of(&keys) {
             self.abandon(request);
             cx.reply(request, with());
         }
     }
+}
+
+fn flows_of(ticket: Ticket) -> RangeInclusive<FlowKey> {
+    let key = |n| FlowKey {
+        ticket,
+        flow: FlowId { batch: n, index: n },
+    };
+    key(0)..=key(u32::MAX)
 }

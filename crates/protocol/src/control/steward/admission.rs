@@ -29,7 +29,7 @@ impl Steward {
         let Op::Submit {
             whole,
             estimate,
-            lease_ms,
+            lease,
         } = &ask.op
         else {
             return;
@@ -44,7 +44,8 @@ impl Steward {
             },
             tenant: ask.caller.tenant.clone(),
             key: ask.caller.key,
-            lease_ms: *lease_ms,
+            label: ask.caller.label.clone(),
+            lease: *lease,
             estimate: *estimate,
             whole: whole.as_ref().map(|entry| entry.digest),
             tip: log.tip(),

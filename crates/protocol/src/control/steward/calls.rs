@@ -60,8 +60,10 @@ impl Steward {
     /// verdict cannot change, but an answer also tells the owner that its lease is renewed.
     pub(super) fn hold(&mut self, cx: &Context, from: HostId, call: u64, hold: Hold) {
         let trusted_for = match (&self.term.chosen.1, &hold) {
+            // That the ticket was admitted stays true, whoever leads.
+            (Some(_), Hold::Locate(_, Standing::Receives)) => Nanos::MAX,
             (Some(record), _) if record.verdict.is_some() => super::lease_slack(record),
-            (Some(record), Hold::Verdict { .. }) => record.lease_ms * MILLISECOND / 4,
+            (Some(record), Hold::Verdict { .. }) => record.lease.ms * MILLISECOND / 4,
             (None, Hold::Verdict { .. }) => Nanos::MAX,
             _ => 0,
         };
@@ -94,10 +96,13 @@ impl Steward {
 
     fn apply_to(&mut self, cx: &mut Context, record: &Record, ask: Ask) -> Result<Hold, Error> {
         record.permit(&ask.caller, &ask.op)?;
-        let lease = record.lease_ms * MILLISECOND;
-        let owner = ask.caller.key == record.key && ask.caller.tenant == record.tenant;
-        if owner && !matches!(ask.op, Op::Rejoin(_)) {
-            self.lease_at = cx.now + lease;
+        let renews = match ask.op {
+            Op::Renew | Op::Locate(..) => true,
+            Op::Rejoin(_) => false,
+            _ => ask.caller.is_owner(&record.tenant, &record.key),
+        };
+        if renews {
+            self.renewed_at = cx.now;
         }
         match ask.op {
             Op::Add(entry) => {
@@ -106,6 +111,7 @@ impl Steward {
                 return Ok(Hold::Added { position, until });
             }
             Op::Wait => {
+                let lease = record.lease.ms * MILLISECOND;
                 let until = cx.now + lease.min(cx.config.call_timeout) / 2;
                 return Ok(Hold::Verdict { until });
             }
@@ -178,6 +184,10 @@ impl Steward {
             match verdict {
                 Verdict::Complete => cx.stats.completed += 1,
                 Verdict::Failed(_) => cx.stats.failed += 1,
+            }
+            if verdict == Verdict::Complete {
+                // It may be a shorter lease that starts now.
+                self.renewed_at = self.renewed_at.max(cx.now);
             }
             let crew = self.crew.as_ref();
             let saved = crew.map_or((0, 0), Crew::saved);

@@ -29,6 +29,8 @@ struct Seat {
     /// How many flows it receives and sends, and what it last said of them.
     receives: u32,
     sends: u32,
+    /// It knows that the ticket is admitted, and so serves readers.
+    confirmed: bool,
     saved: Tally,
     opened: Tally,
     /// Flows and bytes for a status. Unlike `saved`, they stand until the next report.
@@ -53,6 +55,11 @@ impl Seat {
     fn order(&mut self, cx: &mut Context, ticket: Ticket, order: Order) {
         self.serial += 1;
         cx.tell_member(self.host, ticket, ToMember::Order(self.serial, order));
+    }
+
+    fn confirm(&mut self, cx: &mut Context, record: &Record) {
+        self.confirmed = true;
+        self.order(cx, record.ticket, Order::Confirm(record.key));
     }
 
     fn tell_verdict(&mut self, cx: &mut Context, record: &Record) {
@@ -81,6 +88,8 @@ pub struct Crew {
     /// The first reason that a member gave why the coflow cannot complete.
     pub fault: Option<Box<Error>>,
     announced: bool,
+    /// When to confirm the ticket to the receivers that have not asked.
+    pub confirm_at: Option<Nanos>,
     polled_at: Option<Nanos>,
     gathered_at: Nanos,
 }
@@ -101,6 +110,7 @@ impl Crew {
             shared: 0,
             fault: None,
             announced: false,
+            confirm_at: None,
             polled_at: None,
             gathered_at: cx.now,
         }
@@ -210,6 +220,7 @@ impl Crew {
             host,
             serial: seat.serial,
             progress: seat.progress,
+            confirmed: admitted,
             checked: if again { 0 } else { self.shared - 1 },
             ..Seat::default()
         };
@@ -223,7 +234,8 @@ impl Crew {
             load: self.survey.load(host).unwrap_or_default(),
             tenant: record.tenant.clone(),
             key: admitted.then_some(record.key),
-            lease_ms: record.lease_ms,
+            label: record.label.clone(),
+            lease_ms: record.lease.shortest_ms(),
             decision: record.decision_for(host),
             again,
             replayed: false,
@@ -245,7 +257,7 @@ impl Crew {
 
     pub fn confirm(&mut self, cx: &mut Context, record: &Record, host: HostId) {
         if let Some(at) = self.find(host) {
-            self.seats[at].order(cx, record.ticket, Order::Confirm(record.key));
+            self.seats[at].confirm(cx, record);
         }
     }
 
@@ -342,6 +354,15 @@ impl Crew {
                 .iter_mut()
                 .filter(concerned)
                 .for_each(|seat| seat.tell_verdict(cx, record));
+            // A confirmed receiver serves readers with no quorum. This waits so as not to hold up
+            // the verdict, and by then many have asked, or been released.
+            self.confirm_at = Some(cx.now + cx.link.patience() / 10);
+        }
+        if self.confirm_at.take_if(|at| *at <= cx.now).is_some() {
+            let unaware = |seat: &&mut Seat| seat.receives > 0 && !seat.confirmed;
+            for seat in self.seats.iter_mut().filter(unaware) {
+                seat.confirm(cx, record);
+            }
         }
     }
 

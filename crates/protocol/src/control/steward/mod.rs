@@ -22,7 +22,7 @@ use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::record::{Log, Record};
 use super::register::Ballot;
 use super::stewarded::Holding;
-use crate::request::{Code, Error, Verdict};
+use crate::request::{Code, Error, Listed, Verdict};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
 
 /// Fronts number their calls from 1.
@@ -31,7 +31,7 @@ const NO_CALL: u64 = 0;
 /// How long after its last write a term may answer for a decided coflow on its own. The next term
 /// adds as much to the lease, so a renewal by a deposed steward still holds.
 fn lease_slack(record: &Record) -> Nanos {
-    (record.lease_ms * MILLISECOND / 8).min(SECOND)
+    (record.lease.shortest_ms() * MILLISECOND / 8).min(SECOND)
 }
 
 /// Why a stewardship ends.
@@ -63,7 +63,8 @@ pub struct Steward {
     parked: VecDeque<Asked>,
     held: Vec<Held>,
     holding: Holding,
-    lease_at: Nanos,
+    /// When the lease began.
+    renewed_at: Nanos,
     end: Option<Box<End>>,
 }
 
@@ -79,13 +80,24 @@ impl Steward {
             parked: VecDeque::new(),
             held: Vec::new(),
             holding: Holding::default(),
-            lease_at: Nanos::MAX,
+            renewed_at: 0,
             end: None,
         }
     }
 
     pub fn ballot(&self) -> Ballot {
         self.term.ballot()
+    }
+
+    pub fn describe(&self) -> Option<Listed> {
+        let record = self.term.chosen.1.as_ref()?;
+        Some(Listed {
+            id: self.id,
+            ticket: record.ticket,
+            tenant: Some(record.tenant.clone()),
+            label: record.label.clone(),
+            bytes: 0,
+        })
     }
 
     /// Whether this term has written to the keepers, and `host` is not one of them.
@@ -162,7 +174,7 @@ impl Steward {
     /// The term has admitted or found a coflow. Its lease starts afresh.
     fn take_charge(&mut self, cx: &mut Context) {
         if let Some(record) = &self.term.value {
-            self.lease_at = cx.now + record.lease_ms * MILLISECOND + lease_slack(record);
+            self.renewed_at = cx.now + lease_slack(record);
         }
         self.charge_tenant(cx, true);
     }
@@ -278,8 +290,8 @@ impl Steward {
         let Some(record) = self.term.value.as_ref().filter(|record| !record.released) else {
             return;
         };
-        if self.lease_at <= cx.now {
-            let message = format!("its owner made no call for {} ms", record.lease_ms);
+        if self.lease_ends().is_some_and(|at| at <= cx.now) {
+            let message = format!("its owner made no call for {} ms", record.lease.ms);
             self.release(cx, Error::new(Code::LeaseExpired, message));
         } else if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
             if let Some(fault) = crew.fault.as_deref() {
@@ -320,15 +332,15 @@ impl Steward {
         }
     }
 
+    fn lease_ends(&self) -> Option<Nanos> {
+        Some(self.renewed_at + self.term.value.as_ref()?.lease_ms()? * MILLISECOND)
+    }
+
     fn deadline(&self, cx: &Context) -> Option<Nanos> {
-        let leased = self
-            .term
-            .value
-            .as_ref()
-            .is_some_and(|record| !record.released);
         let own = [
             self.draft.as_ref().map(|draft| draft.until),
-            leased.then_some(self.lease_at),
+            self.lease_ends(),
+            self.crew.as_ref().and_then(|crew| crew.confirm_at),
         ];
         let held = self
             .held

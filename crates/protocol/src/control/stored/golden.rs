@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::Serialize;
 
 use super::*;
-use crate::control::record::{Record, Tip};
+use crate::control::record::{Leases, Record, Tip};
 use crate::control::register::{Ballot, Version};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
@@ -37,6 +37,10 @@ pub const MARK: Mark = Mark {
     before_ms: 14,
     floor: 15,
 };
+pub const LEASES: Leases = Leases {
+    ms: 20,
+    complete_ms: Some(41),
+};
 pub const TALLY: Tally = Tally { flows: 16, sum: 17 };
 
 pub fn error() -> Error {
@@ -48,7 +52,8 @@ pub fn record() -> Arc<Record> {
         ticket: TICKET,
         tenant: "etl".into(),
         key: [0xee; 16],
-        lease_ms: 20,
+        label: "job".into(),
+        lease: LEASES,
         estimate: Some(ESTIMATE),
         whole: Some(21),
         tip: TIP,

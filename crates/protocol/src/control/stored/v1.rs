@@ -6,10 +6,13 @@ use serde::Deserialize;
 
 use crate::control::disk::{self, Key};
 use crate::control::message::Final;
-use crate::control::record::{self, Tip};
+use crate::control::record::{self, Leases, Tip};
 use crate::control::register::Slot;
 use crate::request::{Estimate, Verdict};
 use crate::{HostId, Ticket};
+
+/// Format 1 does not say who set a lease. This one is taken to be no one's choice.
+const DEFAULT_LEASE_MS: u64 = 600_000;
 
 #[derive(Deserialize)]
 struct Record {
@@ -35,7 +38,11 @@ impl From<Record> for record::Record {
             ticket: old.ticket,
             tenant: old.tenant,
             key: old.key,
-            lease_ms: old.lease_ms,
+            label: String::new(),
+            lease: Leases {
+                ms: old.lease_ms,
+                complete_ms: Some(old.lease_ms).filter(|&ms| ms != DEFAULT_LEASE_MS),
+            },
             estimate: old.estimate,
             whole: old.whole,
             tip: old.tip,

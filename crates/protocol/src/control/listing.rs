@@ -1,0 +1,29 @@
+//! What a host says that it holds, from its own memory. It needs no keeper, so it works in an outage.
+
+use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use super::Control;
+use crate::CoflowId;
+use crate::request::{Listed, Selection};
+
+impl Control {
+    /// The unreleased coflows that this host takes part in or is steward of.
+    pub(super) fn list(&self, selection: Selection) -> Vec<Listed> {
+        let describe = |id| {
+            let stewarded = || self.stewards.get(&id)?.describe();
+            self.members.describe(id).or_else(stewarded)
+        };
+        match selection {
+            Selection::These(ids) => ids.into_iter().filter_map(describe).collect(),
+            Selection::Page { after, limit } => {
+                let rest = (after.map_or(Unbounded, Excluded), Unbounded);
+                let stewards = self.stewards.range(rest);
+                let stewarded = stewards.filter_map(|(_, steward)| Some(steward.describe()?.id));
+                let mut ids: BTreeSet<CoflowId> = stewarded.take(limit).collect();
+                ids.extend(self.members.ids(rest).take(limit));
+                ids.into_iter().filter_map(describe).take(limit).collect()
+            }
+        }
+    }
+}

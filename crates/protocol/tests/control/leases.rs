@@ -1,0 +1,130 @@
+//! What keeps a coflow's bytes, and what lets them go.
+
+use tagflow_protocol::control::Config;
+use tagflow_protocol::request::{Call, Code, Response, Selection, Verdict};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
+
+use crate::cluster::*;
+
+fn leased(lease_ms: u64) -> Call {
+    Call::Submit {
+        whole: Some(shuffle(&[1], &[2])),
+        estimate: None,
+        lease_ms: Some(lease_ms),
+    }
+}
+
+fn list(cluster: &mut Cluster, host: HostId, after: Option<CoflowId>) -> Vec<(CoflowId, u64)> {
+    let page = Call::List(Selection::Page { after, limit: 2 });
+    let Response::Listed(page) = cluster.call(host, CoflowId([0; 16]), page) else {
+        panic!("no list");
+    };
+    assert!(page.iter().all(|coflow| coflow.label == "nightly"));
+    page.iter().map(|c| (c.id, c.bytes)).collect()
+}
+
+#[test]
+fn a_complete_coflow_goes_only_on_a_lease_that_someone_chose() {
+    for operators in [None, Some(900 * SECOND)] {
+        let limits = Config {
+            complete_lease: operators,
+            ..Config::default()
+        };
+        let mut cluster = Cluster::with(6, limits);
+        let plain = cluster.submit(0, shuffle(&[1], &[2]));
+        let [chosen, undecided, failed] = [(); 3].map(|()| cluster.id());
+        cluster.ok(0, chosen, leased(600_000));
+        cluster.ok(0, undecided, open());
+        cluster.ok(0, failed, open());
+        cluster.ok(0, failed, Call::Cancel);
+        cluster.sleep(SECOND);
+        cluster.boot(0);
+        cluster.sleep(700 * SECOND);
+        assert_eq!(cluster.total(|stats| stats.coflows_stewarded), 1);
+        cluster.sleep(2_000 * SECOND);
+        let status = cluster.ok(3, plain, Call::Status);
+        assert_eq!(status.verdict, Some(Verdict::Complete));
+        assert_eq!(status.released, operators.is_some());
+        assert_eq!(cluster.disks[&2].flows.is_empty(), operators.is_some());
+    }
+}
+
+#[test]
+fn a_reader_keeps_the_lease_until_it_goes() {
+    for (reader, operator) in [
+        (locate(0, 0), false),
+        (Call::Hold, false),
+        (Call::Hold, true),
+    ] {
+        let mut cluster = Cluster::new(6);
+        let mut call = leased(2_000);
+        if let (Call::Locate { .. }, Call::Submit { whole, .. }) = (&reader, &mut call) {
+            cluster.files.insert("data-1".into(), None);
+            whole.as_mut().unwrap().groups[0].senders[0].late = true;
+        }
+        let id = cluster.id();
+        cluster.ok(0, id, call);
+        cluster.sleep(SECOND);
+        (cluster.caller.operator, cluster.caller.key[0]) = (operator, operator.into());
+        let request = cluster.start(2, id, reader);
+        cluster.sleep(30 * SECOND);
+        assert_eq!(cluster.total(|stats| stats.coflows_joined), 2);
+        cluster.on(2, |host, _| host.abandon_request(request));
+        cluster.sleep(2 * SECOND);
+        assert_eq!(cluster.total(|stats| stats.coflows_joined), 2);
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.total(|stats| stats.coflows_joined), 0);
+    }
+}
+
+#[test]
+fn no_one_else_can_keep_a_lease() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, leased(2_000));
+    cluster.sleep(SECOND);
+    cluster.caller.tenant = "other".into();
+    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Forbidden);
+    assert_eq!(cluster.refusal(2, id, Call::Hold).code, Code::NotFound);
+    cluster.sleep(3 * SECOND / 2);
+    assert_eq!(cluster.total(|stats| stats.coflows_joined), 0);
+}
+
+#[test]
+fn a_complete_coflow_is_read_with_no_steward_and_no_quorum() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.sleep(SECOND);
+    for host in [0, 1, 3, 4, 5] {
+        cluster.kill(host);
+    }
+    for _ in 0..3 {
+        let read = cluster.call(2, id, locate(0, 0));
+        assert!(matches!(read, Response::Located { .. }), "{read:?}");
+        cluster.sleep(300 * SECOND);
+    }
+    // A host that has restarted cannot know that its disk is current.
+    cluster.boot(2);
+    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::Unavailable);
+}
+
+#[test]
+fn a_host_lists_what_it_takes_part_in_or_is_steward_of() {
+    let mut cluster = Cluster::new(6);
+    cluster.caller.label = "nightly".into();
+    let received = cluster.submit(0, shuffle(&[1, 3], &[2]));
+    let sent = cluster.submit(2, shuffle(&[2], &[3]));
+    let empty = cluster.id();
+    cluster.ok(2, empty, open());
+    cluster.submit(0, shuffle(&[1], &[3]));
+    cluster.caller.label.clear();
+    assert_eq!(cluster.ok(4, sent, Call::Wait).label, "nightly");
+    let first = [(received, 2 * FLOW_BYTES), (sent, 0)];
+    assert_eq!(list(&mut cluster, 2, None), first);
+    assert_eq!(list(&mut cluster, 2, Some(sent)), [(empty, 0)]);
+    cluster.ok(5, empty, Call::Release);
+    cluster.boot(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(list(&mut cluster, 2, None), first);
+    assert_eq!(list(&mut cluster, 2, Some(sent)), []);
+}

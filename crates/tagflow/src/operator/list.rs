@@ -1,0 +1,88 @@
+//! `tagflow list`: the coflows that a host holds, oldest first.
+
+use std::io::{Write, stdout};
+
+use anyhow::Result;
+use tagflow_api::{Client, Held};
+use tagflow_measure::report::bytes;
+
+use crate::client::connect::Connect;
+use crate::plain;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Only this tenant's
+    #[arg(long)]
+    tenant: Option<String>,
+    /// Only those whose label contains this text
+    #[arg(long, value_name = "TEXT")]
+    label: Option<String>,
+    /// Only those admitted at least this long ago
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    older_than: u64,
+    /// Print only their IDs, as for `xargs tagflow release`
+    #[arg(long, conflicts_with = "json")]
+    ids: bool,
+    /// Print the API's own answer
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let wanted = |held: &Held| {
+        let (tenant, label) = (held.tenant.as_ref(), held.label.as_deref().unwrap_or(""));
+        args.tenant.as_ref().is_none_or(|name| tenant == Some(name))
+            && args.label.as_ref().is_none_or(|text| label.contains(text))
+            && held.age_ms / 1_000 >= args.older_than
+    };
+    args.connect.run(async |session| {
+        let mut coflows = all(&session.client).await?;
+        coflows.retain(wanted);
+        let text = match (args.ids, args.json) {
+            (true, _) => coflows.iter().map(|c| format!("{}\n", c.id)).collect(),
+            (_, true) => serde_json::to_string_pretty(&coflows)? + "\n",
+            _ => table(&coflows),
+        };
+        Ok(stdout().write_all(text.as_bytes())?)
+    })
+}
+
+async fn all(client: &Client) -> Result<Vec<Held>> {
+    let mut coflows: Vec<Held> = Vec::new();
+    loop {
+        let after = coflows.last().map(|last| last.id);
+        let page = client.list(after, usize::MAX).await?;
+        if page.is_empty() {
+            return Ok(coflows);
+        }
+        coflows.extend(page);
+    }
+}
+
+pub fn table(coflows: &[Held]) -> String {
+    let row = |[id, tenant, age, size, label]: [&str; 5]| {
+        let line = format!("{id:<36}  {tenant:<12} {age:>7} {size:>10}  {label}");
+        plain(line.trim_end()) + "\n"
+    };
+    let rows = coflows.iter().map(|held| {
+        row([
+            &held.id.to_string(),
+            held.tenant.as_deref().unwrap_or("?"),
+            &age(held.age_ms / 1_000),
+            &bytes(held.bytes),
+            held.label.as_deref().unwrap_or(""),
+        ])
+    });
+    row(["coflow", "tenant", "age", "here", "label"]) + &rows.collect::<String>()
+}
+
+fn age(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds} s"),
+        120..7_200 => format!("{} min", seconds / 60),
+        7_200..172_800 => format!("{} h", seconds / 3_600),
+        _ => format!("{} d", seconds / 86_400),
+    }
+}
