@@ -55,3 +55,15 @@ are three cases, and each ends within about a host timeout:
 - The journal fails. A host that cannot record anything must not vote, so a boot after a failure syncs
   the journal before it speaks, and peers give it up as they do a dead one.
 - Writes hang. No reboot is possible, as that waits for them, so the host only tells control.
+
+## Random faults that reach all this
+
+The seeded faults on real processes never changed a source, because all stages share one file, and
+never met a quota. Giving stages their own files would have cost the replay its speed, so separate
+clients do it beside them, in the same history. To see that the checkers would notice, three bugs were
+planted in one build: no quota on offers, no check of a source's block sums, and no check of a
+caller's tenant. Four seeds gave 97 breaches of the quota, 5 reads of mixed bytes, and over 50
+coflows that a stranger had released.
+
+Writing the quota's checker found a hole before any run did. A share that comes from a second steward
+may not be refused, so it was never held to the quota. It now fails its coflow instead.

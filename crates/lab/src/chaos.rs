@@ -36,6 +36,7 @@ impl Chaos {
     pub fn draw(seed: u64, hosts: u16, duration_ms: u64) -> Self {
         let mut kinds = FaultKind::ALL.to_vec();
         // All of a replay's flows are cut from one file, so a change would spoil every stage.
+        // The clients of `replay::mischief` change files of their own instead.
         kinds.retain(|&kind| kind != FaultKind::ChangeSource);
         let budget = Budget {
             hosts,
@@ -144,7 +145,7 @@ fn apply(cluster: &Cluster, fault: &Fault, rng: &mut Rng) -> Result<()> {
             cuts: Vec::new(),
             ..network()?
         }),
-        Fault::ChangeSource(_) => anyhow::bail!("real runs do not change sources"),
+        Fault::ChangeSource(_) => anyhow::bail!("a real run's plan does not change sources"),
     }
 }
 

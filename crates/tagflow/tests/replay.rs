@@ -155,3 +155,17 @@ fn a_run_that_cannot_fit_is_refused_before_it_starts() {
         text(&output)
     );
 }
+
+#[test]
+fn seeded_faults_with_misbehaving_clients_break_no_promise() {
+    let dir = TempDir::new().unwrap();
+    let last =
+        r#"{"id": "last", "arrival_ms": 3000, "senders": [[3, 1, 0]], "receivers": [[0, 9]]}"#;
+    let workload = format!("{AWKWARD}{last}\n").replace(r#""hosts": 4"#, r#""hosts": 6"#);
+    let output = replay(dir.path(), &workload, &["--chaos", "1"])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let figures = &report(dir.path(), "report.json")["figures"];
+    assert!(figures["mischief_calls_refused"].as_f64() > Some(0.0));
+}

@@ -6,12 +6,10 @@ use futures_util::{StreamExt, stream};
 use tagflow_api::{Code, Error, FlowId, FlowRange, HostId, State};
 use tagflow_measure::history::{Cause, Content, Event, Flow};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::context::{Clients, Context, PATIENCE, cause, silent};
+use super::context::{Clients, Context, PATIENCE, cause, unless_silent};
 
-/// A read that is silent for this long is begun again, from the flow that it had reached.
-const READ_SILENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Checker {
@@ -254,13 +252,4 @@ impl Checker {
         }
         unless_silent(host, reader.next_flow()).await.map(drop)
     }
-}
-
-async fn unless_silent<T>(
-    host: HostId,
-    call: impl Future<Output = Result<T, Error>>,
-) -> Result<T, Error> {
-    timeout(READ_SILENCE, call)
-        .await
-        .unwrap_or_else(|_| Err(silent(host)))
 }

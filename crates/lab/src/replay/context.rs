@@ -16,6 +16,8 @@ use crate::cluster::Cluster;
 
 /// How long a call is repeated, at one host after another, before the run gives it up.
 pub const PATIENCE: Duration = Duration::from_secs(150);
+/// A read that is silent for this long is begun again.
+const READ_SILENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Context {
@@ -186,12 +188,22 @@ pub fn silent(host: HostId) -> Error {
     }
 }
 
+pub async fn unless_silent<T>(
+    host: HostId,
+    call: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    tokio::time::timeout(READ_SILENCE, call)
+        .await
+        .unwrap_or_else(|_| Err(silent(host)))
+}
+
 pub fn cause(problem: &Problem) -> Cause {
     match problem.code {
         Code::HostLost => Cause::HostLost(problem.host),
         Code::SourceMissing | Code::SourceChanged => Cause::Source,
         Code::DataLost => Cause::DataLost,
         Code::NoSpace => Cause::NoSpace,
+        Code::OverQuota => Cause::OverQuota,
         Code::Cancelled | Code::Released => Cause::Withdrawn,
         Code::LeaseExpired => Cause::LeaseExpired,
         _ => Cause::Other(problem.message.clone()),

@@ -6,6 +6,7 @@ mod check;
 mod context;
 mod faults;
 mod fit;
+mod mischief;
 mod observe;
 pub(crate) mod pool;
 mod rendezvous;
@@ -15,6 +16,7 @@ mod timed;
 mod waits;
 
 use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
@@ -83,6 +85,7 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     let chaos = options.chaos_seed.map(draw);
     if let Some(chaos) = &chaos {
         chaos.prepare(&mut cluster)?;
+        mischief::prepare(&mut cluster);
     }
     let cluster = Cluster::start(cluster)?;
     let sources = Sources {
@@ -132,8 +135,14 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         machines: span.machines.len(),
         start_ms,
     });
+    let misbehave = |seed| mischief::start(&cluster, context.clone(), seed, plan.healed_ms());
+    let mischief = options.chaos_seed.map(misbehave);
     let injector = inject(&cluster, plan, context.clone())?;
-    let healed = || injector.join().expect("the injector does not panic");
+    let healed = || {
+        injector.join().expect("the injector does not panic")?;
+        let join = |thread: JoinHandle<_>| thread.join().expect("no client panics");
+        mischief.map_or(Ok(Vec::new()), join)
+    };
     Run::new(&cluster, context.clone(), put_off, machine.cores)?.play(&mut report, healed)?;
     cluster.check()?;
 
@@ -167,11 +176,7 @@ fn victims(plan: &Plan) -> impl Iterator<Item = tagflow_api::HostId> {
 }
 
 /// Applies the plan on a thread of its own, which a run that fails early need not wait for.
-fn inject(
-    cluster: &Cluster,
-    plan: Plan,
-    context: Arc<Context>,
-) -> Result<std::thread::JoinHandle<Result<()>>> {
+fn inject(cluster: &Cluster, plan: Plan, context: Arc<Context>) -> Result<JoinHandle<Result<()>>> {
     let cluster = Cluster::open(cluster.options().name.as_deref().unwrap_or_default())?;
     Ok(std::thread::spawn(move || {
         let record = |fault| context.record([Event::Fault(fault)]);

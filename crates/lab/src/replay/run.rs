@@ -71,8 +71,13 @@ impl<'a> Run<'a> {
         })
     }
 
-    /// Fills in the report's stages and figures. `healed` blocks until the last fault is mended.
-    pub fn play(&self, report: &mut Report, healed: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// Fills in the report's stages and figures. `healed` blocks until the last fault is mended,
+    /// and gives figures of its own.
+    pub fn play(
+        &self,
+        report: &mut Report,
+        healed: impl FnOnce() -> Result<Vec<(&'static str, f64)>>,
+    ) -> Result<()> {
         let (context, clients) = (&*self.context, &*self.clients);
         let mut link = LinkWatch::new(context);
         let mut census = Census::new(context, clients, self.cores);
@@ -90,13 +95,14 @@ impl<'a> Run<'a> {
                 () = census.watch() => unreachable!("nor has the census"),
             }
         })?;
-        healed()?;
+        let of_faults = healed()?;
         let met = self.meet(0);
 
         report.stages = ended.iter().map(|ended| self.result(ended)).collect();
         self.timing.block_on(census.finish(report));
         let mut figures = observe::fabric_costs(self.cluster)?;
         figures.extend(delays(&ended));
+        figures.extend(of_faults);
         let failed = |number| {
             ended
                 .iter()

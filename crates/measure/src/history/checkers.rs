@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::quota::within_quota;
 use super::{Cause, Coflow, Content, Disk, Event, Fault, Flow, History, Host, Outcome};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub enum Promise {
     P5,
     /// Hosts keep nothing of coflows that have gone.
     Baseline,
+    /// No tenant holds more than its quota.
+    Quota,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +52,7 @@ pub fn check(history: &History) -> Vec<Violation> {
         (Promise::P4, everything_ends(history)),
         (Promise::P5, right_answers(history)),
         (Promise::Baseline, leftovers(history)),
+        (Promise::Quota, within_quota(history)),
     ];
     let mut violations = Vec::new();
     for (promise, breaches) in found {
@@ -225,7 +229,8 @@ fn resumes(history: &History) -> Breaches {
                 let excused = receivers.get(flow).is_some_and(|&(from, to)| {
                     let no_source = excuses.spoiled.contains(&flow.coflow)
                         || excuses.out_of_reach(at, Some(from));
-                    excuses.forgetful.contains(&to) && no_source
+                    let no_room = *cause == Cause::NoSpace && excuses.short_of_room;
+                    excuses.forgetful.contains(&to) && (no_source || no_room)
                 });
                 if !excused {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
@@ -283,6 +288,17 @@ fn right_answers(history: &History) -> Breaches {
             Event::Wrong { coflow, what } => {
                 breaches.push((at, format!("of coflow {coflow}, {what}")))
             }
+            Event::TurnedAway { coflow, cause } if !excuses.explain(at, *coflow, cause) => {
+                let detail = format!("coflow {coflow} was refused, wrongly, with {cause:?}");
+                breaches.push((at, detail));
+            }
+            Event::Verdict {
+                coflow,
+                outcome: Outcome::Complete,
+                ..
+            } if excuses.impossible.contains(coflow) && decided.insert(*coflow) => {
+                breaches.push((at, format!("coflow {coflow} is impossible, and complete")));
+            }
             Event::Denied { coflow, host } if tickets.contains_key(coflow) => {
                 breaches.push((at, format!("host {host} denies admitted coflow {coflow}")));
             }
@@ -318,6 +334,8 @@ struct Excuses {
     cancelled: BTreeSet<Coflow>,
     left: BTreeSet<Coflow>,
     spoiled: BTreeSet<Coflow>,
+    limited: BTreeSet<Coflow>,
+    impossible: BTreeSet<Coflow>,
     forgetful: BTreeSet<Host>,
     short_of_room: bool,
     /// Spans in which a host, or with `None` the network, was disturbed.
@@ -338,6 +356,8 @@ impl Excuses {
             Event::Cancelling { coflow } => _ = self.cancelled.insert(*coflow),
             Event::Leaving { coflow } => _ = self.left.insert(*coflow),
             Event::SourceSpoiled { coflow } => _ = self.spoiled.insert(*coflow),
+            Event::Limited { coflow, .. } => _ = self.limited.insert(*coflow),
+            Event::Impossible { coflow } => _ = self.impossible.insert(*coflow),
             Event::Rationed => self.short_of_room = true,
             Event::Fault(fault) => match *fault {
                 Fault::Crash(host) | Fault::Pause(host) => {
@@ -403,6 +423,8 @@ impl Excuses {
         let left = self.left.contains(&coflow);
         match *cause {
             Cause::HostLost(host) => self.out_of_reach(now, host) && self.was_lately_out(now, host),
+            Cause::Source | Cause::NoSpace if self.impossible.contains(&coflow) => true,
+            Cause::OverQuota => self.limited.contains(&coflow),
             Cause::Source => self.spoiled.contains(&coflow),
             Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
             Cause::NoSpace => self.short_of_room,

@@ -5,6 +5,7 @@
 
 mod checkers;
 mod plan;
+mod quota;
 
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +48,9 @@ pub enum Cause {
     Source,
     /// No copy of a flow is left.
     DataLost,
-    /// A full disk, a quota or some other limit.
+    /// A full disk, or some limit that [`Event::Rationed`] tells of.
     NoSpace,
+    OverQuota,
     /// The client cancelled or released the coflow.
     Withdrawn,
     LeaseExpired,
@@ -66,6 +68,15 @@ pub enum Event {
     },
     /// One of the coflow's sources was changed or removed.
     SourceSpoiled {
+        coflow: Coflow,
+    },
+    /// The coflow is of the tenant that may hold this much on each host. Record it first of all.
+    Limited {
+        coflow: Coflow,
+        quota_bytes: u64,
+    },
+    /// The coflow names a source that does not exist, or declares more than any disk holds.
+    Impossible {
         coflow: Coflow,
     },
     /// The client is about to make its first call.
@@ -87,6 +98,11 @@ pub enum Event {
     Refused {
         coflow: Coflow,
         reason: String,
+    },
+    /// The cause of a refusal, which must have occurred just as that of a failure must.
+    TurnedAway {
+        coflow: Coflow,
+        cause: Cause,
     },
     /// A host gave a verdict, to any call.
     Verdict {
