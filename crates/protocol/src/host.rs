@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::control::{self, Control};
-use crate::io::{Boot, Fingerprint, Output, Piece, SourceInfo, Transmit, kind};
+use crate::io::{Boot, Burst, Fingerprint, Output, Piece, SourceInfo, kind};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{self, DataHeader, Transport};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -17,8 +17,8 @@ pub struct Config {
     pub control: control::Config,
 }
 
-/// One host's protocol state. After any `handle_*` call, drain [`Host::poll_output`] and
-/// [`Host::poll_transmit`], then sleep until [`Host::next_deadline`].
+/// One host's protocol state. After any `handle_*` call or burst, drain [`Host::poll_output`] and
+/// [`Host::poll_datagram`], then sleep until [`Host::next_deadline`] or [`Host::next_burst`].
 pub struct Host {
     transport: Transport,
     control: Control,
@@ -32,7 +32,7 @@ impl Host {
         Self { transport, control }
     }
 
-    /// Any unsealed datagram that is not of kind `DATA`.
+    /// Any unsealed datagram without flow bytes.
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
         match bytes.first() {
             Some(&kind::CREDIT) => {
@@ -126,19 +126,33 @@ impl Host {
         self.control.poll_output()
     }
 
-    pub fn poll_transmit(&mut self, now: Nanos) -> Option<Transmit> {
+    /// A datagram for a peer's `handle_datagram`. A host also sends to itself: the driver hands
+    /// that back without a link.
+    pub fn poll_datagram(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
         loop {
             if let Some((to, bytes)) = self.control.poll_transmit(now) {
                 self.transport.charge(now, bytes.len());
-                return Some(Transmit::Datagram { to, bytes });
+                return Some((to, bytes));
             }
-            let transmit = self.transport.poll_transmit(now);
-            if !self.take_events(now) || transmit.is_some() {
-                return transmit;
+            let datagram = self.transport.poll_datagram(now);
+            if !self.take_events(now) || datagram.is_some() {
+                return datagram;
             }
         }
     }
 
+    /// Flow bytes to send now, perhaps to this host itself. A driver asks only when it is free to
+    /// send them, so that the order is chosen as late as possible.
+    pub fn poll_burst(&mut self, now: Nanos) -> Option<Burst> {
+        self.transport.poll_burst(now)
+    }
+
+    /// When to call [`Host::poll_burst`] next, if there is credit to spend.
+    pub fn next_burst(&self) -> Option<Nanos> {
+        self.transport.next_burst()
+    }
+
+    /// When to call [`Host::handle_timeout`].
     pub fn next_deadline(&self) -> Option<Nanos> {
         let deadline =
             control::earlier(self.transport.next_deadline(), self.control.next_deadline());

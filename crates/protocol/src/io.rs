@@ -9,35 +9,24 @@ use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 /// Bytes that the driver adds to each datagram to address and seal it.
 pub const ENVELOPE_BYTES: usize = 32;
 
-/// The first byte of every unsealed datagram.
+/// The first byte of every unsealed datagram without flow bytes.
 pub mod kind {
-    /// A [`DataHeader`](crate::transport::DataHeader), then flow bytes.
-    pub const DATA: u8 = 1;
     /// Offers, credit and acknowledgements.
     pub const CREDIT: u8 = 2;
     /// Admission, verdicts and liveness.
     pub const CONTROL: u8 = 3;
 }
 
-/// Something to send. A host also sends to itself: the driver hands that back without a link.
-#[derive(Debug)]
-pub enum Transmit {
-    /// One datagram, for the peer's `handle_datagram`.
-    Datagram {
-        to: HostId,
-        bytes: Vec<u8>,
-    },
-    Data(Burst),
-}
-
-/// A run of one flow's bytes. The driver reads them and cuts them into datagrams, each led by
-/// `header` with its offset advanced.
+/// A run of one flow's bytes. The driver reads them and cuts them into datagrams: the first ends
+/// with `header`, and each other with what [`DataHeader::after`] makes of the one before.
 #[derive(Clone, Copy, Debug)]
 pub struct Burst {
     pub to: HostId,
     pub header: DataHeader,
     pub source: SourceRef,
     pub length: u32,
+    /// These bytes were sent before, so the path may have lost them.
+    pub repeat: bool,
 }
 
 /// One receiver's part of an opened source.

@@ -6,12 +6,14 @@
 use std::collections::VecDeque;
 
 use fastrand::Rng;
-use tagflow_protocol::io::{Boot, Output, SourceInfo, Transmit};
+use tagflow_protocol::io::{Boot, Output, SourceInfo};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Request, Response, Verdict};
 use tagflow_protocol::transport::{self, DataHeader, Policy};
 use tagflow_protocol::{CoflowId, Config, Host, HostId, MICROSECOND, Nanos, SECOND};
 
+/// Marks a datagram with flow bytes, as the envelope does.
+const DATA: u8 = 1;
 const HOSTS: HostId = 4;
 const UNIX_MS: u64 = 1_800_000_000_000;
 const FLOW_BYTES: u64 = 5_000;
@@ -56,15 +58,15 @@ impl World {
     fn serve(&mut self, from: HostId) {
         let (host, now) = (&mut self.hosts[from as usize], self.now);
         for _ in 0..1_000_000 {
-            match host.poll_transmit(now) {
-                Some(Transmit::Datagram { to, bytes }) => self.wire.push_back((from, to, bytes)),
-                Some(Transmit::Data(burst)) => {
-                    assert!(burst.header.offset + u64::from(burst.length) <= FLOW_BYTES);
-                    let mut bytes = burst.header.encode().to_vec();
-                    bytes.resize(DataHeader::BYTES + burst.length as usize, 0);
-                    self.wire.push_back((from, burst.to, bytes));
-                }
-                None => match host.poll_output() {
+            if let Some((to, bytes)) = host.poll_datagram(now) {
+                self.wire.push_back((from, to, bytes));
+            } else if let Some(burst) = host.poll_burst(now) {
+                assert!(burst.header.offset + u64::from(burst.length) <= FLOW_BYTES);
+                let mut bytes = vec![DATA; 1 + burst.length as usize];
+                bytes.extend_from_slice(&burst.header.encode());
+                self.wire.push_back((from, burst.to, bytes));
+            } else {
+                match host.poll_output() {
                     Some(Output::Persist {
                         token: Some(token), ..
                     }) => host.handle_persisted(now, token),
@@ -76,7 +78,7 @@ impl World {
                     Some(Output::Reply { response, .. }) => self.answer = Some(response),
                     Some(_) => {}
                     None => return,
-                },
+                }
             }
         }
         panic!("host {from} never runs out of work");
@@ -86,7 +88,7 @@ impl World {
         let Some(host) = self.hosts.get_mut(to as usize) else {
             return;
         };
-        match DataHeader::decode(bytes) {
+        match bytes.strip_prefix(&[DATA]).and_then(DataHeader::decode) {
             Some((header, payload)) => {
                 if let Some(piece) = host.handle_data(self.now, from, header, payload.len() as u32)
                 {
@@ -135,7 +137,12 @@ impl World {
                 self.deliver(from, to, &bytes);
                 continue;
             }
-            let due = self.hosts.iter().filter_map(Host::next_deadline).min()?;
+            let due = self
+                .hosts
+                .iter()
+                .flat_map(|host| [host.next_deadline(), host.next_burst()])
+                .flatten()
+                .min()?;
             self.now = due.clamp(self.now, self.now + SECOND);
             for host in 0..HOSTS {
                 self.hosts[host as usize].handle_timeout(self.now);
@@ -190,6 +197,12 @@ fn run(seed: u64, mut tamper: impl FnMut(&[u8]) -> Option<Vec<u8>>) -> bool {
 fn mutate(rng: &mut Rng, bytes: &[u8]) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     let at = rng.usize(..bytes.len().min(rng.clone().choice([24, 1_200]).unwrap()));
+    // A data datagram has its header at the end.
+    let at = if bytes[0] == DATA {
+        bytes.len() - 1 - at
+    } else {
+        at
+    };
     match rng.u8(..6) {
         0 => bytes.truncate(at),
         1 => bytes[at] ^= 1 << rng.u8(..8),

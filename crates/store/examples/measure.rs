@@ -87,7 +87,7 @@ impl Host {
                         length,
                         handle,
                     };
-                    self.store.append(piece, [&self.bytes[..length as usize]]);
+                    self.store.append(piece, &self.bytes[..length as usize]);
                     self.unsaved += u64::from(length);
                     self.wait(|host| host.unsaved < 48 << 20);
                 }

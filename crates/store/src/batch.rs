@@ -1,11 +1,14 @@
 //! Pieces gathered in memory, to be written as one frame.
 
+use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::RwLock;
 use tagflow_protocol::io::Piece;
 
 use crate::buffer::{BUFFER_BYTES, Buffer};
 use crate::catalog::Entry;
+use crate::fill::Gap;
 use crate::frame::{self, HEADER_BYTES};
 use crate::index::STRIDE;
 
@@ -13,7 +16,8 @@ use crate::index::STRIDE;
 const TABLE_LEAD_BYTES: usize = 8;
 
 pub struct Batch {
-    pub buffer: Buffer,
+    /// Each [`Gap`] holds a read lock, so whoever has the write lock finds every byte in place.
+    pub buffer: Arc<RwLock<Buffer>>,
     pub data_bytes: usize,
     pub pieces: Vec<Piece>,
     pub first_piece: u64,
@@ -30,7 +34,7 @@ impl Batch {
     pub fn new(buffer: Buffer, first_piece: u64, due: Instant) -> Self {
         let pieces = Vec::new();
         Self {
-            buffer,
+            buffer: Arc::new(RwLock::new(buffer)),
             data_bytes: 0,
             pieces,
             first_piece,
@@ -54,12 +58,14 @@ impl Batch {
         BUFFER_BYTES.saturating_sub(self.bytes() + Entry::BYTES)
     }
 
-    /// Copies as much of `bytes` as fits in one extent, as the flow's bytes from `piece.offset`.
-    /// Returns how many that was.
-    pub fn push(&mut self, piece: Piece, bytes: &[u8]) -> usize {
+    /// Makes room for as much of `length` as fits in one extent, as the flow's bytes from
+    /// `piece.offset`.
+    pub fn push(&mut self, piece: Piece, length: usize) -> Gap {
         let to_stride = (STRIDE - piece.offset % STRIDE) as usize;
-        let count = bytes.len().min(self.room()).min(to_stride);
-        self.buffer[HEADER_BYTES + self.data_bytes..][..count].copy_from_slice(&bytes[..count]);
+        let count = length.min(self.room()).min(to_stride);
+        let start = HEADER_BYTES + self.data_bytes;
+        // SAFETY: `data_bytes` only grows, so no range is given out twice.
+        let gap = unsafe { Gap::new(self.buffer.read_arc(), start..start + count) };
         self.data_bytes += count;
         let piece = Piece {
             length: count as u32,
@@ -70,12 +76,12 @@ impl Batch {
             _ => self.pieces.push(piece),
         }
         self.joinable = true;
-        count
+        gap
     }
 
     /// The frame's table, with the checksum of each piece.
-    pub fn entries(&self) -> Vec<Entry> {
-        let mut data = &self.buffer[HEADER_BYTES..];
+    pub fn entries(&self, buffer: &[u8]) -> Vec<Entry> {
+        let mut data = &buffer[HEADER_BYTES..];
         let entry = |&Piece {
                          key,
                          meta,

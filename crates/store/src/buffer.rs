@@ -4,7 +4,7 @@ use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use memmap2::{Advice, MmapMut};
+use memmap2::{Advice, MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
 /// The size of pooled buffers, and so of the largest frame of flow data: one huge page.
@@ -23,19 +23,19 @@ pub struct Pool {
 
 #[derive(Default)]
 struct Spares {
-    maps: Vec<MmapMut>,
+    maps: Vec<MmapRaw>,
     /// How many of `maps` have not been needed since the last trim.
     unneeded: usize,
 }
 
 impl Spares {
-    fn pop(&mut self) -> Option<MmapMut> {
+    fn pop(&mut self) -> Option<MmapRaw> {
         let map = self.maps.pop();
         self.unneeded = self.unneeded.min(self.maps.len());
         map
     }
 
-    fn take_unneeded(&mut self) -> Vec<MmapMut> {
+    fn take_unneeded(&mut self) -> Vec<MmapRaw> {
         let unneeded = self.maps.drain(..self.unneeded).collect();
         self.unneeded = self.maps.len();
         unneeded
@@ -71,7 +71,7 @@ impl Pool {
     }
 }
 
-fn allocate(bytes: usize, huge: bool) -> MmapMut {
+fn allocate(bytes: usize, huge: bool) -> MmapRaw {
     let Ok(map) = MmapMut::map_anon(bytes) else {
         handle_alloc_error(Layout::array::<u8>(bytes).unwrap_or(Layout::new::<u8>()))
     };
@@ -81,26 +81,36 @@ fn allocate(bytes: usize, huge: bool) -> MmapMut {
     } else {
         Advice::NoHugePage
     });
-    map
+    map.into()
 }
 
 /// Page-aligned memory that returns to its pool when dropped.
 pub struct Buffer {
-    map: Option<MmapMut>,
+    map: Option<MmapRaw>,
     spares: Arc<Mutex<Spares>>,
+}
+
+impl Buffer {
+    /// The memory, for threads that fill separate parts of it. Nobody may borrow it meanwhile.
+    pub fn place(&self) -> *mut [u8] {
+        let map = self.map.as_ref().expect("only `drop` takes it");
+        std::ptr::slice_from_raw_parts_mut(map.as_mut_ptr(), map.len())
+    }
 }
 
 impl Deref for Buffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        self.map.as_deref().unwrap_or_default()
+        // SAFETY: the map is initialised and outlives the borrow. See `place` for other writers.
+        unsafe { &*self.place() }
     }
 }
 
 impl DerefMut for Buffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        self.map.as_deref_mut().unwrap_or_default()
+        // SAFETY: as for `deref`, and the borrow is exclusive.
+        unsafe { &mut *self.place() }
     }
 }
 

@@ -11,6 +11,7 @@ pub mod crc;
 pub mod disk;
 mod error;
 pub mod faults;
+mod fill;
 mod frame;
 #[cfg(test)]
 mod golden;
@@ -27,6 +28,7 @@ mod store;
 mod worker;
 
 pub use error::Error;
+pub use fill::Fill;
 pub use read::{Content, ReadError, Reader, Span};
 pub use recover::Recovered;
 pub use store::{Event, Options, Stats, Store};

@@ -10,6 +10,7 @@ use tagflow_protocol::io::Piece;
 use crate::batch::Batch;
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
+use crate::fill::Gaps;
 use crate::journal::Journal;
 use crate::segment::Writer;
 use crate::space::Reclaim;
@@ -105,18 +106,19 @@ impl Queue {
         }
     }
 
-    /// Adds `bytes` at `piece.offset`. Returns whether that filled a batch.
-    pub fn append(&mut self, pool: &Pool, mut piece: Piece, mut bytes: &[u8]) -> bool {
-        let mut filled = false;
+    /// Makes room for a piece, in one or more gaps that the caller must fill.
+    pub fn append(&mut self, pool: &Pool, mut piece: Piece) -> Gaps {
+        let (mut gaps, mut left) = (Gaps::new(), piece.length as usize);
         loop {
             let before = self.open.as_ref().map_or(0, Batch::bytes);
             let batch = self.open.get_or_insert_with(|| {
                 let buffer = pool.take(BUFFER_BYTES, self.streaming);
                 Batch::new(buffer, self.next_piece, Instant::now() + LINGER)
             });
-            let count = batch.push(piece, bytes);
-            bytes = &bytes[count..];
-            piece.offset += count as u64;
+            let gap = batch.push(piece, left);
+            left -= gap.bytes();
+            piece.offset += gap.bytes() as u64;
+            gaps.push(gap);
             batch.changes_before = self.changes_queued;
             let ended = &mut self.ended[(piece.handle % ENDED_FLOWS as u64) as usize];
             if piece.offset == piece.meta.length {
@@ -129,10 +131,10 @@ impl Queue {
             self.buffered_bytes += batch.bytes() - before;
             if batch.room() == 0 {
                 self.full.extend(self.open.take());
-                (self.streaming, filled) = (true, true);
+                self.streaming = true;
             }
-            if bytes.is_empty() {
-                return filled;
+            if left == 0 {
+                return gaps;
             }
         }
     }

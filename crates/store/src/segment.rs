@@ -50,15 +50,16 @@ impl Writer {
     }
 
     /// It can be repeated after it fails for lack of space.
-    pub fn append(&mut self, batch: &mut Batch) -> Result<Frame, Error> {
-        let entries = batch.entries();
-        let place = &mut batch.buffer[HEADER_BYTES + batch.data_bytes..];
+    pub fn append(&mut self, batch: &Batch) -> Result<Frame, Error> {
+        let mut buffer = batch.buffer.write();
+        let entries = batch.entries(&buffer);
+        let place = &mut buffer[HEADER_BYTES + batch.data_bytes..];
         let table_bytes = postcard::to_slice(&entries, place)
             .expect("a batch leaves room for its table")
             .len();
         let (segment, start, first_piece) = (self.id, self.end, batch.first_piece);
         let bytes = frame::seal(
-            &mut batch.buffer,
+            &mut buffer,
             segment.into(),
             first_piece,
             batch.data_bytes,

@@ -14,6 +14,7 @@ use tagflow_protocol::{FlowKey, HostId, Ticket};
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
 use crate::disk::{Directory, Disk, Lock};
+use crate::fill::Fill;
 use crate::index::Target;
 use crate::queue::Queue;
 use crate::shared::{Meters, Shared};
@@ -158,24 +159,11 @@ impl Store {
         self.shared.queue.lock().buffered_bytes < self.shared.options.buffer_bytes
     }
 
-    /// Copies a piece into the log. The lengths of `parts` add up to `piece.length`.
-    pub fn append<'a>(&self, piece: Piece, parts: impl IntoIterator<Item = &'a [u8]>) {
-        let pool = &self.shared.pool;
-        let mut queue = self.shared.queue.lock();
-        let mut offset = piece.offset;
-        let mut filled = piece.length == 0 && queue.append(pool, piece, &[]);
-        for part in parts.into_iter().filter(|part| !part.is_empty()) {
-            filled |= queue.append(pool, Piece { offset, ..piece }, part);
-            offset += part.len() as u64;
-        }
-        assert_eq!(
-            offset - piece.offset,
-            piece.length.into(),
-            "a piece's parts must make it up"
-        );
-        if filled {
-            worker::schedule(&self.shared, &mut queue);
-        }
+    /// Gives a piece its place in the log. Its bytes are copied there when the result is dropped,
+    /// which a caller may put off until it has let go of its own locks.
+    pub fn append<'a>(&self, piece: Piece, bytes: &'a [u8]) -> Fill<'a> {
+        let gaps = self.shared.queue.lock().append(&self.shared.pool, piece);
+        Fill::new(self.shared.clone(), gaps, bytes)
     }
 
     /// Sets or deletes a record.

@@ -122,8 +122,8 @@ impl Worker {
         let shared = &self.0;
         let buffered_bytes: usize = batches.iter().map(Batch::bytes).sum();
         let mut written = Vec::new();
-        for mut batch in batches {
-            let Some(frame) = self.append_when_room(&mut lane, &mut batch)? else {
+        for batch in batches {
+            let Some(frame) = self.append_when_room(&mut lane, &batch)? else {
                 return Ok(());
             };
             shared
@@ -162,7 +162,7 @@ impl Worker {
     }
 
     /// On a full disk, waits while records and discards go on. Gives `None` if the store stops.
-    fn append_when_room(&self, lane: &mut Lane, batch: &mut Batch) -> Result<Option<Frame>, Error> {
+    fn append_when_room(&self, lane: &mut Lane, batch: &Batch) -> Result<Option<Frame>, Error> {
         let shared = &self.0;
         let mut attempt = || {
             if shared.room() == 0 {

@@ -1,4 +1,4 @@
-//! The engine's thread. It alone touches the protocol's state, and it waits for no disk.
+//! The engine's thread. It takes the messages, the mail and the timers, and it waits for no disk.
 
 use std::net::SocketAddr;
 use std::num::NonZero;
@@ -7,24 +7,28 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tagflow_protocol::io::{Burst, Transmit};
 use tagflow_protocol::request::Error;
 use tagflow_protocol::transport::{self, Queued};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 
 use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
+use super::hub::{Hub, State};
+use super::lanes::Lanes;
 use super::limits::Limits;
 use super::node::Node;
+use super::rota::Rota;
 use super::tuning::{self, Trimmer};
 use super::{Mail, QueueEntry, Shared, Snapshot, random};
 use crate::config::{Config, HostList, Link, PrivateKey};
-use crate::net::{Job, Lanes, Receiver, Route, Sockets};
-use crate::seal::{Inbound, Item, Peers, Ready, Settings};
-use crate::source::{Confined, Roots};
+use crate::net::{Reader, Shipper, Sockets};
+use crate::seal::{Peers, Settings};
+use crate::source::{Confined, Roots, Wait};
 
-/// What one lane can send with room to spare, even in small datagrams.
-const GBPS_PER_LANE: f64 = 10.0;
+/// Up to this rate the engine moves the bytes of cached sources by itself.
+const ENGINE_GBPS: f64 = 1.5;
+/// The most that the engine sends itself in one turn.
+const ENGINE_BYTES: u32 = 64 << 10;
 const GRANTS_PER_BUFFER: usize = 3;
 /// The most work of each kind in one turn, so that no kind starves the others.
 const MAIL_PER_TURN: usize = 256;
@@ -37,13 +41,12 @@ const MAIL_PAUSE: Duration = Duration::from_millis(20);
 pub struct Driver {
     shared: Arc<Shared>,
     host: HostId,
-    relay: Option<SocketAddr>,
     transport: transport::Config,
     wall: WallClock,
-    sockets: Arc<Sockets>,
-    peers: Peers,
-    lanes: Lanes,
-    limits: Limits,
+    hub: Arc<Hub>,
+    reader: Reader,
+    shipper: Shipper,
+    _lanes: Lanes,
     disk: DiskHealth,
 }
 
@@ -54,21 +57,28 @@ enum End {
     DiskMended,
 }
 
-fn lanes_for(link: &Link) -> usize {
+/// How many threads send, and how many receive. They are more than the work needs, because a thread
+/// that uses little of its core gets it promptly, however busy other programs keep it.
+fn lanes_for(link: &Link) -> (usize, usize) {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    match link.lanes {
-        0 => ((link.gbps / GBPS_PER_LANE).ceil() as usize).clamp(1, cores.div_ceil(2)),
+    let lanes = match link.lanes {
+        0 if link.gbps <= ENGINE_GBPS => 1,
+        0 => (link.gbps.sqrt().round() as usize).clamp(1, cores.div_ceil(2).min(16)),
         lanes => lanes,
-    }
+    };
+    (
+        tagflow_protocol::tune!("TX", lanes) as usize,
+        tagflow_protocol::tune!("RX", if lanes > 1 { lanes } else { 0 }) as usize,
+    )
 }
 
 fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {
     let mut config = transport::Config::new(link.policy, link.bytes_per_s(), link.datagram_bytes);
-    config.receive_buffer_bytes = sockets.receive_buffer_bytes() as u64;
+    config.receive_buffer_bytes = sockets.data_buffer_bytes() as u64;
     // A buffer that held a single grant would leave the link idle for every round trip.
     let payload = config.payload_bytes();
     let fitting = (sockets.receive_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / payload;
-    config.quantum_bytes = config.quantum_bytes.min(fitting.max(1) * payload);
+    config.quantum_bytes = config.quantum_bytes.min(config.burst_bytes(fitting));
     if link.relay.is_none() {
         config.framing_bytes = Sockets::framing_bytes(address);
     }
@@ -92,7 +102,8 @@ impl Driver {
         let (config, hosts) = shared.settings.read().unwrap().clone();
         let (link, rate) = (&config.link, config.link.bytes_per_s());
         let realtime = tuning::be_prompt(link.realtime);
-        let sockets = Arc::new(Sockets::bind(address, link)?);
+        let (sending, receiving) = lanes_for(link);
+        let sockets = Arc::new(Sockets::bind(address, link, receiving)?);
         let transport = transport_for(link, &sockets, address);
         let mut wall = WallClock::new(&config.storage.dir, shared.fault_switches);
         let disk = DiskHealth::default();
@@ -112,31 +123,47 @@ impl Driver {
 
         let settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
         let peers = Peers::new(settings, key, hosts, random() as u32);
-        let lanes = lanes_for(link);
-        let to_wake = (lanes > 1).then(|| shared.mailer.clone());
-        let receiver = Receiver::start(&sockets, peers.unsealer(), to_wake)?;
+        let reader = Reader::new(&sockets, 0, peers.unsealer());
+        let shipper = Shipper::new(&sockets, &roots, Wait::Never);
+        let (mailer, limits) = (shared.mailer.clone(), Limits::new(&config, realtime));
+        let rota = Rota::new(
+            sending,
+            transport.time_of(transport.quantum_bytes.into())
+                * tagflow_protocol::tune!("STAGGER", 4)
+                / 4,
+        );
+        let hub = Arc::new(Hub::new(
+            (config.host, link.relay),
+            sockets,
+            mailer,
+            peers,
+            limits,
+            rota,
+        ));
         let driver = Self {
-            lanes: Lanes::start(lanes, &sockets, &roots, &shared.mailer)?,
-            limits: Limits::new(&config, realtime),
+            _lanes: Lanes::start(&hub, &roots, sending, receiving)?,
             host: config.host,
-            relay: link.relay,
             disk,
             shared,
             transport,
             wall,
-            sockets,
-            peers,
+            hub,
+            reader,
+            shipper,
         };
-        for limit in driver.limits_met(&node) {
+        for limit in driver.limits_met(&driver.hub.lock(), &node) {
             tracing::warn!("{limit}");
         }
-        tracing::info!(host = config.host, %address, policy = %link.policy, gbps = link.gbps, lanes, "started");
-        Ok(move || driver.run(node, receiver))
+        tracing::info!(host = config.host, %address, policy = %link.policy, gbps = link.gbps, lanes = sending, "started");
+        Ok(move || driver.run(node))
     }
 
-    fn run(mut self, mut node: Node, mut receiver: Receiver) {
+    fn run(mut self, mut node: Node) {
         loop {
-            match self.serve(&mut node, &mut receiver) {
+            self.hub.lock().node = Some(node);
+            let end = self.serve();
+            node = self.hub.lock().node.take().expect("only this takes it");
+            match end {
                 End::Stopped => break,
                 End::DiskMended => {}
                 End::DiskFailed(error) => {
@@ -184,65 +211,89 @@ impl Driver {
         settings.0.limits.host_timeout_ms * MILLISECOND
     }
 
-    fn serve(&mut self, node: &mut Node, receiver: &mut Receiver) -> End {
+    fn serve(&mut self) -> End {
         let (mut readable, mut trimmer) = (true, Trimmer::default());
+        let (hub, mut jobs) = (self.hub.clone(), Vec::new());
         loop {
-            let mut now = clock::now();
-            node.host.handle_wall_clock(now, self.wall.unix_nanos(now));
-            if let Err(error) = node.poll_store(now) {
-                return End::DiskFailed(error);
-            }
-            if self.disk.is_due(now) && self.disk.look(now, node, self.host_timeout()) {
-                return End::DiskMended;
-            }
-            let mut mail = 0;
-            while mail < MAIL_PER_TURN
-                && let Some(next) = self.shared.mailer.take()
-            {
-                mail += 1;
-                if let Mail::Stop = next {
-                    return End::Stopped;
-                }
-                self.handle_mail(now, node, next);
-            }
             // What has arrived is taken before timers fire, or a late wake-up would look like loss.
             for batch in 1..=BATCHES_PER_TURN {
-                now = clock::now();
-                readable = receiver.receive(readable);
-                self.handle_batch(now, node, &mut receiver.batch);
                 if !readable {
                     break;
                 }
-                if batch % BATCHES_PER_FLUSH == 0 {
-                    self.flush(now, node);
+                readable = self.reader.receive();
+                if !self.reader.batch.items.is_empty() {
+                    hub.deliver(&mut self.reader.batch, batch % BATCHES_PER_FLUSH != 0);
                 }
             }
-            self.peers.handle_timeout(now);
-            if node.host.next_deadline().is_some_and(|due| due <= now) {
-                node.host.handle_timeout(now);
+            let mut state = hub.lock();
+            state.engine_wakes_at = 0;
+            let more_mail = match self.take_news(&mut state) {
+                Ok(more_mail) => more_mail,
+                Err(end) => return end,
+            };
+            let now = clock::now();
+            if state.rota.is_at_rest() {
+                hub.take_jobs(now, &mut state, ENGINE_BYTES / 2, &mut jobs);
+                let large = jobs.extract_if(.., |job| job.burst.length > ENGINE_BYTES);
+                state.rota.left_over.extend(large);
             }
-            self.flush(clock::now(), node);
-            node.store.commit();
+            hub.flush(now, state);
+            let unsent = jobs
+                .iter()
+                .position(|job| !hub.ship(&mut self.shipper, job));
+            jobs.drain(..unsent.unwrap_or(jobs.len()));
 
+            let mut state = hub.lock();
+            let node = state.node.as_mut().expect("it is booted");
+            if node.commit() {
+                self.shipper.cursor.close();
+            }
             let deadlines = [
-                node.host.next_deadline(),
-                self.peers.next_deadline(),
+                state.engine_deadline(),
                 trimmer.turn(now),
                 self.disk.deadline(),
             ];
             let deadline = deadlines.into_iter().flatten().min();
+            state.engine_wakes_at = deadline.unwrap_or(Nanos::MAX);
+            state.rota.left_over.extend(jobs.drain(..));
+            match unsent {
+                Some(_) => hub.flush(now, state),
+                None => drop(state),
+            }
             let timeout = deadline.map(|due| due.saturating_sub(clock::now()));
-            let busy = readable || mail == MAIL_PER_TURN || timeout == Some(0);
-            readable = busy
-                || self
-                    .shared
-                    .mailer
-                    .waker
-                    .sleep(self.sockets.as_fd(), timeout);
+            let busy = readable || more_mail || timeout == Some(0);
+            readable = busy || self.shared.mailer.waker.sleep(self.reader.as_fd(), timeout);
         }
     }
 
-    fn handle_mail(&mut self, now: Nanos, node: &mut Node, mail: Mail) {
+    /// Tells the protocol of the disk, the mail and the time. Returns whether mail is left.
+    fn take_news(&mut self, state: &mut State) -> Result<bool, End> {
+        let (now, node) = (clock::now(), state.node.as_mut().expect("it is booted"));
+        node.host.handle_wall_clock(now, self.wall.unix_nanos(now));
+        node.poll_store(now).map_err(End::DiskFailed)?;
+        if self.disk.is_due(now) && self.disk.look(now, node, self.host_timeout()) {
+            return Err(End::DiskMended);
+        }
+        let mut mail = 0;
+        while mail < MAIL_PER_TURN
+            && let Some(next) = self.shared.mailer.take()
+        {
+            mail += 1;
+            if let Mail::Stop = next {
+                return Err(End::Stopped);
+            }
+            self.handle_mail(now, state, next);
+        }
+        state.peers.handle_timeout(now);
+        let node = state.node.as_mut().expect("it is booted");
+        if node.host.next_deadline().is_some_and(|due| due <= now) {
+            node.host.handle_timeout(now);
+        }
+        Ok(mail == MAIL_PER_TURN)
+    }
+
+    fn handle_mail(&mut self, now: Nanos, state: &mut State, mail: Mail) {
+        let node = state.node.as_mut().expect("it is booted");
         match mail {
             Mail::Request(id, request, caller) => {
                 node.calls.insert(id, caller);
@@ -260,9 +311,9 @@ impl Driver {
                 node.sources
                     .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
             }
-            Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, node, limit))),
+            Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, state, limit))),
             Mail::Reload(config, hosts, confined, caller) => {
-                drop(caller.send(self.reload(now, node, config, hosts, confined)))
+                drop(caller.send(self.reload(now, node, &mut state.peers, config, hosts, confined)))
             }
             Mail::Drain(draining) => node.host.set_draining(draining),
             Mail::Source {
@@ -278,14 +329,7 @@ impl Driver {
                     node.host.handle_source(now, token, result);
                 }
             }
-            Mail::LocalData {
-                boot,
-                header,
-                bytes,
-            } if boot == node.boot => {
-                node.handle_data(now, self.host, header, &bytes);
-            }
-            Mail::Source { .. } | Mail::LocalData { .. } | Mail::Stop => {}
+            Mail::Source { .. } | Mail::Stop => {}
         }
     }
 
@@ -293,15 +337,16 @@ impl Driver {
         &mut self,
         now: Nanos,
         node: &mut Node,
+        peers: &mut Peers,
         config: Arc<Config>,
         hosts: HostList,
         confined: Confined,
     ) -> Result<(), Error> {
-        if hosts.ids() != self.peers.hosts().ids() {
+        if hosts.ids() != peers.hosts().ids() {
             node.host.set_hosts(now, hosts.ids())?;
         }
         node.host.set_limits(config.control());
-        self.peers.set_hosts(hosts.clone());
+        peers.set_hosts(hosts.clone());
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
         // A new tenant is confined before its token is accepted.
         *self.shared.confined.write().unwrap() = confined;
@@ -309,97 +354,11 @@ impl Driver {
         Ok(())
     }
 
-    fn handle_batch(&mut self, now: Nanos, node: &mut Node, batch: &mut Inbound) {
-        for item in batch.items.drain(..) {
-            match item {
-                Item::Data {
-                    from,
-                    header,
-                    bytes,
-                } => {
-                    node.handle_data(now, from, header, &batch.plain[bytes]);
-                }
-                Item::Message { from, bytes } => {
-                    node.host.handle_datagram(now, from, &batch.plain[bytes]);
-                }
-                Item::Signal(signal) => self.peers.handle(now, signal),
-                Item::WrongVersion { from, version } => {
-                    self.limits.wrong_version(now, from, version)
-                }
-            }
-        }
-    }
-
-    /// Sends and does everything that the protocol has ready.
-    fn flush(&mut self, now: Nanos, node: &mut Node) {
-        loop {
-            while let Some(transmit) = self.poll_transmit(now, node) {
-                match transmit {
-                    Transmit::Datagram { to, bytes } if to == self.host => {
-                        node.host.handle_datagram(now, to, &bytes);
-                    }
-                    Transmit::Data(burst) if burst.to == self.host => {
-                        self.dispatch(node, burst, Route::Local);
-                    }
-                    Transmit::Datagram { to, .. } | Transmit::Data(Burst { to, .. }) => {
-                        self.peers.send(now, to, transmit);
-                        self.send_sealed(node);
-                    }
-                }
-            }
-            if !node.perform_outputs() {
-                break;
-            }
-        }
-        self.send_sealed(node);
-        self.lanes.flush();
-        if node.sources.flush() {
-            self.lanes.close_file();
-        }
-    }
-
-    fn poll_transmit(&self, now: Nanos, node: &mut Node) -> Option<Transmit> {
-        node.host
-            .transport_mut()
-            .set_backlogged(self.lanes.is_full());
-        node.host.poll_transmit(now)
-    }
-
-    fn send_sealed(&mut self, node: &Node) {
-        while let Some(ready) = self.peers.poll() {
-            let address = |to| {
-                self.relay
-                    .or_else(|| Some(self.peers.hosts().get(to)?.address))
-            };
-            match ready {
-                Ready::Datagram(to, bytes) => {
-                    if let Some(address) = address(to) {
-                        self.sockets.send_message(address, &bytes);
-                    }
-                }
-                Ready::Burst(burst, session) => {
-                    if let Some(address) = address(burst.to) {
-                        self.dispatch(node, burst, Route::Peer(address, session));
-                    }
-                }
-            }
-        }
-    }
-
-    fn dispatch(&mut self, node: &Node, burst: Burst, route: Route) {
-        if let Some(source) = node.sources.get(burst.source.token) {
-            self.lanes.push(Job {
-                burst,
-                source: source.clone(),
-                route,
-                boot: node.boot,
-            });
-        }
-    }
-
-    fn limits_met(&self, node: &Node) -> Vec<String> {
-        let path = self.peers.narrowest_path();
-        let mut met = self.limits.met(&self.sockets, &node.store.stats(), path);
+    fn limits_met(&self, state: &State, node: &Node) -> Vec<String> {
+        let path = state.peers.narrowest_path();
+        let mut met = state
+            .limits
+            .met(&self.hub.sockets, &node.store.stats(), path);
         met.extend(self.disk.fault().map(|cause| {
             format!("the disk cannot be written, so this host receives nothing: {cause}")
         }));
@@ -409,16 +368,17 @@ impl Driver {
         met
     }
 
-    fn snapshot(&self, now: Nanos, node: &Node, limit: usize) -> Snapshot {
+    fn snapshot(&self, now: Nanos, state: &State, limit: usize) -> Snapshot {
+        let node = state.node.as_ref().expect("it is booted");
         let transport = node.host.transport();
         let entry = |queued: Queued| QueueEntry {
             coflow: node.host.coflow_of(queued.ticket),
             waited: Duration::from_nanos(now.saturating_sub(queued.last_served)),
             queued,
         };
-        let (sent, received) = self.sockets.traffic();
-        let mut sealing = self.peers.counters();
-        sealing.wrong_version = self.limits.wrong_versions;
+        let (sent, received) = self.hub.sockets.traffic();
+        let mut sealing = state.peers.counters();
+        sealing.wrong_version = state.limits.wrong_versions;
         Snapshot {
             uptime: Duration::from_nanos(now),
             transport: transport.counters(),
@@ -433,7 +393,7 @@ impl Driver {
             sent,
             received,
             sealing,
-            limits_met: self.limits_met(node),
+            limits_met: self.limits_met(state, node),
         }
     }
 }

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, Weak};
 
 use rustc_hash::FxHashSet;
 use tagflow_protocol::request::{Error, Request, RequestId, Response};
-use tagflow_protocol::transport::DataHeader;
 use tagflow_protocol::{CoflowId, FlowKey};
 use tokio::sync::oneshot;
 
@@ -22,7 +21,7 @@ const MAX_LOOKS: usize = 1_024;
 pub type Looks = Mutex<Option<FxHashSet<CoflowId>>>;
 
 /// The queue has no cap of its own, because each sender has one: calls are limited by the API's
-/// connections, sources by the cap on flows, and local data by the credit window.
+/// connections, and sources by the cap on flows.
 pub enum Mail {
     Request(RequestId, Request, oneshot::Sender<Response>),
     Abandon(RequestId),
@@ -39,12 +38,6 @@ pub enum Mail {
         boot: u64,
         token: u64,
         result: Result<Opened, Error>,
-    },
-    /// Flow bytes that this host sent to itself.
-    LocalData {
-        boot: u64,
-        header: DataHeader,
-        bytes: Vec<u8>,
     },
 }
 

@@ -2,18 +2,21 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | `engine` | Owns the protocol. Receives, and sends messages and small cached bursts. |
-//! | `lane` | Reads, seals and sends the other bursts. One for each 10 Gbps. |
-//! | `relief` | On a fast link, receives while the engine is behind. |
+//! | `engine` | Takes messages, mail and timers. Sends small cached bursts, and on a slow link receives the data too. |
+//! | `send` | Reads, seals and sends the other bursts. |
+//! | `receive` | On a fast link, decrypts data and copies it into the log. |
 //! | `sources` | Opens sources, waits for late ones, and checks their checksums. Two when idle, and up to 16. |
 //! | `store` | Writes and syncs. They exist only while there is work. |
 
 pub(crate) mod clock;
 mod disk_health;
 mod driver;
+mod hub;
+mod lanes;
 mod limits;
 mod mail;
 mod node;
+mod rota;
 mod snapshot;
 mod sources;
 pub(crate) mod tuning;

@@ -9,7 +9,7 @@ use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::transport::{self, DataHeader};
 use tagflow_protocol::{FlowKey, Host, HostId, Nanos};
-use tagflow_store::{Event, Store};
+use tagflow_store::{Event, Fill, Store};
 use tokio::sync::oneshot;
 
 use super::clock::{self, WallClock};
@@ -25,6 +25,8 @@ pub struct Node {
     pub store: Store,
     pub sources: Sources,
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
+    /// Outputs wait for [`Node::commit`], which only the engine calls.
+    pub uncommitted: bool,
     confined: Arc<RwLock<Confined>>,
     events: Vec<Event>,
     /// A write of flow bytes would only end this boot too.
@@ -101,20 +103,36 @@ impl Node {
             sources: Sources::new(opener),
             calls: FxHashMap::default(),
             confined: shared.confined.clone(),
+            uncommitted: false,
             events: Vec::new(),
             broken_disk: disk.is_broken(),
         })
     }
 
-    pub fn handle_data(&mut self, now: Nanos, from: HostId, header: DataHeader, bytes: &[u8]) {
+    /// Drop the result, which copies the new bytes into the log, once the hub's lock is free.
+    pub fn handle_data<'a>(
+        &mut self,
+        now: Nanos,
+        from: HostId,
+        header: DataHeader,
+        bytes: &'a [u8],
+    ) -> Option<Fill<'a>> {
         // A discard or record that is already decided must reach the log before these bytes.
         self.perform_outputs();
-        if self.store.has_room()
-            && let Some(piece) = self.host.handle_data(now, from, header, bytes.len() as u32)
-        {
-            let new = &bytes[(piece.offset - header.offset) as usize..];
-            self.store.append(piece, [&new[..piece.length as usize]]);
-        }
+        self.store.has_room().then_some(())?;
+        let piece = self
+            .host
+            .handle_data(now, from, header, bytes.len() as u32)?;
+        let new = &bytes[(piece.offset - header.offset) as usize..];
+        Some(self.store.append(piece, &new[..piece.length as usize]))
+    }
+
+    /// Starts on what the outputs asked of the disk and the sources. Returns whether any source was
+    /// closed.
+    pub fn commit(&mut self) -> bool {
+        self.uncommitted = false;
+        self.store.commit();
+        self.sources.flush()
     }
 
     pub fn handle_damage(&mut self, now: Nanos, keys: &[FlowKey], error: &str) {
@@ -147,11 +165,11 @@ impl Node {
     pub fn perform_outputs(&mut self) -> bool {
         let mut any = false;
         while let Some(output) = self.host.poll_output() {
-            any = true;
+            (any, self.uncommitted) = (true, true);
             match output {
                 Output::Persist { key, value, token } => self.store.persist(key, value, token),
                 Output::AppendEmpty(_) if self.broken_disk => {}
-                Output::AppendEmpty(piece) => self.store.append(piece, []),
+                Output::AppendEmpty(piece) => drop(self.store.append(piece, &[])),
                 Output::DiscardFlow(key) => self.store.discard_flow(key),
                 Output::Discard(ticket) => self.store.discard(ticket),
                 Output::OpenSource {

@@ -20,9 +20,21 @@ pub fn be_prompt(realtime: bool) -> bool {
     let granted = realtime && schedule(libc::SCHED_RR, 1, 0).is_ok();
     if !granted {
         // Kernels before 6.12 ignore the slice.
-        let _ = schedule(libc::SCHED_OTHER, 0, SLICE);
+        let _ = schedule(
+            libc::SCHED_OTHER,
+            0,
+            tagflow_protocol::tune!("SLICE", SLICE / 1000) * 1000,
+        );
     }
     granted
+}
+
+/// Changes the calling thread's time slice, unless it has real-time priority.
+pub fn set_slice(slice: Nanos) {
+    // SAFETY: the call has no preconditions.
+    if unsafe { libc::sched_getscheduler(0) } == libc::SCHED_OTHER {
+        let _ = schedule(libc::SCHED_OTHER, 0, slice);
+    }
 }
 
 /// Undoes [`be_prompt`], for a thread that may compute for a long time.

@@ -29,12 +29,13 @@ impl Tally {
         self.overhead += bytes as u64;
     }
 
-    /// Adds data datagrams of `bytes` in all.
-    pub fn data(&mut self, datagrams: usize, bytes: usize) {
+    /// Adds data datagrams of `bytes` in all, of which `flow_bytes` are the client's.
+    pub fn data(&mut self, datagrams: usize, bytes: usize, flow_bytes: usize) {
+        let news = bytes - flow_bytes - datagrams * DATA_OVERHEAD;
         self.datagrams += datagrams as u64;
         self.bytes += bytes as u64;
-        self.control += (datagrams * DataHeader::CONTROL_BYTES) as u64;
-        self.overhead += (datagrams * DATA_OVERHEAD) as u64;
+        self.control += (news + datagrams * DataHeader::CONTROL_BYTES) as u64;
+        self.overhead += (bytes - flow_bytes) as u64;
     }
 }
 

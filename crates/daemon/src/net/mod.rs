@@ -1,12 +1,11 @@
-//! The sockets, and the threads that move flow bytes through them.
+//! The sockets, and the work of moving bytes through them.
 
-mod lanes;
 mod meter;
-mod receiver;
+mod reader;
 mod shipper;
 mod socket;
+mod steering;
 
-pub use lanes::Lanes;
-pub use receiver::Receiver;
-pub use shipper::{Job, Route};
+pub use reader::Reader;
+pub use shipper::{Job, Route, Shipper};
 pub use socket::Sockets;

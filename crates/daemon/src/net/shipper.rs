@@ -1,134 +1,87 @@
 //! Reads one burst from its source, seals it and sends it.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use tagflow_protocol::io::Burst;
 use tagflow_protocol::request::Error;
-use tagflow_protocol::transport::DataHeader;
 
 use super::Sockets;
 use super::socket::{SEND_BYTES, Unsent};
-use crate::engine::{Mail, Mailer};
-use crate::seal::{DATA_OVERHEAD, Session};
+use crate::seal::Session;
 use crate::source::{Cursor, Opened, Roots, Wait};
-
-/// The most that is read at once.
-const READ_BYTES: usize = 4 * SEND_BYTES;
-
-/// The receiver takes a gap in a flow that lasts a millisecond for loss. So a burst is not sent
-/// until the flow's previous one has been read, which may take that long. After that, lanes race.
-#[derive(Default)]
-pub(super) struct Turn {
-    pub previous: Option<Arc<OnceLock<()>>>,
-    pub read: Option<Arc<OnceLock<()>>>,
-}
-
-impl Turn {
-    fn take(&mut self) {
-        self.previous.take().inspect(|previous| *previous.wait());
-        self.read.take().inspect(|read| *read.get_or_init(|| ()));
-    }
-}
 
 pub struct Job {
     pub burst: Burst,
     pub source: Arc<Opened>,
-    pub route: Route,
+    /// `None` for a flow within this host.
+    pub route: Option<Route>,
     /// The boot that the burst's token and handle belong to.
     pub boot: u64,
 }
 
-pub enum Route {
-    /// Back to this host's own engine.
-    Local,
-    Peer(SocketAddr, Arc<Session>),
+pub struct Route {
+    pub address: SocketAddr,
+    pub session: Arc<Session>,
+    pub stripe: u8,
 }
 
-pub(super) struct Shipper {
+pub struct Shipper {
     sockets: Arc<Sockets>,
-    mailer: Mailer,
     wait: Wait,
     pub cursor: Cursor,
-    plain: Box<[u8]>,
+    plain: Vec<u8>,
     sealed: Box<[u8]>,
 }
 
 impl Shipper {
-    pub fn new(sockets: &Arc<Sockets>, roots: &Arc<Roots>, mailer: &Mailer, wait: Wait) -> Self {
+    pub fn new(sockets: &Arc<Sockets>, roots: &Arc<Roots>, wait: Wait) -> Self {
         Self {
             sockets: sockets.clone(),
-            mailer: mailer.clone(),
             wait,
             cursor: Cursor::new(roots.clone(), wait),
-            plain: vec![0; READ_BYTES].into(),
-            sealed: vec![0; 2 * READ_BYTES].into(),
+            plain: Vec::new(),
+            sealed: vec![0; SEND_BYTES].into(),
         }
     }
 
-    /// Sends a job in its turn, or reports its source's fault. Returns false if the disk or
-    /// the socket was not ready.
-    pub fn ship(&mut self, job: &Job, mut turn: Turn) -> bool {
-        let result = self.read_and_send(job, &mut turn);
-        turn.take();
-        result.unwrap_or_else(|error| {
-            self.mailer.send(Mail::Source {
-                boot: job.boot,
-                token: job.burst.source.token,
-                result: Err(error),
-            });
-            true
-        })
+    /// Reads a job's bytes, and sends them if it has a route. Gives `None` if the disk or the
+    /// socket was not ready, and an error for a fault of the source.
+    pub fn ship(&mut self, job: &Job) -> Result<Option<&[u8]>, Error> {
+        let Burst { header, source, .. } = job.burst;
+        let length = job.burst.length as usize;
+        self.plain.resize(self.plain.len().max(length), 0);
+        let plain = &mut self.plain[..length];
+        let shipped = self
+            .cursor
+            .read(&job.source, source.part, header.offset, plain)?
+            && job
+                .route
+                .as_ref()
+                .is_none_or(|route| self.send(route, &job.burst));
+        Ok(shipped.then(|| &self.plain[..length]))
     }
 
-    fn read_and_send(&mut self, job: &Job, turn: &mut Turn) -> Result<bool, Error> {
-        let Burst { source, length, .. } = job.burst;
-        let mut header = job.burst.header;
-        let end = header.offset + u64::from(length);
-        // Whole datagrams, so that none in the middle of a burst is short.
-        let most = match &job.route {
-            Route::Local => READ_BYTES,
-            Route::Peer(_, session) => {
-                READ_BYTES - READ_BYTES % (session.datagram_bytes() - DATA_OVERHEAD)
+    /// Seals no more at a time than one call sends, so that the kernel copies it from the cache.
+    fn send(&mut self, route: &Route, burst: &Burst) -> bool {
+        let Route {
+            session, stripe, ..
+        } = route;
+        let (mut header, mut rest) = (burst.header, &self.plain[..burst.length as usize]);
+        while !rest.is_empty() {
+            let size = session.datagram_bytes();
+            let out = &mut self.sealed[..self.sockets.batch_datagrams(size) * size];
+            let Some((batch, flow_bytes)) = session.seal_data(header, *stripe, rest, size, out)
+            else {
+                return false;
+            };
+            match self.sockets.send_data(route, batch, size, self.wait) {
+                Ok(()) => self.sockets.count_sent(batch, size, flow_bytes),
+                Err(Unsent::TooLarge) if session.shrink_below(size.min(batch.len())) => continue,
+                Err(_) => return false,
             }
-        };
-        while header.offset < end {
-            let length = most.min((end - header.offset) as usize);
-            let (plain, cursor) = (&mut self.plain[..length], &mut self.cursor);
-            if !cursor.read(&job.source, source.part, header.offset, plain)? {
-                return Ok(false);
-            }
-            turn.take();
-            if let Route::Peer(address, session) = &job.route {
-                if !self.send(*address, session, header, length) {
-                    return Ok(false);
-                }
-            } else {
-                let (boot, bytes) = (job.boot, plain.to_vec());
-                self.mailer.send(Mail::LocalData {
-                    boot,
-                    header,
-                    bytes,
-                });
-            }
-            header.offset += length as u64;
+            (header, rest) = (header.after(flow_bytes), &rest[flow_bytes..]);
         }
-        Ok(true)
-    }
-
-    /// Sends the first `length` bytes of `plain`.
-    fn send(&mut self, to: SocketAddr, keys: &Session, header: DataHeader, length: usize) -> bool {
-        let (plain, size) = (&self.plain[..length], keys.datagram_bytes());
-        let Some(sealed) = keys.seal_data(header, plain, size, &mut self.sealed) else {
-            return false;
-        };
-        let mut batches = sealed.chunks(self.sockets.batch_datagrams(size) * size);
-        match batches.try_for_each(|batch| self.sockets.send_data(to, batch, size, self.wait)) {
-            Ok(()) => true,
-            Err(Unsent::NoRoom) => false,
-            Err(Unsent::TooLarge) => {
-                keys.shrink_below(size.min(sealed.len())) && self.send(to, keys, header, length)
-            }
-        }
+        true
     }
 }

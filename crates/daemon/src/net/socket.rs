@@ -13,8 +13,10 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 
 use super::meter::{Meter, Tally};
+use super::{Route, steering};
 use crate::config::Link;
 use crate::engine::{Traffic, clock};
+use crate::seal::STRIPES;
 use crate::source::Wait;
 
 /// The most that one send may carry: an IP packet, less its headers.
@@ -37,8 +39,7 @@ struct Socket {
 }
 
 impl Socket {
-    fn bind(address: SocketAddr, receive_bytes: usize, send_bytes: usize) -> io::Result<Self> {
-        let io = UdpSocket::bind(address)?;
+    fn new(io: UdpSocket, receive_bytes: usize, send_bytes: usize) -> io::Result<Self> {
         let state = UdpSocketState::new((&io).into())?;
         state.set_recv_buffer_size((&io).into(), receive_bytes)?;
         state.set_send_buffer_size((&io).into(), send_bytes)?;
@@ -55,13 +56,18 @@ impl Socket {
         };
         self.state.try_send((&self.io).into(), &transmit)
     }
+
+    fn wait_for_room(&self) -> bool {
+        let mut fds = [PollFd::new(&self.io, PollFlags::OUT)];
+        rustix::event::poll(&mut fds, Some(&SEND_PATIENCE)) != Ok(0)
+    }
 }
 
 pub struct Sockets {
-    /// Receives everything, and sends messages.
-    main: Socket,
-    /// Sends data, so that a buffer full of it holds up no message.
-    data: Socket,
+    /// All at the host's address. The first also sends the messages.
+    listening: Vec<Socket>,
+    /// Send data, each from its own port. A buffer full of it holds up no message.
+    sending: Vec<Socket>,
     /// The most datagrams in one send.
     segments: AtomicUsize,
     receive_buffer_bytes: usize,
@@ -70,23 +76,38 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub fn bind(address: SocketAddr, link: &Link) -> Result<Self> {
+    /// With `for_data` above 0, that many sockets receive data apart from the messages.
+    pub fn bind(address: SocketAddr, link: &Link, for_data: usize) -> Result<Self> {
         let buffer = link.socket_buffer_bytes;
-        let main = Socket::bind(address, buffer, buffer)
-            .with_context(|| format!("cannot listen for UDP at {address}"))?;
+        let listen = || -> io::Result<Vec<_>> {
+            let first = UdpSocket::bind(address)?;
+            let others = steering::split(&first, for_data)?;
+            let all = [first].into_iter().chain(others);
+            all.map(|io| Socket::new(io, buffer, buffer)).collect()
+        };
+        let listening = listen().with_context(|| format!("cannot listen for UDP at {address}"))?;
         let mut any_port = address;
         any_port.set_port(0);
-        let data = Socket::bind(any_port, 0, buffer).context("cannot open a UDP socket")?;
+        let ports = if link.relay.is_some() {
+            1
+        } else {
+            tagflow_protocol::tune!("PORTS", STRIPES)
+        };
+        let sending = (0..ports).map(|_| Socket::new(UdpSocket::bind(any_port)?, 0, buffer));
+        let sending: Vec<_> = sending
+            .collect::<io::Result<_>>()
+            .context("cannot open a UDP socket")?;
         let segments = if link.offload {
-            data.state.max_gso_segments()
+            sending[0].state.max_gso_segments()
         } else {
             1
         };
+        let Socket { io, state } = &listening[0];
         Ok(Self {
             // The kernel reports twice what was granted, and spends the rest on bookkeeping.
-            receive_buffer_bytes: main.state.recv_buffer_size((&main.io).into())? / 2,
-            main,
-            data,
+            receive_buffer_bytes: state.recv_buffer_size(io.into())? / 2,
+            listening,
+            sending,
             segments: AtomicUsize::new(segments),
             sent: Mutex::new(Meter::new(link.bytes_per_s())),
             received: Mutex::new(Meter::new(link.bytes_per_s())),
@@ -99,8 +120,14 @@ impl Sockets {
         8 + if address.is_ipv4() { 20 } else { 40 } + 38
     }
 
+    /// What one socket can hold.
     pub fn receive_buffer_bytes(&self) -> usize {
         self.receive_buffer_bytes
+    }
+
+    /// What all those that receive data can hold.
+    pub fn data_buffer_bytes(&self) -> usize {
+        self.receive_buffer_bytes * (self.listening.len() - 1).max(1)
     }
 
     pub fn has_offload(&self) -> bool {
@@ -120,7 +147,7 @@ impl Sockets {
 
     /// Sends one datagram without waiting. A failure is a loss, which the protocol repairs.
     pub fn send_message(&self, to: SocketAddr, datagram: &[u8]) {
-        match self.main.send(to, datagram, None) {
+        match self.listening[0].send(to, datagram, None) {
             Ok(()) => {
                 let mut tally = Tally::default();
                 tally.message(datagram.len());
@@ -131,29 +158,28 @@ impl Sockets {
     }
 
     /// Sends data datagrams of `size` that lie end to end.
-    pub fn send_data(
+    pub(super) fn send_data(
         &self,
-        to: SocketAddr,
+        route: &Route,
         batch: &[u8],
         size: usize,
         wait: Wait,
     ) -> Result<(), Unsent> {
+        let to = route.address;
+        let socket = &self.sending[usize::from(route.stripe) % self.sending.len()];
         loop {
-            let Err(error) = self.data.send(to, batch, Some(size)) else {
-                let mut tally = Tally::default();
-                tally.data(batch.len().div_ceil(size), batch.len());
-                self.sent.lock().unwrap().add(clock::now(), tally);
+            let Err(error) = socket.send(to, batch, Some(size)) else {
                 return Ok(());
             };
             match Errno::from_io_error(&error) {
-                Some(Errno::AGAIN) if wait == Wait::AsNeeded && self.wait_for_room() => {}
+                Some(Errno::AGAIN) if wait == Wait::AsNeeded && socket.wait_for_room() => {}
                 Some(Errno::AGAIN) => return Err(Unsent::NoRoom),
                 Some(Errno::MSGSIZE) => return Err(Unsent::TooLarge),
                 // A device that cannot segment gives EIO. Older kernels give EINVAL both for that
                 // and for a segment over the MTU, so the datagrams are tried singly to tell which.
                 Some(Errno::IO | Errno::INVAL) if batch.len() > size => {
                     for datagram in batch.chunks(size) {
-                        self.send_data(to, datagram, size, wait)?;
+                        self.send_data(route, datagram, size, wait)?;
                     }
                     self.segments.store(1, Relaxed);
                     return Ok(());
@@ -166,24 +192,28 @@ impl Sockets {
         }
     }
 
-    fn wait_for_room(&self) -> bool {
-        let mut fds = [PollFd::new(&self.data.io, PollFlags::OUT)];
-        rustix::event::poll(&mut fds, Some(&SEND_PATIENCE)) != Ok(0)
+    pub(super) fn count_sent(&self, batch: &[u8], size: usize, flow_bytes: usize) {
+        let mut tally = Tally::default();
+        tally.data(batch.len().div_ceil(size), batch.len(), flow_bytes);
+        self.sent.lock().unwrap().add(clock::now(), tally);
     }
 
     /// Fills some of `buffers` without waiting, and says how many.
-    pub(super) fn receive(&self, buffers: &mut [IoSliceMut], meta: &mut [RecvMeta]) -> usize {
-        let Socket { io, state } = &self.main;
+    pub(super) fn receive(
+        &self,
+        socket: usize,
+        buffers: &mut [IoSliceMut],
+        meta: &mut [RecvMeta],
+    ) -> usize {
+        let Socket { io, state } = &self.listening[socket];
         state.recv(io.into(), buffers, meta).unwrap_or(0)
     }
 
     pub(super) fn count_received(&self, tally: Tally) {
         self.received.lock().unwrap().add(clock::now(), tally);
     }
-}
 
-impl AsFd for Sockets {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.main.io.as_fd()
+    pub(super) fn listening(&self, socket: usize) -> BorrowedFd<'_> {
+        self.listening[socket].io.as_fd()
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0-1, 2-3 | source and destination host |
 //! | 4 | wire version |
-//! | 5 | [`Kind`] |
+//! | 5 | [`Kind`] in the low four bits, and the stripe in the high four |
 //! | 6-9 | the destination's number for the session |
 //! | 10-15 | the datagram's number in the session, which is the nonce |
 //!
@@ -14,10 +14,15 @@ use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 pub const HEADER_BYTES: usize = 16;
 pub const TAG_BYTES: usize = 16;
-/// What a data datagram holds besides flow bytes.
+/// Where the kind and the stripe are.
+pub const KIND_AT: usize = 5;
+/// Successive bursts take successive stripes. A stripe has its own source port, and so perhaps its
+/// own path, and picks the thread that receives it.
+pub const STRIPES: u8 = 16;
+/// What a data datagram holds besides flow bytes and news.
 pub const DATA_OVERHEAD: usize = ENVELOPE_BYTES + DataHeader::BYTES;
 const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
 
@@ -26,8 +31,7 @@ pub enum Kind {
     /// The two messages of the handshake. All other kinds are sealed.
     Hello = 1,
     Welcome,
-    /// Flow bytes, then their `DataHeader`. With the header last, adjacent datagrams decrypt into
-    /// one run of flow bytes.
+    /// Flow bytes, then their `DataHeader`.
     Data,
     /// One of the protocol's datagrams.
     Message,
@@ -55,6 +59,7 @@ pub struct Header {
     pub from: HostId,
     pub to: HostId,
     pub kind: Kind,
+    pub stripe: u8,
     pub session: u32,
     pub counter: u64,
 }
@@ -71,7 +76,7 @@ impl Header {
         bytes[0..2].copy_from_slice(&self.from.to_le_bytes());
         bytes[2..4].copy_from_slice(&self.to.to_le_bytes());
         bytes[4] = WIRE_VERSION;
-        bytes[5] = self.kind as u8;
+        bytes[KIND_AT] = self.stripe * STRIPES + self.kind as u8;
         bytes[6..10].copy_from_slice(&self.session.to_le_bytes());
         bytes[10..].copy_from_slice(&self.counter.to_le_bytes()[..6]);
         bytes
@@ -88,11 +93,13 @@ impl Header {
         let head = datagram.first_chunk();
         let head = head.filter(|_| datagram.len() >= ENVELOPE_BYTES);
         let bits = u128::from_le_bytes(*head.ok_or(Unreadable::Malformed)?);
-        let kind = Kind::ALL.into_iter().find(|&k| k as u8 == datagram[5]);
+        let (stripe, kind) = (datagram[KIND_AT] / STRIPES, datagram[KIND_AT] % STRIPES);
+        let kind = Kind::ALL.into_iter().find(|&known| known as u8 == kind);
         Ok(Self {
             from,
             to,
             kind: kind.ok_or(Unreadable::Malformed)?,
+            stripe,
             session: (bits >> 48) as u32,
             counter: (bits >> 80) as u64,
         })

@@ -58,6 +58,7 @@ impl Identity {
             from: self.host,
             to: peer.host,
             kind,
+            stripe: 0,
             session,
             counter: 0,
         };

@@ -68,11 +68,6 @@ impl Inbound {
         self.used = 0;
     }
 
-    /// The size of the plaintext.
-    pub fn bytes(&self) -> usize {
-        self.used
-    }
-
     /// Keeps `length` flow bytes that were just decrypted.
     fn keep_data(&mut self, from: HostId, header: DataHeader, length: usize) {
         let start = self.used;
@@ -82,13 +77,11 @@ impl Inbound {
             header: last,
             bytes,
         }) = self.items.last_mut()
+            && *last_from == from
+            && last.after(bytes.len()) == header
         {
-            let mut next = *last;
-            next.offset = last.offset.saturating_add(bytes.len() as u64);
-            if *last_from == from && next == header {
-                bytes.end = self.used;
-                return;
-            }
+            bytes.end = self.used;
+            return;
         }
         let bytes = start..self.used;
         self.items.push(Item::Data {
@@ -109,17 +102,17 @@ pub struct Unsealer {
 }
 
 impl Unsealer {
-    /// Adds datagrams to `batch`, and tells `count` each one's size and whether it had flow bytes.
+    /// Adds datagrams to `batch`, and tells `count` each one's size and its flow bytes.
     pub fn open<'a>(
         &self,
         datagrams: impl Iterator<Item = &'a [u8]>,
         batch: &mut Inbound,
-        mut count: impl FnMut(usize, bool),
+        mut count: impl FnMut(usize, usize),
     ) {
         let sessions = self.sessions.read().unwrap();
         for datagram in datagrams {
             let opened = self.try_open(&sessions, datagram, batch);
-            count(datagram.len(), matches!(opened, Ok(1..)));
+            count(datagram.len(), *opened.as_ref().unwrap_or(&0));
             batch.items.extend(opened.err());
         }
     }
@@ -160,9 +153,7 @@ impl Unsealer {
         }
         match header.kind {
             Kind::Data => {
-                let split = plain.split_last_chunk::<{ DataHeader::BYTES }>();
-                let (body, trailer) = split.ok_or(refused(false))?;
-                let (header, _) = DataHeader::decode(trailer).ok_or(refused(false))?;
+                let (header, body) = DataHeader::decode(plain).ok_or(refused(false))?;
                 let length = body.len();
                 batch.keep_data(from, header, length);
                 return Ok(length);

@@ -13,7 +13,7 @@ mod session;
 mod tests;
 
 pub use curve::key_pair;
-pub use envelope::{DATA_OVERHEAD, WIRE_VERSION};
+pub use envelope::{DATA_OVERHEAD, KIND_AT, Kind, STRIPES, WIRE_VERSION};
 pub use inbound::{Inbound, Item, Unsealer};
-pub use peers::{Peers, Ready, Settings};
+pub use peers::{Peers, Settings};
 pub use session::Session;

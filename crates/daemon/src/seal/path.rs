@@ -14,8 +14,9 @@ use crate::config::MIN_DATAGRAM_BYTES;
 /// and any path.
 const STEPS: [usize; 5] = [8_952, 1_472, 1_452, 1_352, MIN_DATAGRAM_BYTES as usize];
 const ASK_INTERVAL: Nanos = 10 * MILLISECOND;
-/// How long a good answer is trusted, since routes change.
+/// How long a good answer is trusted, since routes change, and how long while bytes are being lost.
 const TRUST: Nanos = 10 * SECOND;
+const TRUST_DESPITE_LOSS: Nanos = 100 * MILLISECOND;
 /// Large datagrams that must be lost in a row, while small ones pass, before the size is lowered.
 const STRIKES: u8 = 6;
 
@@ -24,12 +25,17 @@ pub struct PathCheck {
     /// The size that was sent, and has not been seen to arrive. 0 if there is none.
     unproven: usize,
     next_ask: Nanos,
+    proven_at: Nanos,
     strikes: u8,
 }
 
 impl PathCheck {
-    /// Notes that a datagram of `size` is being sent. Returns whether to ask the peer now.
-    pub fn sending(&mut self, now: Nanos, size: usize) -> bool {
+    /// Notes that a datagram of `size` is being sent, perhaps as a `repeat` of lost bytes. Returns
+    /// whether to ask the peer now.
+    pub fn sending(&mut self, now: Nanos, size: usize, repeat: bool) -> bool {
+        if repeat && self.unproven == 0 {
+            self.next_ask = self.next_ask.min(self.proven_at + TRUST_DESPITE_LOSS);
+        }
         if size <= MIN_DATAGRAM_BYTES as usize || now < self.next_ask {
             return false;
         }
@@ -48,6 +54,7 @@ impl PathCheck {
         if largest >= self.unproven || self.unproven <= MIN_DATAGRAM_BYTES as usize {
             let full = self.unproven == session.datagram_bytes();
             *self = Self::default();
+            self.proven_at = now;
             // A short burst proves nothing about a full datagram.
             self.next_ask = now + if full { TRUST } else { TRUST / 20 };
             return None;

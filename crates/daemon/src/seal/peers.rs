@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::{Burst, ENVELOPE_BYTES, Transmit};
+use tagflow_protocol::io::{Burst, ENVELOPE_BYTES};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::{DATA_OVERHEAD, Kind};
@@ -58,12 +58,6 @@ impl Settings {
     }
 }
 
-/// Something that can now be sent.
-pub enum Ready {
-    Datagram(HostId, Vec<u8>),
-    Burst(Burst, Arc<Session>),
-}
-
 #[derive(Default)]
 struct Peer {
     /// Oldest first. The last one seals, and all of them open.
@@ -91,7 +85,7 @@ pub struct Peers {
     peers: FxHashMap<HostId, Peer>,
     unsealer: Unsealer,
     next_id: u32,
-    ready: VecDeque<Ready>,
+    ready: VecDeque<(HostId, Vec<u8>)>,
     held: usize,
     /// A second of the clock, and the handshakes that peers caused in it.
     budget: (u64, u32),
@@ -150,7 +144,8 @@ impl Peers {
         narrowest.filter(|&(size, _)| size < self.settings.datagram_bytes)
     }
 
-    pub fn poll(&mut self) -> Option<Ready> {
+    /// A datagram that can now be sent, and its destination.
+    pub fn poll(&mut self) -> Option<(HostId, Vec<u8>)> {
         self.ready.pop_front()
     }
 
@@ -175,44 +170,51 @@ impl Peers {
         sessions.retain(|_, session| self.peers.contains_key(&session.peer));
     }
 
-    /// Seals `transmit` for `to`. Until there are keys a message is held, and a burst is dropped:
-    /// by then its token could name another source, of a later boot.
-    pub fn send(&mut self, now: Nanos, to: HostId, transmit: Transmit) {
-        if !self.peers.contains_key(&to) && self.hosts.get(to).is_none() {
-            return;
+    /// The keys for a peer, if there are any. It asks for new ones where they are missing or worn.
+    fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
+        if !self.peers.contains_key(&to) {
+            self.hosts.get(to)?;
         }
         let peer = self.peers.entry(to).or_default();
         peer.used_at = now;
-        let Some(session) = peer.sessions.last().cloned() else {
-            if let Transmit::Datagram { bytes, .. } = transmit {
-                let full = peer.held.len() >= MAX_HELD || self.held >= MAX_HELD_IN_ALL;
-                if !full || peer.held.pop_front().is_none() {
-                    self.held += 1;
-                }
-                peer.held.push_back((now, bytes));
-            }
-            return self.greet(now, to);
+        let session = peer.sessions.last().cloned();
+        let worn = |session: &Arc<Session>| {
+            session.datagrams_sealed() >= self.settings.rotate_datagrams
+                || now >= peer.agreed_at + ROTATE_AGE
         };
-        let worn = session.datagrams_sealed() >= self.settings.rotate_datagrams
-            || now >= peer.agreed_at + ROTATE_AGE;
-        match transmit {
-            Transmit::Datagram { bytes, .. } => self.seal(&session, Kind::Message, &bytes),
-            Transmit::Data(burst) => {
-                let size = burst.length as usize + DATA_OVERHEAD;
-                if peer.path.sending(now, size.min(session.datagram_bytes())) {
-                    self.seal(&session, Kind::Ask, &[]);
-                }
-                self.ready.push_back(Ready::Burst(burst, session));
-            }
-        }
-        if worn {
+        if session.as_ref().is_none_or(worn) {
             self.greet(now, to);
         }
+        session
+    }
+
+    /// Seals a message, or holds it until there are keys.
+    pub fn send(&mut self, now: Nanos, to: HostId, bytes: Vec<u8>) {
+        if let Some(session) = self.session(now, to) {
+            self.seal(&session, Kind::Message, &bytes);
+        } else if let Some(peer) = self.peers.get_mut(&to) {
+            let full = peer.held.len() >= MAX_HELD || self.held >= MAX_HELD_IN_ALL;
+            if !full || peer.held.pop_front().is_none() {
+                self.held += 1;
+            }
+            peer.held.push_back((now, bytes));
+        }
+    }
+
+    /// The keys to seal a burst with. Without any it is dropped, like a loss.
+    pub fn session_for(&mut self, now: Nanos, burst: &Burst) -> Option<Arc<Session>> {
+        let session = self.session(now, burst.to)?;
+        let size = (burst.length as usize + DATA_OVERHEAD).min(session.datagram_bytes());
+        let path = &mut self.peers.get_mut(&burst.to)?.path;
+        if path.sending(now, size, burst.repeat) {
+            self.seal(&session, Kind::Ask, &[]);
+        }
+        Some(session)
     }
 
     fn seal(&mut self, session: &Session, kind: Kind, body: &[u8]) {
         let sealed = session.seal(kind, body);
-        let ready = sealed.map(|bytes| Ready::Datagram(session.peer, bytes));
+        let ready = sealed.map(|bytes| (session.peer, bytes));
         self.ready.extend(ready);
     }
 
@@ -294,7 +296,7 @@ impl Peers {
         }
         if let Some(initiation) = &peer.initiation {
             let hello = initiation.hello.to_vec();
-            self.ready.push_back(Ready::Datagram(to, hello));
+            self.ready.push_back((to, hello));
         }
     }
 
@@ -324,7 +326,7 @@ impl Peers {
                 welcome
             }
         };
-        self.ready.push_back(Ready::Datagram(from, welcome.into()));
+        self.ready.push_back((from, welcome.into()));
         Some(())
     }
 
@@ -381,7 +383,7 @@ impl Peers {
         let held = std::mem::take(&mut peer.held);
         self.held -= held.len();
         for (_, bytes) in held.into_iter().filter(|(since, _)| now < since + HOLD) {
-            self.send(now, to, Transmit::Datagram { to, bytes });
+            self.send(now, to, bytes);
         }
     }
 }

@@ -75,14 +75,19 @@ impl Session {
         (first + count as u64 <= self.limit).then_some(first)
     }
 
-    fn seal_into(&self, kind: Kind, counter: u64, body: &[u8], trailer: &[u8], out: &mut [u8]) {
-        let header = Header {
+    fn header(&self, kind: Kind, stripe: u8, counter: u64) -> Header {
+        Header {
             from: self.host,
             to: self.peer,
             kind,
+            stripe,
             session: self.peer_id,
             counter,
-        };
+        }
+    }
+
+    fn seal_into(&self, header: Header, body: &[u8], trailer: &[u8], out: &mut [u8]) {
+        let counter = header.counter;
         let (head, rest) = out.split_at_mut(HEADER_BYTES);
         let (text, tail) = rest.split_at_mut(body.len());
         head.copy_from_slice(&header.encode());
@@ -93,28 +98,44 @@ impl Session {
 
     pub(super) fn seal(&self, kind: Kind, body: &[u8]) -> Option<Vec<u8>> {
         let mut datagram = vec![0; body.len() + ENVELOPE_BYTES];
-        self.seal_into(kind, self.reserve(1)?, body, &[], &mut datagram);
+        self.seal_into(
+            self.header(kind, 0, self.reserve(1)?),
+            body,
+            &[],
+            &mut datagram,
+        );
         Some(datagram)
     }
 
-    /// Cuts flow bytes into datagrams of `datagram_bytes`, the last perhaps shorter, and lays them
-    /// end to end in `out`.
+    /// Cuts flow bytes into datagrams of `size`, the last perhaps shorter, and lays as many as fit
+    /// end to end in `out`. Returns those, and how many flow bytes they hold.
     pub fn seal_data<'a>(
         &self,
         mut header: DataHeader,
+        stripe: u8,
         bytes: &[u8],
-        datagram_bytes: usize,
+        size: usize,
         out: &'a mut [u8],
-    ) -> Option<&'a [u8]> {
-        let bodies = bytes.chunks(datagram_bytes - DATA_OVERHEAD);
-        let out = &mut out[..bytes.len() + bodies.len() * DATA_OVERHEAD];
-        let counters = self.reserve(bodies.len())?..;
-        for ((body, datagram), counter) in bodies.zip(out.chunks_mut(datagram_bytes)).zip(counters)
-        {
-            self.seal_into(Kind::Data, counter, body, &header.encode(), datagram);
-            header.offset += body.len() as u64;
+    ) -> Option<(&'a [u8], usize)> {
+        let news = header.encoded_bytes() - DataHeader::BYTES;
+        let count = (news + bytes.len()).div_ceil(size - DATA_OVERHEAD);
+        let count = count.min(out.len() / size);
+        let (mut rest, mut filled) = (bytes, 0);
+        for counter in (self.reserve(count)?..).take(count) {
+            let trailer = header.encode();
+            let body;
+            (body, rest) = rest.split_at(rest.len().min(size - ENVELOPE_BYTES - trailer.len()));
+            let datagram = &mut out[filled..][..ENVELOPE_BYTES + body.len() + trailer.len()];
+            self.seal_into(
+                self.header(Kind::Data, stripe, counter),
+                body,
+                &trailer,
+                datagram,
+            );
+            filled += datagram.len();
+            header = header.after(body.len());
         }
-        Some(out)
+        Some((&out[..filled], bytes.len() - rest.len()))
     }
 
     /// Decrypts a datagram into `plain`, which is shorter than it by the envelope.

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use proptest::prelude::*;
-use tagflow_protocol::io::{Burst, SourceRef, Transmit, kind};
-use tagflow_protocol::transport::DataHeader;
+use tagflow_protocol::io::{Burst, SourceRef};
+use tagflow_protocol::transport::{DataHeader, News};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::*;
@@ -33,9 +33,10 @@ fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
     Peers::new(settings, key(host), hosts([0, 1]), seed)
 }
 
+/// That of a burst's first datagram.
 fn data_header(offset: u64) -> DataHeader {
-    let mut bytes = [0; DataHeader::BYTES];
-    bytes[0] = kind::DATA;
+    let mut bytes = [0; News::BYTES + DataHeader::BYTES];
+    *bytes.last_mut().unwrap() = 1;
     let mut header = DataHeader::decode(&bytes).unwrap().0;
     header.offset = offset;
     header
@@ -46,6 +47,8 @@ struct Pair {
     hosts: [Peers; 2],
     /// The largest datagram that the wire carries.
     mtu: usize,
+    /// Whether bursts are repeats of lost bytes.
+    repeating: bool,
     /// Everything that was ever sent, with its destination.
     recorded: Vec<(usize, Vec<u8>)>,
     messages: [Vec<Vec<u8>>; 2],
@@ -60,6 +63,7 @@ impl Pair {
             now: 0,
             hosts: [0, 1].map(|host| boot(host, 0, rotate_datagrams)),
             mtu: usize::MAX,
+            repeating: false,
             recorded: Vec::new(),
             messages: Default::default(),
             runs: Vec::new(),
@@ -69,7 +73,7 @@ impl Pair {
 
     fn queue(&mut self, from: usize, text: &[u8]) {
         let (to, bytes) = (1 - from as HostId, text.to_vec());
-        self.hosts[from].send(self.now, to, Transmit::Datagram { to, bytes });
+        self.hosts[from].send(self.now, to, bytes);
     }
 
     /// Sends a message after a pause, and says whether it arrived.
@@ -87,27 +91,31 @@ impl Pair {
             header: data_header(offset),
             source: SourceRef { token: 0, part: 0 },
             length,
+            repeat: self.repeating,
         };
-        self.hosts[0].send(self.now, 1, Transmit::Data(burst));
+        let session = self.hosts[0].session_for(self.now, &burst);
+        self.settle();
+        if let Some(session) = session {
+            let (plain, size) = (vec![7; length as usize], session.datagram_bytes());
+            let mut out = vec![0; 2 * plain.len() + size];
+            let sealed = session.seal_data(burst.header, 5, &plain, size, &mut out);
+            let datagrams: Vec<_> = sealed.unwrap().0.chunks(size).map(Vec::from).collect();
+            self.carry(1, &datagrams);
+        }
         self.settle();
     }
 
     /// Carries datagrams until there are no more.
     fn settle(&mut self) {
-        while let Some(ready) = self.hosts.iter_mut().find_map(Peers::poll) {
-            let (to, datagrams) = match ready {
-                Ready::Datagram(to, bytes) => (to as usize, vec![bytes]),
-                Ready::Burst(burst, session) => {
-                    let (plain, size) = (vec![7; burst.length as usize], session.datagram_bytes());
-                    let mut out = vec![0; 2 * plain.len()];
-                    let sealed = session.seal_data(burst.header, &plain, size, &mut out);
-                    (1, sealed.unwrap().chunks(size).map(Vec::from).collect())
-                }
-            };
-            self.recorded
-                .extend(datagrams.iter().map(|d| (to, d.clone())));
-            self.deliver(to, &datagrams);
+        while let Some((to, bytes)) = self.hosts.iter_mut().find_map(Peers::poll) {
+            self.carry(to.into(), &[bytes]);
         }
+    }
+
+    fn carry(&mut self, to: usize, datagrams: &[Vec<u8>]) {
+        self.recorded
+            .extend(datagrams.iter().map(|d| (to, d.clone())));
+        self.deliver(to, datagrams);
     }
 
     fn deliver(&mut self, to: usize, datagrams: &[Vec<u8>]) {
@@ -234,8 +242,8 @@ fn a_host_without_the_listed_key_is_not_heard() {
 #[test]
 fn another_wire_version_is_named() {
     let mut pair = Pair::new(1_000);
-    pair.deliver(1, &[vec![0, 0, 1, 0, 2]]);
-    assert_eq!(pair.versions, [2]);
+    pair.deliver(1, &[vec![0, 0, 1, 0, 1]]);
+    assert_eq!(pair.versions, [1]);
 }
 
 #[test]
@@ -267,6 +275,21 @@ fn datagrams_shrink_to_fit_a_path_that_drops_large_ones_in_silence() {
         }
         assert_eq!(pair.runs, [(0, 20_000)]);
         assert_eq!(pair.hosts[0].narrowest_path(), expected);
+    }
+}
+
+#[test]
+fn repeated_bytes_reveal_at_once_that_a_trusted_path_has_narrowed() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"offer"));
+    for (mtu, repeating, bursts) in [(9_000, false, 5), (1_472, true, 40)] {
+        (pair.mtu, pair.repeating) = (mtu, repeating);
+        for _ in 0..bursts {
+            pair.now += 10 * MILLISECOND;
+            pair.runs.clear();
+            pair.burst(0, 20_000);
+        }
+        assert_eq!(pair.runs, [(0, 20_000)]);
     }
 }
 
@@ -312,7 +335,7 @@ proptest! {
                 0 => pair.hosts[host] = boot(host as HostId, 1_000 * (n as u32 + 1), 4),
                 1 => pair.queue(host, b"early"),
                 // A datagram leaves its host, and a later step may deliver it.
-                2 | 3 => if let Some(Ready::Datagram(to, bytes)) = pair.hosts[host].poll() {
+                2 | 3 => if let Some((to, bytes)) = pair.hosts[host].poll() {
                     pair.recorded.push((to as usize, bytes.clone()));
                     if step == 3 {
                         pair.deliver(to as usize, &[bytes]);

@@ -118,12 +118,7 @@ impl Coflows {
     }
 
     pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId) -> Place {
-        Place::new(
-            slot,
-            handle,
-            flow.batch,
-            self.all[slot].progress.is_pilot(flow),
-        )
+        Place::new(slot, handle, flow, self.all[slot].progress.is_pilot(flow))
     }
 
     /// Takes in the report of a peer on `side`.

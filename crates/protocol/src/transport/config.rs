@@ -5,9 +5,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::DataHeader;
+use super::{DataHeader, News};
 use crate::io::ENVELOPE_BYTES;
-use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+use crate::{MILLISECOND, Nanos, SECOND};
 
 /// The order in which a link serves its coflows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +58,12 @@ pub const PATIENCE: Nanos = 250 * MILLISECOND;
 /// Turns take at most this much of a link.
 const TURN_PERCENT: u64 = 3;
 
-/// A quantum is a 32nd of the 1.3 ms that a switch port is assumed to buffer.
-const QUANTUM_TIME: Nanos = 42 * MICROSECOND;
+/// A quantum is the square root of the link's rate times this: 20 kB at 100 Mbit/s and 63 kB at
+/// 1 Gbps. A larger one saves wake-ups and messages, and a smaller one keeps queues short.
+const QUANTUM_SCALE: u64 = 32;
+/// What the kernel takes in one call, and the most such calls in a quantum.
+const OFFLOAD_BYTES: u64 = 65_000;
+const MOST_OFFLOADS: u64 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -88,9 +92,27 @@ impl Config {
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
         };
-        let datagrams = config.bytes_in(QUANTUM_TIME) / u64::from(datagram_bytes);
-        config.quantum_bytes = datagrams.max(1) as u32 * config.payload_bytes();
+        let bytes = link_bytes_per_s
+            .saturating_mul(crate::tune!("QS", QUANTUM_SCALE))
+            .isqrt();
+        let datagrams = bytes / u64::from(datagram_bytes);
+        let offload = (OFFLOAD_BYTES / u64::from(datagram_bytes)).max(1);
+        let datagrams = match datagrams / offload {
+            0 => datagrams,
+            offloads => offloads.min(crate::tune!("MO", MOST_OFFLOADS)) * offload,
+        };
+        config.quantum_bytes = config.burst_bytes(datagrams as u32);
         config
+    }
+
+    /// Flow bytes in a burst of so many full datagrams, and at least one.
+    pub fn burst_bytes(&self, datagrams: u32) -> u32 {
+        datagrams.max(1) * self.payload_bytes() - News::BYTES as u32
+    }
+
+    /// The datagrams of a burst of `length` flow bytes.
+    pub fn datagrams_in(&self, length: u32) -> u32 {
+        (length + News::BYTES as u32).div_ceil(self.payload_bytes())
     }
 
     /// Flow bytes in a full datagram.
@@ -99,7 +121,7 @@ impl Config {
     }
 
     /// How long the link takes to carry `bytes`.
-    pub(super) fn time_of(&self, bytes: u64) -> Nanos {
+    pub fn time_of(&self, bytes: u64) -> Nanos {
         (bytes as f64 * SECOND as f64 / self.link_bytes_per_s as f64) as Nanos
     }
 
@@ -112,14 +134,14 @@ impl Config {
     }
 
     /// The least that a grant counts for in a window, which caps the number of tiny grants.
-    pub(super) fn cost_of(&self, length: u32) -> u64 {
-        u64::from(length).max(self.quantum() / 8)
+    pub(super) fn cost_of(&self, length: impl Into<u64>) -> u64 {
+        length.into().max(self.quantum() / 16)
     }
 
     /// Flow bytes in a turn: whole datagrams, about 8 KiB, and never more than a quantum.
     pub(super) fn turn_bytes(&self) -> u32 {
-        let payload = self.payload_bytes();
-        (8192u32.div_ceil(payload) * payload).min(self.quantum_bytes)
+        let bytes = self.burst_bytes(self.datagrams_in(8192));
+        bytes.min(self.quantum_bytes)
     }
 
     /// The least time between two turns on a link. With `n` coflows backlogged there, each is

@@ -1,8 +1,11 @@
 //! The credit that a sender holds, in the order that it will spend it.
 
+use std::ops::Range;
+
 use super::Config;
 use super::queue::{Key, Slot};
 use super::wire::{Grant, Handle};
+use crate::Nanos;
 
 /// Credit that would wait behind more quanta of other flows than this is handed back. Less makes
 /// for more messages, and more strands a receiver's window.
@@ -12,6 +15,7 @@ struct Credit {
     key: Key,
     slot: Slot,
     grant: Grant,
+    came_at: Nanos,
     /// Bytes of other flows sent since it came. Waits are counted in bytes, not time, so that a
     /// thread that was descheduled hands nothing back.
     passed: u64,
@@ -35,7 +39,7 @@ impl Hand {
         self.0.is_empty()
     }
 
-    pub fn insert(&mut self, key: Key, slot: Slot, grant: Grant) {
+    pub fn insert(&mut self, now: Nanos, key: Key, slot: Slot, grant: Grant) {
         let at = self.0.partition_point(|held| held.key <= key);
         self.0.insert(
             at,
@@ -43,13 +47,25 @@ impl Hand {
                 key,
                 slot,
                 grant,
+                came_at: now,
                 passed: 0,
             },
         );
     }
 
-    pub fn discard(&mut self, unwanted: impl Fn(&Grant) -> bool) {
-        self.0.retain(|held| !unwanted(&held.grant));
+    /// Drops a flow's credit for the bytes of `void`.
+    pub fn discard(&mut self, flow: Handle, void: Range<u64>) {
+        self.0.retain_mut(|Credit { grant, .. }| {
+            if grant.sender == flow && grant.offset < void.end && void.start < grant.end() {
+                // Should that leave both ends, the far one is granted again like any loss.
+                let kept = match grant.offset < void.start {
+                    true => grant.offset..void.start,
+                    false => void.end.min(grant.end())..grant.end(),
+                };
+                (grant.offset, grant.length) = (kept.start, (kept.end - kept.start) as u32);
+            }
+            grant.length > 0
+        });
     }
 
     pub fn pending(&self, slot: Slot, flow: Handle) -> Pending {
@@ -73,10 +89,10 @@ impl Hand {
         ahead.map(|held| config.cost_of(held.grant.length)).sum()
     }
 
-    /// Takes up to a quantum of the best credit. A receiver with a faster link grants more at a
-    /// time than this link should commit to.
-    pub fn take_best(&mut self, config: &Config) -> Option<Grant> {
+    /// Takes up to a quantum of the best credit, and says when it came.
+    pub fn take_best(&mut self, config: &Config) -> Option<(Grant, Nanos)> {
         let best = self.0.first_mut()?;
+        let came_at = best.came_at;
         let grant = best.grant.split_off(config.quantum_bytes);
         if best.grant.length == 0 {
             self.0.remove(0);
@@ -88,13 +104,13 @@ impl Hand {
         {
             held.passed += config.cost_of(grant.length);
         }
-        Some(grant)
+        Some((grant, came_at))
     }
 
-    /// Takes a credit that other flows would keep waiting too long, and counts the earlier ones
+    /// Takes a credit that other flows would keep waiting too long, and counts the quanta before it
     /// that its flow keeps.
-    pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, usize)> {
-        let most = HOLD_QUANTA * config.quantum();
+    pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, u64)> {
+        let most = crate::tune!("HOLD", HOLD_QUANTA) * config.quantum();
         let cost = |held: &Credit| config.cost_of(held.grant.length);
         let mut ahead = 0;
         for (at, credit) in self.0.iter().enumerate() {
@@ -105,7 +121,7 @@ impl Hand {
             };
             let wait = credit.passed + ahead;
             if !credit.grant.turn && wait > most && wait - own().map(cost).sum::<u64>() > most {
-                let kept = own().count();
+                let kept = own().map(cost).sum::<u64>().div_ceil(config.quantum());
                 return Some((self.0.remove(at).grant, kept));
             }
             ahead += cost(credit);

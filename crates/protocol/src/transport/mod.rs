@@ -8,6 +8,7 @@ mod coflows;
 mod config;
 mod early;
 mod hand;
+mod outstanding;
 mod progress;
 mod queue;
 mod ranges;
@@ -27,7 +28,7 @@ use std::collections::VecDeque;
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
 pub use progress::Level;
 pub use types::*;
-pub use wire::DataHeader;
+pub use wire::{DataHeader, News};
 
 use self::coflows::Coflows;
 use self::early::EarlyOffers;
@@ -35,7 +36,7 @@ use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
 use self::wire::{FIELD_MASK, Frame, Handle, Outbox};
-use crate::io::{ENVELOPE_BYTES, Piece, StoredFlow, Transmit};
+use crate::io::{Burst, ENVELOPE_BYTES, Piece, StoredFlow};
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What the sending and receiving sides both use.
@@ -58,7 +59,7 @@ impl Shared {
 }
 
 /// One host's sending and receiving. After any call that changes it, drain
-/// [`Transport::poll_transmit`] and then [`Transport::poll_event`].
+/// [`Transport::poll_datagram`] and then [`Transport::poll_event`].
 pub struct Transport {
     shared: Shared,
     sender: Sender,
@@ -202,12 +203,6 @@ impl Transport {
         }
     }
 
-    /// While the driver's send path is backed up, no data is handed to it, so that the order is
-    /// still chosen as late as possible. Credit keeps flowing.
-    pub fn set_backlogged(&mut self, backlogged: bool) {
-        self.sender.backlogged = backlogged;
-    }
-
     /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
     pub fn set_quantum(&mut self, bytes: u32) {
         self.shared.config.quantum_bytes = bytes;
@@ -257,6 +252,7 @@ impl Transport {
             Frame::Saved { sender, report } => {
                 sending.handle_saved(now, shared, from, sender, report)
             }
+            Frame::Recall { sender, offset } => sending.handle_recall(from, sender, offset),
             Frame::Ping => shared.outbox.push(from, Frame::Pong),
             Frame::Pong => {
                 let Some(silent) = shared.silence.clear(from) else {
@@ -267,8 +263,8 @@ impl Transport {
                     sending.timeout.back_off();
                     receiving.timeout.back_off();
                 }
-                if silent.pings <= 2 {
-                    receiving.window.lost(silent.lapsed_bytes);
+                if let Some(grant) = silent.lapsed.filter(|_| silent.pings <= 2) {
+                    receiving.window.lost(now, grant);
                 }
                 silent
                     .outgoing
@@ -328,7 +324,8 @@ impl Transport {
         self.shared.events.pop_front()
     }
 
-    pub fn poll_transmit(&mut self, now: Nanos) -> Option<Transmit> {
+    /// A datagram for a peer's `handle_datagram`.
+    pub fn poll_datagram(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
         while let Some((from, offer)) = self.early.pop_admitted() {
             self.handle_frame(now, from, Frame::Offer(offer));
         }
@@ -341,15 +338,24 @@ impl Transport {
         shared.coflows.catch_up(now);
         receiver.make_grants(now, shared);
         sender.make_offers(now, shared);
-        let Some((to, bytes)) = shared.outbox.pop() else {
-            return sender.poll_burst(now, shared).map(Transmit::Data);
-        };
+        let (to, bytes) = shared.outbox.pop()?;
         if to != shared.host {
             self.charge(now, bytes.len());
         }
-        Some(Transmit::Datagram { to, bytes })
+        Some((to, bytes))
     }
 
+    /// Flow bytes to send now. The later it is called, the fresher the order that it goes by.
+    pub fn poll_burst(&mut self, now: Nanos) -> Option<Burst> {
+        self.sender.poll_burst(now, &mut self.shared)
+    }
+
+    /// When to call [`Transport::poll_burst`] next, if there is credit to spend.
+    pub fn next_burst(&self) -> Option<Nanos> {
+        self.sender.next_burst()
+    }
+
+    /// When to call [`Transport::handle_timeout`].
     pub fn next_deadline(&self) -> Option<Nanos> {
         let Shared {
             coflows, silence, ..
@@ -362,10 +368,6 @@ impl Transport {
                 .filter(|_| self.receiver.window.has_room_for_turn()),
             coflows.uplink.turn_deadline(),
             silence.deadline(),
-            self.receiver
-                .window
-                .opens_at()
-                .filter(|_| coflows.downlink.peek().is_some()),
         ];
         self.sender
             .deadlines()

@@ -1,27 +1,25 @@
-//! The receiving side: grants byte ranges in rank order within a window, and grants again what
-//! is lost or handed back.
+//! The receiving side: grants byte ranges in rank order, and grants again what is lost or handed
+//! back.
 //!
-//! All credit counts against the window until its data arrives, it is handed back or it lapses.
-//! So the queue before the downlink never holds more than the window, however many hosts send.
+//! Credit goes out a quantum at a time, at the link's pace and within a window that the queue before
+//! the downlink can hold. One flow, the *leader*, may run milliseconds ahead of that: a single sender
+//! cannot overflow the link, and with credit in reserve it does not depend on prompt grants.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
 use super::coflows::unlist;
+use super::outstanding::{Cause, Outstanding};
 use super::progress::Side;
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
 use super::timing::Timeout;
 use super::window::Window;
-use super::wire::{DataHeader, Demand, FIELD_MASK, Frame, Grant, Handle, Offer, Return};
+use super::wire::{DataHeader, Demand, FIELD_MASK, Frame, Grant, Handle, News, Offer, Return};
 use super::{Config, Event, Shared};
 use crate::io::{Piece, StoredFlow};
-use crate::{FlowKey, FlowMeta, HostId, MILLISECOND, Nanos};
-
-/// How long bytes that were overtaken may still arrive before they count as lost.
-const REORDERING: Nanos = MILLISECOND;
+use crate::{FlowKey, FlowMeta, HostId, Nanos};
 
 struct Flow {
     key: FlowKey,
@@ -30,8 +28,8 @@ struct Flow {
     /// The sending host and its handle. A flow found on disk has none until it is offered.
     sender: Option<(HostId, Handle)>,
     demand: Demand,
-    /// Grants outstanding.
-    grants: u8,
+    /// What its outstanding credit counts for in the window.
+    granted: u64,
     /// Received or granted.
     claimed: Ranges,
     received: Ranges,
@@ -43,25 +41,16 @@ struct Flow {
     asleep: bool,
     /// It is set aside until its coflow is allowed room for it.
     held: bool,
-    /// A grant lapsed, and no duplicate has yet shown that to be hasty.
-    lapsed: bool,
-}
-
-/// What is still to come of a grant.
-struct Outstanding {
-    handle: Handle,
-    range: Range<u64>,
-    /// What it counts for in the window.
-    cost: u64,
-    issued_at: Nanos,
-    started: bool,
-    overtaken_at: Option<Nanos>,
+    /// Why credit was last given up on, until its data shows that to be hasty.
+    given_up: Option<Cause>,
 }
 
 pub(super) struct Receiver {
     flows: FxHashMap<Handle, Flow>,
-    /// Oldest first.
-    outstanding: VecDeque<Outstanding>,
+    outstanding: Outstanding,
+    leader: Option<Handle>,
+    /// When the link will be ready for the grant that waits for it.
+    next_grant: Option<Nanos>,
     answers: Vec<Handle>,
     pub window: Window,
     pub timeout: Timeout,
@@ -72,7 +61,9 @@ impl Receiver {
     pub fn new(config: &Config) -> Self {
         Self {
             flows: FxHashMap::default(),
-            outstanding: VecDeque::new(),
+            outstanding: Outstanding::default(),
+            leader: None,
+            next_grant: None,
             answers: Vec::new(),
             window: Window::new(config),
             timeout: Timeout::new(config),
@@ -100,7 +91,7 @@ impl Receiver {
             place,
             sender: None,
             demand: Demand::default(),
-            grants: 0,
+            granted: 0,
             claimed: Ranges::up_to(durable),
             received: Ranges::up_to(durable),
             bytes_left,
@@ -108,7 +99,7 @@ impl Receiver {
             owes_answer: false,
             asleep: false,
             held: false,
-            lapsed: false,
+            given_up: None,
         };
         self.flows.insert(handle, flow);
         handle
@@ -139,14 +130,11 @@ impl Receiver {
             &mut shared.coflows.all[flow.place.slot].incoming,
             flow.key.flow,
         );
-        if flow.grants > 0 {
-            let grants = self
-                .outstanding
-                .iter()
-                .filter(|grant| grant.handle == handle);
-            self.window.release(grants.map(|grant| grant.cost).sum());
-            self.outstanding.retain(|grant| grant.handle != handle);
+        if flow.granted > 0 {
+            self.outstanding.void(handle, 0..u64::MAX);
+            self.window.granted -= flow.granted;
         }
+        self.leader.take_if(|leader| *leader == handle);
         if self.flows.is_empty() {
             self.flows.shrink_to(64);
         }
@@ -182,7 +170,7 @@ impl Receiver {
             for handle in std::mem::take(&mut coflow.held) {
                 if let Some(flow) = self.flows.get_mut(&handle) {
                     flow.held = false;
-                    flow.relist(now, shared);
+                    self.settle(now, shared, handle);
                 }
             }
         }
@@ -256,16 +244,20 @@ impl Receiver {
         shared
             .coflows
             .hear(now, &mut flow.place, from, Side::Sends, report);
-        // Handles count up, so this offer was overtaken by the one that stands. Should it be from a
-        // new boot after all, the standing one is withdrawn as soon as its credit comes back.
-        let newer = |(_, standing): (HostId, Handle)| {
-            (1..1 << 32).contains(&(standing.wrapping_sub(sender) & FIELD_MASK))
-        };
-        if flow.demand.grants > 0 && flow.sender.is_some_and(newer) {
-            return;
+        if flow.sender == Some((from, sender)) {
+            // An offer that was overtaken or repeated says nothing new, but may want its answer.
+            if demand.is_newer_than(flow.demand) {
+                flow.demand = demand;
+            }
+        } else {
+            // Which of two handles is current, only their sender knows: the one displaced is
+            // offered again if it still exists.
+            if let Some((to, sender)) = flow.sender.filter(|_| flow.demand.quanta > 0) {
+                let epoch = flow.demand.epoch;
+                shared.outbox.push(to, Frame::Later { sender, epoch });
+            }
+            flow.demand = demand;
         }
-        // Even a stale offer is believed: needless credit comes back, while a missed offer stalls.
-        flow.demand = demand;
         if flow.sender.replace((from, sender)).is_none() {
             shared
                 .coflows
@@ -274,20 +266,23 @@ impl Receiver {
         if !std::mem::replace(&mut flow.owes_answer, true) {
             self.answers.push(handle);
         }
-        flow.relist(now, shared);
+        self.settle(now, shared, handle);
     }
 
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, shared: &mut Shared) {
-        while self.window.opens_at().is_some_and(|at| at <= now)
-            && let Some(handle) = shared.coflows.downlink.peek()
-        {
-            self.grant(now, shared, handle, false);
+        self.next_grant = None;
+        while let Some(handle) = shared.coflows.downlink.peek() {
+            self.make_way(now, shared, handle);
+            let Some(most) = self.room_for(now, shared, handle) else {
+                break;
+            };
+            self.grant(now, shared, handle, most, false);
         }
         while self.window.has_room_for_turn()
             && let Some(handle) = shared.coflows.downlink.poll_turn(now, self.timeout.get())
         {
-            self.grant(now, shared, handle, true);
+            self.grant(now, shared, handle, shared.config.turn_bytes().into(), true);
         }
         for handle in self.answers.drain(..) {
             if let Some(flow) = self.flows.get_mut(&handle)
@@ -307,95 +302,147 @@ impl Receiver {
         }
     }
 
-    fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, turn: bool) {
+    /// Recalls the leader's reserve, if the flow whose turn it is belongs to a better coflow.
+    fn make_way(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
+        let Some(leader) = self.leader.filter(|&leader| leader != handle) else {
+            return;
+        };
+        let (flow, old) = (&self.flows[&handle], &self.flows[&leader]);
+        let downlink = &shared.coflows.downlink;
+        if flow.is_from(shared.host) || !downlink.outranks(flow.place.slot, old.place.slot) {
+            return;
+        }
+        self.leader = None;
+        let keep = self.window.past_recall();
+        if let Some(offset) = self.outstanding.offset_after(leader, keep)
+            && let Some((to, sender)) = old.sender
+        {
+            shared.outbox.push(to, Frame::Recall { sender, offset });
+            shared.counters.recalls += 1;
+            self.take_back(now, shared, leader, offset..u64::MAX);
+        }
+    }
+
+    /// How much credit the flow whose turn it is may have now, if any. It may become the leader.
+    fn room_for(&mut self, now: Nanos, shared: &Shared, handle: Handle) -> Option<u64> {
+        let (flow, window) = (&self.flows[&handle], &self.window);
+        let quantum = shared.config.quantum();
+        if window.is_disk_bound() {
+            return None;
+        } else if flow.is_from(shared.host) {
+            return Some(quantum);
+        }
+        let whole_link = flow.demand.quanta == Demand::WHOLE_LINK
+            && shared
+                .coflows
+                .downlink
+                .is_alone(flow.place.slot, flow.bytes_left);
+        if !(whole_link && self.leader == Some(handle)) {
+            let leading = self.leader.map_or(0, |leader| self.flows[&leader].granted);
+            let opens_at = window.opens_at(leading)?;
+            if now < opens_at {
+                self.next_grant = Some(opens_at);
+                return None;
+            }
+            let blocked = |other: Handle| {
+                let rival = &self.flows[&other];
+                other != handle
+                    && rival.wants_more()
+                    && !rival.is_from(shared.host)
+                    && shared
+                        .coflows
+                        .downlink
+                        .outranks(rival.place.slot, flow.place.slot)
+            };
+            if !whole_link
+                || !window.can_share(flow.granted)
+                || self.outstanding.flows().any(blocked)
+            {
+                return Some(quantum);
+            }
+            self.leader = Some(handle);
+        }
+        window.leaders_room(flow.granted)
+    }
+
+    fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, most: u64, turn: bool) {
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         let (to, sender) = flow.sender.expect("a waiting flow was offered");
         if let Some(silent) = shared.silence.get(to) {
             silent.incoming.push(handle);
             flow.asleep = true;
-            return flow.relist(now, shared);
+            return self.settle(now, shared, handle);
         }
-        let gap = flow
-            .claimed
-            .first_gap(0..flow.meta.length)
-            .expect("a waiting flow lacks bytes");
-        let most = if turn {
-            shared.config.turn_bytes()
-        } else {
-            shared.config.quantum_bytes
-        };
-        let length = (gap.end - gap.start).min(most.into()) as u32;
-        let range = gap.start..gap.start + u64::from(length);
-        flow.claimed.insert(range.clone());
-        flow.grants += 1;
-        flow.owes_answer = false;
-        let cost = if turn {
-            length.into()
-        } else {
-            shared.config.cost_of(length)
-        };
-        self.window.take(now, cost);
-        self.outstanding.push_back(Outstanding {
-            handle,
-            range,
-            cost,
-            issued_at: now,
-            started: false,
-            overtaken_at: None,
-        });
-        let report = shared.coflows.report(flow.place.slot, Side::Receives);
-        let epoch = flow.demand.epoch;
+        let gap = flow.claimed.first_gap(0..flow.meta.length);
+        let gap = gap.expect("a waiting flow lacks bytes");
+        let length = (gap.end - gap.start).min(most) as u32;
         let grant = Grant {
             sender,
             receiver: handle,
-            epoch,
+            epoch: flow.demand.epoch,
             offset: gap.start,
             length,
             turn,
-            report,
+            report: shared.coflows.report(flow.place.slot, Side::Receives),
         };
+        flow.claimed.insert(grant.range());
+        flow.owes_answer = false;
         shared.outbox.push(to, Frame::Grant(grant));
         shared.counters.grants += 1;
         shared.counters.turns += u64::from(turn);
-        shared
-            .coflows
-            .downlink
-            .charge(&mut flow.place, length.into());
-        flow.relist(now, shared);
+        let downlink = &mut shared.coflows.downlink;
+        downlink.charge(&mut flow.place, length.into());
+        let last = self.leader == Some(handle) && !flow.wants_more();
+        self.outstanding
+            .add(&grant, self.window.issue(now, length.into()));
+        self.settle(now, shared, handle);
+        if to != shared.host {
+            self.window.book(now, shared.config.cost_of(length), last);
+        }
+    }
+
+    /// Brings the window and the downlink's queue up to date with a flow's credit and demand.
+    fn settle(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
+        let flow = self.flows.get_mut(&handle).expect("the caller found it");
+        let granted = self.outstanding.cost(&shared.config, handle);
+        self.window.granted = self.window.granted + granted - flow.granted;
+        flow.granted = granted;
+        let has_room = match flow.demand.quanta {
+            Demand::WHOLE_LINK => self.window.leader_wants(granted),
+            quanta => granted.div_ceil(shared.config.quantum()) < quanta.into(),
+        };
+        let downlink = &mut shared.coflows.downlink;
+        if flow.wants_more() && has_room {
+            downlink.push(
+                now,
+                &mut flow.place,
+                flow.claimed.prefix(),
+                flow.meta.length,
+            );
+        } else {
+            downlink.remove(&mut flow.place);
+        }
+    }
+
+    /// Cancels a flow's credit for `range`, which then takes none of the link's time.
+    fn take_back(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, range: Range<u64>) {
+        let flow = self.flows.get_mut(&handle).expect("the caller found it");
+        let voided = self.outstanding.void(handle, range);
+        let bytes = voided.into_iter().map(|range| flow.unclaim(range)).sum();
+        self.settle(now, shared, handle);
+        self.window.refund(now, bytes);
     }
 
     pub fn handle_return(&mut self, now: Nanos, shared: &mut Shared, from: HostId, back: Return) {
-        let Return {
-            receiver: handle,
-            offset,
-            demand,
-            ..
-        } = back;
-        let Some(flow) = self
-            .flows
-            .get_mut(&handle)
-            .filter(|flow| flow.is_from(from))
-        else {
-            return;
-        };
-        if flow.sender == Some((from, back.sender)) {
-            flow.demand.update(demand);
-        }
-        let returned =
-            |grant: &Outstanding| grant.handle == handle && grant.range.contains(&offset);
-        if let Some(at) = self.outstanding.iter().position(returned) {
-            let grant = &mut self.outstanding[at];
-            let bytes = flow.unclaim(offset..std::mem::replace(&mut grant.range.end, offset));
-            self.window.refund(bytes);
-            grant.cost -= bytes;
-            if flow.received.first_gap(grant.range.clone()).is_none() {
-                self.window.refund(grant.cost);
-                self.outstanding.remove(at);
-                flow.grants -= 1;
+        let flow = self.flows.get_mut(&back.receiver);
+        if let Some(flow) = flow.filter(|flow| flow.is_from(from)) {
+            if flow.sender == Some((from, back.sender)) {
+                flow.demand.update(back.demand);
             }
             shared.counters.grants_returned += 1;
+            let end = back.offset.saturating_add(back.length.into());
+            self.take_back(now, shared, back.receiver, back.offset..end);
         }
-        flow.relist(now, shared);
     }
 
     pub fn handle_data(
@@ -409,71 +456,46 @@ impl Receiver {
         let DataHeader {
             handle,
             offset,
-            demand,
-            report,
+            news,
         } = header;
-        let flow = self
-            .flows
-            .get_mut(&handle)
-            .filter(|flow| flow.is_from(from))?;
-        let arrived = offset
-            ..offset
-                .checked_add(length.into())
-                .filter(|&end| end <= flow.meta.length)?;
-        flow.demand.update(demand);
-        let new = flow.received.first_gap(arrived.clone()).unwrap_or_default();
+        let flow = self.flows.get_mut(&handle);
+        let flow = flow.filter(|flow| flow.is_from(from))?;
+        let end = offset.checked_add(length.into());
+        let arrived = offset..end.filter(|&end| end <= flow.meta.length)?;
+        let new = flow.received.first_gap(arrived).unwrap_or_default();
         let new_bytes = new.end - new.start;
         flow.received.insert(new.clone());
         flow.claimed.insert(new.clone());
         flow.bytes_left -= new_bytes;
-        if new_bytes == 0 && std::mem::take(&mut flow.lapsed) {
-            self.timeout.back_off();
-        }
 
-        // A sender spends a flow's grants in order, so whatever this data overtook is likely lost.
-        let mut overtook = false;
-        for at in (0..self.outstanding.len()).rev() {
-            let grant = &mut self.outstanding[at];
-            if grant.handle != handle {
-                continue;
+        let sighting = self.outstanding.arrived(now, handle, new.clone());
+        if let Some(sighting) = sighting {
+            if let Some(news) = news.filter(|_| new.start == offset) {
+                let waited = Nanos::from(news.waited) * News::TICK;
+                let took = now.saturating_sub(sighting.issued_at + waited);
+                self.window.round_trip.sample(now, took);
+                self.timeout.sample(took.max(sighting.quiet));
             }
-            let covered = new
-                .end
-                .min(grant.range.end)
-                .saturating_sub(new.start.max(grant.range.start));
-            if covered > 0 && !std::mem::replace(&mut grant.started, true) {
-                self.timeout.sample(now - grant.issued_at);
+        } else if let Some(cause) = flow.given_up.take() {
+            // The bytes were only late.
+            self.window.undo_cut();
+            match cause {
+                Cause::Overtaken => self.outstanding.allow_more_reordering(),
+                Cause::Silence => self.timeout.back_off(),
             }
-            let gap = flow.received.first_gap(grant.range.clone());
-            let freed = if gap.is_some() { covered } else { grant.cost };
-            grant.cost -= freed;
-            self.window.release(freed);
-            match gap {
-                None => {
-                    self.outstanding.remove(at);
-                    flow.grants -= 1;
-                }
-                Some(gap) if overtook || (covered > 0 && gap.start < new.start) => {
-                    grant.overtaken_at.get_or_insert(now);
-                }
-                Some(_) => {}
-            }
-            overtook |= covered > 0;
         }
         self.window.arrived(new_bytes);
         shared.counters.bytes_received += new_bytes;
         shared.counters.bytes_duplicate += u64::from(length) - new_bytes;
 
-        let slot = flow.place.slot;
-        self.last_served = slot;
-        shared
-            .coflows
-            .hear(now, &mut flow.place, from, Side::Sends, report);
-        shared
-            .coflows
-            .advance(&flow.place, Side::Receives, from, new_bytes);
-        shared.coflows.downlink.served(now, slot, new_bytes);
-        flow.relist(now, shared);
+        let coflows = &mut shared.coflows;
+        if let Some(news) = news {
+            flow.demand.update(news.demand);
+            coflows.hear(now, &mut flow.place, from, Side::Sends, news.report);
+        }
+        self.last_served = flow.place.slot;
+        coflows.advance(&flow.place, Side::Receives, from, new_bytes);
+        coflows.downlink.served(now, flow.place.slot, new_bytes);
         let piece = Piece {
             key: flow.key,
             meta: flow.meta,
@@ -481,6 +503,7 @@ impl Receiver {
             length: new_bytes as u32,
             handle,
         };
+        self.settle(now, shared, handle);
         (new_bytes > 0).then_some(piece)
     }
 
@@ -516,51 +539,36 @@ impl Receiver {
     /// Lets overdue credit lapse, so that a dead or paused sender holds none of the window.
     pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
         let timeout = self.timeout.get();
-        while let Some(at) = self
-            .outstanding
-            .iter()
-            .position(|grant| grant.deadline(timeout) <= now)
-            && let Some(grant) = self.outstanding.remove(at)
-        {
-            let flow = self
-                .flows
-                .get_mut(&grant.handle)
-                .expect("a granted flow exists");
-            self.window.release(grant.cost);
-            flow.grants -= 1;
-            flow.lapsed |= grant.overtaken_at.is_none();
-            let bytes = flow.unclaim(grant.range);
+        while let Some((credit, cause)) = self.outstanding.poll_overdue(now, timeout) {
+            // What was overtaken is not dropped with its flow.
+            let Some(flow) = self.flows.get_mut(&credit.handle) else {
+                continue;
+            };
+            flow.given_up = Some(cause);
+            let bytes = flow.unclaim(credit.range);
             shared.counters.bytes_lost += bytes;
-            if grant.overtaken_at.is_some() {
-                self.window.lost(bytes);
-            } else if let Some((sender, _)) = flow.sender {
-                shared.counters.grants_lapsed += 1;
-                shared.silence.suspect(now, sender).lapsed_bytes += bytes;
+            match (cause, flow.sender) {
+                (Cause::Overtaken, _) if bytes > 0 => self.window.lost(now, credit.issue),
+                (Cause::Silence, Some((sender, _))) => {
+                    shared.counters.grants_lapsed += 1;
+                    shared.silence.suspect(now, sender).lapsed = Some(credit.issue);
+                }
+                _ => {}
             }
-            flow.relist(now, shared);
+            self.settle(now, shared, credit.handle);
         }
     }
 
     pub fn wake(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
         if let Some(flow) = self.flows.get_mut(&handle) {
             flow.asleep = false;
-            flow.relist(now, shared);
+            self.settle(now, shared, handle);
         }
     }
 
     pub fn deadline(&self) -> Option<Nanos> {
-        let timeout = self.timeout.get();
-        self.outstanding
-            .iter()
-            .map(|grant| grant.deadline(timeout))
-            .min()
-    }
-}
-
-impl Outstanding {
-    fn deadline(&self, timeout: Nanos) -> Nanos {
-        self.overtaken_at
-            .map_or(self.issued_at + timeout, |at| at + REORDERING)
+        let overdue = self.outstanding.deadline(self.timeout.get());
+        overdue.into_iter().chain(self.next_grant).min()
     }
 }
 
@@ -580,16 +588,9 @@ impl Flow {
         bytes
     }
 
-    /// Puts the flow in the downlink's queue if it can take credit, and takes it out if not.
-    fn relist(&mut self, now: Nanos, shared: &mut Shared) {
-        let (next, length) = (self.claimed.prefix(), self.meta.length);
-        if next < length && self.grants < self.demand.grants && !self.asleep && !self.held {
-            shared
-                .coflows
-                .downlink
-                .push(now, &mut self.place, next, length);
-        } else {
-            shared.coflows.downlink.remove(&mut self.place);
-        }
+    /// Whether it is on offer, with bytes that no credit covers.
+    fn wants_more(&self) -> bool {
+        let lacks = self.claimed.prefix() < self.meta.length;
+        lacks && self.demand.quanta > 0 && !self.asleep && !self.held
     }
 }

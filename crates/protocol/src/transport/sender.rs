@@ -15,9 +15,9 @@ use super::config::PATIENCE;
 use super::hand::{Hand, Pending};
 use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
-use super::timing::{Pacer, Timeout};
-use super::wire::{DataHeader, Demand, Frame, Grant, Handle, Offer};
-use super::{Config, Event, Outgoing, Shared};
+use super::timing::{Pacer, RoundTrip, Timeout};
+use super::wire::{DataHeader, Demand, Frame, Grant, Handle, News, Offer};
+use super::{Config, Event, Outgoing, Policy, Shared};
 use crate::io::{Burst, ENVELOPE_BYTES};
 use crate::{FlowId, HostId, Nanos, SECOND};
 
@@ -31,8 +31,11 @@ const OFFER_BELOW: u64 = 3;
 const GROW_BELOW: u64 = 2;
 const SHRINK_FROM: u64 = 4;
 
-/// The most grants that one flow asks to have outstanding.
-const MOST_GRANTS: u8 = 32;
+/// The demand of a flow within one host, which only has to keep a thread busy.
+const LOCAL_QUANTA: u8 = 4;
+
+/// A flow keeps its claim on the whole uplink through a pause of this many quanta.
+const CLAIM_QUANTA: u64 = 4;
 
 /// An offer that has stood this long with no credit is made again, in case the receiver forgot it.
 const REFRESH: Nanos = 10 * SECOND;
@@ -52,6 +55,13 @@ struct Flow {
     refusals: u8,
 }
 
+/// The best flow that has lately been sending, and has more to ask for.
+struct Claim {
+    handle: Handle,
+    key: Key,
+    until: Nanos,
+}
+
 pub(super) struct Sender {
     flows: FxHashMap<Handle, Flow>,
     hand: Hand,
@@ -61,10 +71,12 @@ pub(super) struct Sender {
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     next_refresh: Option<Nanos>,
     pub timeout: Timeout,
+    /// From an offer to its answer.
+    round_trip: RoundTrip,
     pacer: Pacer,
     /// Something has changed that may call for another offer.
     stirred: bool,
-    pub backlogged: bool,
+    claim: Option<Claim>,
     pub last_served: Slot,
 }
 
@@ -78,9 +90,12 @@ impl Sender {
             retries: BinaryHeap::new(),
             next_refresh: None,
             timeout: Timeout::new(config),
+            round_trip: RoundTrip::new(
+                config.time_of(crate::tune!("SSPAN", 1000) * config.quantum()),
+            ),
             pacer: Pacer::new(config),
             stirred: false,
-            backlogged: false,
+            claim: None,
             last_served: 0,
         }
     }
@@ -98,9 +113,10 @@ impl Sender {
         // A new handle tells the receiver to start afresh, and makes old answers harmless.
         let old = coflow.outgoing.remove(&spec.key.flow);
         // Data names no sender's handle, so epochs run on, or late data could withdraw the new offer.
+        // They start at random for the same reason: the data may be from an earlier boot.
         let (sent, epoch) = old
             .and_then(|old| self.remove(shared, old))
-            .map_or((0, 0), |old| {
+            .map_or((0, handle as u16), |old| {
                 (old.sent.min(spec.meta.length), old.demand.epoch)
             });
         shared.coflows.all[slot]
@@ -108,7 +124,7 @@ impl Sender {
             .insert(spec.key.flow, handle);
         let place = shared.coflows.place(slot, handle, spec.key.flow);
         shared.coflows.uplink.join(&place, spec.meta.length - sent);
-        let demand = Demand { epoch, grants: 0 };
+        let demand = Demand { epoch, quanta: 0 };
         self.flows.insert(
             handle,
             Flow {
@@ -132,7 +148,7 @@ impl Sender {
             .coflows
             .uplink
             .leave(&mut flow.place, flow.spec.meta.length - flow.sent);
-        self.hand.discard(|grant| grant.sender == handle);
+        self.hand.discard(handle, 0..u64::MAX);
         self.unanswered.retain(|offer| offer.1 != handle);
         if self.flows.is_empty() {
             (self.flows, self.retries, self.next_refresh) = Default::default();
@@ -155,7 +171,7 @@ impl Sender {
     /// Lets a flow wait to be offered.
     pub fn park(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
         if let Some(flow) = self.flows.get_mut(&handle) {
-            flow.demand.grants = 0;
+            flow.demand.quanta = 0;
             self.stirred = true;
             shared
                 .coflows
@@ -165,19 +181,20 @@ impl Sender {
     }
 
     fn offer(&mut self, now: Nanos, shared: &mut Shared, key: Key, handle: Handle, turn: bool) {
+        let outranked = self.unanswered.iter().any(|offer| offer.0 <= key);
+        let quanta = match !outranked && self.is_unclaimed(now, shared, key, handle) {
+            true if !turn => Demand::WHOLE_LINK,
+            _ => self.opening_quanta(&shared.config),
+        };
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         shared.coflows.uplink.remove(&mut flow.place);
         if let Some(silent) = shared.silence.get(flow.spec.to) {
             return silent.outgoing.push(handle);
         }
-        let grants = if flow.spec.to == shared.host {
-            MOST_GRANTS
-        } else {
-            1
-        };
+        let local = flow.spec.to == shared.host;
         flow.demand = Demand {
             epoch: flow.demand.epoch.wrapping_add(1),
-            grants,
+            quanta: if local { LOCAL_QUANTA } else { quanta },
         };
         flow.active_at = now;
         flow.turn |= turn;
@@ -199,6 +216,27 @@ impl Sender {
         shared.counters.offers += 1;
         self.unanswered
             .push((key, handle, now + self.timeout.get()));
+    }
+
+    /// Whether a flow may count on the whole uplink. The policies that share never give it that.
+    fn is_unclaimed(&self, now: Nanos, shared: &Shared, key: Key, handle: Handle) -> bool {
+        let yields = |claim: &Claim| claim.handle == handle || key < claim.key || claim.until < now;
+        let flow = &self.flows[&handle];
+        shared
+            .coflows
+            .uplink
+            .is_alone(flow.place.slot, flow.spec.meta.length - flow.sent)
+            && shared.config.policy == Policy::FifoTiers
+            && self.claim.as_ref().is_none_or(yields)
+            && crate::tune!("WHOLE", 1) == 1
+    }
+
+    /// Enough credit to last until the receiver hears that more is wanted.
+    fn opening_quanta(&self, config: &Config) -> u8 {
+        let quanta = crate::tune!("OPEN", 1)
+            + config.bytes_in(self.round_trip.get()) / config.quantum()
+                * crate::tune!("OPENRTT", 1);
+        quanta.min(u64::from(Demand::WHOLE_LINK - 1)) as u8
     }
 
     /// Where a flow's next credit goes among the credit in hand.
@@ -232,8 +270,13 @@ impl Sender {
                 .iter()
                 .filter(|offer| offer.0 <= key)
                 .count() as u64;
-            let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped * quantum / 2;
-            if in_sight >= OFFER_BELOW * quantum {
+            let in_sight = self.hand.ahead_of(&shared.config, key, handle)
+                + hoped * quantum * crate::tune!("HOPE", 2) / 4;
+            // The answer to an offer takes a round trip.
+            if in_sight
+                >= crate::tune!("OFFER", OFFER_BELOW) * quantum
+                    + shared.config.bytes_in(self.round_trip.get()) * crate::tune!("OFFERRTT", 1)
+            {
                 break;
             }
             self.offer(now, shared, key, handle, false);
@@ -246,7 +289,7 @@ impl Sender {
         now: Nanos,
         from: HostId,
         handle: Handle,
-        epoch: u8,
+        epoch: u16,
     ) -> Option<&mut Flow> {
         let flow = self
             .flows
@@ -258,6 +301,7 @@ impl Sender {
             self.unanswered.remove(at);
             self.stirred = true;
             self.timeout.sample(now - flow.active_at);
+            self.round_trip.sample(now, now - flow.active_at);
         }
         Some(flow)
     }
@@ -268,7 +312,7 @@ impl Sender {
         shared: &mut Shared,
         from: HostId,
         handle: Handle,
-        epoch: u8,
+        epoch: u16,
         report: Report,
     ) {
         if let Some(flow) = self.answered(now, from, handle, epoch) {
@@ -283,12 +327,12 @@ impl Sender {
         }
     }
 
-    pub fn handle_later(&mut self, now: Nanos, from: HostId, handle: Handle, epoch: u8) {
+    pub fn handle_later(&mut self, now: Nanos, from: HostId, handle: Handle, epoch: u16) {
         let timeout = self.timeout.get();
         let Some(flow) = self.answered(now, from, handle, epoch) else {
             return;
         };
-        if flow.demand.epoch == epoch && flow.demand.grants > 0 {
+        if flow.demand.epoch == epoch && flow.demand.quanta > 0 {
             let due = now + (timeout << flow.refusals.min(8)).min(2 * PATIENCE);
             flow.refusals = flow.refusals.saturating_add(1);
             self.retries.push(Reverse((due, handle)));
@@ -336,7 +380,7 @@ impl Sender {
         let Some(flow) = flow.filter(|flow| grant.end() <= flow.spec.meta.length) else {
             let demand = Demand {
                 epoch: grant.epoch,
-                grants: 0,
+                quanta: 0,
             };
             return shared.outbox.push(from, grant.handed_back(demand));
         };
@@ -348,10 +392,12 @@ impl Sender {
             .hear(now, &mut flow.place, from, Side::Receives, grant.report);
         // Credit that is granted again has lapsed, as when a source was slow to read.
         if from == shared.host {
-            self.local.retain(|held| !held.overlaps(&grant));
+            self.local.retain(|held| {
+                held.sender != grant.sender || !grant.range().contains(&held.offset)
+            });
             return self.local.push_back(grant);
         }
-        self.hand.discard(|held| held.overlaps(&grant));
+        self.hand.discard(grant.sender, grant.range());
         if starved || grant.turn {
             // Only a turn's worth of an ordinary grant goes out of order.
             let turn = grant.split_off(if grant.turn {
@@ -360,16 +406,26 @@ impl Sender {
                 shared.config.turn_bytes()
             });
             self.hand
-                .insert(Key::default(), slot, Grant { turn: true, ..turn });
+                .insert(now, Key::default(), slot, Grant { turn: true, ..turn });
         }
         if grant.length > 0 {
             self.hand.insert(
+                now,
                 self.key_for(shared, grant.sender, grant.offset),
                 slot,
                 grant,
             );
         }
         self.hand_back(now, shared);
+    }
+
+    pub fn handle_recall(&mut self, from: HostId, handle: Handle, offset: u64) {
+        let flow = self.flows.get(&handle);
+        if flow.is_some_and(|flow| flow.spec.to == from) {
+            self.hand.discard(handle, offset..u64::MAX);
+            self.claim.take_if(|claim| claim.handle == handle);
+            self.stirred = true;
+        }
     }
 
     /// Returns stranded credit, so that its receiver can give it to a sender that is free.
@@ -379,11 +435,11 @@ impl Sender {
                 .flows
                 .get_mut(&grant.sender)
                 .expect("a flow with credit exists");
-            flow.demand.grants = usize::from(flow.demand.grants).min(kept) as u8;
+            flow.demand.quanta = u64::from(flow.demand.quanta).min(kept) as u8;
             shared
                 .outbox
                 .push(flow.spec.to, grant.handed_back(flow.demand));
-            if flow.demand.grants == 0 {
+            if flow.demand.quanta == 0 {
                 self.withdraw(now, shared, grant.sender);
             }
         }
@@ -396,29 +452,35 @@ impl Sender {
 
     /// Spends the best credit, if the uplink can take it.
     pub fn poll_burst(&mut self, now: Nanos, shared: &mut Shared) -> Option<Burst> {
-        if self.backlogged {
-            return None;
+        if self.pacer.is_open(now)
+            && let Some((grant, came_at)) = self.hand.take_best(&shared.config)
+        {
+            let mut burst = self.spend(now, shared, grant);
+            let demand = self.settle(now, shared, grant);
+            let slot = self.flows[&grant.sender].place.slot;
+            burst.header.news = Some(News {
+                demand,
+                waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),
+                report: shared.coflows.report(slot, Side::Sends),
+            });
+            let datagrams = shared.config.datagrams_in(grant.length) as usize;
+            let bytes = grant.length as usize + datagrams * DataHeader::BYTES + News::BYTES;
+            self.charge(now, &shared.config, datagrams, bytes);
+            self.hand_back(now, shared);
+            return Some(burst);
         }
         while let Some(grant) = self.local.pop_front() {
             if self.has(grant.sender) {
                 return Some(self.spend(now, shared, grant));
             }
         }
-        if !self.pacer.is_open(now) {
-            return None;
-        }
-        let grant = self.hand.take_best(&shared.config)?;
-        let mut burst = self.spend(now, shared, grant);
-        burst.header.demand = self.settle(now, shared, grant);
-        let datagrams = grant.length.div_ceil(shared.config.payload_bytes()) as usize;
-        self.charge(
-            now,
-            &shared.config,
-            datagrams,
-            grant.length as usize + datagrams * DataHeader::BYTES,
-        );
-        self.hand_back(now, shared);
-        Some(burst)
+        None
+    }
+
+    /// When [`Sender::poll_burst`] is next worth calling, unless more credit comes.
+    pub fn next_burst(&self) -> Option<Nanos> {
+        let local = self.local.front().map(|_| 0);
+        local.or((!self.hand.is_empty()).then(|| self.pacer.deadline()))
     }
 
     fn spend(&mut self, now: Nanos, shared: &mut Shared, grant: Grant) -> Burst {
@@ -437,18 +499,16 @@ impl Sender {
             .coflows
             .advance(&flow.place, Side::Sends, to, new_bytes);
         shared.counters.bytes_sent += u64::from(grant.length);
-        let report = shared.coflows.report(flow.place.slot, Side::Sends);
-        let header = DataHeader {
-            handle: grant.receiver,
-            offset: grant.offset,
-            demand: flow.demand,
-            report,
-        };
         Burst {
             to,
-            header,
+            header: DataHeader {
+                handle: grant.receiver,
+                offset: grant.offset,
+                news: None,
+            },
             source,
             length: grant.length,
+            repeat: new_bytes == 0,
         }
     }
 
@@ -463,15 +523,40 @@ impl Sender {
         uplink.charge(&mut flow.place, spent.length.into());
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
         let ahead = self.hand.ahead_of(&shared.config, key, spent.sender) / shared.config.quantum();
-        flow.demand.grants = match flow.demand.grants {
+        let in_hand = self.hand.pending(flow.place.slot, spent.sender).flow_bytes;
+        let unfinished = flow.sent + in_hand < length;
+        let unclaimed = !spent.turn && self.is_unclaimed(now, shared, key, spent.sender);
+        if unclaimed {
+            self.claim = unfinished.then(|| Claim {
+                handle: spent.sender,
+                key,
+                until: now
+                    + shared
+                        .config
+                        .time_of(crate::tune!("CLAIM", CLAIM_QUANTA) * shared.config.quantum()),
+            });
+        }
+        let opening = self.opening_quanta(&shared.config);
+        let flow = self
+            .flows
+            .get_mut(&spent.sender)
+            .expect("it was just found");
+        flow.demand.quanta = match flow.demand.quanta {
             0 => 0,
-            grants if ahead < GROW_BELOW => (grants + 1).min(MOST_GRANTS),
+            _ if unclaimed => Demand::WHOLE_LINK,
+            Demand::WHOLE_LINK if !spent.turn => opening,
+            Demand::WHOLE_LINK => Demand::WHOLE_LINK,
+            quanta if ahead < crate::tune!("GROW", GROW_BELOW) => {
+                (quanta + 1).min(Demand::WHOLE_LINK - 1)
+            }
             // After its last byte a flow stays on offer, in case some were lost.
-            grants if ahead >= SHRINK_FROM => (grants - 1).max((flow.sent == length).into()),
-            grants => grants,
+            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => {
+                (quanta - 1).max((flow.sent == length).into())
+            }
+            quanta => quanta,
         };
         let demand = flow.demand;
-        if demand.grants == 0 {
+        if demand.quanta == 0 {
             self.withdraw(now, shared, spent.sender);
         }
         demand
@@ -487,7 +572,7 @@ impl Sender {
     pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
         for (_, handle, _) in self.unanswered.extract_if(.., |offer| offer.2 <= now) {
             let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
-            flow.demand.grants = 0;
+            flow.demand.quanta = 0;
             self.stirred = true;
             shared
                 .silence
@@ -509,7 +594,7 @@ impl Sender {
         }
         if self.next_refresh.is_some_and(|due| due <= now) {
             self.next_refresh = Some(now + REFRESH);
-            let stale = |flow: &&Flow| flow.demand.grants > 0 && flow.active_at + REFRESH <= now;
+            let stale = |flow: &&Flow| flow.demand.quanta > 0 && flow.active_at + REFRESH <= now;
             let handles: Vec<Handle> = self
                 .flows
                 .values()
@@ -527,7 +612,7 @@ impl Sender {
         if self
             .flows
             .get(&handle)
-            .is_some_and(|flow| flow.demand.grants == 0)
+            .is_some_and(|flow| flow.demand.quanta == 0)
         {
             self.park(now, shared, handle);
         }
@@ -537,9 +622,8 @@ impl Sender {
         self.timeout.get()
     }
 
-    pub fn deadlines(&self) -> [Option<Nanos>; 4] {
+    pub fn deadlines(&self) -> [Option<Nanos>; 3] {
         [
-            (!self.hand.is_empty() && !self.backlogged).then(|| self.pacer.deadline()),
             self.unanswered.iter().map(|offer| offer.2).min(),
             self.retries.peek().map(|retry| retry.0.0),
             self.next_refresh,

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::Config;
 use super::config::PATIENCE;
+use super::window::Issue;
 use super::wire::Handle;
 use crate::{HostId, Nanos};
 
@@ -26,7 +27,7 @@ pub(super) struct Silent {
     pub outgoing: Vec<Handle>,
     pub incoming: Vec<Handle>,
     /// Credit that lapsed. If the peer answers one of the first two pings, it was lost on the way.
-    pub lapsed_bytes: u64,
+    pub lapsed: Option<Issue>,
     pub pings: u32,
     next_ping: Nanos,
 }

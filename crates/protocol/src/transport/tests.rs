@@ -6,12 +6,23 @@ use super::*;
 use crate::io::SourceRef;
 use crate::{FlowId, FlowMeta, MICROSECOND, MILLISECOND, SECOND};
 
-/// 100 Mbps, at which a quantum is one datagram.
+/// 100 Mbps, at which a quantum is two datagrams.
 const RATE: u64 = 12_500_000;
 
+#[derive(Clone)]
 enum Packet {
     Credit(Vec<u8>),
     Data(DataHeader, u32, SourceRef),
+}
+
+/// The next packet, its destination and its size.
+fn poll_packet(host: &mut Transport, now: Nanos) -> Option<(HostId, u32, Packet)> {
+    if let Some((to, bytes)) = host.poll_datagram(now) {
+        return Some((to, bytes.len() as u32, Packet::Credit(bytes)));
+    }
+    let burst = host.poll_burst(now)?;
+    let packet = Packet::Data(burst.header, burst.length, burst.source);
+    Some((burst.to, burst.length, packet))
 }
 
 struct Net {
@@ -118,7 +129,9 @@ impl Net {
             live.iter().for_each(|&host| self.poll(host));
             let timers = live
                 .iter()
-                .filter_map(|&host| self.hosts[usize::from(host)].next_deadline());
+                .map(|&host| &self.hosts[usize::from(host)])
+                .flat_map(|host| [host.next_deadline(), host.next_burst()])
+                .flatten();
             let next = timers
                 .chain(self.wire.first_key_value().map(|(key, _)| key.0))
                 .min();
@@ -140,27 +153,17 @@ impl Net {
     fn poll(&mut self, from: HostId) {
         let host = usize::from(from);
         self.hosts[host].handle_timeout(self.now);
-        while let Some(transmit) = self.hosts[host].poll_transmit(self.now) {
+        while let Some((to, bytes, packet)) = poll_packet(&mut self.hosts[host], self.now) {
             let copies = usize::from(self.rng.f64() >= self.noise)
                 + usize::from(self.rng.f64() < self.noise);
             for copy in 0..copies {
-                let (to, bytes, packet) = match &transmit {
-                    Transmit::Datagram { to, bytes } => {
-                        (*to, bytes.len() as u32, Packet::Credit(bytes.clone()))
-                    }
-                    Transmit::Data(burst) => (
-                        burst.to,
-                        burst.length,
-                        Packet::Data(burst.header, burst.length, burst.source),
-                    ),
-                };
                 let idle_at = &mut self.downlinks[usize::from(to)];
                 *idle_at =
                     (*idle_at).max(self.now + self.delay) + self.config.time_of(bytes.into());
                 self.deepest_queue = self.deepest_queue.max(*idle_at - self.now);
                 let due = *idle_at + copy as u64 * self.rng.u64(..100 * MILLISECOND);
                 self.wire
-                    .insert((due, self.rng.u64(..)), (from, to, packet));
+                    .insert((due, self.rng.u64(..)), (from, to, packet.clone()));
             }
         }
         while let Some(event) = self.hosts[host].poll_event() {
@@ -365,7 +368,7 @@ fn first_spent(grants: &[(usize, u64, bool)]) -> (u32, u64) {
     net.start(&[0], &[1], RATE);
     net.start(&[0], &[1], 100 * RATE);
     let sender = &mut net.hosts[0];
-    let Some(Transmit::Datagram { bytes, .. }) = sender.poll_transmit(0) else {
+    let Some((_, bytes)) = sender.poll_datagram(0) else {
         panic!("no offers")
     };
     let offers: Vec<_> = wire::frames(&bytes).collect();
@@ -390,7 +393,7 @@ fn first_spent(grants: &[(usize, u64, bool)]) -> (u32, u64) {
         };
         sender.handle_frame(0, 1, Frame::Grant(grant));
     }
-    let Some(Transmit::Data(burst)) = sender.poll_transmit(0) else {
+    let Some(burst) = sender.poll_burst(0) else {
         panic!("no data")
     };
     (burst.source.part, burst.header.offset)

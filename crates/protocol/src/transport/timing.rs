@@ -14,7 +14,7 @@ pub(super) struct Timeout {
 impl Timeout {
     pub fn new(config: &Config) -> Self {
         // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
-        let least = config.time_of(32 * config.quantum()).max(10 * MILLISECOND);
+        let least = config.time_of(16 * config.quantum()).max(10 * MILLISECOND);
         Self {
             mean: 0,
             deviation: 0,
@@ -39,6 +39,39 @@ impl Timeout {
     }
 }
 
+/// The path's round trip: the least sample of a recent span. Queues of a host's own making come and
+/// go within that, while those of other traffic stand. A mean would feed on itself, since more credit
+/// makes longer queues.
+pub(super) struct RoundTrip {
+    span: Nanos,
+    current: Nanos,
+    /// The least sample since `current` was chosen, and when it takes over.
+    next: (Nanos, Nanos),
+}
+
+impl RoundTrip {
+    pub fn new(span: Nanos) -> Self {
+        Self {
+            span,
+            current: 0,
+            next: (Nanos::MAX, 0),
+        }
+    }
+
+    pub fn sample(&mut self, now: Nanos, took: Nanos) {
+        let least = self.next.0.min(took);
+        (self.current, self.next.0) = (self.current.min(least), least);
+        if now >= self.next.1 {
+            self.current = least;
+            self.next = (took, now + self.span.max(least / 2));
+        }
+    }
+
+    pub fn get(&self) -> Nanos {
+        self.current
+    }
+}
+
 /// Keeps the queue before the uplink short, so that a change of order takes effect at once.
 pub(super) struct Pacer {
     /// When the link will have carried everything handed to it.
@@ -49,9 +82,10 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
-        let lead = config
-            .time_of(2 * config.quantum())
-            .clamp(300 * MICROSECOND, 1500 * MICROSECOND);
+        let lead = config.time_of(config.quantum()).clamp(
+            crate::tune!("PLEAD", 300) * MICROSECOND,
+            crate::tune!("PLEADMAX", 1500) * MICROSECOND,
+        );
         Self { idle_at: 0, lead }
     }
 

@@ -1,117 +1,220 @@
-//! How much credit a receiver may have outstanding: what its link, its socket and its disk can take.
+//! How much credit a receiver may have outstanding, and when: what its link, the path, its sockets
+//! and its disk can take.
 
 use super::Config;
+use super::timing::RoundTrip;
+use crate::tune;
 use crate::{MICROSECOND, MILLISECOND, Nanos};
 
-/// Covers the round trip and a short wait at the senders.
-const BASE_QUANTA: u64 = 8;
-/// Covers late timers and threads too, as far as a switch port's queue of about 30 quanta allows.
-const JITTER: Nanos = 6 * MILLISECOND;
-const MOST_QUANTA: u64 = 20;
+/// What flows other than the leader share beyond the round trip's bytes. It covers a short wait at
+/// the senders, and about fits a switch port's queue.
+const SHARED_QUANTA: u64 = 8;
+const SHARED_TIME: Nanos = MILLISECOND;
+
+/// What the leader may hold beyond that. It covers a thread that waits out another's time slice.
+const RESERVE: Nanos = 2 * MILLISECOND;
 
 /// Enough unsynced bytes to ride out a slow sync. More would only queue, unranked, at the disk.
 const DISK_BUFFER: Nanos = 50 * MILLISECOND;
 const MOST_DISK_BUFFER_BYTES: u64 = 32 << 20;
+/// The most of the link that a round trip counts for, in bytes.
+const MOST_IN_FLIGHT: u64 = 48 << 20;
 
 /// How far grants may run ahead of the link.
-const LEAD_QUANTA: u64 = 4;
-const LEAST_LEAD: Nanos = 500 * MICROSECOND;
+const LEAD_QUANTA: u64 = 2;
+const LEAST_LEAD: Nanos = 300 * MICROSECOND;
 /// Grants are paced a little below the link's rate, so that a queue that has formed drains.
 const PACE_SLACK: f64 = 1.005;
 
-/// The window shrinks by this many bytes for each one lost. In proportion to loss, a lossy cable
-/// costs little and an overloaded core a lot.
-const CUT_PER_BYTE: u64 = 2;
+/// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
+const KEPT_TENTHS: u64 = 7;
+const LEAST_QUANTA: u64 = 2;
+
+/// When a grant was made, and how much credit was outstanding with it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Issue {
+    pub at: Nanos,
+    granted: u64,
+}
 
 pub(super) struct Window {
-    quantum: u64,
-    /// The window on a clear path.
-    most: u64,
-    size: u64,
-    granted: u64,
-    /// Bytes received and not yet synced, and the most that may be.
+    sizes: Sizes,
+    /// What all outstanding credit counts for.
+    pub granted: u64,
+    /// The most that the path is thought to carry beside other traffic.
+    limit: u64,
+    /// When the limit was last cut, and from what.
+    cut: (Nanos, u64),
+    pub round_trip: RoundTrip,
+    /// Bytes received and not yet synced.
     unsynced: u64,
-    disk_buffer: u64,
     /// When the link will have carried all that was granted.
     idle_at: Nanos,
+}
+
+/// What follows from the configuration.
+struct Sizes {
+    quantum: u64,
+    shared: u64,
+    reserve: u64,
+    disk_buffer: u64,
     lead: Nanos,
     nanos_per_byte: f64,
 }
 
-impl Window {
-    pub fn new(config: &Config) -> Self {
+impl Sizes {
+    fn new(config: &Config) -> Self {
         let quantum = config.quantum();
-        let most = (BASE_QUANTA * quantum + config.bytes_in(JITTER))
-            .min(MOST_QUANTA * quantum)
-            .min(config.receive_buffer_bytes)
-            .max(quantum);
-        let datagram_time =
-            config.time_of((config.datagram_bytes + config.framing_bytes).into()) as f64;
+        let room = config.receive_buffer_bytes.max(quantum);
+        let shared = (tune!("SHARED", SHARED_QUANTA) * quantum)
+            .max(config.bytes_in(tune!("SHAREDT", SHARED_TIME / 1000) * 1000));
+        let shared = shared.min(room);
+        let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
+        let disk_buffer = config.bytes_in(DISK_BUFFER).min(MOST_DISK_BUFFER_BYTES);
         Self {
             quantum,
-            most,
-            size: most,
+            shared,
+            reserve: config
+                .bytes_in(tune!("RESERVE", RESERVE / 1000) * 1000)
+                .min(room - shared),
+            disk_buffer: disk_buffer.max(3 * shared),
+            lead: config
+                .time_of(tune!("LEAD", LEAD_QUANTA) * quantum)
+                .max(tune!("LEADT", LEAST_LEAD / 1000) * 1000),
+            nanos_per_byte: PACE_SLACK * datagram_time as f64 / f64::from(config.payload_bytes()),
+        }
+    }
+}
+
+impl Window {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            sizes: Sizes::new(config),
             granted: 0,
+            limit: u64::MAX,
+            cut: (0, u64::MAX),
+            round_trip: RoundTrip::new(config.time_of(tune!("RSPAN", 30) * config.quantum())),
             unsynced: 0,
-            disk_buffer: config
-                .bytes_in(DISK_BUFFER)
-                .min(MOST_DISK_BUFFER_BYTES)
-                .max(2 * most),
             idle_at: 0,
-            lead: config.time_of(LEAD_QUANTA * quantum).max(LEAST_LEAD),
-            nanos_per_byte: PACE_SLACK * datagram_time / f64::from(config.payload_bytes()),
         }
     }
 
     pub fn resize(&mut self, config: &Config) {
-        *self = Self {
-            granted: self.granted,
-            unsynced: self.unsynced,
-            idle_at: self.idle_at,
-            ..Self::new(config)
-        };
+        self.sizes = Sizes::new(config);
     }
 
-    /// When the next grant may go, unless it has to wait for data or for the disk.
-    pub fn opens_at(&self) -> Option<Nanos> {
-        let has_room = self.granted + self.quantum <= self.size && !self.is_disk_bound();
-        has_room.then(|| self.idle_at.saturating_sub(self.lead))
+    /// The bytes that the link carries in a round trip.
+    fn in_flight(&self) -> u64 {
+        let bytes = self.round_trip.get() as f64 / self.sizes.nanos_per_byte;
+        (bytes as u64).min(MOST_IN_FLIGHT)
+    }
+
+    /// The room for all flows but the leader.
+    fn shared(&self) -> u64 {
+        self.sizes.shared + self.in_flight()
+    }
+
+    /// The room for the leader. It is granted much at a time, which saves messages.
+    fn leading(&self) -> (u64, u64) {
+        let Sizes { quantum, .. } = self.sizes;
+        let room = self.shared() + self.in_flight() / 4 + self.sizes.reserve;
+        let step = (self.sizes.shared + self.sizes.reserve).min(self.limit) / tune!("BATCH", 3);
+        (room, (step / quantum).max(1) * quantum)
+    }
+
+    /// When the next quantum may be granted, unless it has to wait for data. The leader holds
+    /// `leading` of the credit.
+    pub fn opens_at(&self, leading: u64) -> Option<Nanos> {
+        let granted = self.granted + self.sizes.quantum;
+        let has_room = granted - leading <= self.shared() && granted <= self.limit;
+        has_room.then(|| self.idle_at.saturating_sub(self.sizes.lead))
+    }
+
+    /// Whether the credit of the others fits their room, if a flow that holds `own` is to lead.
+    pub fn can_share(&self, own: u64) -> bool {
+        self.granted - own <= self.shared()
+    }
+
+    /// Whether a leader that holds `own` is due more.
+    pub fn leader_wants(&self, own: u64) -> bool {
+        let (room, step) = self.leading();
+        own + step <= room
+    }
+
+    /// How much to grant now to a leader that holds `own`.
+    pub fn leaders_room(&self, own: u64) -> Option<u64> {
+        let (room, step) = self.leading();
+        let free = self.limit.saturating_sub(self.granted);
+        let quanta = room.saturating_sub(own).min(free) / self.sizes.quantum;
+        (free >= step).then_some(quanta.max(1) * self.sizes.quantum)
+    }
+
+    /// How much of its credit a sender will have spent before a recall reaches it.
+    pub fn past_recall(&self) -> u64 {
+        (self.in_flight().div_ceil(self.sizes.quantum) + tune!("KEEP", 1)) * self.sizes.quantum
     }
 
     /// Turns have room of their own, so that they never wait for the window.
     pub fn has_room_for_turn(&self) -> bool {
-        self.granted < 2 * self.most && self.granted + self.unsynced < self.disk_buffer + self.most
+        let spare = self.sizes.shared;
+        self.granted < self.shared() + self.leading().0 + spare
+            && self.granted + self.unsynced < self.disk_room() + self.leading().0 + spare
+    }
+
+    fn disk_room(&self) -> u64 {
+        self.sizes.disk_buffer + self.in_flight()
     }
 
     pub fn is_disk_bound(&self) -> bool {
-        self.granted + self.unsynced >= self.disk_buffer
+        self.granted + self.unsynced >= self.disk_room()
     }
 
-    pub fn take(&mut self, now: Nanos, bytes: u64) {
-        self.idle_at = self.idle_at.max(now) + self.time_of(bytes);
-        self.granted += bytes;
+    pub fn issue(&self, now: Nanos, bytes: u64) -> Issue {
+        Issue {
+            at: now,
+            granted: self.granted + bytes,
+        }
     }
 
-    /// Frees credit whose data has come, or is given up on.
-    pub fn release(&mut self, bytes: u64) {
-        self.granted -= bytes;
+    /// Sets aside the link's time for a grant. After the leader's `last`, the next flow is to start
+    /// as that one ends, however far it had fallen behind.
+    pub fn book(&mut self, now: Nanos, bytes: u64, last: bool) {
+        let drained = now + self.time_of(self.granted);
+        self.idle_at = match last {
+            true => drained.saturating_sub(self.round_trip.get()),
+            false => (self.idle_at.max(now) + self.time_of(bytes)).min(drained),
+        };
     }
 
-    /// Frees credit that was handed back, and so took none of the link's time.
-    pub fn refund(&mut self, bytes: u64) {
-        self.idle_at = self.idle_at.saturating_sub(self.time_of(bytes));
-        self.release(bytes);
+    /// Frees the link's time of credit that was not used.
+    pub fn refund(&mut self, now: Nanos, bytes: u64) {
+        let drained = now + self.time_of(self.granted);
+        self.idle_at = self
+            .idle_at
+            .saturating_sub(self.time_of(bytes))
+            .min(drained);
     }
 
-    /// Grows the window by a quantum for each window's worth that arrives.
+    /// Raises the limit by part of a quantum for each limit's worth that arrives.
     pub fn arrived(&mut self, bytes: u64) {
         self.unsynced += bytes;
-        self.size = (self.size + bytes * self.quantum / self.size).min(self.most);
+        let growth = bytes * self.sizes.quantum / self.limit * tune!("AI", 4) / 4;
+        self.limit = self.limit.saturating_add(growth);
     }
 
-    pub fn lost(&mut self, bytes: u64) {
-        let cut = (CUT_PER_BYTE * bytes).min(self.size / 2);
-        self.size = (self.size - cut).max(self.quantum);
+    /// Cuts the limit, once for all the credit that was outstanding together.
+    pub fn lost(&mut self, now: Nanos, issue: Issue) {
+        if issue.at >= self.cut.0 {
+            self.cut = (now, self.limit);
+            let kept =
+                self.limit.min(issue.granted.max(self.granted)) * tune!("BETA", KEPT_TENTHS) / 10;
+            self.limit = kept.max(tune!("LEASTQ", LEAST_QUANTA) * self.sizes.quantum);
+        }
+    }
+
+    /// What seemed lost was only late.
+    pub fn undo_cut(&mut self) {
+        self.limit = self.limit.max(self.cut.1);
     }
 
     pub fn saved(&mut self, bytes: u64) {
@@ -119,6 +222,6 @@ impl Window {
     }
 
     fn time_of(&self, bytes: u64) -> Nanos {
-        (bytes as f64 * self.nanos_per_byte) as Nanos
+        (bytes as f64 * self.sizes.nanos_per_byte) as Nanos
     }
 }

@@ -1,12 +1,14 @@
 //! The transport's datagrams. `docs/protocol.md` describes them.
 
 use std::collections::VecDeque;
+use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::progress::Report;
 use crate::io::{ENVELOPE_BYTES, kind};
-use crate::{FlowKey, FlowMeta, HostId};
+use crate::{FlowKey, FlowMeta, HostId, MICROSECOND, Nanos};
 
 /// One end's name for a flow: 48 bits, counted up from a random start at each boot, so that a
 /// datagram meant for an earlier flow or boot finds nothing.
@@ -19,66 +21,107 @@ pub(super) const FIELD_MASK: u64 = (1 << 48) - 1;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Demand {
     /// Counts the flow's offers, so that a late datagram cannot withdraw a newer one.
-    pub epoch: u8,
-    /// Grants that may be outstanding at once. Zero withdraws the offer.
-    pub grants: u8,
+    #[serde(with = "postcard::fixint::le")]
+    pub epoch: u16,
+    /// Quanta that may be outstanding at once. Zero withdraws the offer.
+    pub quanta: u8,
 }
 
 impl Demand {
-    /// Takes in `news`, unless it is out of date.
+    /// The flow can have its sender's whole link, and takes all the credit that it is given.
+    pub const WHOLE_LINK: u8 = u8::MAX;
+
+    /// Takes in `news` of the standing offer. Only a newer offer undoes a withdrawal.
     pub fn update(&mut self, news: Self) {
-        let age = news.epoch.wrapping_sub(self.epoch) as i8;
-        if age > 0 || (age == 0 && self.grants > 0) {
+        if news.epoch == self.epoch && self.quanta > 0 {
             *self = news;
         }
     }
+
+    pub fn is_newer_than(&self, other: Self) -> bool {
+        self.epoch.wrapping_sub(other.epoch) as i16 > 0
+    }
 }
 
-/// Leads the flow bytes of every data datagram.
+/// What the first datagram of a burst says besides its flow bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct News {
+    pub(super) demand: Demand,
+    /// How long the credit waited at the sender, in units of [`News::TICK`]. The rest of the time
+    /// since the grant is the round trip.
+    #[serde(with = "postcard::fixint::le")]
+    pub(super) waited: u16,
+    pub(super) report: Report,
+}
+
+impl News {
+    /// Encoded size.
+    pub const BYTES: usize = 5 + size_of::<Report>();
+    pub(super) const TICK: Nanos = 16 * MICROSECOND;
+}
+
+/// Follows the flow bytes of every data datagram. With it last, adjacent datagrams decrypt into one
+/// run of flow bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DataHeader {
     /// The receiver's name for the flow, which stands for its coflow's ID and rank.
     pub handle: u64,
     pub offset: u64,
-    pub(super) demand: Demand,
-    pub(super) report: Report,
+    pub news: Option<News>,
 }
 
 impl DataHeader {
-    /// Encoded size, kind byte included.
-    pub const BYTES: usize = 18;
-    /// How many of those are ID, credit and progress fields.
-    pub const CONTROL_BYTES: usize = 11;
+    /// Encoded size without news.
+    pub const BYTES: usize = 13;
+    /// How many of those stand for the ID and rank.
+    pub const CONTROL_BYTES: usize = 6;
 
-    pub fn encode(&self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        bytes[0] = kind::DATA;
-        bytes[1..7].copy_from_slice(&self.handle.to_le_bytes()[..6]);
-        bytes[7..13].copy_from_slice(&self.offset.to_le_bytes()[..6]);
-        bytes[13] = self.demand.epoch;
-        bytes[14] = self.demand.grants;
-        bytes[15..].copy_from_slice(&self.report.0);
+    /// The header of the datagram that follows this one's `length` flow bytes.
+    pub fn after(self, length: usize) -> Self {
+        Self {
+            offset: self.offset.saturating_add(length as u64),
+            news: None,
+            ..self
+        }
+    }
+
+    pub fn encoded_bytes(&self) -> usize {
+        Self::BYTES + self.news.map_or(0, |_| News::BYTES)
+    }
+
+    pub fn encode(&self) -> impl Deref<Target = [u8]> + use<> {
+        let mut bytes = SmallVec::<[u8; 32]>::new();
+        if let Some(news) = &self.news {
+            bytes = postcard::to_extend(news, bytes).expect("a vector has room");
+        }
+        bytes.extend_from_slice(&self.handle.to_le_bytes()[..6]);
+        bytes.extend_from_slice(&self.offset.to_le_bytes()[..6]);
+        bytes.push(self.news.is_some().into());
         bytes
     }
 
-    /// Splits a datagram of kind `DATA` into header and flow bytes.
+    /// Splits a data datagram into its header and its flow bytes.
     pub fn decode(datagram: &[u8]) -> Option<(Self, &[u8])> {
-        let (bytes, payload) = datagram.split_first_chunk::<{ Self::BYTES }>()?;
+        let (rest, bytes) = datagram.split_last_chunk::<{ Self::BYTES }>()?;
         let field = |at: usize| {
             let mut wide = [0; 8];
             wide[..6].copy_from_slice(&bytes[at..at + 6]);
             u64::from_le_bytes(wide)
         };
-        let header = Self {
-            handle: field(1),
-            offset: field(7),
-            demand: Demand {
-                epoch: bytes[13],
-                grants: bytes[14],
-            },
-            report: Report([bytes[15], bytes[16], bytes[17]]),
+        let (payload, news) = match bytes[12] {
+            0 => (rest, None),
+            1 => {
+                let (payload, news) = rest.split_last_chunk::<{ News::BYTES }>()?;
+                (payload, Some(postcard::from_bytes(news).ok()?))
+            }
+            _ => return None,
         };
-        (bytes[0] == kind::DATA).then_some((header, payload))
+        let header = Self {
+            handle: field(0),
+            offset: field(6),
+            news,
+        };
+        Some((header, payload))
     }
 }
 
@@ -97,7 +140,8 @@ pub(super) struct Offer {
 pub(super) struct Grant {
     pub sender: Handle,
     pub receiver: Handle,
-    pub epoch: u8,
+    #[serde(with = "postcard::fixint::le")]
+    pub epoch: u16,
     pub offset: u64,
     pub length: u32,
     /// A starved coflow's turn: spend it first.
@@ -106,9 +150,8 @@ pub(super) struct Grant {
 }
 
 impl Grant {
-    /// Whether both are for some of the same bytes.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.sender == other.sender && self.offset < other.end() && other.offset < self.end()
+    pub fn range(&self) -> Range<u64> {
+        self.offset..self.end()
     }
 
     pub fn end(&self) -> u64 {
@@ -131,23 +174,26 @@ impl Grant {
             sender,
             receiver,
             offset,
+            length,
             ..
         } = self;
         Frame::Return(Return {
             sender,
             receiver,
             offset,
+            length,
             demand,
         })
     }
 }
 
-/// Sender to receiver: I am too busy to spend a grant, from this offset on.
+/// Sender to receiver: I am too busy to spend this credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Return {
     pub sender: Handle,
     pub receiver: Handle,
     pub offset: u64,
+    pub length: u32,
     pub demand: Demand,
 }
 
@@ -159,13 +205,15 @@ pub(super) enum Frame {
     /// The offer stands, and credit follows when the flow's place comes up.
     Queued {
         sender: Handle,
-        epoch: u8,
+        #[serde(with = "postcard::fixint::le")]
+        epoch: u16,
         report: Report,
     },
     /// The offer cannot be taken yet: make it again later.
     Later {
         sender: Handle,
-        epoch: u8,
+        #[serde(with = "postcard::fixint::le")]
+        epoch: u16,
     },
     Return(Return),
     /// The whole flow is durable.
@@ -175,6 +223,11 @@ pub(super) enum Frame {
     },
     Ping,
     Pong,
+    /// A better coflow needs the downlink: the flow's credit from this offset on is void.
+    Recall {
+        sender: Handle,
+        offset: u64,
+    },
 }
 
 /// The frames of a datagram, up to the first that does not decode.
@@ -195,7 +248,7 @@ pub(super) struct Outbox {
 
 impl Outbox {
     /// No frame encodes to more than this.
-    const FRAME_BYTES: usize = 72;
+    const FRAME_BYTES: usize = 96;
     /// Datagrams searched for one that is already going to the same peer.
     const SEARCH: usize = 32;
     /// Beyond this a frame is dropped, which the protocol treats as loss.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tagflow_protocol::io::{Boot, Burst, Output, Piece, SourceInfo, StoredFlow, Transmit};
+use tagflow_protocol::io::{Boot, Burst, Output, Piece, SourceInfo, StoredFlow};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, Response, Status};
 use tagflow_protocol::transport::{self, Policy};
@@ -196,7 +196,10 @@ impl Cluster {
         let deadlines = self
             .hosts
             .iter()
-            .filter_map(|(id, host)| Some((host.next_deadline()?, *id)));
+            .flat_map(|(id, host)| {
+                [host.next_deadline(), host.next_burst()].map(|at| Some((at?, *id)))
+            })
+            .flatten();
         let input_at = self.inputs.keys().next().map_or(Nanos::MAX, |key| key.0);
         match deadlines.min() {
             Some((at, host)) if at < input_at && at <= until => {
@@ -267,14 +270,14 @@ impl Cluster {
                 self.carry_out(from, output);
                 continue;
             }
-            let (to, input) = match host.poll_transmit(self.now) {
-                Some(Transmit::Data(burst)) => (burst.to, Input::Data(from, burst)),
-                Some(Transmit::Datagram { to, bytes }) => {
-                    self.datagrams
-                        .extend((bytes[0] == io::kind::CONTROL).then(|| bytes.clone()));
-                    (to, Input::Datagram(from, bytes))
-                }
-                None => return,
+            let (to, input) = if let Some((to, bytes)) = host.poll_datagram(self.now) {
+                self.datagrams
+                    .extend((bytes[0] == io::kind::CONTROL).then(|| bytes.clone()));
+                (to, Input::Datagram(from, bytes))
+            } else if let Some(burst) = host.poll_burst(self.now) {
+                (burst.to, Input::Data(from, burst))
+            } else {
+                return;
             };
             if !self.cuts.contains(&(from, to)) && self.rng.f64() >= self.loss {
                 self.later(HOP, to, input);

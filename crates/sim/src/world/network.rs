@@ -7,7 +7,7 @@
 
 use tagflow_fabric::model::{Hop, Link, Topology, standard_queue_bytes};
 use tagflow_protocol::io::{Burst, ENVELOPE_BYTES, kind};
-use tagflow_protocol::transport::{self, DataHeader};
+use tagflow_protocol::transport::{self, DataHeader, News};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos};
 
 use super::meter::{Meter, Spent};
@@ -80,12 +80,17 @@ impl Wire {
     fn measure(&self, body: &Body) -> (u64, u64) {
         match *body {
             Body::Datagram(ref bytes) => ((ENVELOPE_BYTES + bytes.len()) as u64, 1),
-            Body::Data { length, .. } => {
-                let datagrams = u64::from(length.div_ceil(self.payload_bytes).max(1));
-                (u64::from(length) + datagrams * DATA_HEADERS, datagrams)
+            Body::Data { header, length, .. } => {
+                let bytes = u64::from(length) + news_bytes(&header);
+                let datagrams = bytes.div_ceil(self.payload_bytes.into()).max(1);
+                (bytes + datagrams * DATA_HEADERS, datagrams)
             }
         }
     }
+}
+
+fn news_bytes(header: &DataHeader) -> u64 {
+    (header.encoded_bytes() - DataHeader::BYTES) as u64
 }
 
 /// A host's end of the network.
@@ -141,17 +146,17 @@ impl Port {
                     *mean += (bytes as f32 - *mean) / 16.0;
                 }
             }
-            Body::Data { length, .. } => {
-                let control = datagrams * DataHeader::CONTROL_BYTES as u64;
+            Body::Data { header, length, .. } => {
+                // A real run would have sent news and a credit datagram for each quantum of the chunk.
+                let unseen = length.div_ceil(wire.real_quantum_bytes).saturating_sub(1);
+                let news = news_bytes(&header) + u64::from(unseen) * News::BYTES as u64;
                 along.add(
                     now,
                     Spent {
-                        control,
-                        overhead: datagrams * DATA_HEADERS,
+                        control: news + datagrams * DataHeader::CONTROL_BYTES as u64,
+                        overhead: news + datagrams * DATA_HEADERS,
                     },
                 );
-                // A real run would have sent a credit datagram for each quantum of the chunk.
-                let unseen = length.div_ceil(wire.real_quantum_bytes).saturating_sub(1);
                 let each = self.credit_bytes[usize::from(!outward)] as u64;
                 against.add(now, plain(u64::from(unseen) * each));
             }
@@ -168,12 +173,13 @@ impl World {
             ..
         } = burst;
         // Nothing is gained by cutting what crosses no link.
-        let most = if to == from {
-            length
-        } else {
-            self.setup.wire.packet_bytes
-        };
         while length > 0 {
+            let wire = &self.setup.wire;
+            let most = match wire.packet_bytes {
+                _ if to == from => length,
+                bytes if bytes == wire.payload_bytes => bytes - news_bytes(&header) as u32,
+                chunk => chunk,
+            };
             let cut = length.min(most);
             origin.offset = header.offset + u64::from(self.setup.has_bug(Bug::ReadsWrongOffset));
             self.send(
@@ -185,7 +191,7 @@ impl World {
                     origin,
                 },
             );
-            header.offset += u64::from(cut);
+            header = header.after(cut as usize);
             length -= cut;
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::{Boot, Burst, Output, SourceInfo, Transmit};
+use tagflow_protocol::io::{Boot, Burst, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::{Config, FlowId, FlowKey, Host, HostId, Nanos, Ticket};
 
@@ -330,27 +330,20 @@ impl World {
                 continue;
             }
             let now = self.now - process.booted;
-            match process.host.poll_transmit(now) {
-                Some(Transmit::Datagram { to, bytes }) => self.send(id, to, Body::Datagram(bytes)),
-                Some(Transmit::Data(burst)) => {
-                    if let Some(origin) = process.read(now, &burst) {
-                        self.send_burst(id, burst, origin);
-                    }
+            if let Some((to, bytes)) = process.host.poll_datagram(now) {
+                self.send(id, to, Body::Datagram(bytes));
+            } else if let Some(burst) = process.host.poll_burst(now) {
+                if let Some(origin) = process.read(now, &burst) {
+                    self.send_burst(id, burst, origin);
                 }
-                None => match process.host.poll_output() {
-                    Some(output) => self.carry_out(id, output),
-                    None => {
-                        let asleep =
-                            self.setup.has_bug(Bug::SleepsAfterRestart) && process.booted > 0;
-                        let deadline = process
-                            .host
-                            .next_deadline()
-                            .filter(|_| !asleep)
-                            .unwrap_or(NEVER);
-                        process.deadline = deadline.saturating_add(process.booted);
-                        return self.arm(id);
-                    }
-                },
+            } else if let Some(output) = process.host.poll_output() {
+                self.carry_out(id, output);
+            } else {
+                let asleep = self.setup.has_bug(Bug::SleepsAfterRestart) && process.booted > 0;
+                let deadlines = [process.host.next_deadline(), process.host.next_burst()];
+                let deadline = deadlines.into_iter().flatten().min().filter(|_| !asleep);
+                process.deadline = deadline.unwrap_or(NEVER).saturating_add(process.booted);
+                return self.arm(id);
             }
         }
     }

@@ -106,7 +106,7 @@ impl Host {
             length,
             handle: meta.stamp,
         };
-        self.store.append(piece, bytes.chunks(8921));
+        self.store.append(piece, &bytes);
         self.appended_bytes += u64::from(length);
     }
 
