@@ -11,7 +11,7 @@ use crate::control::message::Share;
 use crate::control::shares::Part;
 use crate::request::Error;
 use crate::transport::Transport;
-use crate::{MILLISECOND, Nanos, SECOND};
+use crate::{MILLISECOND, Nanos, SECOND, Ticket};
 
 /// How long offered flows wait for room before their coflow fails, and how often they ask.
 const LONGEST_WAIT: Nanos = 10 * SECOND;
@@ -181,8 +181,16 @@ impl Members {
     pub fn on_disk(&mut self, cx: &mut Context, net: &mut Transport, news: impl FnOnce(&mut Disk)) {
         let was_full = self.all.ledger.free() == 0;
         news(&mut self.all.ledger.disk);
-        let tickets: Vec<_> = match was_full == (self.all.ledger.free() == 0) {
-            true => self.all.ledger.reserving.iter().copied().collect(),
+        let free = self.all.ledger.free();
+        // The news comes often, and most coflows in a backlog have written nothing since the last.
+        let concerned = |ticket: &&Ticket| {
+            self.members.get(ticket).is_some_and(|member| {
+                let charge = member.room.charge;
+                charge.reserved() > free || charge.written != net.saved(**ticket).1
+            })
+        };
+        let tickets: Vec<_> = match was_full == (free == 0) {
+            true => (self.all.ledger.reserving.iter().filter(concerned).copied()).collect(),
             false => self.members.keys().copied().collect(),
         };
         for ticket in tickets {
