@@ -13,7 +13,7 @@ use super::register::{Ballot, Keepers, Slot, Version};
 use super::shares::Part;
 use super::tally::Tally;
 use crate::request::{Caller, Error, Estimate, Holdup, Status, Verdict};
-use crate::transport::{Load, Profile};
+use crate::transport::Profile;
 use crate::{CoflowId, FlowId, HostId, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -247,7 +247,6 @@ pub struct Brief {
     pub ballot: Ballot,
     pub serial: u32,
     pub profile: Profile,
-    pub load: Load,
     pub tenant: String,
     pub label: String,
     /// The owner's key, once the ticket is admitted.

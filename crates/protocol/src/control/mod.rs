@@ -26,6 +26,7 @@ mod shares;
 mod steward;
 mod stewarded;
 mod stored;
+mod survey;
 mod tally;
 mod timers;
 

@@ -1,18 +1,18 @@
-//! Checks a batch, sizes it up, and cuts it into one part for each host.
+//! Checks a batch, and cuts it into one part for each host.
 
 use std::collections::BTreeMap;
-use std::hash::Hash;
 use std::sync::Arc;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::config::MAX_FLOWS;
 use super::placement::Placement;
+use super::survey::Survey;
+use crate::HostId;
 use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
-use crate::request::{Code, Error, Estimate};
-use crate::transport::{Level, Load, Profile, Size};
-use crate::{HostId, Ticket};
+use crate::request::{Code, Error};
+use crate::transport::{Level, Stake};
 
 /// The most that one batch may expand to.
 const MAX_EXPANDED_BYTES: u64 = 256 << 20;
@@ -25,6 +25,7 @@ pub struct Part {
     pub receives: Vec<Receives>,
     /// Declared bytes to receive.
     pub reserve: u64,
+    pub stake: Stake,
 }
 
 /// One host's sources that go to the same targets.
@@ -34,7 +35,7 @@ pub struct Sends {
     pub feeds: Vec<Feed>,
 }
 
-/// A group's receivers, and their hosts' declared loads if those are known.
+/// A group's receivers, and in a declared mesh their hosts' loads.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Targets {
     pub hosts: Vec<HostId>,
@@ -150,170 +151,88 @@ pub fn ends<'a>(
     })
 }
 
-/// What is known of a coflow's size and shape when it is admitted.
-pub struct Survey {
-    pub profile: Profile,
-    /// In order of host.
-    loads: Vec<(HostId, Load)>,
+/// Cuts the log's next batch into parts, for the hosts that are `wanted`.
+pub fn split(
+    survey: &mut Survey,
+    number: u32,
+    batch: Batch,
+    wanted: impl Fn(HostId) -> bool,
+) -> BTreeMap<HostId, Part> {
+    let mut parts: BTreeMap<HostId, Part> = BTreeMap::new();
+    // Where a host's sources for some targets are listed. Lone flows to one host share a list.
+    let mut listed = FxHashMap::default();
+    let mut first = 0u32;
+    let mut stakes = survey.stakes(&batch);
+    let load = |host| {
+        stakes.get(&host)?.loads[1]
+            .bytes
+            .filter(|_| survey.profile.mesh)
+    };
+    for group in batch.groups.into_iter().filter(|group| width(group) > 0) {
+        let total = total(&group).unwrap_or(0);
+        let (stride, count) = (group.receivers.len() as u32, group.senders.len() as u32);
+        for (receiver, first) in group.receivers.iter().zip(first..) {
+            if wanted(receiver.host) {
+                let part = parts.entry(receiver.host).or_default();
+                let bytes = declared(receiver.bytes, total, group.receivers.len());
+                part.reserve = part.reserve.saturating_add(bytes);
+                part.receives.push(Receives {
+                    first,
+                    stride,
+                    count,
+                    bytes: receiver.bytes,
+                });
+            }
+        }
+        let same = match &group.receivers[..] {
+            [only] => (true, only.host.into()),
+            _ => (false, first),
+        };
+        let mut targets = None;
+        for (sender, first) in group
+            .senders
+            .into_iter()
+            .zip((first..).step_by(stride as usize))
+        {
+            if !wanted(sender.host) {
+                continue;
+            }
+            let sends = &mut parts.entry(sender.host).or_default().sends;
+            let at = *listed.entry((sender.host, same)).or_insert_with(|| {
+                let targets = targets
+                    .get_or_insert_with(|| list_targets(&group.receivers, load))
+                    .clone();
+                sends.push(Sends {
+                    targets,
+                    feeds: Vec::new(),
+                });
+                sends.len() - 1
+            });
+            let (source, late) = (sender.source, sender.late);
+            sends[at].feeds.push(Feed {
+                first,
+                source,
+                late,
+                bytes: sender.bytes,
+            });
+        }
+        first += stride * count;
+    }
+    for (host, part) in &mut parts {
+        (part.batch, part.stake) = (number, stakes.remove(host).unwrap_or_default());
+    }
+    parts
 }
 
-impl Survey {
-    pub fn new(ticket: Ticket, whole: Option<&Batch>, estimate: Option<Estimate>) -> Self {
-        let mut survey = Self {
-            profile: Profile {
-                ticket,
-                size: estimate.map(|estimate| Size {
-                    total: estimate.total_bytes,
-                    most_sent: estimate.bottleneck_bytes,
-                    most_received: estimate.bottleneck_bytes,
-                }),
-                senders: 0,
-                receivers: 0,
-                mesh: false,
-            },
-            loads: Vec::new(),
-        };
-        if let Some(batch) = whole {
-            survey.measure_shape(batch);
-            if bytes(batch).is_some() {
-                survey.measure_loads(batch);
-            }
-        }
-        survey
-    }
-
-    pub fn load(&self, host: HostId) -> Option<Load> {
-        let at = self.loads.binary_search_by_key(&host, |entry| entry.0);
-        Some(self.loads[at.ok()?].1)
-    }
-
-    fn measure_shape(&mut self, batch: &Batch) {
-        let groups = || groups(batch).map(|(_, group)| group);
-        let from = distinct(groups().flat_map(|group| group.senders.iter().map(|s| s.host)));
-        let to = distinct(groups().flat_map(|group| group.receivers.iter().map(|r| r.host)));
-        // A host knows its own progress, so it needs no flow to itself.
-        let remote = from.len() * to.len() - from.intersection(&to).count();
-        let pairs = groups().flat_map(|group| {
-            group
-                .senders
-                .iter()
-                .flat_map(|s| group.receivers.iter().map(|r| (s.host, r.host)))
-        });
-        (self.profile.senders, self.profile.receivers) = (from.len() as u32, to.len() as u32);
-        self.profile.mesh = groups().count() == 1
-            || distinct(pairs.filter(|(sender, receiver)| sender != receiver)).len() == remote;
-    }
-
-    fn measure_loads(&mut self, batch: &Batch) {
-        let mut loads: BTreeMap<HostId, Load> = BTreeMap::new();
-        let mut gross: FxHashMap<HostId, (u64, u64)> = FxHashMap::default();
-        for (_, group) in groups(batch) {
-            let total = total(group).unwrap_or(0);
-
-            for sender in &group.senders {
-                let sum = &mut gross.entry(sender.host).or_default().0;
-                *sum = sum.saturating_add(declared(sender.bytes, total, group.senders.len()));
-            }
-            for receiver in &group.receivers {
-                let sum = &mut gross.entry(receiver.host).or_default().1;
-                *sum = sum.saturating_add(declared(receiver.bytes, total, group.receivers.len()));
-            }
-            for (host, (sends, receives)) in gross.drain() {
-                // A flow is taken to be in proportion to the totals of its two ends.
-                let local = u128::from(sends) * u128::from(receives) / u128::from(total.max(1));
-                let local = local.min(sends.min(receives).into()) as u64;
-                let load = loads.entry(host).or_default();
-                load.sends = load.sends.saturating_add(sends - local);
-                load.receives = load.receives.saturating_add(receives - local);
-            }
-        }
-        self.loads = loads.into_iter().collect();
-        let loads = self.loads.iter().map(|entry| entry.1);
-        self.profile.size = Some(Size {
-            total: loads
-                .clone()
-                .map(|l| l.receives)
-                .fold(0, u64::saturating_add),
-            most_sent: loads.clone().map(|load| load.sends).max().unwrap_or(0),
-            most_received: loads.map(|load| load.receives).max().unwrap_or(0),
-        });
-    }
-
-    /// Cuts a batch into parts, for the hosts that are `wanted`.
-    pub fn split(
-        &self,
-        number: u32,
-        batch: Batch,
-        wanted: impl Fn(HostId) -> bool,
-    ) -> BTreeMap<HostId, Part> {
-        let mut parts: BTreeMap<HostId, Part> = BTreeMap::new();
-        // Where a host's sources for some targets are listed. Lone flows to one host share a list.
-        let mut listed = FxHashMap::default();
-        let mut first = 0u32;
-        for group in batch.groups.into_iter().filter(|group| width(group) > 0) {
-            let total = total(&group).unwrap_or(0);
-            let (stride, count) = (group.receivers.len() as u32, group.senders.len() as u32);
-            for (receiver, first) in group.receivers.iter().zip(first..) {
-                if wanted(receiver.host) {
-                    let part = parts.entry(receiver.host).or_default();
-                    let bytes = declared(receiver.bytes, total, group.receivers.len());
-                    part.reserve = part.reserve.saturating_add(bytes);
-                    part.receives.push(Receives {
-                        first,
-                        stride,
-                        count,
-                        bytes: receiver.bytes,
-                    });
-                }
-            }
-            let same = match &group.receivers[..] {
-                [only] => (true, only.host.into()),
-                _ => (false, first),
-            };
-            let mut targets = None;
-            for (sender, first) in group
-                .senders
-                .into_iter()
-                .zip((first..).step_by(stride as usize))
-            {
-                if !wanted(sender.host) {
-                    continue;
-                }
-                let sends = &mut parts.entry(sender.host).or_default().sends;
-                let at = *listed.entry((sender.host, same)).or_insert_with(|| {
-                    let targets = targets
-                        .get_or_insert_with(|| self.targets(&group.receivers))
-                        .clone();
-                    sends.push(Sends {
-                        targets,
-                        feeds: Vec::new(),
-                    });
-                    sends.len() - 1
-                });
-                let (source, late) = (sender.source, sender.late);
-                sends[at].feeds.push(Feed {
-                    first,
-                    source,
-                    late,
-                    bytes: sender.bytes,
-                });
-            }
-            first += stride * count;
-        }
-        parts.values_mut().for_each(|part| part.batch = number);
-        parts
-    }
-
-    fn targets(&self, receivers: &[Receiver]) -> Arc<Targets> {
-        let hosts: Vec<_> = receivers.iter().map(|r| r.host).collect();
-        let level = |&host| self.load(host).map(|load| Level::of(load.receives));
-        let loads = hosts.iter().map_while(level).collect();
-        Arc::new(Targets { hosts, loads })
-    }
+fn list_targets(receivers: &[Receiver], load: impl Fn(HostId) -> Option<u64>) -> Arc<Targets> {
+    let hosts: Vec<_> = receivers.iter().map(|r| r.host).collect();
+    let level = |&host| load(host).map(Level::of);
+    let loads = hosts.iter().map_while(level).collect();
+    Arc::new(Targets { hosts, loads })
 }
 
 /// The groups that have flows, each with the index of its first.
-fn groups(batch: &Batch) -> impl Iterator<Item = (u32, &Group)> {
+pub fn groups(batch: &Batch) -> impl Iterator<Item = (u32, &Group)> {
     let filled = batch.groups.iter().filter(|group| width(group) > 0);
     filled.scan(0u32, |next, group| {
         let first = *next;
@@ -327,62 +246,13 @@ fn width(group: &Group) -> u64 {
 }
 
 /// A group's size is declared if either of its sides is.
-fn total(group: &Group) -> Option<u64> {
+pub fn total(group: &Group) -> Option<u64> {
     let add = |sum: u64, bytes: Option<u64>| Some(sum.saturating_add(bytes?));
     let received = group.receivers.iter().map(|r| r.bytes).try_fold(0, add);
     received.or_else(|| group.senders.iter().map(|s| s.bytes).try_fold(0, add))
 }
 
 /// An entry's declared bytes, or else an even share of its group's.
-fn declared(bytes: Option<u64>, total: u64, entries: usize) -> u64 {
+pub fn declared(bytes: Option<u64>, total: u64, entries: usize) -> u64 {
     bytes.unwrap_or(total / entries as u64)
-}
-
-fn distinct<T: Eq + Hash>(items: impl Iterator<Item = T>) -> FxHashSet<T> {
-    let mut seen = FxHashSet::default();
-    items.for_each(|item| _ = seen.insert(item));
-    seen
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::manifest::Sender;
-
-    fn survey(flows: &[(HostId, HostId, u64)]) -> Survey {
-        let group = |&(from, to, bytes): &(HostId, HostId, u64)| Group {
-            senders: vec![Sender {
-                host: from,
-                source: Source::Extents {
-                    extents: Vec::new(),
-                    crc32c: None,
-                },
-                late: false,
-                bytes: Some(bytes),
-            }],
-            receivers: vec![Receiver {
-                host: to,
-                bytes: Some(bytes),
-            }],
-        };
-        let groups = flows.iter().map(group).collect();
-        let ticket = Ticket {
-            micros: 0,
-            host: 0,
-            salt: 0,
-        };
-        Survey::new(ticket, Some(&Batch { groups }), None)
-    }
-
-    #[test]
-    fn flows_within_a_host_change_neither_loads_nor_shape() {
-        let remote = [(0, 1, 10), (0, 2, 20), (1, 0, 30), (1, 2, 40)];
-        let without = survey(&remote);
-        let with = survey(&[&remote[..], &[(0, 0, 500), (1, 1, 500)]].concat());
-        assert_eq!(without.profile, with.profile);
-        assert!(without.profile.mesh);
-        let (sends, receives) = (70, 10);
-        assert_eq!(without.load(1), Some(Load { sends, receives }));
-        assert!(!survey(&remote[..3]).profile.mesh);
-    }
 }

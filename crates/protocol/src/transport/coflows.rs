@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::progress::{Progress, Report, Side};
+use super::progress::{Progress, Report, Side, Step};
 use super::queue::{Place, Queue, Slot};
 use super::rank::{self, Rank};
 use super::wire::Handle;
-use super::{Config, Load, Profile};
+use super::{Config, Profile};
 use crate::{FlowId, HostId, Nanos, Ticket};
 
 /// Reports held back by `Config::progress_delay`; more are dropped.
@@ -18,7 +18,6 @@ const MOST_DELAYED: usize = 1 << 16;
 pub(super) struct Coflow {
     pub profile: Profile,
     pub progress: Progress,
-    weight: f64,
     rank: Rank,
     pub outgoing: FxHashMap<FlowId, Handle>,
     pub incoming: FxHashMap<FlowId, Handle>,
@@ -73,14 +72,12 @@ impl Coflows {
         self.slot(ticket).map(|slot| &self.all[slot])
     }
 
-    pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
-        let progress = Progress::new(&profile, load, self.config.policy);
-        let weight = rank::weight(&profile);
-        let rank = rank::rank(&self.config, &profile, weight, &progress);
+    pub fn open(&mut self, now: Nanos, profile: Profile) {
+        let progress = Progress::new(&profile, self.config.policy);
+        let rank = rank::rank(&self.config, &profile, progress.view());
         let slot = self.all.insert(Coflow {
             profile,
             progress,
-            weight,
             rank,
             outgoing: FxHashMap::default(),
             incoming: FxHashMap::default(),
@@ -109,16 +106,25 @@ impl Coflows {
     }
 
     /// Counts bytes of a flow to or from `peer` as moved. A flow within one host uses no link.
-    pub fn advance(&mut self, place: &Place, side: Side, peer: HostId, bytes: u64) {
-        let bytes = if peer == self.host { 0 } else { bytes };
+    pub fn advance(&mut self, place: &mut Place, side: Side, peer: HostId, bytes: u64) {
         let host = self.host;
-        self.update(place.slot, |progress| {
-            progress.advance(host, side, bytes, place.pilot)
-        });
+        let Some(uncounted) = place.uncounted.filter(|_| peer != host) else {
+            return;
+        };
+        let ends = bytes >= uncounted;
+        place.uncounted = (!ends).then(|| uncounted - bytes);
+        let step = Step {
+            bytes,
+            pilot: place.pilot,
+            begins: (bytes > 0 || ends) && !std::mem::replace(&mut place.begun, true),
+            ends,
+        };
+        self.update(place.slot, |progress| progress.advance(host, side, step));
     }
 
-    pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId) -> Place {
-        Place::new(slot, handle, flow, self.all[slot].progress.is_pilot(flow))
+    pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId, length: u64) -> Place {
+        let pilot = self.all[slot].progress.is_pilot(flow);
+        Place::new(slot, handle, flow, length, pilot)
     }
 
     /// Takes in the report of a peer on `side`.
@@ -154,20 +160,15 @@ impl Coflows {
         }
     }
 
-    fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) {
+    pub fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) {
         let coflow = &mut self.all[slot];
-        let inputs = |p: &Progress| (p.bottleneck_left(), p.bottleneck_moved(), p.projected());
-        let before = inputs(&coflow.progress);
+        let before = coflow.progress.view();
         change(&mut coflow.progress);
-        if inputs(&coflow.progress) == before {
+        let view = coflow.progress.view();
+        if view == before {
             return;
         }
-        let rank = rank::rank(
-            &self.config,
-            &coflow.profile,
-            coflow.weight,
-            &coflow.progress,
-        );
+        let rank = rank::rank(&self.config, &coflow.profile, view);
         if std::mem::replace(&mut coflow.rank, rank) != rank {
             self.uplink.rerank(slot, rank);
             self.downlink.rerank(slot, rank);

@@ -8,6 +8,8 @@ mod coflows;
 mod config;
 mod early;
 mod hand;
+mod marks;
+mod mesh;
 mod outstanding;
 mod progress;
 mod queue;
@@ -26,6 +28,7 @@ mod wire;
 use std::collections::VecDeque;
 
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
+pub use marks::{Line, Span};
 pub use progress::Level;
 pub use types::*;
 pub use wire::{DataHeader, News};
@@ -87,11 +90,18 @@ impl Transport {
     }
 
     /// Starts taking part in a coflow. Offers for it are accepted from the next poll, so restore
-    /// its stored flows first. A repeat changes nothing.
-    pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
+    /// its stored flows and give it its stakes first. A repeat changes nothing.
+    pub fn open(&mut self, now: Nanos, profile: Profile) {
         if self.shared.coflows.slot(profile.ticket).is_none() {
-            self.shared.coflows.open(now, profile, load);
+            self.shared.coflows.open(now, profile);
             self.early.admit(profile.ticket);
+        }
+    }
+
+    /// Tells of this host's stake in a batch, once.
+    pub fn extend(&mut self, ticket: Ticket, stake: &Stake) {
+        if let Some(slot) = self.shared.coflows.slot(ticket) {
+            (self.shared.coflows).update(slot, |progress| progress.extend(stake));
         }
     }
 

@@ -1,15 +1,14 @@
 //! What one host knows of a coflow's progress across the cluster.
 //!
-//! Every figure here only ever moves one way, so reports merge in any order and a stale one is
-//! harmless. The remaining bottleneck is a maximum of falling values, which no single merged field
-//! can carry. But in a mesh each receiver hears from every sender, so the most that any of them
-//! last reported is an upper bound for all senders, now and later; likewise the other way. Upper
-//! bounds merge by taking the least, and the best-informed host's bound spreads to the rest.
+//! It travels in a [`Report`] of eight bytes, whatever the coflow's shape. Every figure there only
+//! ever moves one way, so reports merge in any order, a stale one is harmless, and hosts that have
+//! heard the same things agree exactly.
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Load, Policy, Profile};
+use super::marks::{Marks, OwnMarks, Span};
+use super::mesh::Bound;
+use super::{Policy, Profile, Stake};
 use crate::{FlowId, HostId};
 
 /// A size rounded up to a quarter of an octave, in one byte.
@@ -18,6 +17,8 @@ pub struct Level(u8);
 
 impl Level {
     const TOP: Self = Self(240);
+    /// Above the level of any size.
+    pub(super) const UNKNOWN: Self = Self(u8::MAX);
 
     pub fn of(bytes: u64) -> Self {
         if bytes <= 4 {
@@ -44,190 +45,243 @@ pub(super) enum Side {
     Receives,
 }
 
-/// Progress as it rides on data and credit. For a coflow within its declared size: what this host
-/// has left, then the bounds for senders and for receivers. Otherwise: `UNSIZED`, the most that
-/// one host has moved, and the projection.
+/// Progress as it rides on offers, grants and data. `docs/protocol.md` gives the layout.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Report(pub [u8; 3]);
+pub(super) struct Report(pub [u8; 8]);
 
-const UNSIZED: u8 = u8::MAX;
-
-/// The hosts on one side of a coflow.
-#[derive(Debug)]
-struct Group {
-    hosts: u32,
-    /// This host's declared bytes, and those that it has moved.
-    declared: u64,
-    moved: u64,
-    /// The bytes moved that count towards the projection, and how many each stands for.
-    sampled: u64,
-    scale: u64,
-    /// The most declared for any host.
-    most_declared: u64,
-    /// No host on this side has more left.
-    bound: Level,
-    latest: FxHashMap<HostId, Level>,
-    /// The highest level in `latest` and how many hosts are at it, once every host is there.
-    top: (Level, u32),
+/// All that the rank depends on, apart from the profile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct View {
+    /// In a declared mesh, no host has more than this left.
+    pub bound: Option<Level>,
+    pub marks: Marks,
+    /// The most that one host has moved.
+    pub moved: Level,
+    /// Under `fifo-tiers`, the most that one host has to move in all, so far as that shows.
+    /// Otherwise the bytes moved by all hosts, if they keep up with the one furthest ahead.
+    pub projected: Level,
+    /// An open coflow's width so far, in half octaves.
+    width: u8,
 }
 
-impl Group {
-    fn new(hosts: u32, declared: u64, most_declared: u64, scale: u32) -> Self {
-        let (bound, latest) = (Level::of(most_declared), FxHashMap::default());
-        Self {
-            hosts,
-            declared,
-            moved: 0,
-            sampled: 0,
-            scale: scale.max(1).into(),
-            most_declared,
-            bound,
-            latest,
-            top: (Level::TOP, 0),
-        }
+impl View {
+    const WIDEST: u8 = 15;
+
+    pub fn width(self) -> f64 {
+        (f64::from(self.width) / 2.0).exp2()
     }
 
+    fn merge(&mut self, other: Self) {
+        self.marks.merge(other.marks);
+        self.moved = self.moved.max(other.moved);
+        self.projected = self.projected.max(other.projected);
+        self.width = self.width.max(other.width);
+    }
+
+    fn encode(self) -> Report {
+        let Span { halvings, marks } = self.marks.span;
+        let shape = u16::from(self.width) << 12 | u16::from(halvings) << 6 | u16::from(marks);
+        let ([a, b, c, d], [e, f]) = (self.marks.set.to_le_bytes(), shape.to_le_bytes());
+        Report([self.moved.0, self.projected.0, e, f, a, b, c, d])
+    }
+
+    fn decode(Report([moved, projected, e, f, set @ ..]): Report) -> Self {
+        let span = Span {
+            halvings: (u16::from_le_bytes([e, f]) >> 6) as u8 & 63,
+            marks: e & 63,
+        };
+        let set = u32::from_le_bytes(set);
+        Self {
+            bound: None,
+            marks: Marks { span, set },
+            moved: Level(moved),
+            projected: Level(projected),
+            width: f >> 4,
+        }
+    }
+}
+
+/// What a step of one flow adds to its host's counts.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Step {
+    pub bytes: u64,
+    pub pilot: bool,
+    pub begins: bool,
+    pub ends: bool,
+}
+
+/// This host's flows in one direction, apart from those to itself.
+#[derive(Debug, Default)]
+struct Tally {
+    flows: u64,
+    ended: u64,
+    declared: u64,
+    moved: u64,
+    /// The pilots that have begun, those that have ended, and the bytes that they have moved.
+    pilots: u64,
+    landed: u64,
+    sampled: u64,
+}
+
+impl Tally {
     fn left(&self) -> Level {
         Level::of(self.declared.saturating_sub(self.moved))
-    }
-
-    fn hear(&mut self, host: HostId, left: Level) {
-        let latest = self.latest.entry(host).or_insert(Level(UNSIZED));
-        if left >= *latest {
-            return;
-        }
-        if std::mem::replace(latest, left) == self.top.0 {
-            self.top.1 = self.top.1.saturating_sub(1);
-        }
-        if self.top.1 == 0 && self.latest.len() >= self.hosts as usize {
-            let top = self.latest.values().copied().max().unwrap_or_default();
-            self.top = (
-                top,
-                self.latest.values().filter(|&&level| level == top).count() as u32,
-            );
-            self.bound = self.bound.min(top);
-        }
     }
 }
 
 #[derive(Debug)]
 pub(super) struct Progress {
-    groups: [Group; 2],
-    /// Whether a host hears from the whole of the other side. If not, the bounds stay as declared.
-    mesh: bool,
-    /// The coflow declared a size, and has not outgrown it.
-    sized: bool,
-    /// One flow in this many is a pilot, or none if it is 1.
-    stride: u32,
-    most_moved: Level,
-    projected: Level,
+    profile: Profile,
+    tiers: bool,
+    sides: [Tally; 2],
+    /// Some of this host's flows have no declared size.
+    blind: bool,
+    /// The sum of this host's stretches of the line.
+    work: u64,
+    own_marks: OwnMarks,
+    /// In a declared mesh, these take the place of the marks.
+    bounds: Option<[Bound; 2]>,
+    view: View,
 }
 
 impl Progress {
-    pub fn new(profile: &Profile, load: Load, policy: Policy) -> Self {
+    pub fn new(profile: &Profile, policy: Policy) -> Self {
         let tiers = policy == Policy::FifoTiers;
-        let size = profile.size.filter(|_| tiers);
-        let most = size.map_or((0, 0), |size| (size.most_sent, size.most_received));
-        let piloted = tiers && profile.mesh && size.is_none();
-        let stride = if piloted {
-            profile.senders.min(profile.receivers).max(1)
-        } else {
-            1
-        };
-        let scale = |hosts| if tiers { stride } else { hosts };
+        let bounds = profile.size.filter(|_| tiers && profile.mesh).map(|size| {
+            [
+                Bound::new(profile.senders, size.most_sent),
+                Bound::new(profile.receivers, size.most_received),
+            ]
+        });
         Self {
-            groups: [
-                Group::new(profile.senders, load.sends, most.0, scale(profile.senders)),
-                Group::new(
-                    profile.receivers,
-                    load.receives,
-                    most.1,
-                    scale(profile.receivers),
-                ),
-            ],
-            mesh: profile.mesh,
-            sized: size.is_some(),
-            stride,
-            most_moved: Level::default(),
-            projected: Level::default(),
+            profile: *profile,
+            tiers,
+            bounds,
+            sides: Default::default(),
+            blind: false,
+            work: 0,
+            own_marks: OwnMarks::default(),
+            view: View::default(),
         }
     }
 
-    /// In a mesh of unknown size, the flows on the diagonals run first. Every host has some, and
-    /// both ends can tell which without a word.
+    /// In a whole coflow of unknown size, some flows run first, so that its size shows early. In a
+    /// mesh they are the diagonals, and every host has some. Both ends can tell without a word.
     pub fn is_pilot(&self, flow: FlowId) -> bool {
-        let receivers = self.groups[1].hosts.max(1);
-        flow.index / receivers % self.stride == flow.index % receivers % self.stride
+        let piloted = self.tiers && self.profile.size.is_none();
+        let (senders, receivers) = (self.profile.senders, self.profile.receivers.max(1));
+        let stride = senders.clamp(1, receivers);
+        !piloted || flow.index / receivers % stride == flow.index % receivers % stride
     }
 
-    pub fn stride(&self) -> u32 {
-        self.stride
+    pub fn view(&self) -> View {
+        let bound = (self.bounds.as_ref()).map(|[sent, received]| sent.most.max(received.most));
+        View { bound, ..self.view }
     }
 
-    /// An upper bound on what the busiest host has left, if the size is known.
-    pub fn bottleneck_left(&self) -> Option<Level> {
-        self.sized
-            .then(|| self.groups[0].bound.max(self.groups[1].bound))
-    }
-
-    /// The most that one host has moved.
-    pub fn bottleneck_moved(&self) -> Level {
-        self.most_moved
-    }
-
-    /// Under `fifo-tiers`, the whole bottleneck if all flows are like the pilots. Otherwise the bytes
-    /// moved by all hosts, if they keep up with the one furthest ahead.
-    pub fn projected(&self) -> Level {
-        self.projected
-    }
-
+    /// What to tell a peer of this host's flows on `side`.
     pub fn report(&self, side: Side) -> Report {
-        Report(if self.sized {
-            [
-                self.groups[side as usize].left().0,
-                self.groups[0].bound.0,
-                self.groups[1].bound.0,
-            ]
-        } else {
-            [UNSIZED, self.most_moved.0, self.projected.0]
-        })
+        let Some([sent, received]) = &self.bounds else {
+            return self.view.encode();
+        };
+        let (moved, left) = (self.view.moved, self.sides[side as usize].left());
+        Report([moved.0, left.0, sent.most.0, received.most.0, 0, 0, 0, 0])
     }
 
-    /// Counts bytes that `host`, which is this one, has moved over its link.
-    pub fn advance(&mut self, host: HostId, side: Side, bytes: u64, pilot: bool) {
-        let group = &mut self.groups[side as usize];
-        let before = (group.moved > 0).then(|| group.left());
-        group.moved += bytes;
-        self.most_moved = self.most_moved.max(Level::of(group.moved));
-        group.sampled += if pilot { bytes } else { 0 };
-        self.projected = self
-            .projected
-            .max(Level::of(group.sampled.saturating_mul(group.scale)));
-        // The margin spares an honest estimate that is a little low.
-        self.sized &= group.moved <= group.most_declared.saturating_add(group.most_declared / 4);
-        let left = group.left();
-        if before != Some(left) {
-            self.hear_left(host, side, left);
+    /// Merges a report from a peer on `side`.
+    pub fn hear(&mut self, host: HostId, side: Side, report: Report) {
+        let Some(bounds) = &mut self.bounds else {
+            return self.view.merge(View::decode(report));
+        };
+        let [moved, left, sent, received, ..] = report.0.map(Level);
+        self.view.moved = self.view.moved.max(moved);
+        bounds[side as usize].hear(host, left);
+        for (bound, most) in bounds.iter_mut().zip([sent, received]) {
+            bound.most = bound.most.min(most);
         }
     }
 
     /// Notes the most that `host` has left on `side`.
     pub fn hear_left(&mut self, host: HostId, side: Side, left: Level) {
-        if self.mesh && self.sized {
-            self.groups[side as usize].hear(host, left);
+        if let Some(bounds) = &mut self.bounds {
+            bounds[side as usize].hear(host, left);
         }
     }
 
-    /// Merges a report from a peer on `side`.
-    pub fn hear(&mut self, host: HostId, side: Side, Report([first, second, third]): Report) {
-        if first == UNSIZED {
-            self.sized = false;
-            self.most_moved = self.most_moved.max(Level(second));
-            self.projected = self.projected.max(Level(third));
-        } else {
-            self.hear_left(host, side, Level(first));
-            self.groups[0].bound = self.groups[0].bound.min(Level(second));
-            self.groups[1].bound = self.groups[1].bound.min(Level(third));
+    /// Takes on this host's part of another batch.
+    pub fn extend(&mut self, stake: &Stake) {
+        if !self.tiers {
+            return;
         }
+        for (tally, load) in self.sides.iter_mut().zip(stake.loads) {
+            tally.flows += u64::from(load.flows);
+            tally.declared = tally.declared.saturating_add(load.bytes.unwrap_or(0));
+            self.blind |= load.bytes.is_none();
+        }
+        if self.bounds.is_some() {
+            return;
+        }
+        let before = self.work;
+        self.work = before.saturating_add(stake.loads[Side::Receives as usize].work());
+        let (span, numbers) = (stake.span, stake.marks.clone());
+        self.own_marks.add(span, numbers, before..self.work);
+        let width = (2.0 * f64::from(stake.width.max(1)).log2()).round() as u8;
+        self.view.merge(View {
+            bound: None,
+            marks: Marks { span, set: 0 },
+            moved: Level::default(),
+            projected: Level::of(self.sides[0].declared.max(self.sides[1].declared)),
+            width: width.min(View::WIDEST),
+        });
+    }
+
+    /// Counts what `host`, which is this one, has moved over its link.
+    pub fn advance(&mut self, host: HostId, side: Side, step: Step) {
+        let tally = &mut self.sides[side as usize];
+        let before = (tally.moved > 0).then(|| tally.left());
+        tally.moved += step.bytes;
+        tally.pilots += u64::from(step.pilot && step.begins);
+        tally.landed += u64::from(step.pilot && step.ends);
+        tally.sampled += if step.pilot { step.bytes } else { 0 };
+        tally.ended += u64::from(step.ends);
+        let projected = match (self.tiers, self.profile.size, side) {
+            (false, _, Side::Sends) => tally.moved * u64::from(self.profile.senders.max(1)),
+            (false, _, Side::Receives) => tally.moved * u64::from(self.profile.receivers.max(1)),
+            (true, Some(_), _) => 0,
+            // The other flows are taken to be like the pilots. No file's length counts.
+            (true, None, _) if self.blind => {
+                (tally.sampled.saturating_mul(tally.flows) / tally.pilots.max(1)).max(tally.moved)
+            }
+            (true, None, _) => tally.moved,
+        };
+        self.view.moved = self.view.moved.max(Level::of(tally.moved));
+        self.view.projected = self.view.projected.max(Level::of(projected));
+        let left = tally.left();
+        if before != Some(left) {
+            self.hear_left(host, side, left);
+        }
+        if side == Side::Receives && !self.own_marks.is_empty() {
+            let done = self.work_done();
+            self.own_marks.reach(done, &mut self.view.marks);
+        }
+    }
+
+    fn work_done(&self) -> u64 {
+        let tally = &self.sides[Side::Receives as usize];
+        if tally.ended >= tally.flows {
+            return self.work;
+        } else if !self.blind {
+            return tally.moved;
+        }
+        // Uneven flows end one by one. Even ones may all end together, and only bytes tell.
+        let projected = self.view.projected.bytes();
+        let whole = match self.profile.size {
+            Some(size) => Some(size.bottleneck().max(projected)),
+            // A pilot that is still moving says nothing of how much is to come.
+            None => (tally.landed > 0 && tally.landed == tally.pilots).then_some(projected),
+        };
+        let by_bytes = whole.map_or(0.0, |whole| tally.moved as f64 / whole.max(1) as f64);
+        let by_flows = tally.ended as f64 / tally.flows as f64;
+        (by_flows.max(by_bytes) * self.work as f64) as u64
     }
 }

@@ -46,6 +46,9 @@ pub(super) struct Place {
     shuffle: u16,
     /// It runs ahead of its coflow's other flows, as a sample of their sizes.
     pub pilot: bool,
+    /// The bytes that have yet to count as progress, until the flow's end has counted.
+    pub uncounted: Option<u64>,
+    pub begun: bool,
     /// The peer's latest report on this flow. Most repeat it, and are then skipped.
     pub heard: Option<Report>,
     /// Virtual time under `fair`.
@@ -55,13 +58,15 @@ pub(super) struct Place {
 }
 
 impl Place {
-    pub fn new(slot: Slot, handle: Handle, flow: FlowId, pilot: bool) -> Self {
+    pub fn new(slot: Slot, handle: Handle, flow: FlowId, length: u64, pilot: bool) -> Self {
         Self {
             slot,
             handle,
             batch: flow.batch,
             shuffle: (u64::from(flow.index).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 54) as u16,
             pilot,
+            uncounted: Some(length),
+            begun: false,
             heard: None,
             clock: 0,
             listed: None,

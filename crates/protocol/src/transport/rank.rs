@@ -1,6 +1,6 @@
 //! A coflow's rank. Every host computes it from the same carried fields and merged progress.
 
-use super::progress::{Level, Progress};
+use super::progress::{Level, View};
 use super::{Config, Policy, Profile};
 use crate::{MICROSECOND, MILLISECOND, Nanos};
 
@@ -14,9 +14,13 @@ const LATENESS: f64 = 128.0;
 /// bottleneck counts, and at 1 only the total bytes.
 const WIDTH_EXPONENT: f64 = 0.4;
 
-/// A projection can fall short, so a coflow is taken to have at least this fraction of what it has
-/// moved still to go.
-const LEAST_LEFT_DIVISOR: u32 = 8;
+/// The bottleneck falls more slowly than the share of the work that is left, because the hosts
+/// that lag decide it.
+const FALL_EXPONENT: f64 = 0.7;
+
+/// A projection can fall short, and an open coflow can grow. So one of unknown size is taken to have
+/// at least this fraction of what it has moved still to go.
+const LEAST_LEFT_DIVISOR: u64 = 16;
 
 /// A coflow of unknown size starts as if it had this much bottleneck.
 const LEAST_GUESS: Nanos = MILLISECOND;
@@ -30,42 +34,51 @@ pub(super) struct Rank {
     pub heavy: bool,
 }
 
-/// The part of the rank that is fixed at admission: how much each second of bottleneck counts.
-pub(super) fn weight(profile: &Profile) -> f64 {
-    let width = match profile.size {
-        Some(size) => size.total as f64 / size.most_sent.max(size.most_received).max(1) as f64,
-        None => profile.senders.min(profile.receivers).into(),
-    };
-    LATENESS * width.max(1.0).powf(WIDTH_EXPONENT)
-}
-
-pub(super) fn rank(config: &Config, profile: &Profile, weight: f64, progress: &Progress) -> Rank {
+pub(super) fn rank(config: &Config, profile: &Profile, view: View) -> Rank {
     let mut rank = Rank {
         time: profile.ticket.micros,
         heavy: false,
     };
     match config.policy {
         Policy::Fair => {}
-        Policy::FifoLm => rank.heavy = config.time_of(progress.projected().bytes()) > HEAVY,
+        Policy::FifoLm => rank.heavy = config.time_of(view.projected.bytes()) > HEAVY,
         Policy::FifoTiers => {
-            let left = progress.bottleneck_left();
-            let bytes = left.map_or_else(|| guess_left(config, progress), Level::bytes);
-            let delay = (config.time_of(bytes) as f64 * weight) as Nanos;
+            let left = match profile.size {
+                Some(size) => sized_left(size.bottleneck(), view),
+                None => unsized_left(view).saturating_add(config.bytes_in(LEAST_GUESS)),
+            };
+            let width = profile.width().unwrap_or(view.width());
+            let weight = LATENESS * width.powf(WIDTH_EXPONENT);
+            let delay = (config.time_of(Level::of(left).bytes()) as f64 * weight) as Nanos;
             rank.time = rank.time.saturating_add(delay / MICROSECOND);
         }
     }
     rank
 }
 
-/// The remaining bottleneck of a coflow whose size is unknown. With no pilots the projection is
-/// just what has moved, and the guess is that as much again is to come.
-fn guess_left(config: &Config, progress: &Progress) -> u64 {
-    let moved = progress.bottleneck_moved().bytes();
-    let least = moved / u64::from(progress.stride().min(LEAST_LEFT_DIVISOR));
-    progress
-        .projected()
-        .bytes()
-        .saturating_sub(moved)
-        .max(least)
-        + config.bytes_in(LEAST_GUESS)
+fn by_marks(whole: u64, view: View) -> u64 {
+    (whole as f64 * view.marks.share_left().powf(FALL_EXPONENT)) as u64
+}
+
+fn sized_left(estimate: u64, view: View) -> u64 {
+    let whole = match view.projected > Level::of(estimate) {
+        true => view.projected.bytes(),
+        false => estimate,
+    };
+    // Understating a size gains nothing for long. The margin spares an honest estimate.
+    if view.moved > Level::of(whole.saturating_add(whole / 4)) {
+        return view.moved.bytes();
+    }
+    if let Some(bound) = view.bound {
+        return bound.bytes();
+    }
+    // The marks know only the batches so far, but no link has moved more than the busiest.
+    by_marks(whole, view).max(whole.saturating_sub(view.moved.bytes()))
+}
+
+/// A projection from uneven flows is too high, since it is the most that any host makes of a small
+/// sample. So it falls with the marks alone, and not by the bytes moved.
+fn unsized_left(view: View) -> u64 {
+    let least = view.moved.bytes() / LEAST_LEFT_DIVISOR;
+    by_marks(view.projected.bytes(), view).max(least)
 }

@@ -81,7 +81,7 @@ impl Receiver {
         let handle = shared.new_handle();
         shared.coflows.all[slot].incoming.insert(key.flow, handle);
         let (place, bytes_left) = (
-            shared.coflows.place(slot, handle, key.flow),
+            shared.coflows.place(slot, handle, key.flow, meta.length),
             meta.length - durable,
         );
         shared.coflows.downlink.join(&place, bytes_left);
@@ -259,9 +259,12 @@ impl Receiver {
             flow.demand = demand;
         }
         if flow.sender.replace((from, sender)).is_none() {
-            shared
-                .coflows
-                .advance(&flow.place, Side::Receives, from, flow.received.prefix());
+            shared.coflows.advance(
+                &mut flow.place,
+                Side::Receives,
+                from,
+                flow.received.prefix(),
+            );
         }
         if !std::mem::replace(&mut flow.owes_answer, true) {
             self.answers.push(handle);
@@ -494,7 +497,7 @@ impl Receiver {
             coflows.hear(now, &mut flow.place, from, Side::Sends, news.report);
         }
         self.last_served = flow.place.slot;
-        coflows.advance(&flow.place, Side::Receives, from, new_bytes);
+        coflows.advance(&mut flow.place, Side::Receives, from, new_bytes);
         coflows.downlink.served(now, flow.place.slot, new_bytes);
         let piece = Piece {
             key: flow.key,

@@ -122,7 +122,9 @@ impl Sender {
         shared.coflows.all[slot]
             .outgoing
             .insert(spec.key.flow, handle);
-        let place = shared.coflows.place(slot, handle, spec.key.flow);
+        let place = shared
+            .coflows
+            .place(slot, handle, spec.key.flow, spec.meta.length - sent);
         shared.coflows.uplink.join(&place, spec.meta.length - sent);
         let demand = Demand { epoch, quanta: 0 };
         self.flows.insert(
@@ -361,7 +363,7 @@ impl Sender {
             unlist(&mut shared.coflows.all[place.slot].outgoing, spec.key.flow);
             shared
                 .coflows
-                .advance(&place, Side::Sends, from, spec.meta.length - sent);
+                .advance(&mut place, Side::Sends, from, spec.meta.length - sent);
             shared
                 .coflows
                 .hear(now, &mut place, from, Side::Receives, report);
@@ -497,7 +499,7 @@ impl Sender {
             .served(now, flow.place.slot, new_bytes);
         shared
             .coflows
-            .advance(&flow.place, Side::Sends, to, new_bytes);
+            .advance(&mut flow.place, Side::Sends, to, new_bytes);
         shared.counters.bytes_sent += u64::from(grant.length);
         Burst {
             to,

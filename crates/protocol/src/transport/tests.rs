@@ -1,6 +1,6 @@
 //! Transports wired together in memory, over links that lose, repeat and reorder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
 use crate::io::SourceRef;
@@ -90,8 +90,24 @@ impl Net {
             receivers: receivers.len() as u32,
             mesh: true,
         };
-        for &host in senders.iter().chain(receivers) {
-            self.hosts[usize::from(host)].open(self.now, profile, Load { sends, receives });
+        for &host in BTreeSet::from_iter(senders.iter().chain(receivers)) {
+            let load = |side: &[HostId], peers: &[HostId], bytes| Load {
+                flows: peers.len() as u32 * u32::from(side.contains(&host)),
+                bytes: Some(bytes),
+            };
+            let loads = [
+                load(senders, receivers, sends),
+                load(receivers, senders, receives),
+            ];
+            let transport = &mut self.hosts[usize::from(host)];
+            transport.open(self.now, profile);
+            transport.extend(
+                ticket,
+                &Stake {
+                    loads,
+                    ..Stake::default()
+                },
+            );
         }
         for &from in senders {
             for &to in receivers {
@@ -299,7 +315,7 @@ fn a_restarted_receiver_asks_only_for_what_it_lacks() {
     net.run_until(500 * MILLISECOND);
     let (flow, durable) = (net.flows[0], net.hosts[1].saved(profile.ticket).1);
     net.hosts[1] = Transport::new(1, net.config.clone(), 99);
-    net.hosts[1].open(net.now, profile, Load::default());
+    net.hosts[1].open(net.now, profile);
     net.hosts[1].restore(StoredFlow {
         key: flow.key,
         meta: flow.meta,

@@ -1,8 +1,10 @@
 //! What the control plane tells the transport, and what it hears back.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use super::Level;
+use super::{Level, Span};
 use crate::io::{Piece, SourceRef};
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
@@ -16,9 +18,21 @@ pub struct Profile {
     /// Distinct sending and receiving hosts, or 0 if the coflow was admitted open.
     pub senders: u32,
     pub receivers: u32,
-    /// The coflow was admitted whole, and every sending host has a flow to every receiving one.
+    /// The coflow was admitted whole and declared, and every sending host has a flow to every other
+    /// host that receives.
     pub mesh: bool,
 }
+
+impl Profile {
+    /// Roughly how many links the coflow holds at once, unless only its batches can tell.
+    pub fn width(&self) -> Option<f64> {
+        match self.size {
+            Some(size) => Some((size.total as f64 / size.bottleneck().max(1) as f64).max(1.0)),
+            None => (self.senders > 0).then(|| self.senders.min(self.receivers).into()),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Size {
     pub total: u64,
@@ -26,11 +40,37 @@ pub struct Size {
     pub most_received: u64,
 }
 
-/// This host's declared part of a coflow; 0 where undeclared.
+impl Size {
+    pub fn bottleneck(&self) -> u64 {
+        self.most_sent.max(self.most_received)
+    }
+}
+
+/// What one batch means for one host's view of its coflow's progress.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stake {
+    /// On the uplink, then on the downlink.
+    pub loads: [Load; 2],
+    /// The coflow's marks after this batch, and those that it gives this host.
+    pub span: Span,
+    pub marks: Range<u8>,
+    /// The coflow's width after this batch, if its profile has none.
+    pub width: u32,
+}
+
+/// One batch's flows on one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Load {
-    pub sends: u64,
-    pub receives: u64,
+    pub flows: u32,
+    /// Their sum, if the batch declares its sizes.
+    pub bytes: Option<u64>,
+}
+
+impl Load {
+    /// Its length on the line of marks, where a flow of unknown size counts as a mebibyte.
+    pub fn work(&self) -> u64 {
+        self.bytes.unwrap_or(u64::from(self.flows) << 20)
+    }
 }
 
 /// A flow whose bytes are ready on this host.

@@ -113,8 +113,12 @@ mod tests {
     }
 
     fn run(options: &Options) -> Report {
-        let workload = workload();
-        let conditions = Conditions::new("test", &workload, Scale::default());
+        run_scaled(options, Scale::default())
+    }
+
+    fn run_scaled(options: &Options, scale: Scale) -> Report {
+        let workload = workload().scaled(scale);
+        let conditions = Conditions::new("test", &workload, scale);
         let report = simulate(&workload, conditions, options, |_| {});
         assert!(report.passed(), "{report}");
         report
@@ -144,23 +148,37 @@ mod tests {
 
     #[test]
     fn no_stage_beats_an_empty_fabric_and_order_beats_fair_sharing() {
-        let mean_ms = |policy, grain| {
-            let report = run(&Options {
+        let mean_ms = |policy, grain, bytes| {
+            let options = Options {
                 policy,
                 grain,
                 ..Options::default()
-            });
+            };
+            let report = run_scaled(
+                &options,
+                Scale {
+                    bytes,
+                    ..Scale::default()
+                },
+            );
             assert!(
                 report
                     .stages
                     .iter()
                     .all(|stage| stage.completion_ms >= stage.alone_ms)
             );
-            assert_eq!(report.figures["queue_drops"], 0.0);
+            if bytes == 1.0 {
+                assert_eq!(report.figures["queue_drops"], 0.0);
+            }
             report.summary().mean_ms
         };
         for grain in [Grain::Datagrams, Grain::Chunks(256 << 10)] {
-            assert!(mean_ms(Policy::default(), grain) < mean_ms(Policy::Fair, grain));
+            // At first, admission and syncs take most of a stage's time, and no order can help.
+            for (bytes, ratio) in [(1.0, 1.05), (8.0, 0.9)] {
+                let [ordered, fair] =
+                    [Policy::default(), Policy::Fair].map(|p| mean_ms(p, grain, bytes));
+                assert!(ordered < ratio * fair, "{ordered} ms against {fair} ms");
+            }
         }
     }
 

@@ -120,7 +120,7 @@ impl Member {
         let fresh = self.term.is_none();
         if fresh {
             self.tenant = brief.tenant;
-            net.open(cx.now, brief.profile, brief.load);
+            net.open(cx.now, brief.profile);
             all.stored
                 .remove(&self.ticket)
                 .into_iter()
@@ -215,6 +215,7 @@ impl Member {
                 continue;
             }
             self.reserve(all, &part);
+            net.extend(self.ticket, &part.stake);
             let declared = part
                 .receives
                 .iter()

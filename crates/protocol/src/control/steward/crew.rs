@@ -8,7 +8,8 @@ use crate::control::link::Watch;
 use crate::control::message::{Brief, Message, Order, Report, Share, ToMember};
 use crate::control::record::{Entry, Log, Record};
 use crate::control::register::Ballot;
-use crate::control::shares::{self, Part, Survey};
+use crate::control::shares::{self, Part};
+use crate::control::survey::Survey;
 use crate::control::tally::Tally;
 use crate::manifest::Batch;
 use crate::request::{Code, Error, Holdup, Verdict};
@@ -151,7 +152,7 @@ impl Crew {
     ) {
         let (position, ticket) = (self.shared, self.ticket());
         self.shared += 1;
-        let parts = self.survey.split(number, batch, |_| true);
+        let parts = shares::split(&mut self.survey, number, batch, |_| true);
         self.seats
             .reserve_exact(parts.len().saturating_sub(self.seats.len()));
         for (host, part) in parts {
@@ -178,12 +179,13 @@ impl Crew {
         admitted: bool,
         wanted: impl Fn(HostId) -> bool,
     ) {
+        self.survey.rewind();
         let mut shares: BTreeMap<HostId, Vec<Part>> = BTreeMap::new();
         for entry in (0..self.shared).map(|position| log.get(position)) {
             let Some(batch) = self.unpack(entry) else {
                 continue;
             };
-            for (host, part) in self.survey.split(entry.number, batch, &wanted) {
+            for (host, part) in shares::split(&mut self.survey, entry.number, batch, &wanted) {
                 shares.entry(host).or_default().push(part);
             }
         }
@@ -231,7 +233,6 @@ impl Crew {
             ballot: self.ballot,
             serial: seat.serial,
             profile: self.survey.profile,
-            load: self.survey.load(host).unwrap_or_default(),
             tenant: record.tenant.clone(),
             key: admitted.then_some(record.key),
             label: record.label.clone(),

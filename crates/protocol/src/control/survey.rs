@@ -1,0 +1,213 @@
+//! Sizes up a coflow for its rank: as a whole at admission, and host by host in each batch.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::shares::{self, declared, groups, total};
+use crate::manifest::Batch;
+use crate::request::Estimate;
+use crate::transport::{Line, Load, Profile, Size, Stake};
+use crate::{HostId, Ticket};
+
+pub struct Survey {
+    pub profile: Profile,
+    /// The receivers' work in the batches so far.
+    line: Option<Line>,
+    /// The hosts that send and receive in those batches, if the profile does not give the width.
+    hosts: [FxHashSet<HostId>; 2],
+}
+
+impl Survey {
+    pub fn new(ticket: Ticket, whole: Option<&Batch>, estimate: Option<Estimate>) -> Self {
+        let mut profile = Profile {
+            ticket,
+            size: estimate.map(|estimate| Size {
+                total: estimate.total_bytes,
+                most_sent: estimate.bottleneck_bytes,
+                most_received: estimate.bottleneck_bytes,
+            }),
+            senders: 0,
+            receivers: 0,
+            mesh: false,
+        };
+        if let Some(batch) = whole {
+            let mut hosts = Default::default();
+            list_hosts(batch, &mut hosts);
+            [profile.senders, profile.receivers] = hosts.each_ref().map(|side| side.len() as u32);
+            if shares::bytes(batch).is_some() {
+                profile.size = Some(size(&loads(batch)));
+                profile.mesh = is_mesh(batch, &hosts);
+            }
+        }
+        Self {
+            profile,
+            line: None,
+            hosts: Default::default(),
+        }
+    }
+
+    /// Starts again from before the first batch. The same batches then give the same stakes.
+    pub fn rewind(&mut self) {
+        (self.line, self.hosts) = Default::default();
+    }
+
+    /// Every host's stake in the log's next batch.
+    pub fn stakes(&mut self, batch: &Batch) -> BTreeMap<HostId, Stake> {
+        let loads = loads(batch);
+        let stretches: Vec<_> = loads.values().map(|[_, load]| load.work()).collect();
+        let line = self.line.get_or_insert_with(|| {
+            let first = stretches.iter().copied().fold(0, u64::saturating_add);
+            let size = self.profile.size.filter(|_| shares::bytes(batch).is_some());
+            Line::new(first.max(size.map_or(0, |size| size.total)))
+        });
+        let (span, marks) = line.extend(&stretches);
+        if self.profile.width().is_none() {
+            list_hosts(batch, &mut self.hosts);
+        }
+        let width = self.hosts[0].len().min(self.hosts[1].len()) as u32;
+        let stake = |((host, loads), marks)| {
+            let stake = Stake {
+                loads,
+                span,
+                marks,
+                width,
+            };
+            (host, stake)
+        };
+        loads.into_iter().zip(marks).map(stake).collect()
+    }
+}
+
+fn list_hosts(batch: &Batch, [senders, receivers]: &mut [FxHashSet<HostId>; 2]) {
+    for (_, group) in groups(batch) {
+        senders.extend(group.senders.iter().map(|sender| sender.host));
+        receivers.extend(group.receivers.iter().map(|receiver| receiver.host));
+    }
+}
+
+fn is_mesh(batch: &Batch, [senders, receivers]: &[FxHashSet<HostId>; 2]) -> bool {
+    if groups(batch).count() == 1 {
+        return true;
+    }
+    let mut pairs = FxHashSet::default();
+    for (_, group) in groups(batch) {
+        for sender in &group.senders {
+            let remote = group.receivers.iter().filter(|r| r.host != sender.host);
+            pairs.extend(remote.map(|receiver| (sender.host, receiver.host)));
+        }
+    }
+    // A host knows its own progress, so it needs no flow to itself.
+    pairs.len() == senders.len() * receivers.len() - senders.intersection(receivers).count()
+}
+
+fn size(loads: &BTreeMap<HostId, [Load; 2]>) -> Size {
+    let bytes = |side: usize| loads.values().filter_map(move |loads| loads[side].bytes);
+    Size {
+        total: bytes(1).fold(0, u64::saturating_add),
+        most_sent: bytes(0).max().unwrap_or(0),
+        most_received: bytes(1).max().unwrap_or(0),
+    }
+}
+
+/// What a batch puts on each host's uplink and downlink. Bytes count only if all are declared.
+fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
+    let none = Load {
+        flows: 0,
+        bytes: shares::bytes(batch).map(|_| 0),
+    };
+    let mut loads = BTreeMap::new();
+    // A host's entries in one group, and their bytes: as a sender, then as a receiver.
+    let mut gross: FxHashMap<HostId, [(u32, u64); 2]> = FxHashMap::default();
+    for (_, group) in groups(batch) {
+        let total = total(group).unwrap_or(0);
+        let entries = [group.senders.len(), group.receivers.len()];
+        let senders = group.senders.iter().map(|s| (0, s.host, s.bytes));
+        let receivers = group.receivers.iter().map(|r| (1, r.host, r.bytes));
+        for (side, host, bytes) in senders.chain(receivers) {
+            let sum = &mut gross.entry(host).or_default()[side];
+            let bytes = declared(bytes, total, entries[side]);
+            *sum = (sum.0 + 1, sum.1.saturating_add(bytes));
+        }
+        for (host, own) in gross.drain() {
+            // A flow is taken to be in proportion to the totals of its two ends.
+            let (sends, receives) = (own[0].1, own[1].1);
+            let local = u128::from(sends) * u128::from(receives) / u128::from(total.max(1));
+            let local = local.min(sends.min(receives).into()) as u64;
+            let sides = loads.entry(host).or_insert([none; 2]);
+            for (side, load) in sides.iter_mut().enumerate() {
+                let remote_ends = entries[1 - side] as u32 - own[1 - side].0;
+                load.flows += own[side].0 * remote_ends;
+                load.bytes = (load.bytes).map(|sum| sum.saturating_add(own[side].1 - local));
+            }
+        }
+    }
+    loads
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::manifest::{Group, Receiver, Sender, Source};
+
+    const TICKET: Ticket = Ticket {
+        micros: 0,
+        host: 0,
+        salt: 0,
+    };
+
+    fn batch(flows: &[(HostId, HostId, u64)]) -> Batch {
+        let group = |&(from, to, bytes): &(HostId, HostId, u64)| Group {
+            senders: vec![Sender {
+                host: from,
+                source: Source::Partitioned {
+                    path: String::new(),
+                    index: String::new(),
+                },
+                late: false,
+                bytes: Some(bytes),
+            }],
+            receivers: vec![Receiver {
+                host: to,
+                bytes: Some(bytes),
+            }],
+        };
+        let groups = flows.iter().map(group).collect();
+        Batch { groups }
+    }
+
+    #[test]
+    fn flows_within_a_host_change_neither_size_nor_stakes() {
+        let remote = [(0, 1, 100), (0, 2, 200), (1, 0, 260), (1, 2, 400)];
+        let local = [(0, 0, 5000), (1, 1, 5000)];
+        for batch in [batch(&remote), batch(&[&remote[..], &local].concat())] {
+            let mut survey = Survey::new(TICKET, Some(&batch), None);
+            let size = survey.profile.size.unwrap();
+            assert_eq!(
+                (size.total, size.most_sent, size.most_received),
+                (960, 660, 600)
+            );
+            assert!(survey.profile.mesh);
+            let stakes = survey.stakes(&batch);
+            let loads = stakes[&1].loads.map(|load| (load.flows, load.bytes));
+            assert_eq!(loads, [(2, Some(660)), (1, Some(100))]);
+            let marks: Vec<_> = stakes.into_values().map(|stake| stake.marks).collect();
+            assert_eq!(marks, [0..9, 9..12, 12..32]);
+        }
+        assert!(
+            !Survey::new(TICKET, Some(&batch(&remote[..3])), None)
+                .profile
+                .mesh
+        );
+    }
+
+    #[test]
+    fn a_new_steward_deals_the_same_stakes() {
+        let log = [&[(0, 1, 70)][..], &[(2, 1, 900), (3, 4, 50)], &[(0, 4, 9)]].map(batch);
+        let mut survey = Survey::new(TICKET, None, None);
+        let first = log.each_ref().map(|batch| survey.stakes(batch));
+        assert_eq!((first[0][&1].width, first[2][&4].width), (1, 2));
+        survey.rewind();
+        assert_eq!(log.each_ref().map(|batch| survey.stakes(batch)), first);
+    }
+}
