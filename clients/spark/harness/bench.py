@@ -110,6 +110,26 @@ def congested(bed: Testbed, tpch: Path, rounds: int, seed: int) -> list[Timing]:
     return timings
 
 
+def small(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
+    """One stage of 2 million small blocks. It prints what each run cost."""
+    bench = Bench(bed, tpch, applications=1, cores=1)
+    jobs: list[Job] = [("wide", 1000, 2000, 15_000_000)]
+    bench.warm_up([jobs])
+    timings = []
+    for round_ in range(1, rounds + 1):
+        for system in in_turn(round_):
+            cpu, control = bed.cpu_seconds(), bed.control_bytes()
+            timings += bench.run(system, round_, [jobs])
+            (stage,) = timings[-1].stages
+            print(
+                f"{system}: {stage.remote_bytes / 1e6:.0f} MB remote in {stage.seconds} s,"
+                f" {stage.task_cpu_seconds:.1f} CPU-seconds in the stage's tasks,"
+                f" {bed.cpu_seconds() - cpu:.1f} in all for the job,"
+                f" {(bed.control_bytes() - control) / 1e6:.1f} MB of control traffic"
+            )
+    return timings
+
+
 def report(timings: list[Timing]) -> None:
     """Prints mean seconds over all rounds, and the ratio in each round."""
     samples: defaultdict[str, list[tuple[str, int, float]]] = defaultdict(list)
@@ -145,11 +165,14 @@ def report(timings: list[Timing]) -> None:
         )
 
 
+LOADS = {"idle": (idle, 10), "congested": (congested, 0.2), "small": (small, 10)}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(prog="bench", description=__doc__)
-    parser.add_argument("load", choices=["idle", "congested"])
+    parser.add_argument("load", choices=LOADS)
     parser.add_argument(
-        "--link-gbps", type=float, help="[default: 10 idle, 0.2 congested]"
+        "--link-gbps", type=float, help="[default: 0.2 congested, else 10]"
     )
     parser.add_argument("--policy", default="fifo-tiers")
     parser.add_argument("--rounds", type=int, default=3)
@@ -159,7 +182,7 @@ def main() -> None:
     install.add_tagflow_option(parser)
     parser.add_argument("--json", type=Path, help="write every timing here")
     args = parser.parse_args()
-    load, gbps = (idle, 10) if args.load == "idle" else (congested, 0.2)
+    load, gbps = LOADS[args.load]
     gbps = args.link_gbps or gbps
     spark, tagflow = install.spark(args.spark), install.tagflow(args.tagflow)
     tpch = install.tpch(args.scale)
@@ -174,7 +197,8 @@ def main() -> None:
         sys.exit(f"FAILED: {failure}")
     if args.json:
         args.json.write_text(json.dumps([asdict(timing) for timing in timings]))
-    report(timings)
+    if load is not small:
+        report(timings)
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ class Stage:
     tagflow_bytes: int = 0
     records: int = 0
     fetch_wait_ms: int = 0
+    task_cpu_seconds: float = 0.0
 
 
 @dataclass
@@ -56,6 +57,9 @@ def parse(lines: list[str]) -> Events:
                 stage.tagflow_bytes += read["Remote Bytes Read To Disk"]
                 stage.records += read["Total Records Read"]
                 stage.fetch_wait_ms += read["Fetch Wait Time"]
+                stage.task_cpu_seconds += (
+                    event["Task Metrics"]["Executor CPU Time"] / 1e9
+                )
         elif event["Event"] == "SparkListenerStageCompleted":
             info = event["Stage Info"]
             stage = stages[info["Stage ID"], info["Stage Attempt ID"]]

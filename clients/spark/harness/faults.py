@@ -1,5 +1,7 @@
 """The scenarios in which something goes wrong."""
 
+import os
+import signal
 import time
 from collections.abc import Callable
 from functools import partial
@@ -169,6 +171,23 @@ def daemons_freeze(judge: Judge) -> None:
     await_return(judge)
 
 
+def executors_pause(judge: Judge) -> None:
+    """A pause longer than the patience, as for garbage collection, is no fault of the daemon's."""
+
+    def pause() -> None:
+        pids = [
+            int(pid) for host in judge.bed.workers for pid in judge.bed.executors(host)
+        ]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(6)
+        (judge.bed.folder / GATE / "open").touch()
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+    judge.on_tagflow(at_gate(judge, pause))
+
+
 def drivers_daemon_is_absent(judge: Judge) -> None:
     judge.bed.daemon("kill", 0)
     fell_back(judge, judge.run(("skewed_join",)), "no daemon answers")
@@ -209,6 +228,7 @@ def daemon_drains(judge: Judge) -> None:
 
 
 FALLBACKS: list[Callable[[Judge], None]] = [
+    executors_pause,
     quota_refuses,
     daemon_drains,
     one_daemon_dies,

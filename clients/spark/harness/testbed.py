@@ -183,6 +183,22 @@ class Testbed:
     def host_info(self, host: int) -> Any:
         return self.call(host, "GET", "/v1/host")[1]
 
+    def control_bytes(self) -> int:
+        """What the drivers' host has sent."""
+        return int(self.host_info(0)["counters"]["control_bytes_sent"])
+
+    def cpu_seconds(self) -> float:
+        """Of the daemons, and of Spark's processes, which all work in this folder."""
+        pids = {str(self.host_info(host)["pid"]) for host in range(len(self.hosts))}
+        ticks = 0
+        for process in Path("/proc").glob("[0-9]*"):
+            with suppress(OSError):
+                place = (process / "cwd").readlink()
+                if process.name in pids or place.is_relative_to(self.folder):
+                    fields = (process / "stat").read_text().rpartition(")")[2].split()
+                    ticks += int(fields[11]) + int(fields[12])
+        return ticks / os.sysconf("SC_CLK_TCK")
+
     def _environment(self, host: int) -> dict[str, str]:
         return os.environ | {
             "SPARK_HOME": str(self.spark.home),

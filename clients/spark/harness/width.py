@@ -18,14 +18,11 @@ CONTROL_BYTES_PER_FLOW_MAX = 2500
 
 def wide(judge: Judge, maps: int, tasks: int, rows: int) -> Outcome:
     """Requires that no cost of a flow grows with the maps."""
-
-    def control_bytes() -> int:
-        return int(judge.bed.host_info(0)["counters"]["control_bytes_sent"])
-
-    before = control_bytes()
+    before = judge.bed.control_bytes()
     outcome = judge.run(("wide", maps, tasks, rows), like=("wide", 4, 4, rows))
     judge.on_tagflow(outcome)
-    each = (control_bytes() - before) / (tasks * (len(judge.bed.workers) - 1))
+    flows = tasks * (len(judge.bed.workers) - 1)
+    each = (judge.bed.control_bytes() - before) / flows
     require(each < CONTROL_BYTES_PER_FLOW_MAX, f"{each:.0f} control bytes for a flow")
     await_true("the packs to be deleted", lambda: not packs(judge), 20)
     return outcome

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskKilledException;
 import org.slf4j.Logger;
@@ -39,7 +38,9 @@ final class Daemon implements AutoCloseable {
   private final Duration lease;
   private final Http http;
   private volatile long goneAtNanos = System.nanoTime();
-  private volatile String lastTrouble;
+
+  /** Null if the last probe was answered. */
+  private volatile String lastTrouble = "it has not been asked";
 
   Daemon(Settings settings) {
     socket = settings.socket();
@@ -76,13 +77,15 @@ final class Daemon implements AutoCloseable {
 
   /** Throws if the daemon has never answered a probe, or has not for longer than the patience. */
   void requirePresent() throws Unserved {
-    if (gone()) {
-      throw new Unserved(Objects.requireNonNullElse(lastTrouble, noAnswer("silent")));
+    String reason = whyGone();
+    if (reason != null) {
+      throw new Unserved(reason);
     }
   }
 
-  private boolean gone() {
-    return System.nanoTime() - goneAtNanos >= 0;
+  /** It takes a failed probe too, or a long pause of this JVM would be blamed on the daemon. */
+  private String whyGone() {
+    return System.nanoTime() - goneAtNanos >= 0 ? lastTrouble : null;
   }
 
   void open(Coflow coflow, Estimate estimate) throws Unserved {
@@ -216,7 +219,7 @@ final class Daemon implements AutoCloseable {
 
   private void watch() throws IOException {
     stopIfKilled();
-    if (gone()) {
+    if (whyGone() != null) {
       throw new SocketTimeoutException("silent");
     }
   }
@@ -248,6 +251,7 @@ final class Daemon implements AutoCloseable {
   @Override
   public void close() {
     goneAtNanos = System.nanoTime();
+    lastTrouble = "the application is stopping";
     http.close();
   }
 }

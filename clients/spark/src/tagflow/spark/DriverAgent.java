@@ -35,6 +35,7 @@ final class DriverAgent implements DriverPlugin {
   private static final int FAILURES_PER_STAGE_MAX = 8;
 
   private static final int REASONS_REMEMBERED = 1000;
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(1);
 
   private final Map<StageAttempt, Stage> stages = new ConcurrentHashMap<>();
   private final Map<String, Boolean> reasonsWarned = new Newest<>(REASONS_REMEMBERED);
@@ -44,6 +45,7 @@ final class DriverAgent implements DriverPlugin {
   private final StageListener listener = new StageListener(this::sweep, executors);
   private final ScheduledExecutorService prober = Threads.named("probe");
   private final ScheduledExecutorService trier = Threads.named("trial");
+  private final ScheduledExecutorService sweeper = Threads.named("sweep");
   private SparkContext spark;
   private Duration patience;
   private Daemon daemon;
@@ -68,7 +70,7 @@ final class DriverAgent implements DriverPlugin {
     }
     probe();
     Threads.every(prober, Daemon.PROBE_INTERVAL, this::probe);
-    Threads.every(prober, Daemon.PROBE_INTERVAL, this::sweep);
+    Threads.every(sweeper, SWEEP_INTERVAL, this::sweep);
     Threads.every(trier, Health.TRIAL_INTERVAL, health::tryAgain);
     spark.addSparkListener(listener);
     return Map.of();
@@ -263,6 +265,7 @@ final class DriverAgent implements DriverPlugin {
   public void shutdown() {
     prober.shutdownNow();
     trier.shutdownNow();
+    sweeper.shutdownNow();
     stages.values().forEach(stage -> end(stage, stage.hasSucceeded()));
     leases.stop();
     daemon.close();
