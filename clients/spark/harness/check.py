@@ -102,12 +102,13 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
         width.small_blocks,
         faults.daemons_restart,
         faults.daemon_restarts_inside_a_block,
+        faults.labels,
         faults.strangers_and_cancellation,
         faults.map_output_is_lost,
         faults.executor_is_lost,
     ]
     if short:
-        return [("main", {}, main)]
+        return [("main", faults.AWKWARD_NAME, main)]
     encrypted = {
         "spark.io.encryption.enabled": "true",
         "spark.io.compression.codec": "zstd",
@@ -115,7 +116,7 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
     fallbacks = [*faults.FALLBACKS, width.daemon_dies_inside_a_pack]
     fallbacks.append(versions.block_changes_before_fallback)
     return [
-        ("main", {}, main),
+        ("main", faults.AWKWARD_NAME, main),
         ("encrypted", encrypted, [adaptive_execution, rdds, width.uneven_packs]),
         ("wide", {}, [width.uneven_packs, width.packed_output_is_lost, width.widest]),
         ("serial", width.SMALL_COFLOWS, [width.coflows_in_turn, width.many_batches]),

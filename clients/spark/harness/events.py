@@ -62,6 +62,9 @@ def parse(lines: list[str]) -> Events:
                 )
         elif event["Event"] == "SparkListenerStageCompleted":
             info = event["Stage Info"]
+            if "Submission Time" not in info:
+                # Spark resubmitted it, and found no task left to run.
+                continue
             stage = stages[info["Stage ID"], info["Stage Attempt ID"]]
             stage.attempt = info["Stage Attempt ID"]
             stage.seconds = (info["Completion Time"] - info["Submission Time"]) / 1000

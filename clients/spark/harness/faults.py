@@ -1,6 +1,7 @@
 """The scenarios in which something goes wrong."""
 
 import os
+import re
 import signal
 import time
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from harness.testbed import await_true, require
 
 SPECULATION = {"spark.speculation": "true", "spark.speculation.quantile": "0.5"}
 IMPATIENCE = {"spark.tagflow.patience": "4s"}
+AWKWARD_NAME = {"spark.app.name": "nightly\tetl " + "\u20ac" * 100}
 REREAD: Job = ("jvm_rdd", "reread")
 
 
@@ -64,6 +66,21 @@ def daemon_restarts_inside_a_block(judge: Judge) -> None:
     before = interruptions()
     judge.on_tagflow(at_gate(judge, partial(each_worker, judge, "restart")))
     require(interruptions() > before, "the read was not interrupted")
+
+
+def labels(judge: Judge) -> None:
+    """An operator sees the application and the stage, however awkward the application's name."""
+
+    def look() -> None:
+        stage, coflow = re.findall(r"Stage (\S+) is coflow (\S+),", judge.app.log())[-1]
+        label = f"{judge.app.id} stage {stage}: nightly etl"
+        for command in (["status", coflow], ["why", coflow], ["list"]):
+            said = "".join(
+                judge.bed.command(host, *command) for host in judge.bed.workers
+            )
+            require(label in said, f"{command[0]} does not show '{label}': {said}")
+
+    judge.on_tagflow(at_gate(judge, look))
 
 
 def strangers_and_cancellation(judge: Judge) -> None:

@@ -1,12 +1,17 @@
 package tagflow.spark;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.TaskContext;
@@ -23,7 +28,9 @@ import tagflow.spark.Messages.Coflow;
  */
 final class Daemon implements AutoCloseable {
   static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
+  static final String TRIAL_LABEL = "a trial by Spark's plugin";
 
+  private static final int LABEL_BYTES_MAX = 200;
   private static final Logger LOG = LoggerFactory.getLogger(Daemon.class);
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
@@ -88,9 +95,26 @@ final class Daemon implements AutoCloseable {
     return System.nanoTime() - goneAtNanos >= 0 ? lastTrouble : null;
   }
 
-  void open(Coflow coflow, Estimate estimate) throws Unserved {
+  void open(Coflow coflow, String label, Estimate estimate) throws Unserved {
     var sizes = Map.of("total_bytes", estimate.total(), "bottleneck_bytes", estimate.bottleneck());
-    call("PUT", coflow, "", Map.of("open", true, "estimate", sizes, "lease_ms", lease.toMillis()));
+    submit(coflow, label, Map.of("open", true, "estimate", sizes));
+  }
+
+  /** Without a lease of its own, a complete coflow would outlive a dead driver for ever. */
+  private void submit(Coflow coflow, String label, Map<String, Object> fields) throws Unserved {
+    var body = new HashMap<>(fields);
+    body.put("lease_ms", lease.toMillis());
+    body.put("label", legal(label));
+    call("PUT", coflow, "", body);
+  }
+
+  /** The API refuses a label that is too long or has control characters. */
+  private static String legal(String label) {
+    var bytes = ByteBuffer.allocate(LABEL_BYTES_MAX);
+    var text = CharBuffer.wrap(label.replaceAll("[\\p{Cc}\\p{Cs}]", " "));
+    // It stops before a character that does not fit.
+    UTF_8.newEncoder().encode(text, bytes, true);
+    return UTF_8.decode(bytes.flip()).toString();
   }
 
   /** Returns about how many bytes of JSON the coflow's batches come to, if they are like this. */
@@ -108,7 +132,7 @@ final class Daemon implements AutoCloseable {
   /** Runs a few empty flows as a coflow of their own, and gives the state that it soon reaches. */
   String trial(List<Object> flows) throws Unserved {
     Coflow coflow = Coflow.create();
-    call("PUT", coflow, "", Map.of("flows", flows, "lease_ms", lease.toMillis()));
+    submit(coflow, TRIAL_LABEL, Map.of("flows", flows));
     try {
       return awaitVerdict(coflow);
     } finally {

@@ -180,8 +180,10 @@ final class DriverAgent implements DriverPlugin {
     shuffles.add(join.shuffle());
     var estimate = Estimate.of(shuffles, stage.tasksLeft(), join.partitions(), executors.hosts());
     Coflow coflow = Coflow.create();
+    // The name goes last, as it may be cut.
+    String label = spark.applicationId() + " stage " + stage.attempt + ": " + spark.appName();
     try {
-      daemon.open(coflow, estimate);
+      daemon.open(coflow, label, estimate);
     } catch (Unserved e) {
       if (e.code.isEmpty()) {
         health.noteOutage(e.getMessage());

@@ -104,7 +104,7 @@ final class Health {
   private void tryOpening() {
     try {
       Coflow coflow = Coflow.create();
-      daemon.open(coflow, new Estimate(0, 0));
+      daemon.open(coflow, Daemon.TRIAL_LABEL, new Estimate(0, 0));
       daemon.call("DELETE", coflow, "", null);
       LOG.info("Tagflow is in use again");
       outage = null;
