@@ -18,6 +18,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
 | Storage | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
 | | [room.md](room.md) | Who gets disk space, and what a host does when its disk fails |
+| Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
 | Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
 | Faults | [simulated-faults.md](simulated-faults.md) | What the simulator found, and missed |

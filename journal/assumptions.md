@@ -25,7 +25,7 @@ cards were not run.
 | `RWF_NOWAIT` never touches the disk | **False.** readv(2) says that it returns instantly, but `filemap_get_pages` starts readahead first | A file is left to the lanes after its first miss. That one read can still block the engine on a saturated disk. |
 | Every file system takes `RWF_NOWAIT` | **False:** ext4, XFS and Btrfs set `FMODE_NOWAIT`; tmpfs, and overlayfs in 6.1, do not | tmpfs is known by its type, and others are probed. |
 | `RWF_NOWAIT` returns 0 only at the end | **False** on 5.9 and 5.10 (readv(2), BUGS) | Any short count is a miss, never an end of file. |
-| A write moves the modification time before any byte | `ext4_write_checks` and `xfs_file_write_checks` | Checking after a read covers that read. A write that was under way at admission, or one through a dirty memory map, is not seen: [docs/security.md](../docs/security.md) says so. |
+| A write moves the modification time before any byte | `ext4_write_checks` and `xfs_file_write_checks` | Checking after a read covers that read. A write that was under way at admission, or one through a dirty memory map, is not seen by that: [content.md](content.md) has what does see it. |
 
 ## The store
 

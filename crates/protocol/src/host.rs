@@ -63,6 +63,12 @@ impl Host {
         self.take_events(now);
     }
 
+    /// The CRC-32C of a whole stored flow. Give it before the flow's last piece is reported saved,
+    /// and after a boot. Without it, a source that was only touched cannot be sent again.
+    pub fn handle_checksum(&mut self, key: FlowKey, crc32c: u32) {
+        self.control.handle_checksum(key, crc32c);
+    }
+
     pub fn handle_persisted(&mut self, now: Nanos, token: u64) {
         self.control(now, |control, _| control.handle_persisted(token));
     }

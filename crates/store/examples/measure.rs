@@ -66,7 +66,7 @@ impl Host {
                 match event {
                     Event::Saved(piece) => self.unsaved -= u64::from(piece.length),
                     Event::Persisted(_) => self.persisted = true,
-                    Event::FreeSpace(_) => {}
+                    Event::Whole(..) | Event::FreeSpace(_) => {}
                     Event::Failed(error) => panic!("{error}"),
                 }
             }

@@ -101,6 +101,8 @@ pub enum Target {
 pub struct Index {
     flows: BTreeMap<FlowKey, Flow>,
     pub extent_count: u64,
+    /// The flows that have become whole, with their checksums, until the owner is told.
+    pub completed: Vec<(FlowKey, u32)>,
 }
 
 impl Index {
@@ -136,7 +138,11 @@ impl Index {
         if extents.last().is_some_and(|last| last.end() == meta.length) {
             flow.extents.shrink_to_fit();
         }
-        flow.checksum = flow.checksum.or_else(|| flow.chain_checksums());
+        if flow.checksum.is_none() {
+            flow.checksum = flow.chain_checksums();
+            self.completed
+                .extend(flow.checksum.map(|crc32c| (key, crc32c)));
+        }
         self.extent_count += extents.len() as u64;
     }
 

@@ -84,8 +84,16 @@ impl Ledger {
             if ends_segment {
                 self.catalog.space.close(segment);
             }
+            events.extend(self.take_completed());
             events.extend(pieces.into_iter().map(Event::Saved));
         }
+    }
+
+    pub fn take_completed(&mut self) -> impl Iterator<Item = Event> + use<> {
+        let completed = std::mem::take(&mut self.catalog.index.completed);
+        completed
+            .into_iter()
+            .map(|(key, crc32c)| Event::Whole(key, crc32c))
     }
 }
 

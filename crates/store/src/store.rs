@@ -62,6 +62,9 @@ impl Default for Options {
 pub enum Event {
     /// An appended piece, or several adjacent ones joined, is synced and can be read.
     Saved(Piece),
+    /// All of a flow is stored, and has this CRC-32C. It comes before the last piece's `Saved`,
+    /// or first of all for a flow that recovery found.
+    Whole(FlowKey, u32),
     /// The record with this token is synced, with every record and discard before it.
     Persisted(u64),
     /// [`Store::free_bytes`] changed much.
@@ -145,7 +148,9 @@ impl Store {
             stopped: AtomicBool::new(false),
             meters,
         });
+        let found = shared.ledger.lock().take_completed();
         shared.outbox.lock().free_bytes = shared.free_bytes();
+        shared.report(found.collect());
         let store = Self {
             shared,
             _lock: None,

@@ -10,6 +10,9 @@ pub const MAX_FLOWS: u64 = 4_000_000;
 pub const MAX_BATCH_BYTES: usize = 64 << 20;
 /// The most bytes that a coflow's batches may compress to.
 pub const MAX_MANIFEST_BYTES: usize = 64 << 20;
+/// The most that a coflow's batches may expand to, and one of them.
+pub const MAX_EXPANDED_BYTES: u64 = 1 << 30;
+pub const MAX_EXPANDED_BATCH_BYTES: u64 = 256 << 20;
 
 /// Limits and deadlines. Every host of a cluster should have the same deadlines.
 #[derive(Clone, Debug, PartialEq, Eq)]

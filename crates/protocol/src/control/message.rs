@@ -212,6 +212,8 @@ pub struct Report {
     /// The flows that it has saved, and those whose sources it has opened.
     pub saved: Tally,
     pub opened: Tally,
+    /// What the checksums of the flows that it receives sum to, once it has them all.
+    pub content: Option<u32>,
     pub bytes_saved: u64,
     /// It has flows left to send.
     pub sending: bool,
@@ -266,6 +268,10 @@ pub struct Decision {
     pub verdict: Verdict,
     /// What the member's sources summed to when the coflow completed, if that is known.
     pub sources: Option<u32>,
+    /// The same for the checksums of the flows that it receives.
+    pub content: Option<u32>,
+    /// Receivers have such sums, so a source that may have changed is worth sending.
+    pub provable: bool,
 }
 
 /// A member's parts of the log's batches before `upto`.

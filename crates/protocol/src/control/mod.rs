@@ -189,6 +189,10 @@ impl Control {
         self.members.fingerprint(token)
     }
 
+    pub fn handle_checksum(&mut self, key: FlowKey, crc32c: u32) {
+        self.members.on_checksum(key, crc32c);
+    }
+
     pub fn handle_damage(&mut self, net: &mut Transport, key: FlowKey) {
         self.members.on_damage(&mut self.cx, net, key);
     }

@@ -38,6 +38,9 @@ pub struct Record {
     /// What each sending host's sources summed to when the coflow completed, in order of host. A
     /// sender that lost its disk proves against this that its files are still the same.
     pub sources: Vec<(HostId, u32)>,
+    /// The same for the checksums of each receiving host's flows. A receiver that lost some proves
+    /// against this that it has been sent the same bytes again.
+    pub contents: Vec<(HostId, u32)>,
     pub released: bool,
 }
 
@@ -79,10 +82,15 @@ impl Record {
     }
 
     pub fn decision_for(&self, host: HostId) -> Option<Decision> {
-        let at = self.sources.binary_search_by_key(&host, |entry| entry.0);
+        let own = |sums: &[(HostId, u32)]| {
+            let at = sums.binary_search_by_key(&host, |entry| entry.0);
+            at.ok().map(|at| sums[at].1)
+        };
         Some(Decision {
             verdict: self.verdict.clone()?,
-            sources: at.ok().map(|at| self.sources[at].1),
+            sources: own(&self.sources),
+            content: own(&self.contents),
+            provable: !self.contents.is_empty(),
         })
     }
 
@@ -184,6 +192,8 @@ pub struct Log {
     /// Positions by batch number. Most logs have one entry, so the first is left out.
     later: BTreeMap<u32, u32>,
     bytes: usize,
+    /// What the first so many entries expand to.
+    expanded: (u32, u64),
 }
 
 impl Log {
@@ -224,6 +234,15 @@ impl Log {
         self.bytes as u64
     }
 
+    /// What the entries expand to. Each is unpacked once, and only if this is asked.
+    pub fn expanded_bytes(&mut self) -> u64 {
+        let (counted, sum) = self.expanded;
+        let rest = (counted..self.len()).filter_map(|at| self.get(at).unpack());
+        let sum = sum + rest.map(|batch| batch.expanded_bytes()).sum::<u64>();
+        self.expanded = (self.len(), sum);
+        sum
+    }
+
     pub fn bytes_with(&self, entry: &Entry) -> u64 {
         (self.bytes + entry.body.len()) as u64
     }
@@ -242,6 +261,7 @@ impl Log {
         let (tip, entry) = self.entries.pop()?;
         self.later.remove(&entry.number);
         self.bytes -= entry.body.len();
+        self.expanded = (0, 0);
         Some(tip)
     }
 }

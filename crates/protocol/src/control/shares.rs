@@ -6,16 +6,13 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::config::MAX_FLOWS;
+use super::config::{MAX_EXPANDED_BATCH_BYTES, MAX_FLOWS};
 use super::placement::Placement;
 use super::survey::Survey;
 use crate::HostId;
 use crate::manifest::{Batch, Group, MAX_PATH_BYTES, Receiver, Source};
 use crate::request::{Code, Error};
 use crate::transport::{Level, Stake};
-
-/// The most that one batch may expand to.
-const MAX_EXPANDED_BYTES: u64 = 256 << 20;
 
 /// What one host does in one batch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -105,9 +102,10 @@ pub fn check(batch: &Batch, placement: &Placement) -> Result<(), Error> {
         return Err(Error::new(Code::BadManifest, message));
     }
     let expanded = batch.expanded_bytes();
-    if expanded > MAX_EXPANDED_BYTES {
-        let message =
-            format!("the batch expands to {expanded} bytes, and the limit is {MAX_EXPANDED_BYTES}");
+    if expanded > MAX_EXPANDED_BATCH_BYTES {
+        let message = format!(
+            "the batch expands to {expanded} bytes, and the limit is {MAX_EXPANDED_BATCH_BYTES}"
+        );
         return Err(Error::new(Code::TooLarge, message));
     }
     let mut hosts = batch.groups.iter().flat_map(|group| {

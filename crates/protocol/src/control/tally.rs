@@ -21,6 +21,12 @@ impl Tally {
         Self { flows: 1, sum }
     }
 
+    /// Of a flow's bytes, whatever source they came from. It is stored, like the other.
+    pub fn of_content(flow: FlowId, crc32c: u32) -> Self {
+        let (length, stamp) = (0, crc32c.into());
+        Self::of(flow, FlowMeta { length, stamp })
+    }
+
     pub fn plus(self, other: Self) -> Self {
         Self {
             flows: self.flows.wrapping_add(other.flows),

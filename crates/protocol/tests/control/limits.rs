@@ -2,7 +2,7 @@
 
 use tagflow_protocol::control::{Config, Quota};
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{HostId, SECOND};
 
 use crate::cluster::*;
@@ -220,4 +220,64 @@ fn clocks_that_jump_ahead_expire_nothing_early() {
     cluster.sleep(3_000 * SECOND);
     cluster.clock_jumps.clear();
     cluster.submit(0, shuffle(&[1], &[2]));
+}
+
+/// A flow from host 1 whose manifest is a few kilobytes, and expands to about `mib`.
+fn expanding(mib: usize) -> tagflow_protocol::manifest::Batch {
+    let mut batch = shuffle(&[1], &[2]);
+    batch.groups[0].senders[0].late = true;
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: "/".repeat(4_031),
+        files: vec![("d".into(), "i".into()); mib * 128],
+        first: 0,
+        end: 0,
+    };
+    batch
+}
+
+#[test]
+fn what_manifests_expand_to_is_limited_for_a_batch_a_host_and_a_coflow() {
+    let mut cluster = Cluster::new(8);
+    let mut refusal = |batch| {
+        let id = cluster.id();
+        match cluster.call(0, id, whole(batch)) {
+            Response::Error(error) => Some(error.code),
+            _ => None,
+        }
+    };
+    assert_eq!(refusal(expanding(257)), Some(Code::TooLarge));
+    let outcomes = [(); 3].map(|()| refusal(expanding(200)));
+    assert_eq!(outcomes, [None, None, Some(Code::Overloaded)]);
+
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    let add = |number: u32| {
+        let mut batch = expanding(250);
+        batch.groups[0].senders[0].host = 3 + number as u16;
+        Call::Add { number, batch }
+    };
+    (0..4).for_each(|number| drop(cluster.ok(0, id, add(number))));
+    assert_eq!(cluster.refusal(0, id, add(4)).code, Code::TooLarge);
+}
+
+#[test]
+fn fewer_bytes_than_either_end_declares_fail_the_coflow() {
+    for (sent, received) in [
+        (Some(2 * FLOW_BYTES + 1), None),
+        (None, Some(FLOW_BYTES + 1)),
+    ] {
+        let (mut cluster, mut batch) = (Cluster::new(4), shuffle(&[1], &[2, 3]));
+        batch.groups[0].senders[0].bytes = sent;
+        batch.groups[0].receivers[1].bytes = received;
+        let id = cluster.id();
+        let error = match cluster.call(0, id, whole(batch)) {
+            Response::Error(error) => error,
+            _ => match cluster.ok(0, id, Call::Wait).verdict {
+                Some(Verdict::Failed(error)) => error,
+                other => panic!("{other:?}"),
+            },
+        };
+        assert_eq!(error.code, Code::SourceChanged);
+        assert_eq!(error.host, Some(if sent.is_some() { 1 } else { 3 }));
+    }
 }

@@ -117,6 +117,7 @@ impl Host {
             assert!(self.failure.is_none(), "{event:?} follows a failure");
             match event {
                 Event::Saved(piece) => self.saved.push(piece),
+                Event::Whole(..) => {}
                 Event::Persisted(token) => self.tokens.push(token),
                 Event::FreeSpace(bytes) => self.free_space.push(bytes),
                 Event::Failed(error) => self.failure = Some(error),

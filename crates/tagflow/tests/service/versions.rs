@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::path::PathBuf;
 use std::process::Stdio;
 
 use rustix::process::Signal;
@@ -33,13 +34,23 @@ fn lose_disk(site: &mut Site, host: HostId, meanwhile: impl FnOnce()) {
     site.start(host);
 }
 
-fn lose_segments(site: &Site, host: HostId) {
-    for file in fs::read_dir(site.path(&format!("host-{host}/data"))).unwrap() {
-        let file = file.unwrap();
-        if file.file_name().to_string_lossy().starts_with("segment") {
-            fs::write(file.path(), []).unwrap();
-        }
+fn segments(site: &Site, host: HostId) -> impl Iterator<Item = PathBuf> {
+    let files = fs::read_dir(site.path(&format!("host-{host}/data"))).unwrap();
+    let is_segment =
+        |file: &fs::DirEntry| file.file_name().to_string_lossy().starts_with("segment");
+    files.flatten().filter(is_segment).map(|file| file.path())
+}
+
+fn cut_segments(site: &Site, host: HostId, most: u64) {
+    for path in segments(site, host) {
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.set_len(most.min(file.metadata().unwrap().len() / 2))
+            .unwrap();
     }
+}
+
+fn lose_segments(site: &Site, host: HostId) {
+    cut_segments(site, host, 0);
 }
 
 fn complete(site: &Site, flows: Vec<Flow>) -> CoflowId {
@@ -152,4 +163,76 @@ fn one_read_repairs_all_the_flows_of_a_lost_segment() {
             assert_eq!(reader.bytes().await.unwrap(), bytes);
         }
     });
+}
+
+fn read(site: &Site, id: CoflowId, index: u32) -> Result<Vec<u8>, Error> {
+    let flow = FlowId { batch: 0, index };
+    block_on(async { site.client(1).read(id, flow).await?.bytes().await })
+}
+
+/// A complete coflow of two flows from host 2 to host 1, and the first one's path and bytes.
+fn two_flows(site: &Site) -> (CoflowId, String, Vec<u8>) {
+    let ((path, bytes), other) = (site.source("a", 3_000_000), site.source("b", 1_000).0);
+    let flows = vec![Flow::file(2, 1, &path), Flow::file(2, 1, other)];
+    (complete(site, flows), path, bytes)
+}
+
+#[test]
+fn a_source_that_was_written_again_with_the_same_bytes_is_sent_again() {
+    let mut site = Site::running(6, 10.0);
+    let (id, path, bytes) = two_flows(&site);
+    let rewrite = || {
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, &bytes).unwrap();
+    };
+    let losses: [&dyn Fn(&mut Site); 4] = [
+        &|site| lose_segments(site, 1),
+        &|site| lose_disk(site, 1, || ()),
+        &|site| {
+            // What is left of the flow has the stamp of the time before.
+            site.stop(1, Signal::TERM);
+            cut_segments(site, 1, 2_500_000);
+            site.start(1);
+        },
+        &|site| {
+            lose_disk(site, 2, || ());
+            lose_segments(site, 1);
+        },
+    ];
+    for lose in losses {
+        rewrite();
+        lose(&mut site);
+        assert!(read(&site, id, 0).unwrap() == bytes);
+        assert_eq!(read(&site, id, 1).unwrap().len(), 1_000);
+    }
+}
+
+#[test]
+fn a_source_with_other_bytes_is_never_served_and_can_be_put_right() {
+    let mut site = Site::running(6, 10.0);
+    let (id, path, bytes) = two_flows(&site);
+    let mut other = bytes.clone();
+    other[2_000_000] ^= 1;
+    lose_disk(&mut site, 1, || fs::write(&path, other).unwrap());
+    for _ in 0..2 {
+        assert_eq!(
+            read(&site, id, 0).err().unwrap().code(),
+            Some(Code::DataLost)
+        );
+        assert_eq!(read(&site, id, 1).unwrap().len(), 1_000);
+        // The wrong copy is on the disk, and must still be known for one after a restart.
+        site.stop(1, Signal::KILL);
+        site.start(1);
+    }
+    fs::write(&path, &bytes).unwrap();
+    until("the source is fetched again", || read(&site, id, 0).is_ok());
+    assert!(read(&site, id, 0).unwrap() == bytes);
+}
+
+#[test]
+fn one_read_outlasts_the_deletion_of_a_segment_that_is_being_written() {
+    let site = Site::running(3, 10.0);
+    let (id, _, bytes) = two_flows(&site);
+    segments(&site, 1).for_each(|path| fs::remove_file(path).unwrap());
+    assert!(read(&site, id, 0).unwrap() == bytes);
 }

@@ -77,7 +77,10 @@ fn a_writer_that_comes_later_and_hides_is_seen() {
         let opened = disk.open(disk.whole("in/a"), 1).unwrap();
         let _mapped = writer(&path);
         let file = fs::File::open(&path).unwrap();
-        file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        // Setting the modification time alone would count as a write.
+        let times = fs::FileTimes::new().set_accessed(SystemTime::UNIX_EPOCH);
+        file.set_times(times.set_modified(SystemTime::UNIX_EPOCH))
+            .unwrap();
         assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
     }
 }

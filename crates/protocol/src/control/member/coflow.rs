@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Shared;
+use super::content::Content;
 use super::lease::Lease;
 use super::room::Room;
 use super::source::too_short;
@@ -39,6 +40,7 @@ pub struct Member {
     saved: Tally,
     /// By batch, the entries whose declared sizes have yet to be compared with what came.
     declared: Vec<(u32, Receives)>,
+    pub content: Content,
     pub sources: Sources,
     pub room: Room,
     fault: Option<Box<Error>>,
@@ -73,6 +75,7 @@ impl Member {
             incoming: FxHashMap::default(),
             saved: Tally::default(),
             declared: Vec::new(),
+            content: Content::default(),
             sources: Sources::new(ticket),
             room: Room::default(),
             fault: None,
@@ -228,6 +231,7 @@ impl Member {
                 };
                 let meta = net.saved_meta(self.key_of(flow));
                 if let Some(meta) = meta {
+                    self.content.on_saved(flow, meta);
                     self.saved = self.saved.plus(Tally::of(flow, meta));
                     self.room.saved += meta.length;
                 }
@@ -274,12 +278,14 @@ impl Member {
             self.sources.close_all(cx, (net, &mut all.tokens));
             all.readers.refuse_all(cx, self.ticket, error);
         } else {
-            self.sources.complete(decision.sources);
+            self.sources.complete(decision.sources, decision.provable);
+            self.content.recorded = decision.content;
             if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now + refetch_interval(cx));
             }
         }
         self.verdict = Some(Box::new(verdict));
+        self.judge_doubted(cx, all);
         self.recharge(cx, all, net);
     }
 
@@ -307,7 +313,11 @@ impl Member {
         self.saved = self.saved.plus(Tally::of(flow, meta));
         self.room.saved += meta.length;
         self.recharge(cx, all, net);
-        all.readers.serve(cx, self.key_of(flow), meta.length);
+        self.content.on_saved(flow, meta);
+        if !self.content.is_doubted(flow) {
+            all.readers.serve(cx, self.key_of(flow), meta.length);
+        }
+        self.judge_doubted(cx, all);
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now), false);
             self.check_declared(cx);
@@ -348,13 +358,17 @@ impl Member {
         }
     }
 
-    pub fn on_damage(
+    /// Drops what this host has of a flow, and asks for it again.
+    pub fn discard(
         &mut self,
         cx: &mut Context,
         all: &mut Shared,
         net: &mut Transport,
         flow: FlowId,
     ) {
+        net.forget(self.key_of(flow));
+        cx.outputs.push_back(Output::DiscardFlow(self.key_of(flow)));
+        self.content.on_lost(flow);
         if let Some(meta) = self.incoming.get_mut(&flow).and_then(Option::take) {
             self.saved = self.saved.minus(Tally::of(flow, meta));
             self.room.saved -= meta.length;
@@ -457,6 +471,7 @@ impl Member {
             checked: self.sources.checked(self.upto),
             saved: self.saved,
             opened: self.sources.opened(),
+            content: self.content_sum(),
             bytes_saved: self.room.saved.max(net.saved(self.ticket).1),
             sending: self.sources.is_busy(),
             holdup,
@@ -504,7 +519,7 @@ impl Member {
         cx.timers.set(Timer::Renewal(self.ticket), None);
     }
 
-    fn key_of(&self, flow: FlowId) -> FlowKey {
+    pub fn key_of(&self, flow: FlowId) -> FlowKey {
         let ticket = self.ticket;
         FlowKey { ticket, flow }
     }

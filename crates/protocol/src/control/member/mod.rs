@@ -4,6 +4,7 @@
 //! it asks each steward for its share again, so an old disk and a current one take the same path.
 
 mod coflow;
+mod content;
 mod lease;
 mod ledger;
 mod readers;
@@ -258,11 +259,7 @@ impl Members {
 
     /// Before the verdict the cause fails the coflow, and readers hear of it that way.
     fn on_lost(&mut self, cx: &mut Context, key: FlowKey, cause: &Error) {
-        if self
-            .members
-            .get(&key.ticket)
-            .is_some_and(|member| member.is_complete())
-        {
+        if let Some(member) = self.members.get(&key.ticket).filter(|m| m.is_complete()) {
             let message = format!("host {} lost its copy of the flow, and {cause}", cx.host);
             // A silent sender may yet come back with its source.
             let code = if cause.code == Code::HostLost {
@@ -273,7 +270,16 @@ impl Members {
             let mut error = Error::new(code, message);
             error.host = cause.host;
             self.all.readers.refuse(cx, key, &error);
+            if member.incoming.get(&key.flow) == Some(&None) {
+                // Without this flow, none that is in doubt can be judged.
+                member.refuse_doubted(cx, &mut self.all, &error);
+            }
         }
+    }
+
+    fn can_prove(&self, ticket: Ticket) -> bool {
+        let member = self.members.get(&ticket);
+        member.is_some_and(|member| member.content.recorded.is_some())
     }
 
     pub fn on_event(&mut self, cx: &mut Context, net: &mut Transport, event: Event) {
@@ -292,6 +298,12 @@ impl Members {
             Event::Delivered { key } => {
                 self.with(cx, net, key.ticket, |member, cx, all, net| {
                     member.on_delivered(cx, all, net, key.flow)
+                });
+            }
+            // The part that is here may be of a source that has since been touched.
+            Event::Changed { key, .. } if self.can_prove(key.ticket) => {
+                self.with(cx, net, key.ticket, |member, cx, all, net| {
+                    member.discard(cx, all, net, key.flow)
                 });
             }
             Event::Changed { key, sender } => {
@@ -324,13 +336,17 @@ impl Members {
         }
     }
 
+    pub fn on_checksum(&mut self, key: FlowKey, crc32c: u32) {
+        if let Some(member) = self.members.get_mut(&key.ticket) {
+            member.content.set_checksum(key.flow, crc32c);
+        }
+    }
+
     pub fn on_damage(&mut self, cx: &mut Context, net: &mut Transport, key: FlowKey) {
         self.with(cx, net, key.ticket, |member, cx, all, net| {
             // Several readers may report one damaged copy, and the next must not be thrown away.
             if member.incoming.get(&key.flow).is_some_and(Option::is_some) {
-                net.forget(key);
-                cx.outputs.push_back(Output::DiscardFlow(key));
-                member.on_damage(cx, all, net, key.flow);
+                member.discard(cx, all, net, key.flow);
             }
         });
     }
@@ -401,9 +417,12 @@ impl Members {
             return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
         };
         let key = FlowKey { ticket, flow };
-        self.with(cx, net, ticket, |member, cx, all, _| {
+        self.with(cx, net, ticket, |member, cx, all, net| {
             let permitted = record::permit_owner(caller, &member.tenant, &owner_key);
-            match (&permitted, member.incoming[&flow], member.failure()) {
+            let servable =
+                (permitted.clone()).and_then(|()| member.check_disproved(cx, all, net, flow));
+            let saved = member.incoming[&flow].filter(|_| !member.content.is_doubted(flow));
+            match (&servable, saved, member.failure()) {
                 (Err(error), ..) | (_, None, Some(error)) => {
                     cx.reply(request, Response::Error(error.clone()))
                 }

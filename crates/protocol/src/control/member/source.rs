@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::content::doubted;
 use crate::control::context::Context;
 use crate::control::disk::Key;
 use crate::control::message::ToMember;
@@ -69,6 +70,8 @@ pub struct Source {
     pub fingerprint: Option<Tally>,
     /// A receiver asked for it again, and must hear if it cannot have it.
     asked: bool,
+    /// As it is open now, this host cannot show that it is what was sent before.
+    pub in_doubt: bool,
 }
 
 impl Source {
@@ -86,6 +89,7 @@ impl Source {
             info: None,
             fingerprint: None,
             asked: false,
+            in_doubt: false,
         }
     }
 
@@ -151,22 +155,30 @@ impl Source {
         true
     }
 
-    /// Takes what the driver found, if it is what was found before.
-    pub fn verify(&mut self, cx: &mut Context, info: SourceInfo) -> Result<(), Error> {
+    /// Takes what the driver found, if it is what was found before or receivers can tell.
+    pub fn verify(
+        &mut self,
+        cx: &mut Context,
+        info: SourceInfo,
+        provable: bool,
+    ) -> Result<(), Error> {
         let found = Fingerprint::new(self.first.flow, &info).tally;
-        if info.lengths.len() != self.parts() || self.fingerprint.is_some_and(|was| was != found) {
+        let differs = self.fingerprint.is_some_and(|was| was != found);
+        if info.lengths.len() != self.parts() || (differs && !provable) {
             return Err(source_changed(self.first.flow, cx.host));
         }
         let (bytes, declared) = (info.lengths.iter().copied(), self.declared_bytes);
         let bytes = bytes.fold(0, u64::saturating_add);
         // One that was accepted before has been judged already.
-        if bytes < declared && self.fingerprint.is_none() {
+        if bytes < declared && self.fingerprint != Some(found) {
             let FlowId { batch, index } = self.first.flow;
             let name = self.files.name();
             let whole = format!("source {name:?}, of flow {index} in batch {batch},");
             return Err(too_short(&whole, bytes, declared));
         }
-        if self.fingerprint.replace(found).is_none() {
+        self.in_doubt |= differs;
+        if self.fingerprint.is_none() && !self.in_doubt {
+            self.fingerprint = Some(found);
             cx.store(Key::Stamp(self.first.ticket, self.first.flow), &found);
         }
         self.info = Some(info);
@@ -175,10 +187,14 @@ impl Source {
 
     pub fn offer(&self, cx: &Context, transport: &mut Transport, part: usize) {
         if let Some((token, info)) = self.token.zip(self.info.as_ref()) {
+            let mut meta = meta(info, part);
+            if self.in_doubt {
+                meta.stamp = doubted(meta.stamp);
+            }
             let flow = Outgoing {
                 key: self.key(part),
                 to: self.targets.hosts[part],
-                meta: meta(info, part),
+                meta,
                 source: SourceRef {
                     token,
                     part: part as u32,
@@ -209,7 +225,7 @@ impl Source {
                 .for_each(|part| transport.cancel(self.key(part)));
         }
         self.wanted.fill(false);
-        self.left = 0;
+        (self.left, self.in_doubt) = (0, false);
         let Some(token) = self.token.take() else {
             return false;
         };

@@ -21,6 +21,8 @@ enum Proof {
     Sum(u32),
     /// The verdict did not wait for this host, so it has only the fingerprints that it stored.
     Stored,
+    /// The fingerprints do not make the sum, so only receivers can tell.
+    Failed,
 }
 
 pub struct Sources {
@@ -38,6 +40,8 @@ pub struct Sources {
     /// How many the driver has.
     busy: usize,
     proof: Proof,
+    /// Receivers can tell by its bytes whether a source is the same.
+    provable: bool,
     /// Every source is being opened, to work out a sum that was lost.
     vetting: bool,
 }
@@ -54,6 +58,7 @@ impl Sources {
             opened: Tally::default(),
             busy: 0,
             proof: Proof::Undecided,
+            provable: false,
             vetting: false,
         }
     }
@@ -63,8 +68,11 @@ impl Sources {
     }
 
     /// The coflow is complete, and its verdict records this sum for the host's sources.
-    pub fn complete(&mut self, sum: Option<u32>) {
-        self.proof = sum.map_or(Proof::Stored, Proof::Sum);
+    pub fn complete(&mut self, sum: Option<u32>, provable: bool) {
+        if self.proof != Proof::Failed {
+            self.proof = sum.map_or(Proof::Stored, Proof::Sum);
+        }
+        self.provable = provable;
     }
 
     pub fn has(&self, part: &Part) -> bool {
@@ -156,12 +164,12 @@ impl Sources {
             self.absent.clear();
         }
         let new = source.fingerprint.is_none();
-        if let Err(error) = result.and_then(|info| source.verify(cx, info)) {
+        if let Err(error) = result.and_then(|info| source.verify(cx, info, self.provable)) {
             let error = error.at(cx.host);
             source.refuse(cx, &error);
             self.busy -= usize::from(source.close(cx, tokens, net));
             if self.vetting && new {
-                self.refuse_all(cx, (net, tokens));
+                self.end_vetting(cx, (net, tokens));
             }
             return Err(error);
         }
@@ -179,11 +187,15 @@ impl Sources {
     }
 
     fn end_vetting(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
-        if self.proof != Proof::Sum(self.opened.sum) {
+        let proven = self.has_opened_all() && self.proof == Proof::Sum(self.opened.sum);
+        if !proven && !self.provable {
             return self.refuse_all(cx, (net, tokens));
+        } else if !proven {
+            self.proof = Proof::Failed;
         }
         self.vetting = false;
         for source in self.sources.values_mut() {
+            source.in_doubt |= !proven && source.is_wanted();
             source
                 .wanted_parts()
                 .for_each(|part| source.offer(cx, net, part));
@@ -201,7 +213,8 @@ impl Sources {
         self.close_all(cx, (net, tokens));
     }
 
-    /// Offers flows again. After the verdict, only if their sources can be shown to be the same.
+    /// Offers flows again. After the verdict, a source that cannot be shown to be the same is
+    /// offered as in doubt, or refused.
     pub fn resend(
         &mut self,
         cx: &mut Context,
@@ -209,7 +222,8 @@ impl Sources {
         flows: Vec<FlowId>,
     ) {
         let (proof, all_known) = (self.proof, self.has_opened_all());
-        let differs = matches!(proof, Proof::Sum(sum) if all_known && sum != self.opened.sum);
+        let differs = proof == Proof::Failed
+            || matches!(proof, Proof::Sum(sum) if all_known && sum != self.opened.sum);
         if matches!(proof, Proof::Sum(_))
             && !all_known
             && !std::mem::replace(&mut self.vetting, true)
@@ -227,7 +241,9 @@ impl Sources {
                 continue;
             };
             source.want_again(part);
-            if differs || (proof == Proof::Stored && source.fingerprint.is_none()) {
+            let in_doubt = differs || (proof == Proof::Stored && source.fingerprint.is_none());
+            source.in_doubt |= in_doubt;
+            if in_doubt && !self.provable {
                 source.refuse(cx, &unproven(cx.host));
                 self.busy -= usize::from(source.close(cx, tokens, net));
             } else if source.open(cx, tokens, proof == Proof::Undecided) {

@@ -55,6 +55,7 @@ impl Steward {
             verdict: None,
             saved: (0, 0),
             sources: Vec::new(),
+            contents: Vec::new(),
             released: false,
         };
         let mut crew = Crew::new(cx, self.id, self.term.ballot(), &record, batch.as_ref());

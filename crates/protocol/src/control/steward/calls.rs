@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::admission::expired;
 use super::crew::Crew;
 use super::{Asked, Steward};
-use crate::control::config::{MAX_FLOWS, MAX_MANIFEST_BYTES};
+use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::Context;
 use crate::control::message::{Answer, Ask, Op, Standing};
 use crate::control::record::{self, Entry, Record};
@@ -148,9 +148,14 @@ impl Steward {
         let batch = entry.unpack().ok_or_else(unreadable)?;
         let flows = record.flows + shares::flows(&batch);
         let manifest_bytes = log.bytes_with(&entry);
-        if flows > MAX_FLOWS || manifest_bytes > MAX_MANIFEST_BYTES as u64 {
+        let expanded = self.term.log.expanded_bytes() + batch.expanded_bytes();
+        if flows > MAX_FLOWS
+            || manifest_bytes > MAX_MANIFEST_BYTES as u64
+            || expanded > MAX_EXPANDED_BYTES
+        {
             let message = format!(
-                "a coflow may have {MAX_FLOWS} flows and {MAX_MANIFEST_BYTES} bytes of manifest"
+                "a coflow may have {MAX_FLOWS} flows, and manifests that compress to \
+                 {MAX_MANIFEST_BYTES} bytes and expand to {MAX_EXPANDED_BYTES}"
             );
             return Err(Error::new(Code::TooLarge, message));
         }
@@ -191,12 +196,12 @@ impl Steward {
             }
             let crew = self.crew.as_ref();
             let saved = crew.map_or((0, 0), Crew::saved);
-            let sources = crew
+            let sums = crew
                 .filter(|_| verdict == Verdict::Complete)
-                .map(Crew::sources);
+                .map(|crew| (crew.sources(), crew.contents()));
             self.change(|record| {
                 (record.verdict, record.saved) = (Some(verdict), saved);
-                record.sources = sources.unwrap_or_default();
+                (record.sources, record.contents) = sums.unwrap_or_default();
             });
         }
     }
@@ -209,7 +214,10 @@ impl Steward {
 
     pub(super) fn release(&mut self, cx: &mut Context, if_undecided: Error) {
         self.fail(cx, if_undecided);
-        self.change(|record| (record.released, record.sources) = (true, Vec::new()));
+        self.change(|record| {
+            record.released = true;
+            (record.sources, record.contents) = Default::default();
+        });
     }
 
     /// Answers the held calls that can be.

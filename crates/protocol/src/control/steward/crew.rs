@@ -34,6 +34,7 @@ struct Seat {
     confirmed: bool,
     saved: Tally,
     opened: Tally,
+    content: Option<u32>,
     /// Flows and bytes for a status. Unlike `saved`, they stand until the next report.
     progress: (u32, u64),
     sending: bool,
@@ -271,7 +272,7 @@ impl Crew {
         seat.checked = seat.checked.max(report.checked);
         (seat.saved, seat.opened) = (report.saved, report.opened);
         seat.progress = (report.saved.flows, report.bytes_saved);
-        seat.holdup = report.holdup;
+        (seat.holdup, seat.content) = (report.holdup, report.content);
         if report.serial >= seat.busy_serial {
             seat.sending = report.sending;
         }
@@ -409,6 +410,12 @@ impl Crew {
             .filter(|seat| seat.sends > 0)
             .filter_map(sum)
             .collect()
+    }
+
+    /// What each receiver's checksums sum to.
+    pub fn contents(&self) -> Vec<(HostId, u32)> {
+        let sum = |seat: &Seat| Some((seat.host, seat.content?));
+        self.seats.iter().filter_map(sum).collect()
     }
 
     /// How many of the log's batches every member that answers has checked.

@@ -63,6 +63,7 @@ pub fn record() -> Arc<Record> {
         verdict: Some(Verdict::Failed(error())),
         saved: (24, 25),
         sources: vec![(26, 27)],
+        contents: vec![(126, 127)],
         released: false,
     })
 }

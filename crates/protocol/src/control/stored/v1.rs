@@ -52,6 +52,7 @@ impl From<Record> for record::Record {
             verdict: old.verdict,
             saved: old.saved,
             sources: old.sources,
+            contents: Vec::new(),
             released: old.released,
         }
     }
