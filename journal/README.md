@@ -21,6 +21,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
 | Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
+| | [records-and-leases.md](records-and-leases.md) | Stored formats, leases, calls that admit nothing, cut links and racks |
 | Faults | [simulated-faults.md](simulated-faults.md) | What the simulator found, and missed |
 | | [real-faults.md](real-faults.md) | What real processes found |
 | | [independent-check.md](independent-check.md) | A check written from the promises alone |

@@ -172,7 +172,17 @@ impl Host {
         self.control(now, |control, _| control.set_hosts(hosts))
     }
 
-    /// Takes up new limits, deadlines and quotas.
+    /// Takes up a host list, racks and limits together. An error changes nothing.
+    pub fn reconfigure(
+        &mut self,
+        now: Nanos,
+        hosts: Arc<[HostId]>,
+        config: control::Config,
+    ) -> Result<(), Error> {
+        self.control(now, |control, _| control.reconfigure(hosts, config))
+    }
+
+    /// Takes up new limits, deadlines and quotas. New racks wait for the next host list.
     pub fn set_limits(&mut self, config: control::Config) {
         self.control.set_limits(config);
     }

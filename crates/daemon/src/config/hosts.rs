@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tagflow_protocol::HostId;
+use tagflow_protocol::control::Racks;
 
 use super::PublicKey;
 
@@ -45,7 +46,7 @@ impl fmt::Display for HostEntry {
 
 /// The cluster's hosts, in ascending order. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HostList(Arc<[HostEntry]>);
+pub struct HostList(Arc<[HostEntry]>, Racks);
 
 impl HostList {
     pub fn load(path: &Path) -> Result<Self> {
@@ -62,6 +63,10 @@ impl HostList {
         at.ok().map(|at| &self.0[at])
     }
 
+    pub fn racks(&self) -> &Racks {
+        &self.1
+    }
+
     pub fn ids(&self) -> Arc<[HostId]> {
         self.0.iter().map(|entry| entry.host).collect()
     }
@@ -71,11 +76,13 @@ impl FromStr for HostList {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let mut entries = BTreeMap::new();
+        let (mut entries, mut racks) = (BTreeMap::new(), BTreeMap::new());
         let (mut addresses, mut keys) = (BTreeSet::new(), BTreeSet::new());
         let mut first_family = None;
         let mut add = |line: &str| {
+            let (line, rack) = split_rack(line)?;
             let entry @ HostEntry { host, address, key } = line.parse()?;
+            racks.extend(rack.map(|name| (host, name)));
             // A daemon has one socket, and so reaches only its own family.
             let family = (address.is_ipv4(), address.ip().to_canonical().is_ipv4());
             ensure!(
@@ -95,8 +102,23 @@ impl FromStr for HostList {
             }
         }
         ensure!(!entries.is_empty(), "the host list is empty");
-        Ok(Self(entries.into_values().collect()))
+        Ok(Self(entries.into_values().collect(), racks.into()))
     }
+}
+
+/// Takes `rack=NAME` off the end of a line. Names are not case-sensitive.
+pub(crate) fn split_rack(line: &str) -> Result<(&str, Option<String>)> {
+    let (rest, last) = line
+        .trim()
+        .rsplit_once(char::is_whitespace)
+        .unwrap_or(("", line));
+    let name = last.to_lowercase().strip_prefix("rack=").map(String::from);
+    let rest = if name.is_some() { rest } else { line };
+    ensure!(
+        !rest.contains('=') && name.as_deref() != Some(""),
+        "a line may end in rack=NAME, with no spaces"
+    );
+    Ok((rest, name))
 }
 
 #[cfg(test)]
@@ -106,9 +128,10 @@ mod tests {
     #[test]
     fn comments_case_and_order_do_not_matter() {
         let (a, b) = ("ab".repeat(32), "CD".repeat(32));
-        let text = format!("# hosts\r\n\r\n7\t[::1]:9 {b} # spare\r\n2 [::2]:9 {a}");
+        let text = format!("# hosts\r\n\r\n7\t[::1]:9 {b} Rack=B2 # spare\r\n2 [::2]:9 {a}");
         let list: HostList = text.parse().unwrap();
         assert_eq!(*list.ids(), [2, 7]);
+        assert_eq!(**list.racks(), [(7, "b2".into())].into());
         assert_eq!(list.get(7).unwrap().key, PublicKey([0xcd; 32]));
     }
 
@@ -120,6 +143,7 @@ mod tests {
             (format!("2 127.0.0.1:2 {a}"), "host 2 has an earlier"),
             (format!("2 example:2 {b}"), "\"example:2\" is not an IP"),
             (format!("2 [::1]:2 {b}"), "[::1]:2 mixes IPv4 and IPv6"),
+            (format!("2 127.0.0.1:2 {b} rack = a"), "a line may end in"),
             ("2 127.0.0.1:2 ff".into(), "a key is 64"),
         ] {
             let error = format!("1 127.0.0.1:1 {a}\n{line}").parse::<HostList>();

@@ -15,6 +15,7 @@ use tagflow_protocol::control::{self, Quota};
 use tagflow_protocol::transport::Policy;
 use tagflow_protocol::{HostId, MILLISECOND};
 
+pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList};
 pub use keys::{PrivateKey, PublicKey};
 pub(crate) use provision::write_host_list;
@@ -282,7 +283,7 @@ impl Config {
     }
 
     /// The control plane's part.
-    pub fn control(&self) -> control::Config {
+    pub fn control(&self, hosts: &HostList) -> control::Config {
         let limits = &self.limits;
         let quota = |bytes: Option<u64>, coflows: Option<u64>| Quota {
             bytes: bytes.or(limits.tenant_bytes),
@@ -300,6 +301,7 @@ impl Config {
             max_coflows: limits.max_coflows,
             max_host_flows: limits.max_host_flows,
             max_calls: limits.max_calls,
+            racks: hosts.racks().clone(),
             default_quota: quota(None, None),
             quotas: tenants
                 .map(|t| (t.name.clone(), quota(t.max_bytes, t.max_coflows)))
@@ -357,6 +359,9 @@ mod tests {
         let config = Config::load(&plain).unwrap();
         assert_eq!(config, Config::load(&windows).unwrap());
         assert_eq!(config.roots, [dir.path().join("in")]);
-        assert_eq!(config.control(), control::Config::default());
+        let hosts = format!("1 127.0.0.1:1 {}", "ab".repeat(32))
+            .parse()
+            .unwrap();
+        assert_eq!(config.control(&hosts), control::Config::default());
     }
 }

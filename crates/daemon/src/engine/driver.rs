@@ -342,10 +342,8 @@ impl Driver {
         hosts: HostList,
         confined: Confined,
     ) -> Result<(), Error> {
-        if hosts.ids() != peers.hosts().ids() {
-            node.host.set_hosts(now, hosts.ids())?;
-        }
-        node.host.set_limits(config.control());
+        node.host
+            .reconfigure(now, hosts.ids(), config.control(&hosts))?;
         peers.set_hosts(hosts.clone());
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
         // A new tenant is confined before its token is accepted.

@@ -82,7 +82,7 @@ impl Node {
                 host: config.host,
                 hosts: hosts.ids(),
                 transport: transport.clone(),
-                control: config.control(),
+                control: config.control(&hosts),
             },
             Boot {
                 now,

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use nix::unistd::User;
 use tagflow_protocol::HostId;
+use tagflow_protocol::control::Roster;
 
 use super::check::header_bytes;
 use crate::config::{
@@ -25,15 +26,21 @@ pub struct Plan {
     pub in_place: bool,
     /// Beside those that new hosts take over from the last of the old ones.
     pub tenants: Vec<Tenant>,
-    /// A host that gets a new key, and perhaps a new address.
-    pub replace: Option<HostId>,
+    pub replace: Option<Replace>,
+}
+
+/// The hosts that get new keys, and perhaps new addresses.
+pub enum Replace {
+    Host(HostId),
+    Rack(String),
 }
 
 type Addresses = Vec<(HostId, SocketAddr)>;
+type RackNames = BTreeMap<HostId, String>;
 
 /// Provisions the hosts of the `addresses` file that `dir` lacks, and returns them.
 pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
-    let wanted =
+    let (wanted, mut racks) =
         parse(&config::read_text(addresses)?).with_context(|| addresses.display().to_string())?;
     let list_path = dir.join(HOSTS_FILE);
     let list = list_path
@@ -41,11 +48,25 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
         .then(|| HostList::load(&list_path))
         .transpose()?;
     let known = list.as_ref().map_or(&[][..], HostList::entries);
+    let replaced = match (&plan.replace, &list) {
+        (None, _) => Vec::new(),
+        (Some(Replace::Host(host)), _) => vec![*host],
+        (Some(Replace::Rack(name)), Some(list)) => hosts_of_rack(list, name)?,
+        (Some(_), None) => bail!("{} does not exist", list_path.display()),
+    };
+    // Hosts that are no longer in the addresses stay as they are.
+    let unlisted = |(host, _): &(&HostId, &String)| wanted.iter().all(|line| line.0 != **host);
+    let old_racks = list.iter().flat_map(|list| list.racks().iter());
+    racks.extend(
+        old_racks
+            .filter(unlisted)
+            .map(|(h, name)| (*h, name.clone())),
+    );
 
     let mut new = Addresses::new();
     for &(host, address) in &wanted {
         match known.iter().find(|entry| entry.host == host) {
-            Some(entry) if entry.address == address || plan.replace == Some(host) => {}
+            Some(entry) if entry.address == address || replaced.contains(&host) => {}
             Some(entry) => bail!(
                 "host {host} is at {}, not {address}: keep each host's number, or pass --replace {host}",
                 entry.address
@@ -57,16 +78,18 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
             None => new.push((host, address)),
         }
     }
-    if let Some(host) = plan.replace {
+    if !replaced.is_empty() {
         ensure!(
             new.is_empty(),
             "replace a host or add hosts, but not both at once"
         );
-        let line = wanted.iter().find(|(listed, _)| *listed == host);
-        let &(_, address) =
-            line.with_context(|| format!("{} has no host {host}", addresses.display()))?;
-        replace(dir, known, host, address)?;
-        return Ok(vec![(host, address)]);
+        let line = |host: &HostId| {
+            let line = wanted.iter().find(|(listed, _)| listed == host).copied();
+            line.with_context(|| format!("{} has no host {host}", addresses.display()))
+        };
+        let lines = replaced.iter().map(line).collect::<Result<_>>()?;
+        replace(dir, known, &racks, &lines)?;
+        return Ok(lines);
     }
     if !new.is_empty() {
         let headers = wanted
@@ -87,7 +110,35 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
             adjust(config, plan, datagram_bytes)
         })?;
     }
+    let list = HostList::load(&list_path)?;
+    if **list.racks() != racks {
+        config::write_host_list(dir, &list_text(list.entries(), &racks))?;
+    }
     Ok(new)
+}
+
+/// Whether the list names racks, but too few for every coflow to outlast the loss of one.
+pub fn has_too_few_racks(list: &HostList) -> bool {
+    !list.racks().is_empty() && !Roster::new(list.ids(), list.racks()).survives_a_rack()
+}
+
+fn hosts_of_rack(list: &HostList, name: &str) -> Result<Vec<HostId>> {
+    let mut racks = (**list.racks()).clone();
+    racks.retain(|_, rack| *rack == name.to_lowercase());
+    ensure!(!racks.is_empty(), "the host list has no rack {name:?}");
+    ensure!(
+        !has_too_few_racks(list),
+        "with so few racks, one may hold all that is known of a coflow: replace its hosts in turn"
+    );
+    Ok(racks.into_keys().collect())
+}
+
+fn list_text(entries: &[HostEntry], racks: &RackNames) -> String {
+    let line = |entry: &HostEntry| match racks.get(&entry.host) {
+        Some(name) => format!("{entry} rack={name}\n"),
+        None => format!("{entry}\n"),
+    };
+    entries.iter().map(line).collect()
 }
 
 /// Reads `NAME=USER,USER`, where a user is a name or an ID.
@@ -128,34 +179,37 @@ fn adjust(config: &mut Config, plan: &Plan, datagram_bytes: u32) {
     }
 }
 
-/// The old machine's key is dropped from the list, so that it cannot come back as this host.
-fn replace(dir: &Path, known: &[HostEntry], host: HostId, address: SocketAddr) -> Result<()> {
-    let private = PrivateKey::generate();
-    let new = HostEntry {
-        host,
-        address,
-        key: private.public(),
-    };
-    let lines = known
-        .iter()
-        .map(|entry| format!("{}\n", if entry.host == host { &new } else { entry }));
-    let list: String = lines.collect();
+/// The old machines' keys are dropped from the list, so that they cannot come back as these hosts.
+fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses) -> Result<()> {
+    let (mut entries, mut keys) = (known.to_vec(), Vec::new());
+    for &(host, address) in hosts {
+        let private = PrivateKey::generate();
+        if let Some(entry) = entries.iter_mut().find(|entry| entry.host == host) {
+            (entry.address, entry.key) = (address, private.public());
+        }
+        keys.push((config_path(dir, host).with_file_name("host.key"), private));
+    }
+    let list = list_text(&entries, racks);
     list.parse::<HostList>().context("the new host list")?;
-    let key_path = config_path(dir, host).with_file_name("host.key");
-    let staged = key_path.with_extension("new");
-    let _ = fs::remove_file(&staged);
-    private.save(&staged)?;
-    fs::rename(staged, key_path)?;
+    for (path, private) in keys {
+        let staged = path.with_extension("new");
+        let _ = fs::remove_file(&staged);
+        private.save(&staged)?;
+        fs::rename(staged, path)?;
+    }
     config::write_host_list(dir, &list)
 }
 
-/// A line is an address, after the host's number if that is not one more than the last.
-fn parse(text: &str) -> Result<Addresses> {
+/// A line is an address, after the host's number if that is not one more than the last, and before
+/// its rack if it has one.
+fn parse(text: &str) -> Result<(Addresses, RackNames)> {
+    let mut racks = RackNames::new();
     let (mut hosts, mut seen) = (BTreeMap::new(), BTreeSet::new());
     let mut next = Some(0);
-    let mut add = |words: &[&str]| {
-        let (host, address) = match *words {
-            [] => return Ok(()),
+    let mut add = |line: &str| {
+        let (line, rack) = config::split_rack(line)?;
+        let (host, address) = match line.split_whitespace().collect::<Vec<_>>()[..] {
+            [] if rack.is_none() => return Ok(()),
             [address] => (next.context("host numbers end at 65535")?, address),
             [host, address] => (
                 host.parse()
@@ -171,20 +225,16 @@ fn parse(text: &str) -> Result<Addresses> {
             "host {host} is listed twice"
         );
         ensure!(seen.insert(address), "{address} is listed twice");
+        racks.extend(rack.map(|name| (host, name)));
         next = HostId::checked_add(host, 1);
         Ok(())
     };
     for (at, line) in text.lines().enumerate() {
-        let words: Vec<_> = line
-            .split('#')
-            .next()
-            .unwrap_or_default()
-            .split_whitespace()
-            .collect();
-        add(&words).with_context(|| format!("line {}", at + 1))?;
+        add(line.split('#').next().unwrap_or_default())
+            .with_context(|| format!("line {}", at + 1))?;
     }
     ensure!(!hosts.is_empty(), "no host is listed");
-    Ok(hosts.into_iter().collect())
+    Ok((hosts.into_iter().collect(), racks))
 }
 
 fn resolve(text: &str) -> Result<SocketAddr> {
@@ -228,7 +278,7 @@ mod tests {
             mtu: 1_500,
             in_place: true,
             tenants: vec![parse_tenant("etl=root, 7").unwrap()],
-            replace,
+            replace: replace.map(Replace::Host),
         };
         fs::write(dir.join("addresses"), text).unwrap();
         let written =
@@ -295,6 +345,26 @@ mod tests {
         );
         let mixed = run(dir, "fd00::3\nfd00::4\n10.0.0.1", None).unwrap_err();
         assert!(mixed.contains("mixes IPv4 and IPv6"), "{mixed}");
+    }
+
+    #[test]
+    fn racks_can_be_named_later_and_outlast_a_replacement() {
+        let temp = tempfile::tempdir().unwrap();
+        let dir = temp.path();
+        let list = || HostList::load(&dir.join(HOSTS_FILE)).unwrap();
+        run(dir, "127.0.0.1\n127.0.0.2", None).unwrap();
+        let first = list();
+        run(
+            dir,
+            "127.0.0.1 rack=A\n127.0.0.2\track=a\r\n5 127.0.0.3 rack=b",
+            None,
+        )
+        .unwrap();
+        assert_eq!(list().entries()[..2], *first.entries());
+        run(dir, "127.0.0.9 rack=a", Some(0)).unwrap();
+        let racks = [(0, "a".into()), (1, "a".into()), (5, "b".into())];
+        assert_eq!(**list().racks(), racks.into());
+        assert!(has_too_few_racks(&list()) && hosts_of_rack(&list(), "a").is_err());
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::Racks;
 use crate::{Nanos, SECOND};
 
 /// The most flows in one coflow.
@@ -39,6 +40,8 @@ pub struct Config {
     /// The quota of a tenant that `quotas` does not name.
     pub default_quota: Quota,
     pub quotas: BTreeMap<String, Quota>,
+    /// Keepers are spread over them. They change as the host list does.
+    pub racks: Racks,
 }
 
 impl Default for Config {
@@ -55,6 +58,7 @@ impl Default for Config {
             max_calls: 100_000,
             default_quota: Quota::default(),
             quotas: BTreeMap::new(),
+            racks: Racks::default(),
         }
     }
 }

@@ -9,8 +9,7 @@ use crate::{CoflowId, FlowId, Ticket};
 /// by position, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
-    /// The current and previous host lists.
-    Hosts,
+    HostsV1,
     Draining,
     /// The low-water mark of expired IDs.
     Mark,
@@ -26,6 +25,8 @@ pub enum Key {
     Slot(CoflowId),
     /// A released coflow's last record.
     Final(CoflowId),
+    /// The current and previous host lists.
+    Hosts,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 use super::packed::Packed;
 use super::record::{Entry, Leases, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Slot, Version};
+use super::roster::Roster;
 use super::shares::Part;
 use super::tally::Tally;
 use crate::request::{Caller, Error, Estimate, Holdup, Status, Verdict};
 use crate::transport::Profile;
-use crate::{CoflowId, FlowId, HostId, Ticket};
+use crate::{CoflowId, FlowId, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -61,7 +62,7 @@ pub struct Welcome {
     pub want: Want,
     pub number: u32,
     /// A host list that still counts, other than the asker's.
-    pub list: Option<Arc<[HostId]>>,
+    pub list: Option<Roster>,
     pub mark: Mark,
     /// The answering host keeps some coflow.
     pub in_use: bool,

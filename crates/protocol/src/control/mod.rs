@@ -22,6 +22,7 @@ mod packed;
 mod placement;
 mod record;
 mod register;
+mod roster;
 mod shares;
 mod steward;
 mod stewarded;
@@ -44,51 +45,29 @@ pub use self::member::Fingerprint;
 use self::member::Members;
 
 use self::placement::Placement;
+pub use self::roster::{Racks, Roster};
 use self::steward::{End, Steward};
 use self::stewarded::Stewarded;
 use self::timers::Timers;
 use crate::io::{Boot, ENVELOPE_BYTES, Output, SourceInfo};
-use crate::request::{Code, Error, Request, RequestId};
+use crate::request::{Error, Request, RequestId};
 use crate::transport::{Event, Transport};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
 
-/// The most hosts that may leave the list at once: as many keepers as a coflow can do without.
-const MAX_REMOVED: usize = 2;
-
 /// The host list on disk, and the one before it.
-type Lists = (Arc<[HostId]>, Option<Arc<[HostId]>>);
-
-fn stored_lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
-    let key = disk::encode(&Key::Hosts);
-    disk::decode(&records.iter().find(|record| record.0 == key)?.1)
-}
-
-/// Refuses a host list that could leave a coflow too few keepers to remember its verdict.
-fn check_change(current: &[HostId], new: &[HostId]) -> Result<(), Error> {
-    let removed = current
-        .iter()
-        .filter(|h| new.binary_search(h).is_err())
-        .count();
-    let most = MAX_REMOVED.min(current.len() / 3).max(1);
-    if removed <= most {
-        return Ok(());
-    }
-    let message =
-        format!("the new host list removes {removed} hosts; remove at most {most} at a time");
-    Err(Error::new(Code::Conflict, message))
-}
+type Lists = (Roster, Option<Roster>);
 
 /// Refuses records that this version cannot read, and holds a restart to the same limit as a
 /// reload. Call it before booting from these records.
 pub fn check_boot(records: &[(Vec<u8>, Vec<u8>)], hosts: &[HostId]) -> Result<(), Error> {
     stored::check(records)?;
-    stored_lists(records).map_or(Ok(()), |lists| check_change(&lists.0, hosts))
+    stored::lists(records).map_or(Ok(()), |lists| lists.0.check_change(hosts))
 }
 
 #[cfg(test)]
 #[test]
 fn a_restart_may_remove_no_more_hosts_than_a_reload() {
-    let lists: Lists = ((0..9).collect(), None);
+    let lists: Lists = (Roster::new((0..9).collect(), &Racks::default()), None);
     let records = [(disk::encode(&Key::Hosts), disk::encode(&lists))];
     let boot_with = |hosts| check_boot(&records, &(0..hosts).collect::<Vec<_>>()).is_ok();
     assert_eq!([12, 9, 7, 6].map(boot_with), [true, true, true, false]);
@@ -105,8 +84,9 @@ pub(crate) struct Control {
 
 impl Control {
     pub fn new(config: crate::Config, boot: Boot) -> Self {
-        let stored = stored_lists(&boot.records);
-        let (empty_disk, hosts) = (stored.is_none(), config.hosts);
+        let stored = stored::lists(&boot.records);
+        let empty_disk = stored.is_none();
+        let hosts = Roster::new(config.hosts, &config.control.racks);
         let changed = stored.as_ref().is_some_and(|lists| lists.0 != hosts);
         let previous = stored.and_then(|(list, before)| if changed { Some(list) } else { before });
         let mut rng = fastrand::Rng::with_seed(boot.seed);
@@ -276,11 +256,16 @@ impl Control {
     }
 
     pub fn set_hosts(&mut self, hosts: Arc<[HostId]>) -> Result<(), Error> {
-        let current = self.cx.placement.current();
-        if hosts == *current {
+        self.reconfigure(hosts, self.cx.config.clone())
+    }
+
+    pub fn reconfigure(&mut self, hosts: Arc<[HostId]>, config: Config) -> Result<(), Error> {
+        let hosts = Roster::new(hosts, &config.racks);
+        self.cx.placement.roster().check_change(&hosts.hosts)?;
+        self.set_limits(config);
+        if hosts == *self.cx.placement.roster() {
             return Ok(());
         }
-        check_change(current, &hosts)?;
         self.keeper.change_list(&mut self.cx, hosts);
         for id in self.stewards.keys().copied().collect::<Vec<_>>() {
             if self.cx.placement.sets(id).len() > 1 {

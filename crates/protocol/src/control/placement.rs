@@ -1,23 +1,24 @@
-//! Which hosts keep a coflow, by rendezvous hashing over the host list.
+//! Which hosts keep a coflow, while the host list may be changing.
 
 use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
+use super::roster::Roster;
 use crate::{CoflowId, HostId};
 
 /// The host list, and the one before it for as long as registers made under that may exist.
 pub struct Placement {
-    current: Arc<[HostId]>,
-    previous: Option<Arc<[HostId]>>,
+    current: Roster,
+    previous: Option<Roster>,
     /// Hashes of the two lists, so that hosts can compare them in a few bytes.
     digests: (u32, u32),
 }
 
 impl Placement {
-    pub fn new(current: Arc<[HostId]>, previous: Option<Arc<[HostId]>>) -> Self {
-        let digests = (digest(&current), previous.as_deref().map_or(0, digest));
+    pub fn new(current: Roster, previous: Option<Roster>) -> Self {
+        let digests = (digest(&current), previous.as_ref().map_or(0, digest));
         Self {
             current,
             previous,
@@ -26,10 +27,14 @@ impl Placement {
     }
 
     pub fn current(&self) -> &Arc<[HostId]> {
+        &self.current.hosts
+    }
+
+    pub fn roster(&self) -> &Roster {
         &self.current
     }
 
-    pub fn previous(&self) -> Option<&Arc<[HostId]>> {
+    pub fn previous(&self) -> Option<&Roster> {
         self.previous.as_ref()
     }
 
@@ -38,7 +43,7 @@ impl Placement {
     }
 
     pub fn contains(&self, host: HostId) -> bool {
-        self.current.binary_search(&host).is_ok()
+        self.current.contains(host)
     }
 
     pub fn has_left(&self, host: HostId) -> bool {
@@ -46,7 +51,7 @@ impl Placement {
             && self
                 .previous
                 .as_ref()
-                .is_some_and(|list| list.binary_search(&host).is_ok())
+                .is_some_and(|list| list.contains(host))
     }
 
     pub fn keepers(&self, id: CoflowId) -> Keepers {
@@ -66,30 +71,14 @@ impl Placement {
         [now].into_iter().chain(former).collect()
     }
 
-    fn keepers_among(&self, list: &[HostId], id: CoflowId) -> Keepers {
-        let size = Keepers::size_for(list.len());
-        let mut hosts = best(list, xxh3_64(&id.0), size);
+    fn keepers_among(&self, list: &Roster, id: CoflowId) -> Keepers {
+        let mut hosts = list.keepers(xxh3_64(&id.0));
+        let size = hosts.len() as u8;
         hosts.retain(|&host| self.contains(host));
-        Keepers {
-            hosts,
-            size: size as u8,
-        }
+        Keepers { hosts, size }
     }
 }
 
-/// The `count` hosts that score highest for `key`, best first.
-pub fn best(list: &[HostId], key: u64, count: usize) -> Vec<HostId> {
-    let mut top: Vec<(u64, HostId)> = Vec::with_capacity(count + 1);
-    for &host in list {
-        let score = xxh3_64(&(key ^ u64::from(host)).to_le_bytes());
-        if top.len() < count || top.last().is_some_and(|worst| score > worst.0) {
-            top.insert(top.partition_point(|held| held.0 > score), (score, host));
-            top.truncate(count);
-        }
-    }
-    top.into_iter().map(|(_, host)| host).collect()
-}
-
-fn digest(list: &[HostId]) -> u32 {
-    xxh3_64(&super::disk::encode(&list)) as u32
+fn digest(list: &Roster) -> u32 {
+    xxh3_64(&super::disk::encode(list)) as u32
 }

@@ -9,4 +9,5 @@ mod leases;
 mod limits;
 mod membership;
 mod overload;
+mod racks;
 mod room;

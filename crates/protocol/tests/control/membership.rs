@@ -7,7 +7,7 @@ use tagflow_protocol::{CoflowId, HostId, SECOND};
 use crate::cluster::*;
 
 /// Open coflows with a saved flow, half of them then completed and released.
-fn load(cluster: &mut Cluster) -> Vec<CoflowId> {
+pub fn load(cluster: &mut Cluster) -> Vec<CoflowId> {
     let one = |number: u16| {
         let (id, home) = (
             cluster.id(),
@@ -33,7 +33,7 @@ fn load(cluster: &mut Cluster) -> Vec<CoflowId> {
 }
 
 #[track_caller]
-fn assert_all_complete(cluster: &mut Cluster, at: HostId, ids: &[CoflowId]) {
+pub fn assert_all_complete(cluster: &mut Cluster, at: HostId, ids: &[CoflowId]) {
     for &id in ids {
         assert_eq!(cluster.ok(at, id, open()).flows, 1);
         cluster.ok(at, id, Call::Seal);
@@ -44,7 +44,7 @@ fn assert_all_complete(cluster: &mut Cluster, at: HostId, ids: &[CoflowId]) {
     }
 }
 
-fn change_list(cluster: &mut Cluster, list: impl IntoIterator<Item = HostId>) {
+pub fn change_list(cluster: &mut Cluster, list: impl IntoIterator<Item = HostId>) {
     cluster.list = list.into_iter().collect();
     let list = cluster.list.clone();
     cluster.hosts.retain(|host, _| list.contains(host));
@@ -59,7 +59,7 @@ fn change_list(cluster: &mut Cluster, list: impl IntoIterator<Item = HostId>) {
     }
 }
 
-fn await_handovers(cluster: &mut Cluster) {
+pub fn await_handovers(cluster: &mut Cluster) {
     cluster.sleep(30 * SECOND);
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
 }

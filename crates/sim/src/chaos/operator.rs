@@ -36,6 +36,10 @@ pub struct Operator {
     changes_left: u32,
     replacements_left: u32,
     pub rationed: bool,
+    /// The spares are a rack, and come or go together.
+    racked: bool,
+    /// Hosts are started and stopped at any point of a list's rollout.
+    careless: bool,
 }
 
 impl Operator {
@@ -72,7 +76,16 @@ impl Operator {
         if rng.bool() {
             setup.listed = setup.hosts.clone();
         }
+        let mut habits = Rng::with_seed(setup.seed.rotate_left(32));
+        let racked = first_spare >= 6 && habits.bool();
+        if racked {
+            let rack = |host| if host < first_spare { host % 3 } else { 3 };
+            let names = setup.hosts.iter().map(|&h| (h, rack(h).to_string()));
+            setup.control.racks = Arc::new(names.collect());
+        }
         Self {
+            racked,
+            careless: habits.bool(),
             list: setup.listed.clone(),
             first_spare,
             untold: 0,
@@ -171,18 +184,27 @@ impl Chaos<'_> {
         let operator = &mut self.operator;
         let (listed, all) = (operator.list.len() as HostId, world.nodes.len());
         let removing = world.node(all as HostId - 1).boots > 0;
-        operator.list = (0..if removing { listed - 1 } else { listed + 1 }).collect();
-        operator.changes_left -= 1;
+        let count = if operator.racked {
+            operator.changes_left
+        } else {
+            1
+        };
+        let changed = match removing {
+            true => listed - count as HostId..listed,
+            false => listed..listed + count as HostId,
+        };
+        operator.list = (0..if removing { changed.start } else { changed.end }).collect();
+        operator.changes_left -= count;
         operator.untold = all;
         operator.unsettled_at = Some(world.now);
         let rollout = spread(&mut self.rng, 10 * SECOND);
         for host in 0..all {
             let drawn = self.rng.u64(..=rollout);
-            // As in the manual: a removed host is stopped first, and an added one started last.
+            // With care, a removed host is stopped first, and an added one started last.
             let pause = match removing {
-                true if host + 1 == usize::from(listed) => 0,
-                false if host == usize::from(listed) => rollout,
-                _ => drawn,
+                _ if self.operator.careless || !changed.contains(&(host as HostId)) => drawn,
+                true => 0,
+                false => rollout,
             };
             self.later(world, pause, Alarm::Operator(Task::Tell(host as HostId)));
         }

@@ -4,12 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use tagflow_api::HostId;
-use tagflow_daemon::config::{HOSTS_FILE, Tenant, config_path};
-use tagflow_daemon::ops::init::{Plan, init, parse_tenant};
+use tagflow_daemon::config::{HOSTS_FILE, HostList, Tenant, config_path};
+use tagflow_daemon::ops::init::{Plan, Replace, has_too_few_racks, init, parse_tenant};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A file with one host on each line: its name or IP address, with :PORT if that is not 7400
+    /// A file with one host on each line: its name or IP address, with :PORT if that is not 7400,
+    /// and then rack=NAME if it has a rack
     addresses: PathBuf,
     /// Where to write. Hosts that are already there are kept as they are
     #[arg(long, default_value = "cluster")]
@@ -32,6 +33,9 @@ pub struct Args {
     /// Give this host a new key, and the address on its line, for a machine that takes its place
     #[arg(long, value_name = "HOST")]
     replace: Option<HostId>,
+    /// The same for every host of this rack
+    #[arg(long, value_name = "NAME", conflicts_with = "replace")]
+    replace_rack: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -44,7 +48,11 @@ pub fn run(args: Args) -> Result<()> {
         mtu,
         in_place,
         replace,
+        replace_rack,
     } = args;
+    let replace = replace
+        .map(Replace::Host)
+        .or(replace_rack.map(Replace::Rack));
     let roots = roots
         .iter()
         .map(std::path::absolute)
@@ -65,6 +73,11 @@ pub fn run(args: Args) -> Result<()> {
         println!(
             "host {host} at {address}: {}",
             config_path(&dir, *host).display()
+        );
+    }
+    if has_too_few_racks(&HostList::load(&dir.join(HOSTS_FILE))?) {
+        eprintln!(
+            "warning: it takes three racks of two hosts, or more, to outlast the loss of one"
         );
     }
     match written.is_empty() {

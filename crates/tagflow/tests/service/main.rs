@@ -9,6 +9,7 @@ mod leases;
 mod load;
 mod logging;
 mod maintenance;
+mod racks;
 mod site;
 mod upgrade;
 mod vanishing;

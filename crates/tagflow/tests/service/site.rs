@@ -21,6 +21,8 @@ pub struct Site {
     pub claim: Claim,
     /// The port of each host that `init` is told about.
     pub ports: BTreeMap<HostId, u16>,
+    /// How many of them share a rack, if racks are named.
+    pub rack_hosts: Option<HostId>,
     gbps: f64,
 }
 
@@ -33,6 +35,7 @@ impl Site {
             dir: tempfile::tempdir_in("/tmp").unwrap(),
             claim: Claim::loopback().unwrap(),
             ports: (0..hosts).map(|host| (host, 7_400 + host)).collect(),
+            rack_hosts: None,
             gbps,
         };
         fs::create_dir(site.path("in")).unwrap();
@@ -47,10 +50,14 @@ impl Site {
     }
 
     pub fn init(&self, more: &str) {
-        let lines = self
-            .ports
-            .iter()
-            .map(|(host, port)| format!("{host} {}:{port}\n", self.claim.address));
+        let rack = |host| {
+            self.rack_hosts
+                .map(|size| format!(" rack=r{}", host / size))
+        };
+        let lines = self.ports.iter().map(|(host, port)| {
+            let rack = rack(host).unwrap_or_default();
+            format!("{host} {}:{port}{rack}\n", self.claim.address)
+        });
         fs::write(self.path("addresses"), lines.collect::<String>()).unwrap();
         let command = format!(
             "init addresses --dir . --root in --in-place --gbps {} {more}",

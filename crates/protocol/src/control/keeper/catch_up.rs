@@ -9,8 +9,9 @@ use super::Keeper;
 use crate::control::context::Context;
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, ToKeeper, Want, Welcome};
-use crate::control::placement::{self, Placement};
+use crate::control::placement::Placement;
 use crate::control::register::Ballot;
+use crate::control::roster;
 use crate::{CoflowId, HostId};
 
 /// A newcomer asks one host from the first half of the list, one from the first quarter, and so
@@ -108,9 +109,14 @@ impl Keeper {
             self.catch_up.ask(cx, Want::Restock, &hosts);
             self.catch_up.restocked = true;
         } else if empty_disk {
+            // Its whole rack may have been replaced along with it.
+            let list = cx.placement.roster();
+            let mut others = hosts.to_vec();
+            others.retain(|&host| list.rack_of(host) != list.rack_of(cx.host));
+            let hosts = if others.is_empty() { &*hosts } else { &others };
             let guide = |halvings: u32| {
                 let first = &hosts[..hosts.len().div_ceil(1 << halvings)];
-                placement::best(first, u64::from(cx.host) << 32, 1)
+                roster::best(first, u64::from(cx.host) << 32, 1)
             };
             let mut guides: Vec<_> = (0..=GUIDES).flat_map(guide).collect();
             guides.dedup();
@@ -198,7 +204,7 @@ impl Keeper {
         let other = if same {
             cx.placement.previous()
         } else {
-            Some(cx.placement.current())
+            Some(cx.placement.roster())
         };
         let welcome = Welcome {
             want,
@@ -224,7 +230,7 @@ impl Keeper {
             self.catch_up.ask(cx, Want::Restock, &hosts);
         }
         if welcome.list.is_some() && cx.placement.previous().is_none() {
-            cx.placement = Placement::new(hosts, welcome.list);
+            cx.placement = Placement::new(cx.placement.roster().clone(), welcome.list);
         }
         self.store_lists(cx);
         self.make_postponed_promises(cx);

@@ -1,18 +1,16 @@
 //! What a keeper does when the host list changes, or its host drains.
 
-use std::sync::Arc;
-
 use super::Keeper;
 use super::catch_up::FEW_HOSTS;
-use crate::HostId;
+use crate::control::Roster;
 use crate::control::context::{Context, Timer};
 use crate::control::disk::{self, Key};
 use crate::control::placement::Placement;
 
 impl Keeper {
-    pub fn change_list(&mut self, cx: &mut Context, hosts: Arc<[HostId]>) {
-        cx.link.set_hosts(cx.host, hosts.clone());
-        cx.placement = Placement::new(hosts, Some(cx.placement.current().clone()));
+    pub fn change_list(&mut self, cx: &mut Context, list: Roster) {
+        cx.link.set_hosts(cx.host, list.hosts.clone());
+        cx.placement = Placement::new(list, Some(cx.placement.roster().clone()));
         self.catch_up_if_three(cx);
         self.store_lists(cx);
         self.hand_over(cx);
@@ -40,7 +38,7 @@ impl Keeper {
 
     /// Every register made under the previous list has moved or expired by now.
     pub fn forget_previous_list(&mut self, cx: &mut Context) {
-        cx.placement = Placement::new(cx.placement.current().clone(), None);
+        cx.placement = Placement::new(cx.placement.roster().clone(), None);
         self.store_lists(cx);
     }
 
@@ -58,7 +56,7 @@ impl Keeper {
     /// without them is an empty one, so they wait for the end of its repair.
     pub(super) fn store_lists(&mut self, cx: &mut Context) {
         let lists = (
-            cx.placement.current().clone(),
+            cx.placement.roster().clone(),
             cx.placement.previous().cloned(),
         );
         if !self.is_empty_disk() {

@@ -184,6 +184,10 @@ impl<V> Proposer<V> {
         new
     }
 
+    pub fn set_count(&self) -> usize {
+        self.sets.len()
+    }
+
     pub fn keepers(&self) -> impl Iterator<Item = HostId> + '_ {
         self.votes.iter().map(|vote| vote.host)
     }

@@ -272,6 +272,10 @@ impl Term {
         let Some((since, _)) = self.waiting.filter(|_| due) else {
             return true;
         };
+        // A new term would not wait for the keepers of a host list that no longer counts.
+        if self.chosen.0 > 0 && self.proposer.set_count() > cx.placement.sets(self.id).len() {
+            return false;
+        }
         self.waiting = Some((since, cx.now));
         for keeper in self.proposer.keepers().collect::<Vec<_>>() {
             if !cx.link.is_suspect(keeper) {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use serde::Serialize;
 
 use super::*;
+use crate::control::Roster;
 use crate::control::record::{Leases, Record, Tip};
 use crate::control::register::{Ballot, Version};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
-use crate::{FlowId, Ticket};
+use crate::{FlowId, HostId, Ticket};
 
 pub const ID: CoflowId = CoflowId([0x1d; 16]);
 pub const TICKET: Ticket = Ticket {
@@ -79,6 +80,11 @@ pub fn slot() -> Slot<Value> {
 pub fn last() -> Final {
     let record = record();
     Final { record, round: 28 }
+}
+
+pub fn roster(hosts: &[HostId]) -> Roster {
+    let racks = [1, 300].map(|host| (host, "rack".into()));
+    Roster::new(hosts.into(), &Arc::new(racks.into()))
 }
 
 fn batch() -> Batch {
@@ -152,7 +158,7 @@ pub fn assert_golden(found: &[(&str, String)], file: &str) {
 #[test]
 fn records_keep_their_bytes() {
     let stored = |key: Key, value: String| format!("{}={value}", hex(&key));
-    let lists: Lists = ([0, 1, 300].into(), Some([0, 1].into()));
+    let lists: Lists = (roster(&[0, 1, 300]), Some(roster(&[0, 1])));
     let digest = Entry::pack(0, &batch()).unwrap().digest;
     let mut limited = batch();
     limited.limit_to(41);

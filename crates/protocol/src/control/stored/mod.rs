@@ -50,7 +50,19 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         }
         Key::Member(_) => is::<CoflowId>(value),
         Key::Stamp(..) => is::<Tally>(value),
-        Key::SlotV1(_) | Key::FinalV1(_) => v1::upgrade(key, value).is_some(),
+        Key::HostsV1 | Key::SlotV1(_) | Key::FinalV1(_) => v1::upgrade(key, value).is_some(),
+    }
+}
+
+/// The host lists, unless the disk is empty.
+pub fn lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
+    let find = |key: Key| {
+        let key = disk::encode(&key);
+        Some(&records.iter().find(|record| record.0 == key)?.1)
+    };
+    match find(Key::Hosts) {
+        Some(value) => disk::decode(value),
+        None => disk::decode(&v1::upgrade(Key::HostsV1, find(Key::HostsV1)?)?.1),
     }
 }
 

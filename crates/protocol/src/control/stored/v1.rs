@@ -8,6 +8,7 @@ use crate::control::disk::{self, Key};
 use crate::control::message::Final;
 use crate::control::record::{self, Leases, Tip};
 use crate::control::register::Slot;
+use crate::control::{Lists, Racks, Roster};
 use crate::request::{Estimate, Verdict};
 use crate::{HostId, Ticket};
 
@@ -62,6 +63,12 @@ impl From<Record> for record::Record {
 pub fn upgrade(key: Key, value: &[u8]) -> Option<(Key, Vec<u8>)> {
     let renew = |old: Record| Arc::new(record::Record::from(old));
     match key {
+        Key::HostsV1 => {
+            let (current, previous): (_, Option<_>) = disk::decode(value)?;
+            let unracked = |hosts| Roster::new(hosts, &Racks::default());
+            let lists: Lists = (unracked(current), previous.map(unracked));
+            Some((Key::Hosts, disk::encode(&lists)))
+        }
         Key::SlotV1(id) => {
             let old: Slot<Option<Record>> = disk::decode(value)?;
             let slot = Slot {

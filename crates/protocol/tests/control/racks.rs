@@ -1,0 +1,116 @@
+//! Whole racks that die, leave, or are replaced.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use tagflow_protocol::control::{Config, Racks};
+use tagflow_protocol::request::{Call, Verdict};
+use tagflow_protocol::{HostId, SECOND};
+
+use crate::cluster::*;
+use crate::membership::{assert_all_complete, await_handovers, change_list, load};
+
+fn racks_of(size: HostId) -> Racks {
+    let names = (0..400).map(|host| (host, format!("r{}", host / size)));
+    Arc::new(names.collect())
+}
+
+fn racked(racks: HostId, size: HostId) -> Cluster {
+    let limits = Config {
+        racks: racks_of(size),
+        ..Config::default()
+    };
+    Cluster::with(racks * size, limits)
+}
+
+fn kill(cluster: &mut Cluster, hosts: Range<HostId>) {
+    hosts.for_each(|host| cluster.kill(host));
+}
+
+#[track_caller]
+fn assert_prompt(cluster: &mut Cluster) {
+    for _ in 0..100 {
+        let start = cluster.now;
+        let id = cluster.submit(0, shuffle(&[0], &[1]));
+        let verdict = cluster.ok(0, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+        assert!(cluster.now - start < SECOND / 100);
+    }
+}
+
+#[test]
+fn a_dead_rack_blocks_no_coflow_outside_it() {
+    for (racks, size) in [(3, 2), (3, 10), (4, 4)] {
+        let mut cluster = racked(racks, size);
+        let ids = load(&mut cluster);
+        kill(&mut cluster, size..2 * size);
+        assert_prompt(&mut cluster);
+        assert_all_complete(&mut cluster, 0, &ids);
+    }
+}
+
+#[test]
+fn registers_placed_before_racks_were_named_are_still_found() {
+    for by_restart in [false, true] {
+        let mut cluster = Cluster::new(12);
+        let ids = load(&mut cluster);
+        cluster.limits.racks = racks_of(4);
+        for host in 0..12 {
+            let (list, limits) = (cluster.list.clone(), cluster.limits.clone());
+            match by_restart {
+                true => cluster.boot(host),
+                false => {
+                    (cluster.on(host, |host, now| host.reconfigure(now, list, limits))).unwrap()
+                }
+            }
+        }
+        assert_all_complete(&mut cluster, 11, &ids);
+        await_handovers(&mut cluster);
+        // Once the old list no longer counts, the new keepers alone have every live register.
+        cluster.sleep(3_600 * SECOND);
+        kill(&mut cluster, 4..8);
+        assert_prompt(&mut cluster);
+        let live: Vec<_> = ids.into_iter().skip(1).step_by(2).collect();
+        assert_all_complete(&mut cluster, 11, &live);
+    }
+}
+
+#[test]
+fn a_dead_rack_of_40_is_removed_and_hundreds_are_added_in_one_step() {
+    let mut cluster = racked(3, 40);
+    let ids = load(&mut cluster);
+    kill(&mut cluster, 80..120);
+    change_list(&mut cluster, (0..80).chain(120..320));
+    assert_all_complete(&mut cluster, 319, &ids);
+    await_handovers(&mut cluster);
+    assert_prompt(&mut cluster);
+}
+
+#[test]
+fn handovers_end_while_a_rack_is_dead() {
+    let mut cluster = racked(4, 4);
+    let ids = load(&mut cluster);
+    kill(&mut cluster, 4..8);
+    cluster.list = (0..20).collect();
+    for host in (0..4).chain(8..16) {
+        let list = cluster.list.clone();
+        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+    }
+    (16..20).for_each(|host| cluster.boot(host));
+    cluster.sleep(40 * SECOND);
+    await_handovers(&mut cluster);
+    assert_all_complete(&mut cluster, 19, &ids);
+}
+
+#[test]
+fn every_rack_of_40_can_be_replaced_in_turn() {
+    let mut cluster = racked(3, 40);
+    let ids = load(&mut cluster);
+    for rack in [0..40, 40..80, 80..120] {
+        kill(&mut cluster, rack.clone());
+        rack.for_each(|host| cluster.replace(host));
+        await_handovers(&mut cluster);
+        assert_eq!(cluster.total(|stats| stats.coflows_kept), 6 * 60);
+    }
+    assert_all_complete(&mut cluster, 0, &ids);
+}
