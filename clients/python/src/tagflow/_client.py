@@ -91,7 +91,12 @@ class Client:
         lease_ms: int | None = None,
     ) -> Status:
         """Admits a coflow whose flows come later, through `add` and then `seal`."""
-        body = {"open": True, "estimate": estimate, "label": label, "lease_ms": lease_ms}
+        body = {
+            "open": True,
+            "estimate": estimate,
+            "label": label,
+            "lease_ms": lease_ms,
+        }
         return self._status("PUT", coflow, "", body)
 
     def add(

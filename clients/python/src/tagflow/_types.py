@@ -99,7 +99,9 @@ class Problem:
 @dataclass(frozen=True)
 class Holdup:
     host: int
-    cause: Literal["silent", "late_source", "slow_disk", "no_room", "behind", "transferring"]
+    cause: Literal[
+        "silent", "late_source", "slow_disk", "no_room", "behind", "transferring"
+    ]
     coflow: str | None = None
 
 

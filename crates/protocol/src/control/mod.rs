@@ -13,6 +13,8 @@ mod context;
 mod disk;
 mod dispatch;
 mod front;
+#[cfg(test)]
+mod golden;
 mod keeper;
 mod link;
 mod listing;

@@ -21,7 +21,7 @@ use super::timers::Timers;
 use crate::io::{ENVELOPE_BYTES, kind};
 use crate::{HostId, MILLISECOND, Nanos};
 
-const WIRE_VERSION: u8 = 1;
+const WIRE_VERSION: u8 = 2;
 /// The most that is queued for one peer, and for one that has stopped answering.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 const MAX_SILENT_BACKLOG_BYTES: usize = 1 << 20;

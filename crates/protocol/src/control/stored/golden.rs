@@ -87,7 +87,7 @@ pub fn roster(hosts: &[HostId]) -> Roster {
     Roster::new(hosts.into(), &Arc::new(racks.into()))
 }
 
-fn batch() -> Batch {
+pub fn batch() -> Batch {
     let extent = Extent {
         path: "e".into(),
         offset: 29,
@@ -133,8 +133,11 @@ pub fn entry() -> Entry {
 }
 
 pub fn hex(value: &impl Serialize) -> String {
-    let bytes = disk::encode(value).into_iter();
-    bytes.map(|byte| format!("{byte:02x}")).collect()
+    hex_of(&disk::encode(value))
+}
+
+pub fn hex_of(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 fn unhex(text: &str) -> Vec<u8> {

@@ -1,0 +1,231 @@
+//! Pins the bytes of every control message, and of the datagrams that carry them. If a test here
+//! fails, hosts of two versions would misread each other, so the wire version must go up.
+
+use serde::Serialize;
+
+use super::clock::Clock;
+use super::link::Link;
+use super::message::*;
+use super::packed::Packed;
+use super::register::Keepers;
+use super::shares;
+use super::stored::golden::*;
+use super::survey::Survey;
+use crate::request::{Caller, Holdup, Status, Verdict};
+use crate::{MILLISECOND, SECOND};
+
+fn all<T: Serialize, const N: usize>(values: [T; N]) -> String {
+    values.map(|value| hex(&value)).join(" ")
+}
+
+fn calls() -> [(&'static str, String); 4] {
+    let submit = Op::Submit {
+        whole: Some(entry()),
+        estimate: Some(ESTIMATE),
+        lease: LEASES,
+    };
+    let ops = [
+        submit,
+        Op::Add(entry()),
+        Op::Seal,
+        Op::Status,
+        Op::Wait,
+        Op::Cancel,
+        Op::Release,
+        Op::Locate(FLOW, Standing::Outside),
+        Op::Locate(FLOW, Standing::Joined),
+        Op::Locate(FLOW, Standing::Receives),
+        Op::Rejoin(TICKET),
+        Op::Renew,
+    ];
+    let ask = |route| Ask {
+        call: 50,
+        route,
+        again: true,
+        caller: Caller {
+            tenant: "etl".into(),
+            key: [0xee; 16],
+            operator: false,
+            label: "job".into(),
+        },
+        op: Op::Seal,
+    };
+    let avoid = Some(BALLOT);
+    let asks = [Route::Steward, Route::Keeper { avoid }].map(|r| Message::Ask(ID, ask(r)));
+    let status = Status {
+        holdups: vec![(51, Holdup::Silent)],
+        ..record().status()
+    };
+    let answers = [
+        Answer::Status(status),
+        Answer::Error(error()),
+        Answer::Waiting,
+        Answer::Redirect(BALLOT),
+        Answer::NotSteward,
+    ];
+    let holdups = [
+        Holdup::Silent,
+        Holdup::LateSource,
+        Holdup::SlowDisk,
+        Holdup::NoRoom,
+        Holdup::Behind(ID),
+        Holdup::Transferring,
+    ];
+    [
+        ("ops", all(ops)),
+        ("asks", all(asks)),
+        ("answers", all(answers.map(|a| Message::Answer(52, a)))),
+        ("holdups", all(holdups)),
+    ]
+}
+
+fn votes() -> [(&'static str, String); 2] {
+    let (ballot, version, have) = (BALLOT, VERSION, TIP);
+    let lists = (53, 54);
+    let to_keeper = [
+        ToKeeper::Prepare {
+            ballot,
+            have,
+            lists,
+        },
+        ToKeeper::Accept {
+            version,
+            value: Some(record()),
+            base: TIP,
+            entries: vec![entry()],
+        },
+        ToKeeper::Copy(slot(), vec![entry()]),
+        ToKeeper::Withdraw(ballot),
+    ];
+    let promise = |flag| Promise {
+        slot: slot(),
+        entries: Some(Vec::new()),
+        sets: vec![Keepers {
+            hosts: vec![55],
+            size: 2,
+        }],
+        sure: flag == 0,
+        full: flag == 1,
+        alone: flag == 2,
+    };
+    let report = Report {
+        serial: 56,
+        checked: 57,
+        saved: TALLY,
+        opened: TALLY.plus(TALLY),
+        content: Some(58),
+        bytes_saved: 59,
+        sending: true,
+        holdup: Some(Holdup::Silent),
+        fault: Some(error().into()),
+    };
+    let (sure, promised) = (true, Default::default());
+    let to_steward = [
+        ToSteward::Promise(ballot, promise(0)),
+        ToSteward::Promise(ballot, promise(1)),
+        ToSteward::Accepted { version, sure },
+        ToSteward::Behind { version, have },
+        ToSteward::Refused { ballot, promised },
+        ToSteward::Report(TICKET, report),
+        ToSteward::Fetch(TICKET, vec![FLOW]),
+    ];
+    [
+        ("keeper", all(to_keeper.map(|m| Message::Keeper(ID, m)))),
+        ("steward", all(to_steward.map(|m| Message::Steward(ID, m)))),
+    ]
+}
+
+fn orders() -> [(&'static str, String); 2] {
+    let mut survey = Survey::new(TICKET, Some(&batch()), None);
+    let parts = shares::split(&mut survey, 60, batch(), |_| true);
+    let share = |parts| Share { upto: 61, parts };
+    let decision = Decision {
+        verdict: Verdict::Complete,
+        sources: Some(62),
+        content: Some(63),
+        provable: true,
+    };
+    let brief = Brief {
+        id: ID,
+        ballot: BALLOT,
+        serial: 64,
+        profile: survey.profile,
+        tenant: "etl".into(),
+        label: "job".into(),
+        key: Some([0xee; 16]),
+        lease_ms: 65,
+        decision: Some(decision.clone()),
+        again: true,
+        replayed: false,
+    };
+    let to_member = [
+        ToMember::Join(brief.into(), share(parts.into_values().collect())),
+        ToMember::Order(66, Order::Poll),
+        ToMember::Leave,
+        ToMember::Lost(vec![FLOW], error()),
+    ];
+    let orders = [
+        Order::Add(share(Vec::new())),
+        Order::Resend(vec![FLOW]),
+        Order::Confirm([0xee; 16]),
+        Order::Decided(decision),
+    ];
+    [
+        ("member", all(to_member.map(|m| Message::Member(TICKET, m)))),
+        ("orders", all(orders)),
+    ]
+}
+
+fn others() -> [(&'static str, String); 2] {
+    let (want, number) = (Want::Trust, 67);
+    let messages = [
+        Message::Check(ID, BALLOT),
+        Message::Vacant(ID, BALLOT),
+        Message::Final(ID, last()),
+        Message::Hello(Hello {
+            want,
+            number,
+            list: 68,
+        }),
+        Message::Welcome(Welcome {
+            want,
+            number,
+            list: Some(roster(&[0, 1, 300])),
+            mark: MARK,
+            in_use: true,
+        }),
+        Message::Packed(Packed::new(b"short")),
+    ];
+    let wants = [Want::Lists, Want::Restock, Want::Trust, Want::Receipt];
+    [("others", all(messages)), ("wants", all(wants))]
+}
+
+/// What three links send, while the first's message gets to the second only by way of the third.
+fn datagrams() -> [(&'static str, String); 1] {
+    let mut links = [0, 1, 2].map(|host| {
+        let mut link = Link::new(0, 70 + u32::from(host), 1 << 30, 1_200, 60 * SECOND);
+        link.set_hosts(host, [0, 1, 2].into());
+        link
+    });
+    links[0].send(0, 1, b"message");
+    let (clock, mut seen) = (Clock::new(0, 0), std::collections::BTreeSet::new());
+    for now in (0..400).map(|ms| ms * MILLISECOND) {
+        for from in 0..3 {
+            links[from].handle_timeout(now);
+            while let Some((to, bytes)) = links[from].poll_transmit(now, &clock) {
+                if (from, to) != (0, 1) {
+                    links[usize::from(to)].receive(now, from as u16, &bytes);
+                }
+                seen.insert(bytes);
+            }
+        }
+    }
+    let datagrams = seen.iter().map(|bytes| hex_of(bytes));
+    [("datagrams", Vec::from_iter(datagrams).join(" "))]
+}
+
+#[test]
+fn messages_keep_their_bytes() {
+    let found = [&calls()[..], &votes(), &orders(), &others(), &datagrams()];
+    assert_golden(&found.concat(), "golden.txt");
+}
