@@ -242,9 +242,8 @@ impl Control {
         } else {
             let keepers = cx.placement.keepers(id).hosts;
             let leaving = |host| cx.draining && host == cx.host;
-            let keeper = keepers
-                .into_iter()
-                .find(|&host| usable(host) && !leaving(host));
+            let keepers = keepers.into_iter().filter(|&h| usable(h) && !leaving(h));
+            let keeper = keepers.min_by_key(|&host| cx.link.is_doubtful(host));
             (keeper.unwrap_or(cx.host), Route::Keeper { avoid })
         }
     }
@@ -259,7 +258,11 @@ impl Control {
         };
         self.cx
             .rewatch(call.target.replace(target), Some(target), Watch::Close);
-        self.cx.timers.set(Timer::Call(number), call.deadline);
+        // Any keeper will do, so one that may be dead is not waited for.
+        let choice = route != Route::Steward && target != self.cx.host;
+        let review = choice.then(|| self.cx.now + self.cx.link.doubt_time());
+        let at = review.map_or(call.deadline, |at| at.min(call.deadline));
+        self.cx.timers.set(Timer::Call(number), at);
         call.hops += 1;
         let ask = Ask {
             call: number,
@@ -301,13 +304,16 @@ impl Control {
     }
 
     pub(super) fn on_call_timer(&mut self, net: &mut Transport, number: u64) {
-        if self
-            .front
-            .calls
-            .get(&number)
-            .is_some_and(|call| self.cx.now < call.deadline)
-        {
-            return self.send_call(number);
+        let call = self.front.calls.get(&number);
+        if let Some(call) = call.filter(|call| self.cx.now < call.deadline) {
+            let doubtful = |host| self.cx.link.is_doubtful(host);
+            return match call.target {
+                None => self.send_call(number),
+                Some(host) if doubtful(host) && !doubtful(self.route(call).0) => {
+                    self.retry_call(number)
+                }
+                Some(_) => self.cx.timers.set(Timer::Call(number), call.deadline),
+            };
         }
         let seconds = self.cx.config.call_timeout as f64 / SECOND as f64;
         let message = format!("too few of the coflow's keepers answered in {seconds} s");

@@ -50,6 +50,21 @@ fn a_dead_rack_blocks_no_coflow_outside_it() {
 }
 
 #[test]
+fn a_call_does_not_wait_to_learn_that_a_keeper_is_dead() {
+    let mut cluster = racked(3, 10);
+    let ids: Vec<_> = (0..20)
+        .map(|_| cluster.submit(0, shuffle(&[0], &[1])))
+        .collect();
+    cluster.sleep(10 * SECOND);
+    kill(&mut cluster, 20..30);
+    for (host, id) in (0..).zip(ids) {
+        let start = cluster.now;
+        cluster.ok(host, id, Call::Status);
+        assert!(cluster.now - start < SECOND / 4, "{}", cluster.now - start);
+    }
+}
+
+#[test]
 fn registers_placed_before_racks_were_named_are_still_found() {
     for by_restart in [false, true] {
         let mut cluster = Cluster::new(12);

@@ -192,6 +192,16 @@ impl Link {
         self.silence(host) >= self.patience()
     }
 
+    /// Whether the peer has missed a few repeats. That is reason to ask another, not to blame it.
+    pub fn is_doubtful(&self, host: HostId) -> bool {
+        self.peers.get(&host).is_some_and(|peer| peer.retries >= 2)
+    }
+
+    /// By when a peer that does not answer will be doubtful.
+    pub fn doubt_time(&self) -> Nanos {
+        self.timeout(2)
+    }
+
     pub fn suspects(&self) -> usize {
         self.peers.keys().filter(|&&h| self.is_suspect(h)).count()
     }
