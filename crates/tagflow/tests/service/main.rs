@@ -3,6 +3,7 @@
 
 mod commands;
 mod confinement;
+mod cuts;
 mod hogs;
 mod http;
 mod leases;
