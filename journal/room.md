@@ -67,3 +67,7 @@ coflows that a stranger had released.
 
 Writing the quota's checker found a hole before any run did. A share that comes from a second steward
 may not be refused, so it was never held to the quota. It now fails its coflow instead.
+
+On code that could not yet send a touched source again, 8 of 40 seeds reported `data_lost`, and the
+same 40 passed once it could. An earlier 40 had missed it, because the client kept every file mapped
+for writing, which sent all of them down the checksummed path.
