@@ -1,6 +1,6 @@
 //! Sizes up a coflow for its rank: as a whole at admission, and host by host in each batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -12,7 +12,7 @@ use crate::{HostId, Ticket};
 
 pub struct Survey {
     pub profile: Profile,
-    /// The receivers' work in the batches so far.
+    /// The receivers' work in an open coflow's batches so far.
     line: Option<Line>,
     /// The hosts that send and receive in those batches, if the profile does not give the width.
     hosts: [FxHashSet<HostId>; 2],
@@ -54,29 +54,83 @@ impl Survey {
 
     /// Every host's stake in the log's next batch.
     pub fn stakes(&mut self, batch: &Batch) -> BTreeMap<HostId, Stake> {
-        let loads = loads(batch);
-        let stretches: Vec<_> = loads.values().map(|[_, load]| load.work()).collect();
-        let line = self.line.get_or_insert_with(|| {
-            let first = stretches.iter().copied().fold(0, u64::saturating_add);
-            let size = self.profile.size.filter(|_| shares::bytes(batch).is_some());
-            Line::new(first.max(size.map_or(0, |size| size.total)))
-        });
-        let (span, marks) = line.extend(&stretches);
         if self.profile.width().is_none() {
             list_hosts(batch, &mut self.hosts);
         }
         let width = self.hosts[0].len().min(self.hosts[1].len()) as u32;
-        let stake = |((host, loads), marks)| {
-            let stake = Stake {
-                loads,
-                span,
-                marks,
-                width,
-            };
-            (host, stake)
+        let (loads, whole) = (loads(batch), self.profile.senders > 0);
+        // News cannot pass between hosts that no chain of flows joins, so each island of a whole
+        // coflow gets marks of its own. An open coflow's later batches may join them.
+        let islands = match whole && !self.profile.mesh {
+            true => islands(batch),
+            false => vec![loads.keys().copied().collect()],
         };
-        loads.into_iter().zip(marks).map(stake).collect()
+        let mut stakes = BTreeMap::new();
+        for hosts in islands {
+            let stretches = stretches(hosts.iter().map(|host| loads[host][1].work()));
+            let mut line = self.line.take().unwrap_or_else(|| {
+                let first = stretches.iter().copied().fold(0, u64::saturating_add);
+                let estimate =
+                    (self.profile.size).filter(|_| !whole && shares::bytes(batch).is_some());
+                Line::new(first.max(estimate.map_or(0, |size| size.total)))
+            });
+            let (span, marks) = line.extend(&stretches);
+            self.line = (!whole).then_some(line);
+            for (host, marks) in hosts.into_iter().zip(marks) {
+                let loads = loads[&host];
+                stakes.insert(
+                    host,
+                    Stake {
+                        loads,
+                        span,
+                        marks,
+                        width,
+                    },
+                );
+            }
+        }
+        stakes
     }
+}
+
+/// Shares out the sum of receivers' work by its square, since the busiest decide when it ends.
+fn stretches(work: impl Iterator<Item = u64> + Clone) -> Vec<u64> {
+    let work = work.map(|work| work as f64);
+    let squares: f64 = work.clone().map(|work| work * work).sum();
+    let scale = work.clone().sum::<f64>() / squares.max(1.0);
+    work.map(|work| (work * work * scale) as u64).collect()
+}
+
+/// The sets of hosts that a batch's flows join together.
+fn islands(batch: &Batch) -> Vec<Vec<HostId>> {
+    fn root(parents: &mut FxHashMap<HostId, HostId>, mut host: HostId) -> HostId {
+        loop {
+            let parent = *parents.entry(host).or_insert(host);
+            if parent == host {
+                return host;
+            }
+            let above = parents[&parent];
+            parents.insert(host, above);
+            host = above;
+        }
+    }
+    let mut parents = FxHashMap::default();
+    for (_, group) in groups(batch) {
+        let first = root(&mut parents, group.senders[0].host);
+        let senders = group.senders.iter().map(|sender| sender.host);
+        for host in senders.chain(group.receivers.iter().map(|receiver| receiver.host)) {
+            let other = root(&mut parents, host);
+            parents.insert(other, first);
+        }
+    }
+    let mut islands: BTreeMap<HostId, Vec<HostId>> = BTreeMap::new();
+    for host in parents.keys().copied().collect::<BTreeSet<_>>() {
+        islands
+            .entry(root(&mut parents, host))
+            .or_default()
+            .push(host);
+    }
+    islands.into_values().collect()
 }
 
 fn list_hosts(batch: &Batch, [senders, receivers]: &mut [FxHashSet<HostId>; 2]) {
@@ -192,7 +246,7 @@ mod tests {
             let loads = stakes[&1].loads.map(|load| (load.flows, load.bytes));
             assert_eq!(loads, [(2, Some(660)), (1, Some(100))]);
             let marks: Vec<_> = stakes.into_values().map(|stake| stake.marks).collect();
-            assert_eq!(marks, [0..9, 9..12, 12..32]);
+            assert_eq!(marks, [0..5, 5..6, 6..32]);
         }
         assert!(
             !Survey::new(TICKET, Some(&batch(&remote[..3])), None)

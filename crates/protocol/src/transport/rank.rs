@@ -82,3 +82,131 @@ fn unsized_left(view: View) -> u64 {
     let least = view.moved.bytes() / LEAST_LEFT_DIVISOR;
     by_marks(view.projected.bytes(), view).max(least)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::coflows::Coflows;
+    use super::super::hand::Pending;
+    use super::super::progress::{Progress, Report, Side, Step};
+    use super::super::{Line, Load, Size, Stake};
+    use super::*;
+    use crate::{FlowId, Ticket};
+
+    const RATE: u64 = 1 << 30;
+
+    fn config() -> Config {
+        Config::new(Policy::FifoTiers, RATE, 8972)
+    }
+
+    /// An open coflow, perhaps with an estimate of a gather of so many bytes.
+    fn profile(estimate: Option<u64>) -> Profile {
+        Profile {
+            ticket: Ticket {
+                micros: 0,
+                host: 0,
+                salt: 0,
+            },
+            size: estimate.map(|bytes| Size {
+                total: bytes,
+                most_sent: bytes,
+                most_received: bytes,
+            }),
+            senders: 0,
+            receivers: 0,
+            mesh: false,
+        }
+    }
+
+    /// The seconds of bottleneck that the rank stands for as each of some flows ends. Each takes a
+    /// second to this host. A batch of them is added only when the last batch has ended.
+    fn seconds_left(profile: Profile, batches: u32, each: u32, declared: bool) -> Vec<f64> {
+        let (mut progress, mut line) = (Progress::new(&profile, Policy::FifoTiers), Line::new(1));
+        let run_flow = |flow| {
+            if flow % each == 0 {
+                let loads = [0, each].map(|flows| Load {
+                    flows,
+                    bytes: declared.then_some(RATE * u64::from(flows)),
+                });
+                let (span, mut marks) = line.extend(&[loads[1].work()]);
+                progress.extend(&Stake {
+                    loads,
+                    span,
+                    marks: marks.remove(0),
+                    width: 1,
+                });
+            }
+            let step = Step {
+                bytes: RATE,
+                pilot: true,
+                begins: true,
+                ends: true,
+            };
+            progress.advance(0, Side::Receives, step);
+            rank(&config(), &profile, progress.view()).time as f64 / 1e6 / LATENESS
+        };
+        (0..batches * each).map(run_flow).collect()
+    }
+
+    #[test]
+    fn an_estimate_stands_for_batches_to_come_and_stops_counting_once_outgrown() {
+        let left = seconds_left(profile(Some(8 * RATE)), 12, 1, false);
+        assert_eq!(left[..7], [7.0, 6.0, 5.0, 4.0, 3.0, 2.0, 1.0]);
+        assert!(
+            left[7..10].iter().all(|&seconds| seconds <= 0.5),
+            "{left:?}"
+        );
+        assert_eq!(left[11], 12.0);
+    }
+
+    #[test]
+    fn an_open_coflow_with_no_estimate_moves_up_as_its_flows_end() {
+        for declared in [false, true] {
+            let left = seconds_left(profile(None), 1, 8, declared);
+            assert!(left[0] >= 7.0 && left[6] < 3.0, "{left:?}");
+            assert!(left.is_sorted_by(|a, b| a >= b), "{left:?}");
+        }
+    }
+
+    #[test]
+    fn an_endless_coflow_of_small_batches_sinks() {
+        for declared in [false, true] {
+            let left = seconds_left(profile(None), 64, 1, declared);
+            assert!(left[0] < 0.1 && left[63] >= 4.0, "{left:?}");
+        }
+    }
+
+    #[test]
+    fn only_declared_flows_are_ordered_by_length() {
+        for (estimate, longer_first) in [(Some(RATE), true), (None, false)] {
+            let mut coflows = Coflows::new(0, config());
+            coflows.open(0, profile(estimate));
+            for batch in [0, 1] {
+                let key = |length| {
+                    let place = coflows.place(0, 1, FlowId { batch, index: 0 }, length);
+                    coflows.uplink.key(&place, 0, length, Pending::default())
+                };
+                let (long, short) = (key(RATE), key(1000));
+                assert_eq!((long < short, long == short), (longer_first, !longer_first));
+            }
+        }
+    }
+
+    #[test]
+    fn any_reports_merge_to_one_rank_in_any_order() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        for estimate in [None, Some(RATE), Some(u64::MAX)].repeat(300) {
+            let profile = profile(estimate);
+            let mut reports = [(); 3].map(|()| Report(rng.u64(..).to_le_bytes()));
+            let mut hear_all = || {
+                rng.shuffle(&mut reports);
+                let mut progress = Progress::new(&profile, Policy::FifoTiers);
+                for report in reports {
+                    progress.hear(1, Side::Sends, report);
+                }
+                let rank = rank(&config(), &profile, progress.view());
+                (rank, progress.report(Side::Receives))
+            };
+            assert_eq!(hear_all(), hear_all());
+        }
+    }
+}

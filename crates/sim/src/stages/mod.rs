@@ -5,6 +5,8 @@ mod divergence;
 mod figures;
 mod focus;
 mod ledger;
+#[cfg(test)]
+mod order;
 
 use std::sync::atomic::Ordering;
 

@@ -1,0 +1,133 @@
+//! Small scenes, each of which one mechanism of the order decides.
+
+use std::num::NonZeroU16;
+
+use tagflow_measure::report::Conditions;
+use tagflow_measure::workload::{Receiver, Scale, Sender, Stage, Workload};
+
+use super::simulate;
+use crate::Options;
+
+const LINK_BYTES_PER_MS: u64 = 12_500;
+
+/// A mesh from the first `width` of hosts 0 to 7 to as many from 8 on, which takes `alone_ms`.
+fn mesh(width: u16, arrival_ms: f64, alone_ms: u64) -> Stage {
+    let sender = |host| Sender {
+        host,
+        weight: 1,
+        ready_ms: 0.0,
+    };
+    let receiver = |host| Receiver {
+        host,
+        bytes: alone_ms * LINK_BYTES_PER_MS,
+    };
+    Stage {
+        id: format!("{width} wide for {alone_ms} ms"),
+        arrival_ms,
+        declared: true,
+        senders: (0..width).map(sender).collect(),
+        receivers: (8..8 + width).map(receiver).collect(),
+        percents: Vec::new(),
+        open_batches: None,
+    }
+}
+
+/// The same loads on every link, with a quarter of the flows absent and the others uneven.
+fn sparse(stage: Stage) -> Stage {
+    diagonals(stage, [0, 100, 140, 120, 0, 180, 110, 150])
+}
+
+/// The same loads on every link, in eight pairs of hosts that never hear from each other.
+fn pairs(stage: Stage) -> Stage {
+    diagonals(stage, [800, 0, 0, 0, 0, 0, 0, 0])
+}
+
+fn diagonals(stage: Stage, percents: [u32; 8]) -> Stage {
+    let percents = (0..64)
+        .map(|flow| percents[(flow / 8 + flow) % 8])
+        .collect();
+    Stage { percents, ..stage }
+}
+
+fn open(stage: Stage) -> Stage {
+    let open_batches = NonZeroU16::new(2);
+    Stage {
+        open_batches,
+        ..stage
+    }
+}
+
+fn undeclared(stage: Stage) -> Stage {
+    let declared = false;
+    Stage { declared, ..stage }
+}
+
+/// When each of two stages ends.
+fn ends_ms(stages: [Stage; 2], options: &Options) -> [f64; 2] {
+    let workload = Workload {
+        hosts: 16,
+        link_gbps: 0.1,
+        stages: stages.into(),
+    };
+    let conditions = Conditions::new("test", &workload, Scale::default());
+    let report = simulate(&workload, conditions, options, |_| {});
+    assert!(report.passed(), "{report}");
+    [0, 1].map(|at| workload.stages[at].arrival_ms + report.stages[at].completion_ms)
+}
+
+fn first_ends_first(stages: [Stage; 2]) -> bool {
+    let [first, second] = ends_ms(stages, &Options::default());
+    first < second
+}
+
+#[test]
+fn a_newcomer_passes_a_large_stage_only_until_that_nears_its_end() {
+    type Shape = fn(Stage) -> Stage;
+    let shapes: [(&str, Shape); 6] = [
+        ("mesh", |stage| stage),
+        ("sparse", sparse),
+        ("pairs", pairs),
+        ("open", open),
+        ("sparse, open", |stage| open(sparse(stage))),
+        ("undeclared", undeclared),
+    ];
+    for (name, shape) in shapes {
+        let keeps_lead =
+            |at_ms| first_ends_first([mesh(8, 0.0, 2000), mesh(8, at_ms, 900)].map(shape));
+        assert!(!keeps_lead(300.0), "{name}, early");
+        assert!(keeps_lead(1700.0), "{name}, late");
+    }
+}
+
+/// Uneven pilots overstate a stage, and its rank falls only as its flows end.
+#[test]
+fn an_undeclared_stage_of_uneven_flows_regains_its_lead_as_they_end() {
+    let large = diagonals(mesh(8, 0.0, 2000), [0, 25, 50, 75, 0, 150, 200, 300]);
+    let keeps_lead = |at_ms| first_ends_first([undeclared(large.clone()), mesh(8, at_ms, 1500)]);
+    assert!(!keeps_lead(400.0));
+    assert!(keeps_lead(1950.0));
+}
+
+#[test]
+fn stale_views_hide_that_a_stage_nears_its_end() {
+    let options = Options {
+        stale_ms: 1e6,
+        ..Options::default()
+    };
+    let [large, newcomer] = ends_ms([mesh(8, 0.0, 2000), mesh(8, 1700.0, 900)], &options);
+    assert!(newcomer < large, "{newcomer} ms and {large} ms");
+}
+
+#[test]
+fn width_counts_against_a_stage_but_less_than_its_bottleneck() {
+    assert!(!first_ends_first([mesh(8, 0.0, 500), mesh(1, 0.0, 800)]));
+    assert!(first_ends_first([mesh(8, 0.0, 500), mesh(1, 0.0, 1800)]));
+}
+
+#[test]
+fn pilots_tell_two_undeclared_stages_apart_early() {
+    let stages = [mesh(8, 0.0, 1500), mesh(8, 0.0, 1000)].map(undeclared);
+    // Served by bytes moved alone, they would share the links until the smaller ends at 2,000 ms.
+    let [_, smaller] = ends_ms(stages, &Options::default());
+    assert!(smaller < 1450.0, "{smaller} ms");
+}
