@@ -2,7 +2,7 @@
 
 use tagflow_api::{Flow, State, Submission, new_id};
 
-use crate::site::{Site, block_on};
+use crate::site::{Site, block_on, until};
 
 #[test]
 fn a_new_host_is_steward_for_one_that_has_yet_to_hear_of_it() {
@@ -17,18 +17,14 @@ fn a_new_host_is_steward_for_one_that_has_yet_to_hear_of_it() {
         flows: vec![Flow::file(0, 1, site.source("a", 1_000).0)],
         ..Submission::default()
     };
-    let client = site.client(6);
-    block_on(async {
-        // It leaves its first coflows to other stewards, until it has learnt the previous list.
-        for _ in 0..100 {
-            let id = new_id();
+    // It leaves its first coflows to other stewards, until it has learnt the previous list.
+    until("host 6 is a steward", || {
+        let (client, id) = (site.client(6), new_id());
+        block_on(async {
             client.submit(id, &submission).await.unwrap();
             let status = client.wait(id).await.unwrap();
             assert_eq!(status.state, State::Complete, "{status:?}");
-            if status.ticket.host == 6 {
-                return;
-            }
-        }
-        panic!("host 6 was never the steward");
+            status.ticket.host == 6
+        })
     });
 }
