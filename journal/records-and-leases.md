@@ -52,6 +52,8 @@ and calls ran out their 20 s. Asking the other keepers before a takeover would s
 not help a front or a member that cannot reach the steward, and each would need a rule of its own. A
 detour in the link serves every role, and also hosts that do not yet list each other. Its price is that
 a cut no longer looks like silence, so senders count the time on a detour to fail flows that cross it.
+A relayed datagram is sealed hop by hop, since the two ends may have no session. That rests on hosts
+trusting each other, as any of them may be a coflow's steward anyway.
 
 ## Racks
 
