@@ -20,7 +20,7 @@ chunks. Not built.
 bound. A receiver that has heard from *every* sender has a bound for all senders. Bounds merge by
 minimum, so the best-informed host's view spreads on the ordinary traffic, and order, loss and
 duplicates do not matter. A host where the coflow waits hears at each turn. We built this. It needs
-a full mesh, which every shuffle is; other coflows keep their declared size.
+a full mesh; other coflows use a sample ([ragged-stages.md](ragged-stages.md)).
 
 We feared that peers that finish early would leave stale, high entries and hold the bound up. They do,
 at most hosts. But the bottleneck host talks to everyone until the end, and one good view is enough:
@@ -64,4 +64,5 @@ workloads with the mesh hidden from the transport.
 | Less what has moved | 0.671, 0.629, 0.505 | 1.26 |
 
 It wins 4 to 10% on one and loses 7% on the other, presumably because under heavy contention the host
-furthest ahead is seldom the bottleneck. With no clear winner we kept the rule that cannot go stale.
+furthest ahead is seldom the bottleneck. It remains only as a floor under the sample
+that [ragged-stages.md](ragged-stages.md) describes.

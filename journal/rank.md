@@ -64,5 +64,32 @@ has moved, in case the pilots were small. On rack a floor of 1, 1/2, 1/4 and 1/8
 and 0.72 s; 1/16 was no better on other seeds.
 
 Pilots assume that a host's flows are alike, as they are in these workloads, where a flow is a
-sender's weight times a receiver's size. A hot partition is seen correctly by its receiver. One freak
-flow that happens to be a pilot would overstate its coflow, which costs that coflow time and no other.
+sender's weight times a receiver's size. With uneven flows this rule did no better than bytes served,
+and [ragged-stages.md](ragged-stages.md) tells what replaced the subtraction and the floor.
+
+## Small clusters
+
+On 4 and 8 hosts the starting design was up to 12% behind Sincronia in the fluid model, and we
+suspected that a factor of 128 lets age win too soon when stages last milliseconds. It does not. The
+loss came from the powers of two: on one such seed they give 1.08 times Sincronia, and our rank 1.01.
+
+| Fluid mean over Sincronia's, six seeds | 4 hosts | 8 hosts | 16 hosts | rack |
+|---|---|---|---|---|
+| **The rank as it is** | 0.992 | 0.997 | 1.000 | 1.001 |
+| No tiers, and a factor of 8 | 1.023 | 1.032 | 1.057 | 1.012 |
+| 32 | 0.994 | 0.995 | 1.002 | 1.003 |
+| 1,024 | 0.993 | 0.994 | 1.000 | 1.003 |
+| Each link's load times its number of coflows | 0.996 | 0.995 | 1.009 | 1.011 |
+
+In the simulator, telling every host the exact bottleneck changed these workloads by under 1%. What
+is left there belongs to the transport and to admission.
+
+## Crowd, again
+
+When every link is saturated a coflow costs others its total bytes, and when few are, its
+bottleneck. Ranking by total bytes left takes crowd from 1.11 to 1.03 times Sincronia in the fluid
+model, and the trace from 1.01 to 1.09. No fixed blend served both. So we let each host slide from
+one to the other, by how many coflows waited on its links when a coflow opened. Simulated, crowd went
+from 1.07 to between 1.04 and 1.05, and hosts no longer computed the same rank. Merging their choices
+by minimum restores agreement, but gained only with thresholds so low (three coflows) that calm clusters cross them.
+Three percent at 40 times overload did not pay for that, and we left it out.
