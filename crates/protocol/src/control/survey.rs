@@ -59,6 +59,7 @@ impl Survey {
         }
         let width = self.hosts[0].len().min(self.hosts[1].len()) as u32;
         let (loads, whole) = (loads(batch), self.profile.senders > 0);
+        let spread = (loads.values().filter(|[_, load]| load.flows > 0)).count() > 1;
         // News cannot pass between hosts that no chain of flows joins, so each island of a whole
         // coflow gets marks of its own. An open coflow's later batches may join them.
         let islands = match whole && !self.profile.mesh {
@@ -85,6 +86,7 @@ impl Survey {
                         span,
                         marks,
                         width,
+                        spread,
                     },
                 );
             }
@@ -261,6 +263,7 @@ mod tests {
         let mut survey = Survey::new(TICKET, None, None);
         let first = log.each_ref().map(|batch| survey.stakes(batch));
         assert_eq!((first[0][&1].width, first[2][&4].width), (1, 2));
+        assert_eq!((first[0][&1].spread, first[1][&1].spread), (false, true));
         survey.rewind();
         assert_eq!(log.each_ref().map(|batch| survey.stakes(batch)), first);
     }

@@ -123,8 +123,9 @@ impl Coflows {
     }
 
     pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId, length: u64) -> Place {
-        let pilot = self.all[slot].progress.is_pilot(flow);
-        Place::new(slot, handle, flow, length, pilot)
+        let progress = &self.all[slot].progress;
+        let pilot = progress.is_pilot(flow);
+        Place::new(slot, handle, progress.queued_as(flow), length, pilot)
     }
 
     /// Takes in the report of a peer on `side`.

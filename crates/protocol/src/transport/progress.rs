@@ -136,6 +136,8 @@ pub(super) struct Progress {
     sides: [Tally; 2],
     /// Some of this host's flows have no declared size.
     blind: bool,
+    /// Some of its batches go to more than one host.
+    spread: bool,
     /// The sum of this host's stretches of the line.
     work: u64,
     own_marks: OwnMarks,
@@ -159,6 +161,7 @@ impl Progress {
             bounds,
             sides: Default::default(),
             blind: false,
+            spread: false,
             work: 0,
             own_marks: OwnMarks::default(),
             view: View::default(),
@@ -172,6 +175,19 @@ impl Progress {
         let (senders, receivers) = (self.profile.senders, self.profile.receivers.max(1));
         let stride = senders.clamp(1, receivers);
         !piloted || flow.index / receivers % stride == flow.index % receivers % stride
+    }
+
+    /// The batch and index by which a flow queues. A reader waits for each batch that is for its
+    /// host alone, so those go in order. Others queue as one, or the last one's senders would start
+    /// late and hold up the whole coflow.
+    pub fn queued_as(&self, flow: FlowId) -> FlowId {
+        match self.spread {
+            true => FlowId {
+                batch: 0,
+                index: flow.index ^ flow.batch.reverse_bits(),
+            },
+            false => flow,
+        }
     }
 
     pub fn view(&self) -> View {
@@ -210,6 +226,7 @@ impl Progress {
 
     /// Takes on this host's part of another batch.
     pub fn extend(&mut self, stake: &Stake) {
+        self.spread |= stake.spread;
         if !self.tiers {
             return;
         }

@@ -133,6 +133,7 @@ mod tests {
                     span,
                     marks: marks.remove(0),
                     width: 1,
+                    spread: false,
                 });
             }
             let step = Step {
@@ -188,6 +189,25 @@ mod tests {
                 let (long, short) = (key(RATE), key(1000));
                 assert_eq!((long < short, long == short), (longer_first, !longer_first));
             }
+        }
+    }
+
+    #[test]
+    fn batches_go_in_order_unless_they_are_for_several_hosts() {
+        for spread in [false, true] {
+            let mut coflows = Coflows::new(0, config());
+            coflows.open(0, profile(Some(RATE)));
+            coflows.update(0, |progress| {
+                progress.extend(&Stake {
+                    spread,
+                    ..Stake::default()
+                })
+            });
+            let key = |batch, length| {
+                let place = coflows.place(0, 1, FlowId { batch, index: 0 }, length);
+                coflows.downlink.key(&place, 0, length, Pending::default())
+            };
+            assert_eq!(key(2, RATE) < key(1, 1000), spread);
         }
     }
 

@@ -56,6 +56,8 @@ pub struct Stake {
     pub marks: Range<u8>,
     /// The coflow's width after this batch, if its profile has none.
     pub width: u32,
+    /// The batch goes to more than one host.
+    pub spread: bool,
 }
 
 /// One batch's flows on one link.
