@@ -78,7 +78,9 @@ fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transpo
     // A buffer that held a single grant would leave the link idle for every round trip.
     let payload = config.payload_bytes();
     let fitting = (sockets.receive_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / payload;
-    config.quantum_bytes = config.quantum_bytes.min(config.burst_bytes(fitting));
+    config.burst_bytes = config.burst_bytes.min(config.bytes_of(fitting));
+    let bursts = (sockets.data_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / config.burst_bytes;
+    config.quantum_bytes = config.quantum_bytes.min(bursts.max(1) * config.burst_bytes);
     if link.relay.is_none() {
         config.framing_bytes = Sockets::framing_bytes(address);
     }
@@ -128,7 +130,7 @@ impl Driver {
         let (mailer, limits) = (shared.mailer.clone(), Limits::new(&config, realtime));
         let rota = Rota::new(
             sending,
-            transport.time_of(transport.quantum_bytes.into())
+            transport.time_of(transport.burst_bytes.into())
                 * tagflow_protocol::tune!("STAGGER", 4)
                 / 4,
         );

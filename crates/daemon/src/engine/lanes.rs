@@ -68,7 +68,7 @@ impl Drop for Lanes {
 }
 
 fn send(hub: &Hub, lane: usize, mut shipper: Shipper) {
-    tuning::set_slice(tagflow_protocol::tune!("TXSLICE", 400) * 1000);
+    tuning::set_slice(tagflow_protocol::tune!("TXSLICE", 100) * 1000);
     let (mut state, mut jobs) = (hub.lock(), Vec::new());
     while !state.rota.closed {
         let now = clock::now();
@@ -101,7 +101,7 @@ fn send(hub: &Hub, lane: usize, mut shipper: Shipper) {
 }
 
 fn receive(hub: &Hub, mut reader: Reader, stopped: &AtomicBool, waker: &Waker) {
-    tuning::set_slice(tagflow_protocol::tune!("RXSLICE", 400) * 1000);
+    tuning::set_slice(tagflow_protocol::tune!("RXSLICE", 100) * 1000);
     while !stopped.load(SeqCst) {
         let more = reader.receive();
         if !reader.batch.items.is_empty() {

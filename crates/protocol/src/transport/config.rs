@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DataHeader, News};
 use crate::io::ENVELOPE_BYTES;
-use crate::{MILLISECOND, Nanos, SECOND};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// The order in which a link serves its coflows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,12 +58,14 @@ pub const PATIENCE: Nanos = 250 * MILLISECOND;
 /// Turns take at most this much of a link.
 const TURN_PERCENT: u64 = 3;
 
-/// A quantum is the square root of the link's rate times this: 20 kB at 100 Mbit/s and 63 kB at
-/// 1 Gbps. A larger one saves wake-ups and messages, and a smaller one keeps queues short.
-const QUANTUM_SCALE: u64 = 32;
-/// What the kernel takes in one call, and the most such calls in a quantum.
-const OFFLOAD_BYTES: u64 = 65_000;
-const MOST_OFFLOADS: u64 = 4;
+/// A quantum is about this much of the link. Threads are late by as much, so a finer one would cost
+/// wake-ups and messages and order nothing better.
+const QUANTUM_TIME: Nanos = 500 * MICROSECOND;
+/// On a slow link it is up to three times that, to get this many bytes for each grant's message.
+const LEAST_QUANTUM_BYTES: u64 = 18_000;
+/// What the kernel takes in one call, and the most such calls in a burst.
+const OFFLOAD_BYTES: u32 = 65_000;
+const BURST_OFFLOADS: u32 = 4;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -75,6 +77,8 @@ pub struct Config {
     pub framing_bytes: u32,
     /// The unit of credit, in flow bytes. The simulator raises it to move coarse chunks.
     pub quantum_bytes: u32,
+    /// The most flow bytes that are read and sent in one go.
+    pub burst_bytes: u32,
     /// The most credit outstanding: what the socket's receive buffer can hold.
     pub receive_buffer_bytes: u64,
     /// How long news of a peer's progress is withheld, to measure the cost of stale views.
@@ -89,24 +93,25 @@ impl Config {
             datagram_bytes,
             framing_bytes: 0,
             quantum_bytes: 0,
+            burst_bytes: 0,
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
         };
-        let bytes = link_bytes_per_s
-            .saturating_mul(crate::tune!("QS", QUANTUM_SCALE))
-            .isqrt();
-        let datagrams = bytes / u64::from(datagram_bytes);
-        let offload = (OFFLOAD_BYTES / u64::from(datagram_bytes)).max(1);
-        let datagrams = match datagrams / offload {
-            0 => datagrams,
-            offloads => offloads.min(crate::tune!("MO", MOST_OFFLOADS)) * offload,
+        let bytes = config.bytes_in(crate::tune!("QT", QUANTUM_TIME / 1000) * 1000);
+        let bytes = bytes.max((3 * bytes).min(LEAST_QUANTUM_BYTES));
+        let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
+        let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
+        let burst = match datagrams / offload {
+            0 => datagrams.max(1),
+            offloads => offloads.min(crate::tune!("MO", BURST_OFFLOADS) as u32) * offload,
         };
-        config.quantum_bytes = config.burst_bytes(datagrams as u32);
+        config.burst_bytes = config.bytes_of(burst);
+        config.quantum_bytes = (datagrams / burst).max(1) * config.burst_bytes;
         config
     }
 
     /// Flow bytes in a burst of so many full datagrams, and at least one.
-    pub fn burst_bytes(&self, datagrams: u32) -> u32 {
+    pub fn bytes_of(&self, datagrams: u32) -> u32 {
         datagrams.max(1) * self.payload_bytes() - News::BYTES as u32
     }
 
@@ -135,12 +140,12 @@ impl Config {
 
     /// The least that a grant counts for in a window, which caps the number of tiny grants.
     pub(super) fn cost_of(&self, length: impl Into<u64>) -> u64 {
-        length.into().max(self.quantum() / 16)
+        length.into().max(u64::from(self.burst_bytes) / 16)
     }
 
     /// Flow bytes in a turn: whole datagrams, about 8 KiB, and never more than a quantum.
     pub(super) fn turn_bytes(&self) -> u32 {
-        let bytes = self.burst_bytes(self.datagrams_in(8192));
+        let bytes = self.bytes_of(self.datagrams_in(8192));
         bytes.min(self.quantum_bytes)
     }
 

@@ -89,11 +89,11 @@ impl Hand {
         ahead.map(|held| config.cost_of(held.grant.length)).sum()
     }
 
-    /// Takes up to a quantum of the best credit, and says when it came.
+    /// Takes up to a burst of the best credit, and says when it came.
     pub fn take_best(&mut self, config: &Config) -> Option<(Grant, Nanos)> {
         let best = self.0.first_mut()?;
         let came_at = best.came_at;
-        let grant = best.grant.split_off(config.quantum_bytes);
+        let grant = best.grant.split_off(config.burst_bytes);
         if best.grant.length == 0 {
             self.0.remove(0);
         }

@@ -216,6 +216,7 @@ impl Transport {
     /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
     pub fn set_quantum(&mut self, bytes: u32) {
         self.shared.config.quantum_bytes = bytes;
+        self.shared.config.burst_bytes = bytes;
         self.receiver.window.resize(&self.shared.config);
     }
 

@@ -333,7 +333,7 @@ impl Receiver {
         if window.is_disk_bound() {
             return None;
         } else if flow.is_from(shared.host) {
-            return Some(quantum);
+            return Some(shared.config.burst_bytes.into());
         }
         let whole_link = flow.demand.quanta == Demand::WHOLE_LINK
             && shared
@@ -343,6 +343,9 @@ impl Receiver {
         if !(whole_link && self.leader == Some(handle)) {
             let leading = self.leader.map_or(0, |leader| self.flows[&leader].granted);
             let opens_at = window.opens_at(leading)?;
+            if crate::tune!("EXCL", 0) == 1 && self.leader != Some(handle) && leading > window.past_recall() + crate::tune!("EARLY", 1) * quantum {
+                return None;
+            }
             if now < opens_at {
                 self.next_grant = Some(opens_at);
                 return None;
@@ -395,7 +398,7 @@ impl Receiver {
         shared.counters.turns += u64::from(turn);
         let downlink = &mut shared.coflows.downlink;
         downlink.charge(&mut flow.place, length.into());
-        let last = self.leader == Some(handle) && !flow.wants_more();
+        let last = self.leader == Some(handle) && (!flow.wants_more() || crate::tune!("EXCL", 0) == 1);
         self.outstanding
             .add(&grant, self.window.issue(now, length.into()));
         self.settle(now, shared, handle);
@@ -412,7 +415,7 @@ impl Receiver {
         flow.granted = granted;
         let has_room = match flow.demand.quanta {
             Demand::WHOLE_LINK => self.window.leader_wants(granted),
-            quanta => granted.div_ceil(shared.config.quantum()) < quanta.into(),
+            quanta => granted + shared.config.quantum() / 2 < u64::from(quanta) * shared.config.quantum(),
         };
         let downlink = &mut shared.coflows.downlink;
         if flow.wants_more() && has_room {

@@ -467,7 +467,8 @@ impl Sender {
             });
             let datagrams = shared.config.datagrams_in(grant.length) as usize;
             let bytes = grant.length as usize + datagrams * DataHeader::BYTES + News::BYTES;
-            self.charge(now, &shared.config, datagrams, bytes);
+            let start = came_at.max(now.saturating_sub(crate::tune!("CATCH", 500) * 1000));
+            self.charge(start, &shared.config, datagrams, bytes);
             self.hand_back(now, shared);
             return Some(burst);
         }
@@ -538,6 +539,7 @@ impl Sender {
                         .time_of(crate::tune!("CLAIM", CLAIM_QUANTA) * shared.config.quantum()),
             });
         }
+        let whole_quantum = spent.offset / shared.config.quantum() != spent.end() / shared.config.quantum() || shared.config.burst_bytes == shared.config.quantum_bytes;
         let opening = self.opening_quanta(&shared.config);
         let flow = self
             .flows
@@ -548,6 +550,7 @@ impl Sender {
             _ if unclaimed => Demand::WHOLE_LINK,
             Demand::WHOLE_LINK if !spent.turn => opening,
             Demand::WHOLE_LINK => Demand::WHOLE_LINK,
+            quanta if !whole_quantum => quanta,
             quanta if ahead < crate::tune!("GROW", GROW_BELOW) => {
                 (quanta + 1).min(Demand::WHOLE_LINK - 1)
             }

@@ -14,7 +14,7 @@ pub(super) struct Timeout {
 impl Timeout {
     pub fn new(config: &Config) -> Self {
         // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
-        let least = config.time_of(16 * config.quantum()).max(10 * MILLISECOND);
+        let least = config.time_of(crate::tune!("TO", 16) * config.quantum()).max(crate::tune!("TOMS", 10) * MILLISECOND);
         Self {
             mean: 0,
             deviation: 0,
@@ -82,7 +82,7 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
-        let lead = config.time_of(config.quantum()).clamp(
+        let lead = config.time_of(config.burst_bytes.into()).clamp(
             crate::tune!("PLEAD", 300) * MICROSECOND,
             crate::tune!("PLEADMAX", 1500) * MICROSECOND,
         );

@@ -64,7 +64,7 @@ impl Wire {
         let queue = chunk_bytes.map_or(real_queue, |chunk| QUEUE_CHUNKS * u64::from(chunk));
         if let Some(chunk) = chunk_bytes {
             topology.queue_bytes = Some(queue);
-            config.quantum_bytes = chunk;
+            (config.quantum_bytes, config.burst_bytes) = (chunk, chunk);
             config.receive_buffer_bytes = config.receive_buffer_bytes.max(queue);
         }
         Self {
