@@ -130,8 +130,7 @@ impl Driver {
         let (mailer, limits) = (shared.mailer.clone(), Limits::new(&config, realtime));
         let rota = Rota::new(
             sending,
-            transport.time_of(transport.burst_bytes.into())
-                * tagflow_protocol::tune!("STAGGER", 4)
+            transport.time_of(transport.burst_bytes.into()) * tagflow_protocol::tune!("STAGGER", 4)
                 / 4,
         );
         let hub = Arc::new(Hub::new(

@@ -32,7 +32,9 @@ pub fn be_prompt(realtime: bool) -> bool {
 /// Changes the calling thread's time slice, unless it has real-time priority.
 pub fn set_slice(slice: Nanos) {
     // SAFETY: the call has no preconditions.
-    if unsafe { libc::sched_getscheduler(0) } == libc::SCHED_OTHER || tagflow_protocol::tune!("RTLANES", 1) == 0 {
+    if unsafe { libc::sched_getscheduler(0) } == libc::SCHED_OTHER
+        || tagflow_protocol::tune!("RTLANES", 1) == 0
+    {
         let _ = schedule(libc::SCHED_OTHER, 0, slice);
     }
 }

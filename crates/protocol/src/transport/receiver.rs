@@ -343,7 +343,10 @@ impl Receiver {
         if !(whole_link && self.leader == Some(handle)) {
             let leading = self.leader.map_or(0, |leader| self.flows[&leader].granted);
             let opens_at = window.opens_at(leading)?;
-            if crate::tune!("EXCL", 0) == 1 && self.leader != Some(handle) && leading > window.past_recall() + crate::tune!("EARLY", 1) * quantum {
+            if crate::tune!("EXCL", 0) == 1
+                && self.leader != Some(handle)
+                && leading > window.past_recall() + crate::tune!("EARLY", 1) * quantum
+            {
                 return None;
             }
             if now < opens_at {
@@ -398,7 +401,8 @@ impl Receiver {
         shared.counters.turns += u64::from(turn);
         let downlink = &mut shared.coflows.downlink;
         downlink.charge(&mut flow.place, length.into());
-        let last = self.leader == Some(handle) && (!flow.wants_more() || crate::tune!("EXCL", 0) == 1);
+        let last =
+            self.leader == Some(handle) && (!flow.wants_more() || crate::tune!("EXCL", 0) == 1);
         self.outstanding
             .add(&grant, self.window.issue(now, length.into()));
         self.settle(now, shared, handle);
@@ -415,7 +419,9 @@ impl Receiver {
         flow.granted = granted;
         let has_room = match flow.demand.quanta {
             Demand::WHOLE_LINK => self.window.leader_wants(granted),
-            quanta => granted + shared.config.quantum() / 2 < u64::from(quanta) * shared.config.quantum(),
+            quanta => {
+                granted + shared.config.quantum() / 2 < u64::from(quanta) * shared.config.quantum()
+            }
         };
         let downlink = &mut shared.coflows.downlink;
         if flow.wants_more() && has_room {
@@ -479,7 +485,7 @@ impl Receiver {
             if let Some(news) = news.filter(|_| new.start == offset) {
                 let waited = Nanos::from(news.waited) * News::TICK;
                 let took = now.saturating_sub(sighting.issued_at + waited);
-                self.window.round_trip.sample(now, took);
+                self.window.sample(now, took);
                 self.timeout.sample(took.max(sighting.quiet));
             }
         } else if let Some(cause) = flow.given_up.take() {

@@ -539,7 +539,9 @@ impl Sender {
                         .time_of(crate::tune!("CLAIM", CLAIM_QUANTA) * shared.config.quantum()),
             });
         }
-        let whole_quantum = spent.offset / shared.config.quantum() != spent.end() / shared.config.quantum() || shared.config.burst_bytes == shared.config.quantum_bytes;
+        let whole_quantum = spent.offset / shared.config.quantum()
+            != spent.end() / shared.config.quantum()
+            || shared.config.burst_bytes == shared.config.quantum_bytes;
         let opening = self.opening_quanta(&shared.config);
         let flow = self
             .flows

@@ -14,7 +14,9 @@ pub(super) struct Timeout {
 impl Timeout {
     pub fn new(config: &Config) -> Self {
         // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
-        let least = config.time_of(crate::tune!("TO", 16) * config.quantum()).max(crate::tune!("TOMS", 10) * MILLISECOND);
+        let least = config
+            .time_of(crate::tune!("TO", 16) * config.quantum())
+            .max(crate::tune!("TOMS", 10) * MILLISECOND);
         Self {
             mean: 0,
             deviation: 0,

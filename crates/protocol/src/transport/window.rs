@@ -45,7 +45,9 @@ pub(super) struct Window {
     limit: u64,
     /// When the limit was last cut, and from what.
     cut: (Nanos, u64),
-    pub round_trip: RoundTrip,
+    round_trip: RoundTrip,
+    /// The same over a shorter span. What it has more is a queue.
+    latest_trip: RoundTrip,
     /// Bytes received and not yet synced.
     unsynced: u64,
     /// When the link will have carried all that was granted.
@@ -93,7 +95,8 @@ impl Window {
             granted: 0,
             limit: u64::MAX,
             cut: (0, u64::MAX),
-            round_trip: RoundTrip::new(config.time_of(tune!("RSPAN", 30) * config.quantum())),
+            round_trip: RoundTrip::new(config.time_of(tune!("RSPAN", 200) * config.quantum())),
+            latest_trip: RoundTrip::new(config.time_of(tune!("QSPAN", 2) * config.quantum())),
             unsynced: 0,
             idle_at: 0,
         }
@@ -101,6 +104,21 @@ impl Window {
 
     pub fn resize(&mut self, config: &Config) {
         self.sizes = Sizes::new(config);
+    }
+
+    /// Takes the time from a grant to its data, less what the credit waited at the sender.
+    pub fn sample(&mut self, now: Nanos, took: Nanos) {
+        self.round_trip.sample(now, took);
+        self.latest_trip.sample(now, took);
+    }
+
+    /// How much slower than the link to grant, so that a queue drains.
+    fn slowdown(&self) -> f64 {
+        let queue = self.latest_trip.get().saturating_sub(
+            self.round_trip.get() + self.time_of(self.sizes.quantum) * tune!("TARGET", 4) / 4,
+        );
+        (queue as f64 / self.time_of(tune!("DRAIN", 8) * self.sizes.quantum) as f64)
+            .min(tune!("SLOW", 0) as f64 / 100.0)
     }
 
     /// The bytes that the link carries in a round trip.
@@ -182,7 +200,9 @@ impl Window {
         let drained = now + self.time_of(self.granted);
         self.idle_at = match last {
             true => drained.saturating_sub(self.round_trip.get()),
-            false => (self.idle_at.max(now) + self.time_of(bytes)).min(drained),
+            false => (self.idle_at.max(now)
+                + (self.time_of(bytes) as f64 * (1.0 + self.slowdown())) as Nanos)
+                .min(drained + self.time_of(bytes)),
         };
     }
 
