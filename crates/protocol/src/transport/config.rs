@@ -60,9 +60,9 @@ const TURN_PERCENT: u64 = 3;
 
 /// A quantum is about this much of the link. Threads are late by as much, so a finer one would cost
 /// wake-ups and messages and order nothing better.
-const QUANTUM_TIME: Nanos = 500 * MICROSECOND;
-/// On a slow link it is up to three times that, to get this many bytes for each grant's message.
-const LEAST_QUANTUM_BYTES: u64 = 18_000;
+const QUANTUM_TIME: Nanos = 310 * MICROSECOND;
+/// On a slow link it is up to this long, to get nearer one full call to the kernel.
+const LONGEST_QUANTUM: Nanos = 1_500 * MICROSECOND;
 /// What the kernel takes in one call, and the most such calls in a burst.
 const OFFLOAD_BYTES: u32 = 65_000;
 const BURST_OFFLOADS: u32 = 4;
@@ -98,7 +98,7 @@ impl Config {
             progress_delay: 0,
         };
         let bytes = config.bytes_in(crate::tune!("QT", QUANTUM_TIME / 1000) * 1000);
-        let bytes = bytes.max((3 * bytes).min(LEAST_QUANTUM_BYTES));
+        let bytes = bytes.max(config.bytes_in(crate::tune!("QL", LONGEST_QUANTUM / 1000) * 1000).min(OFFLOAD_BYTES.into()));
         let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {

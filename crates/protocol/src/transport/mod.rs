@@ -263,7 +263,6 @@ impl Transport {
             Frame::Saved { sender, report } => {
                 sending.handle_saved(now, shared, from, sender, report)
             }
-            Frame::Recall { sender, offset } => sending.handle_recall(from, sender, offset),
             Frame::Ping => shared.outbox.push(from, Frame::Pong),
             Frame::Pong => {
                 let Some(silent) = shared.silence.clear(from) else {

@@ -93,29 +93,11 @@ impl Outstanding {
         });
     }
 
-    fn of(&self, handle: Handle) -> impl Iterator<Item = &Credit> {
-        let awaited = self.awaited.iter();
-        awaited.filter(move |credit| credit.handle == handle)
-    }
-
-    /// The flows that are awaited, some more than once.
-    pub fn flows(&self) -> impl Iterator<Item = Handle> {
-        self.awaited.iter().map(|credit| credit.handle)
-    }
-
     /// What a flow's credit counts for in the window.
     pub fn cost(&self, config: &Config, handle: Handle) -> u64 {
         let cost = |credit: &Credit| config.cost_of(credit.range.end - credit.range.start);
-        self.of(handle).map(cost).sum()
-    }
-
-    /// Where a flow will be once it has spent `bytes` more, if it has credit beyond that.
-    pub fn offset_after(&self, handle: Handle, mut bytes: u64) -> Option<u64> {
-        self.of(handle).find_map(|Credit { range, .. }| {
-            let offset = range.start + bytes;
-            bytes = offset.saturating_sub(range.end);
-            range.contains(&offset).then_some(offset)
-        })
+        let own = self.awaited.iter().filter(|credit| credit.handle == handle);
+        own.map(cost).sum()
     }
 
     /// Stops awaiting a flow's bytes in `range`, and lists those that were.

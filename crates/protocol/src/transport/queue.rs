@@ -105,7 +105,6 @@ pub(super) struct Queue {
     clock: u64,
 
     head_start: u64,
-    least_step: u64,
     /// Under `fifo-lm`: the light and the heavy coflows with unfinished flows, and those seated.
     by_weight: [BTreeSet<(Ticket, Slot)>; 2],
     seated: Vec<Slot>,
@@ -123,7 +122,6 @@ impl Queue {
             order: BTreeSet::new(),
             clock: 0,
             head_start: HEAD_START_QUANTA * config.quantum(),
-            least_step: (crate::tune!("STEP", 0) * config.quantum()).next_power_of_two(),
             by_weight: Default::default(),
             seated: Vec::new(),
             watches: BinaryHeap::new(),
@@ -250,13 +248,6 @@ impl Queue {
         }
     }
 
-    /// Rounds a count down, so that flows which are about level do not trade places at every
-    /// quantum: each change of place costs messages, and a gap on some link.
-    fn in_steps(&self, bytes: u64) -> u64 {
-        let step = (1 << bytes.max(1).ilog2() >> crate::tune!("STEPBITS", 20)).max(self.least_step);
-        bytes - bytes % step
-    }
-
     /// The precedence of a flow's bytes from `offset`. The flow and its coflow already have
     /// `pending` bytes lined up on this link.
     pub fn key(&self, place: &Place, offset: u64, length: u64, pending: Pending) -> Key {
@@ -266,13 +257,13 @@ impl Queue {
         let flow_key = match self.policy {
             Policy::Fair => self.start_time(place.clock) + pending.flow_bytes,
             _ => {
-                let left = self.in_steps(length - offset);
+                let left = length - offset;
                 let later_batch = 1 << 53 | u64::from(place.batch) << COARSE_BITS;
                 let progress = match (place.batch, lane.declared) {
                     (0, true) => FIELD_MASK.saturating_sub(left),
-                    (0, false) => u64::from(!place.pilot) << 48 | self.in_steps(offset),
+                    (0, false) => u64::from(!place.pilot) << 48 | offset,
                     (_, true) => later_batch | (coarse(u64::MAX) - coarse(left)),
-                    (_, false) => later_batch | coarse(self.in_steps(offset)),
+                    (_, false) => later_batch | coarse(offset),
                 };
                 progress << 10 | u64::from(place.shuffle)
             }
@@ -420,17 +411,6 @@ impl Queue {
             last_served: lane.last_served,
         };
         lanes.into_iter().take(limit).map(describe).collect()
-    }
-
-    /// Whether a flow with `left` bytes to go is all that its coflow has for this link, or nearly.
-    pub fn is_alone(&self, slot: Slot, left: u64) -> bool {
-        self.lane(slot).bytes_left.saturating_sub(left) * crate::tune!("RIVAL", 4) <= left
-    }
-
-    /// Whether one coflow goes strictly before another.
-    pub fn outranks(&self, slot: Slot, other: Slot) -> bool {
-        let key = |lane: &Lane| (lane.rank.time, lane.ticket.salt);
-        key(self.lane(slot)) < key(self.lane(other))
     }
 
     /// `other`'s ticket, if it outranks `slot` while that has flows waiting.

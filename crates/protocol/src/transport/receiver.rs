@@ -1,9 +1,8 @@
 //! The receiving side: grants byte ranges in rank order, and grants again what is lost or handed
 //! back.
 //!
-//! Credit goes out a quantum at a time, at the link's pace and within a window that the queue before
-//! the downlink can hold. One flow, the *leader*, may run milliseconds ahead of that: a single sender
-//! cannot overflow the link, and with credit in reserve it does not depend on prompt grants.
+//! Credit goes out a quantum at a time, at the link's pace, so that senders which spend it promptly
+//! build no queue however many they are. The window bounds what those that are late can build.
 
 use std::ops::Range;
 
@@ -11,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::coflows::unlist;
 use super::outstanding::{Cause, Outstanding};
-use super::progress::Side;
+use super::progress::{Report, Side};
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
 use super::timing::Timeout;
@@ -35,6 +34,8 @@ struct Flow {
     received: Ranges,
     bytes_left: u64,
     durable: Ranges,
+    /// The last report on a grant.
+    told: Option<Report>,
     /// Its sender awaits an answer to an offer.
     owes_answer: bool,
     /// It is set aside until its sender answers a ping.
@@ -48,7 +49,6 @@ struct Flow {
 pub(super) struct Receiver {
     flows: FxHashMap<Handle, Flow>,
     outstanding: Outstanding,
-    leader: Option<Handle>,
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
     answers: Vec<Handle>,
@@ -62,7 +62,6 @@ impl Receiver {
         Self {
             flows: FxHashMap::default(),
             outstanding: Outstanding::default(),
-            leader: None,
             next_grant: None,
             answers: Vec::new(),
             window: Window::new(config),
@@ -96,6 +95,7 @@ impl Receiver {
             received: Ranges::up_to(durable),
             bytes_left,
             durable: Ranges::up_to(durable),
+            told: None,
             owes_answer: false,
             asleep: false,
             held: false,
@@ -134,7 +134,6 @@ impl Receiver {
             self.outstanding.void(handle, 0..u64::MAX);
             self.window.granted -= flow.granted;
         }
-        self.leader.take_if(|leader| *leader == handle);
         if self.flows.is_empty() {
             self.flows.shrink_to(64);
         }
@@ -276,7 +275,6 @@ impl Receiver {
     pub fn make_grants(&mut self, now: Nanos, shared: &mut Shared) {
         self.next_grant = None;
         while let Some(handle) = shared.coflows.downlink.peek() {
-            self.make_way(now, shared, handle);
             let Some(most) = self.room_for(now, shared, handle) else {
                 break;
             };
@@ -305,73 +303,17 @@ impl Receiver {
         }
     }
 
-    /// Recalls the leader's reserve, if the flow whose turn it is belongs to a better coflow.
-    fn make_way(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
-        let Some(leader) = self.leader.filter(|&leader| leader != handle) else {
-            return;
-        };
-        let (flow, old) = (&self.flows[&handle], &self.flows[&leader]);
-        let downlink = &shared.coflows.downlink;
-        if flow.is_from(shared.host) || !downlink.outranks(flow.place.slot, old.place.slot) {
-            return;
-        }
-        self.leader = None;
-        let keep = self.window.past_recall();
-        if let Some(offset) = self.outstanding.offset_after(leader, keep)
-            && let Some((to, sender)) = old.sender
-        {
-            shared.outbox.push(to, Frame::Recall { sender, offset });
-            shared.counters.recalls += 1;
-            self.take_back(now, shared, leader, offset..u64::MAX);
-        }
-    }
-
-    /// How much credit the flow whose turn it is may have now, if any. It may become the leader.
+    /// How much credit the flow whose turn it is may have now, if any.
     fn room_for(&mut self, now: Nanos, shared: &Shared, handle: Handle) -> Option<u64> {
-        let (flow, window) = (&self.flows[&handle], &self.window);
-        let quantum = shared.config.quantum();
-        if window.is_disk_bound() {
+        let flow = &self.flows[&handle];
+        if self.window.is_disk_bound() {
             return None;
         } else if flow.is_from(shared.host) {
             return Some(shared.config.burst_bytes.into());
         }
-        let whole_link = flow.demand.quanta == Demand::WHOLE_LINK
-            && shared
-                .coflows
-                .downlink
-                .is_alone(flow.place.slot, flow.bytes_left);
-        if !(whole_link && self.leader == Some(handle)) {
-            let leading = self.leader.map_or(0, |leader| self.flows[&leader].granted);
-            let opens_at = window.opens_at(leading)?;
-            if crate::tune!("EXCL", 0) == 1
-                && self.leader != Some(handle)
-                && leading > window.past_recall() + crate::tune!("EARLY", 1) * quantum
-            {
-                return None;
-            }
-            if now < opens_at {
-                self.next_grant = Some(opens_at);
-                return None;
-            }
-            let blocked = |other: Handle| {
-                let rival = &self.flows[&other];
-                other != handle
-                    && rival.wants_more()
-                    && !rival.is_from(shared.host)
-                    && shared
-                        .coflows
-                        .downlink
-                        .outranks(rival.place.slot, flow.place.slot)
-            };
-            if !whole_link
-                || !window.can_share(flow.granted)
-                || self.outstanding.flows().any(blocked)
-            {
-                return Some(quantum);
-            }
-            self.leader = Some(handle);
-        }
-        window.leaders_room(flow.granted)
+        let opens_at = self.window.opens_at(flow.granted)?;
+        self.next_grant = Some(opens_at).filter(|&at| at > now);
+        (opens_at <= now).then(|| shared.config.quantum())
     }
 
     fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, most: u64, turn: bool) {
@@ -385,6 +327,7 @@ impl Receiver {
         let gap = flow.claimed.first_gap(0..flow.meta.length);
         let gap = gap.expect("a waiting flow lacks bytes");
         let length = (gap.end - gap.start).min(most) as u32;
+        let report = shared.coflows.report(flow.place.slot, Side::Receives);
         let grant = Grant {
             sender,
             receiver: handle,
@@ -392,7 +335,7 @@ impl Receiver {
             offset: gap.start,
             length,
             turn,
-            report: shared.coflows.report(flow.place.slot, Side::Receives),
+            report: (flow.told.replace(report) != Some(report)).then_some(report),
         };
         flow.claimed.insert(grant.range());
         flow.owes_answer = false;
@@ -401,13 +344,11 @@ impl Receiver {
         shared.counters.turns += u64::from(turn);
         let downlink = &mut shared.coflows.downlink;
         downlink.charge(&mut flow.place, length.into());
-        let last =
-            self.leader == Some(handle) && (!flow.wants_more() || crate::tune!("EXCL", 0) == 1);
         self.outstanding
             .add(&grant, self.window.issue(now, length.into()));
         self.settle(now, shared, handle);
         if to != shared.host {
-            self.window.book(now, shared.config.cost_of(length), last);
+            self.window.book(now, shared.config.cost_of(length));
         }
     }
 
@@ -417,12 +358,8 @@ impl Receiver {
         let granted = self.outstanding.cost(&shared.config, handle);
         self.window.granted = self.window.granted + granted - flow.granted;
         flow.granted = granted;
-        let has_room = match flow.demand.quanta {
-            Demand::WHOLE_LINK => self.window.leader_wants(granted),
-            quanta => {
-                granted + shared.config.quantum() / 2 < u64::from(quanta) * shared.config.quantum()
-            }
-        };
+        let quantum = shared.config.quantum();
+        let has_room = granted + quantum / 2 < u64::from(flow.demand.quanta) * quantum;
         let downlink = &mut shared.coflows.downlink;
         if flow.wants_more() && has_room {
             downlink.push(
@@ -436,15 +373,6 @@ impl Receiver {
         }
     }
 
-    /// Cancels a flow's credit for `range`, which then takes none of the link's time.
-    fn take_back(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, range: Range<u64>) {
-        let flow = self.flows.get_mut(&handle).expect("the caller found it");
-        let voided = self.outstanding.void(handle, range);
-        let bytes = voided.into_iter().map(|range| flow.unclaim(range)).sum();
-        self.settle(now, shared, handle);
-        self.window.refund(now, bytes);
-    }
-
     pub fn handle_return(&mut self, now: Nanos, shared: &mut Shared, from: HostId, back: Return) {
         let flow = self.flows.get_mut(&back.receiver);
         if let Some(flow) = flow.filter(|flow| flow.is_from(from)) {
@@ -453,7 +381,9 @@ impl Receiver {
             }
             shared.counters.grants_returned += 1;
             let end = back.offset.saturating_add(back.length.into());
-            self.take_back(now, shared, back.receiver, back.offset..end);
+            let voided = self.outstanding.void(back.receiver, back.offset..end);
+            self.window.refund(voided.into_iter().map(|range| flow.unclaim(range)).sum());
+            self.settle(now, shared, back.receiver);
         }
     }
 
@@ -485,7 +415,7 @@ impl Receiver {
             if let Some(news) = news.filter(|_| new.start == offset) {
                 let waited = Nanos::from(news.waited) * News::TICK;
                 let took = now.saturating_sub(sighting.issued_at + waited);
-                self.window.sample(now, took);
+                self.window.round_trip.sample(now, took);
                 self.timeout.sample(took.max(sighting.quiet));
             }
         } else if let Some(cause) = flow.given_up.take() {

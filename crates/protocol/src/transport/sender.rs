@@ -17,15 +17,15 @@ use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
 use super::timing::{Pacer, RoundTrip, Timeout};
 use super::wire::{DataHeader, Demand, Frame, Grant, Handle, News, Offer};
-use super::{Config, Event, Outgoing, Policy, Shared};
+use super::{Config, Event, Outgoing, Shared};
 use crate::io::{Burst, ENVELOPE_BYTES};
-use crate::{FlowId, HostId, Nanos, SECOND};
+use crate::{FlowId, HostId, MICROSECOND, Nanos, SECOND};
 
 /// Offers that may await an answer at once.
 const MOST_UNANSWERED: usize = 64;
 
 /// A flow is offered while fewer quanta than this are in sight ahead of it.
-const OFFER_BELOW: u64 = 3;
+const OFFER_BELOW: u64 = 2;
 /// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
 /// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
 const GROW_BELOW: u64 = 2;
@@ -34,8 +34,8 @@ const SHRINK_FROM: u64 = 4;
 /// The demand of a flow within one host, which only has to keep a thread busy.
 const LOCAL_QUANTA: u8 = 4;
 
-/// A flow keeps its claim on the whole uplink through a pause of this many quanta.
-const CLAIM_QUANTA: u64 = 4;
+/// A sender whose thread was late may make up this much of the time that the link lost.
+const CATCH_UP: Nanos = 500 * MICROSECOND;
 
 /// An offer that has stood this long with no credit is made again, in case the receiver forgot it.
 const REFRESH: Nanos = 10 * SECOND;
@@ -47,19 +47,14 @@ struct Flow {
     sent: u64,
     /// No grants while it is parked or asleep.
     demand: Demand,
+    /// Bursts since the demand last moved, as bytes. It moves once for each quantum.
+    unsettled: u32,
     /// When it was last offered or granted.
     active_at: Nanos,
     /// It was offered because its coflow starves, so its next credit is spent first.
     turn: bool,
     /// `Later` answers in a row.
     refusals: u8,
-}
-
-/// The best flow that has lately been sending, and has more to ask for.
-struct Claim {
-    handle: Handle,
-    key: Key,
-    until: Nanos,
 }
 
 pub(super) struct Sender {
@@ -76,7 +71,6 @@ pub(super) struct Sender {
     pacer: Pacer,
     /// Something has changed that may call for another offer.
     stirred: bool,
-    claim: Option<Claim>,
     pub last_served: Slot,
 }
 
@@ -95,7 +89,6 @@ impl Sender {
             ),
             pacer: Pacer::new(config),
             stirred: false,
-            claim: None,
             last_served: 0,
         }
     }
@@ -134,6 +127,7 @@ impl Sender {
                 place,
                 sent,
                 demand,
+                unsettled: 0,
                 active_at: now,
                 turn: false,
                 refusals: 0,
@@ -183,11 +177,7 @@ impl Sender {
     }
 
     fn offer(&mut self, now: Nanos, shared: &mut Shared, key: Key, handle: Handle, turn: bool) {
-        let outranked = self.unanswered.iter().any(|offer| offer.0 <= key);
-        let quanta = match !outranked && self.is_unclaimed(now, shared, key, handle) {
-            true if !turn => Demand::WHOLE_LINK,
-            _ => self.opening_quanta(&shared.config),
-        };
+        let quanta = self.opening_quanta(&shared.config);
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         shared.coflows.uplink.remove(&mut flow.place);
         if let Some(silent) = shared.silence.get(flow.spec.to) {
@@ -200,6 +190,7 @@ impl Sender {
         };
         flow.active_at = now;
         flow.turn |= turn;
+        flow.unsettled = shared.config.quantum_bytes - shared.config.burst_bytes;
         let Outgoing {
             key: flow_key,
             meta,
@@ -220,25 +211,12 @@ impl Sender {
             .push((key, handle, now + self.timeout.get()));
     }
 
-    /// Whether a flow may count on the whole uplink. The policies that share never give it that.
-    fn is_unclaimed(&self, now: Nanos, shared: &Shared, key: Key, handle: Handle) -> bool {
-        let yields = |claim: &Claim| claim.handle == handle || key < claim.key || claim.until < now;
-        let flow = &self.flows[&handle];
-        shared
-            .coflows
-            .uplink
-            .is_alone(flow.place.slot, flow.spec.meta.length - flow.sent)
-            && shared.config.policy == Policy::FifoTiers
-            && self.claim.as_ref().is_none_or(yields)
-            && crate::tune!("WHOLE", 1) == 1
-    }
-
     /// Enough credit to last until the receiver hears that more is wanted.
     fn opening_quanta(&self, config: &Config) -> u8 {
         let quanta = crate::tune!("OPEN", 1)
             + config.bytes_in(self.round_trip.get()) / config.quantum()
                 * crate::tune!("OPENRTT", 1);
-        quanta.min(u64::from(Demand::WHOLE_LINK - 1)) as u8
+        u8::try_from(quanta).unwrap_or(u8::MAX)
     }
 
     /// Where a flow's next credit goes among the credit in hand.
@@ -389,9 +367,9 @@ impl Sender {
         let slot = flow.place.slot;
         (flow.active_at, flow.refusals) = (now, 0);
         let starved = std::mem::take(&mut flow.turn);
-        shared
-            .coflows
-            .hear(now, &mut flow.place, from, Side::Receives, grant.report);
+        if let Some(report) = grant.report {
+            shared.coflows.hear(now, &mut flow.place, from, Side::Receives, report);
+        }
         // Credit that is granted again has lapsed, as when a source was slow to read.
         if from == shared.host {
             self.local.retain(|held| {
@@ -419,15 +397,6 @@ impl Sender {
             );
         }
         self.hand_back(now, shared);
-    }
-
-    pub fn handle_recall(&mut self, from: HostId, handle: Handle, offset: u64) {
-        let flow = self.flows.get(&handle);
-        if flow.is_some_and(|flow| flow.spec.to == from) {
-            self.hand.discard(handle, offset..u64::MAX);
-            self.claim.take_if(|claim| claim.handle == handle);
-            self.stirred = true;
-        }
     }
 
     /// Returns stranded credit, so that its receiver can give it to a sender that is free.
@@ -467,7 +436,7 @@ impl Sender {
             });
             let datagrams = shared.config.datagrams_in(grant.length) as usize;
             let bytes = grant.length as usize + datagrams * DataHeader::BYTES + News::BYTES;
-            let start = came_at.max(now.saturating_sub(crate::tune!("CATCH", 500) * 1000));
+            let start = came_at.max(now.saturating_sub(crate::tune!("CATCH", CATCH_UP / 1000) * 1000));
             self.charge(start, &shared.config, datagrams, bytes);
             self.hand_back(now, shared);
             return Some(burst);
@@ -526,40 +495,15 @@ impl Sender {
         uplink.charge(&mut flow.place, spent.length.into());
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
         let ahead = self.hand.ahead_of(&shared.config, key, spent.sender) / shared.config.quantum();
-        let in_hand = self.hand.pending(flow.place.slot, spent.sender).flow_bytes;
-        let unfinished = flow.sent + in_hand < length;
-        let unclaimed = !spent.turn && self.is_unclaimed(now, shared, key, spent.sender);
-        if unclaimed {
-            self.claim = unfinished.then(|| Claim {
-                handle: spent.sender,
-                key,
-                until: now
-                    + shared
-                        .config
-                        .time_of(crate::tune!("CLAIM", CLAIM_QUANTA) * shared.config.quantum()),
-            });
-        }
-        let whole_quantum = spent.offset / shared.config.quantum()
-            != spent.end() / shared.config.quantum()
-            || shared.config.burst_bytes == shared.config.quantum_bytes;
-        let opening = self.opening_quanta(&shared.config);
-        let flow = self
-            .flows
-            .get_mut(&spent.sender)
-            .expect("it was just found");
+        let Config { quantum_bytes, burst_bytes, .. } = shared.config;
+        flow.unsettled += burst_bytes;
+        let settles = flow.unsettled >= quantum_bytes;
+        flow.unsettled %= quantum_bytes;
         flow.demand.quanta = match flow.demand.quanta {
-            0 => 0,
-            _ if unclaimed => Demand::WHOLE_LINK,
-            Demand::WHOLE_LINK if !spent.turn => opening,
-            Demand::WHOLE_LINK => Demand::WHOLE_LINK,
-            quanta if !whole_quantum => quanta,
-            quanta if ahead < crate::tune!("GROW", GROW_BELOW) => {
-                (quanta + 1).min(Demand::WHOLE_LINK - 1)
-            }
+            quanta if quanta == 0 || !settles => quanta,
+            quanta if ahead < crate::tune!("GROW", GROW_BELOW) => quanta.saturating_add(1),
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => {
-                (quanta - 1).max((flow.sent == length).into())
-            }
+            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => (quanta - 1).max((flow.sent == length).into()),
             quanta => quanta,
         };
         let demand = flow.demand;

@@ -405,7 +405,7 @@ fn first_spent(grants: &[(usize, u64, bool)]) -> (u32, u64) {
             offset,
             length: 1000,
             turn,
-            report,
+            report: Some(report),
         };
         sender.handle_frame(0, 1, Frame::Grant(grant));
     }

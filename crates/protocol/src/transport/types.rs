@@ -130,7 +130,6 @@ pub struct Counters {
     pub grants: u64,
     pub grants_returned: u64,
     pub grants_lapsed: u64,
-    pub recalls: u64,
     pub turns: u64,
     /// The longest that a coflow with flows waiting for one of this host's links went unserved.
     pub longest_wait: Nanos,

@@ -28,9 +28,6 @@ pub(super) struct Demand {
 }
 
 impl Demand {
-    /// The flow can have its sender's whole link, and takes all the credit that it is given.
-    pub const WHOLE_LINK: u8 = u8::MAX;
-
     /// Takes in `news` of the standing offer. Only a newer offer undoes a withdrawal.
     pub fn update(&mut self, news: Self) {
         if news.epoch == self.epoch && self.quanta > 0 {
@@ -146,7 +143,8 @@ pub(super) struct Grant {
     pub length: u32,
     /// A starved coflow's turn: spend it first.
     pub turn: bool,
-    pub report: Report,
+    /// Left out if the flow's last grant had the same.
+    pub report: Option<Report>,
 }
 
 impl Grant {
@@ -223,11 +221,6 @@ pub(super) enum Frame {
     },
     Ping,
     Pong,
-    /// A better coflow needs the downlink: the flow's credit from this offset on is void.
-    Recall {
-        sender: Handle,
-        offset: u64,
-    },
 }
 
 /// The frames of a datagram, up to the first that does not decode.

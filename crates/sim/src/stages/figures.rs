@@ -146,7 +146,6 @@ fn add_counters(report: &mut Report, nodes: &[&Node]) {
         ("lost_bytes", sum(|counters| counters.bytes_lost)),
         ("duplicate_bytes", sum(|counters| counters.bytes_duplicate)),
         ("grants", sum(|counters| counters.grants)),
-        ("recalls", sum(|counters| counters.recalls)),
         ("grants_returned", sum(|counters| counters.grants_returned)),
         ("grants_lapsed", sum(|counters| counters.grants_lapsed)),
         ("turns", sum(|counters| counters.turns)),
