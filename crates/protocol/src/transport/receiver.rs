@@ -34,7 +34,7 @@ struct Flow {
     received: Ranges,
     bytes_left: u64,
     durable: Ranges,
-    /// The last report on a grant.
+    /// The last report that its sender was sent.
     told: Option<Report>,
     /// Its sender awaits an answer to an offer.
     owes_answer: bool,
@@ -290,7 +290,7 @@ impl Receiver {
                 && std::mem::take(&mut flow.owes_answer)
                 && let Some((to, sender)) = flow.sender
             {
-                let report = shared.coflows.report(flow.place.slot, Side::Receives);
+                let report = flow.fresh_report(shared);
                 shared.outbox.push(
                     to,
                     Frame::Queued {
@@ -311,9 +311,12 @@ impl Receiver {
         } else if flow.is_from(shared.host) {
             return Some(shared.config.burst_bytes.into());
         }
-        let opens_at = self.window.opens_at(flow.granted)?;
+        let opens_at = self.window.opens_at(flow.granted, flow.meta.length - flow.claimed.prefix())?;
         self.next_grant = Some(opens_at).filter(|&at| at > now);
-        (opens_at <= now).then(|| shared.config.quantum())
+        // A flow's last few bytes are not worth a message of their own.
+        let (quantum, left) = (shared.config.quantum(), flow.meta.length - flow.claimed.prefix());
+        let long = left >= crate::tune!("LONG", 100000) * quantum && flow.demand.quanta >= crate::tune!("LONGD", 2) as u8;
+        (opens_at <= now).then_some(if left <= quantum * crate::tune!("TAIL", 6) / 4 { left } else if long { 2 * quantum } else { quantum })
     }
 
     fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, most: u64, turn: bool) {
@@ -327,7 +330,7 @@ impl Receiver {
         let gap = flow.claimed.first_gap(0..flow.meta.length);
         let gap = gap.expect("a waiting flow lacks bytes");
         let length = (gap.end - gap.start).min(most) as u32;
-        let report = shared.coflows.report(flow.place.slot, Side::Receives);
+        let report = flow.fresh_report(shared);
         let grant = Grant {
             sender,
             receiver: handle,
@@ -335,7 +338,7 @@ impl Receiver {
             offset: gap.start,
             length,
             turn,
-            report: (flow.told.replace(report) != Some(report)).then_some(report),
+            report,
         };
         flow.claimed.insert(grant.range());
         flow.owes_answer = false;
@@ -515,6 +518,12 @@ impl Receiver {
 }
 
 impl Flow {
+    /// The coflow's progress, unless this flow's sender has been told the same.
+    fn fresh_report(&mut self, shared: &Shared) -> Option<Report> {
+        let report = shared.coflows.report(self.place.slot, Side::Receives);
+        (self.told.replace(report) != Some(report)).then_some(report)
+    }
+
     fn is_from(&self, host: HostId) -> bool {
         self.sender.is_some_and(|sender| sender.0 == host)
     }

@@ -57,12 +57,20 @@ struct Flow {
     refusals: u8,
 }
 
+struct Unanswered {
+    key: Key,
+    handle: Handle,
+    due: Nanos,
+    /// The credit that it may bring. Many offers meet a busy receiver, so that is half a grant.
+    hope: u64,
+}
+
 pub(super) struct Sender {
     flows: FxHashMap<Handle, Flow>,
     hand: Hand,
     /// Credit from this host itself, which needs no link.
     local: VecDeque<Grant>,
-    unanswered: Vec<(Key, Handle, Nanos)>,
+    unanswered: Vec<Unanswered>,
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     next_refresh: Option<Nanos>,
     pub timeout: Timeout,
@@ -145,7 +153,7 @@ impl Sender {
             .uplink
             .leave(&mut flow.place, flow.spec.meta.length - flow.sent);
         self.hand.discard(handle, 0..u64::MAX);
-        self.unanswered.retain(|offer| offer.1 != handle);
+        self.unanswered.retain(|offer| offer.handle != handle);
         if self.flows.is_empty() {
             (self.flows, self.retries, self.next_refresh) = Default::default();
         }
@@ -207,8 +215,13 @@ impl Sender {
         };
         shared.outbox.push(to, Frame::Offer(offer));
         shared.counters.offers += 1;
-        self.unanswered
-            .push((key, handle, now + self.timeout.get()));
+        let left = shared.config.cost_of(meta.length - flow.sent);
+        self.unanswered.push(Unanswered {
+            key,
+            handle,
+            due: now + self.timeout.get(),
+            hope: left.min(shared.config.quantum()) * crate::tune!("HOPE", 2) / 4,
+        });
     }
 
     /// Enough credit to last until the receiver hears that more is wanted.
@@ -243,15 +256,10 @@ impl Sender {
             && let Some(handle) = shared.coflows.uplink.peek()
         {
             let key = self.key_for(shared, handle, self.flows[&handle].sent);
-            // Many offers meet a busy receiver, so each counts as half a grant.
             let quantum = shared.config.quantum();
-            let hoped = self
-                .unanswered
-                .iter()
-                .filter(|offer| offer.0 <= key)
-                .count() as u64;
-            let in_sight = self.hand.ahead_of(&shared.config, key, handle)
-                + hoped * quantum * crate::tune!("HOPE", 2) / 4;
+            let better = self.unanswered.iter().filter(|offer| offer.key <= key);
+            let hoped: u64 = better.map(|offer| offer.hope).sum();
+            let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped;
             // The answer to an offer takes a round trip.
             if in_sight
                 >= crate::tune!("OFFER", OFFER_BELOW) * quantum
@@ -276,7 +284,7 @@ impl Sender {
             .get_mut(&handle)
             .filter(|flow| flow.spec.to == from)?;
         if flow.demand.epoch == epoch
-            && let Some(at) = self.unanswered.iter().position(|offer| offer.1 == handle)
+            && let Some(at) = self.unanswered.iter().position(|offer| offer.handle == handle)
         {
             self.unanswered.remove(at);
             self.stirred = true;
@@ -293,7 +301,7 @@ impl Sender {
         from: HostId,
         handle: Handle,
         epoch: u16,
-        report: Report,
+        report: Option<Report>,
     ) {
         if let Some(flow) = self.answered(now, from, handle, epoch) {
             flow.refusals = 0;
@@ -301,9 +309,9 @@ impl Sender {
                 // The receiver now watches the coflow for starvation.
                 shared.coflows.uplink.served(now, flow.place.slot, 0);
             }
-            shared
-                .coflows
-                .hear(now, &mut flow.place, from, Side::Receives, report);
+            if let Some(report) = report {
+                shared.coflows.hear(now, &mut flow.place, from, Side::Receives, report);
+            }
         }
     }
 
@@ -417,7 +425,7 @@ impl Sender {
     }
 
     fn withdraw(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
-        self.unanswered.retain(|offer| offer.1 != handle);
+        self.unanswered.retain(|offer| offer.handle != handle);
         self.park(now, shared, handle);
     }
 
@@ -503,7 +511,7 @@ impl Sender {
             quanta if quanta == 0 || !settles => quanta,
             quanta if ahead < crate::tune!("GROW", GROW_BELOW) => quanta.saturating_add(1),
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => (quanta - 1).max((flow.sent == length).into()),
+            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => (quanta - 1).max((flow.sent == length || ahead < crate::tune!("PARK", 0)).into()),
             quanta => quanta,
         };
         let demand = flow.demand;
@@ -521,7 +529,7 @@ impl Sender {
     }
 
     pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
-        for (_, handle, _) in self.unanswered.extract_if(.., |offer| offer.2 <= now) {
+        for Unanswered { handle, .. } in self.unanswered.extract_if(.., |offer| offer.due <= now) {
             let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
             flow.demand.quanta = 0;
             self.stirred = true;
@@ -575,7 +583,7 @@ impl Sender {
 
     pub fn deadlines(&self) -> [Option<Nanos>; 3] {
         [
-            self.unanswered.iter().map(|offer| offer.2).min(),
+            self.unanswered.iter().map(|offer| offer.due).min(),
             self.retries.peek().map(|retry| retry.0.0),
             self.next_refresh,
         ]

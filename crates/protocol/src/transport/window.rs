@@ -20,7 +20,7 @@ const MOST_DISK_BUFFER_BYTES: u64 = 32 << 20;
 /// How far grants may run ahead of the link.
 const LEAD_QUANTA: u64 = 2;
 /// Grants are paced a little below the link's rate, so that a queue that has formed drains.
-const PACE_SLACK: f64 = 1.005;
+pub const PACE_SLACK: f64 = 1.005;
 
 /// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
 const KEPT_TENTHS: u64 = 7;
@@ -69,7 +69,7 @@ impl Sizes {
             burst: config.burst_bytes.into(),
             spare: spare.max(quantum),
             disk_buffer: disk_buffer.max(3 * spare),
-            nanos_per_byte: PACE_SLACK * datagram_time as f64 / f64::from(config.payload_bytes()),
+            nanos_per_byte: (1.0 + tune!("SLACK", 5) as f64 / 1000.0) * datagram_time as f64 / f64::from(config.payload_bytes()),
         }
     }
 }
@@ -105,11 +105,11 @@ impl Window {
     /// When the next quantum may be granted to a flow that holds `own` of the credit, unless it has
     /// to wait for data. One sender cannot overflow the link, so a flow that has the link to itself
     /// may run further ahead, which covers a late thread here.
-    pub fn opens_at(&self, own: u64) -> Option<Nanos> {
+    pub fn opens_at(&self, own: u64, need: u64) -> Option<Nanos> {
         let Sizes { quantum, .. } = self.sizes;
         let alone = own.saturating_sub(self.granted - own).min(tune!("OWN", 0) * quantum);
         let lead = self.time_of(tune!("LEAD", LEAD_QUANTA * 2) * quantum / 2 + alone);
-        let has_room = self.granted + quantum <= self.most().min(self.limit);
+        let has_room = self.granted + quantum.min(need) <= self.most().min(self.limit);
         has_room.then(|| self.idle_at.saturating_sub(lead))
     }
 

@@ -205,7 +205,7 @@ pub(super) enum Frame {
         sender: Handle,
         #[serde(with = "postcard::fixint::le")]
         epoch: u16,
-        report: Report,
+        report: Option<Report>,
     },
     /// The offer cannot be taken yet: make it again later.
     Later {
