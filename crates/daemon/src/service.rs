@@ -10,6 +10,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tagflow_protocol::request::{Code, Error};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::engine::tuning;
 use crate::http::Server;
 use crate::{Engine, log};
 
@@ -34,6 +35,7 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
         log::finish(&format!("thread {name:?} {panic}\n{trace}\n"));
         std::process::abort();
     }));
+    tuning::be_prompt(false);
     // One thread serves the API: a thousand daemons may share a machine.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()

@@ -75,6 +75,8 @@ pub struct Queue {
     pub lanes: Vec<Lane>,
     pub journal: Option<Journal>,
     pub reclaiming: bool,
+    /// A batch that was not full is being written.
+    pub writing_part: bool,
 
     pub workers: usize,
     pub sleepers: usize,
@@ -100,6 +102,7 @@ impl Queue {
             lanes: (0..LANES).map(|_| None).collect(),
             journal: Some(journal),
             reclaiming: false,
+            writing_part: false,
             workers: 0,
             sleepers: 0,
             alarm: None,
@@ -179,13 +182,13 @@ impl Queue {
         self.lanes.clear();
     }
 
-    /// A batch that is not full waits for the writes before it, which is what groups commits.
+    /// A batch that is not full waits for the last such, which is what groups commits.
     fn write_due(&self, now: Instant) -> Option<Instant> {
         match self.lanes.len() {
             0 => None,
             _ if !self.full.is_empty() => Some(now),
-            LANES => self.open.as_ref().map(|batch| batch.due),
-            _ => None,
+            _ if self.writing_part => None,
+            _ => self.open.as_ref().map(|batch| batch.due),
         }
     }
 
@@ -233,7 +236,7 @@ impl Queue {
 
     fn take_batches(&mut self) -> Vec<Batch> {
         let batches: Vec<Batch> = if self.full.is_empty() {
-            self.streaming = false;
+            (self.streaming, self.writing_part) = (false, true);
             self.open.take().into_iter().collect()
         } else {
             let share = self.full.len().div_ceil(self.lanes.len() + 1);

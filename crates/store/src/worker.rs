@@ -121,6 +121,7 @@ impl Worker {
     fn write(&self, mut lane: Lane, batches: Vec<Batch>) -> Result<(), Error> {
         let shared = &self.0;
         let buffered_bytes: usize = batches.iter().map(Batch::bytes).sum();
+        let part = batches.iter().any(|batch| batch.room() > 0);
         let mut written = Vec::new();
         for batch in batches {
             let Some(frame) = self.append_when_room(&mut lane, &batch)? else {
@@ -157,6 +158,7 @@ impl Worker {
             .extend(written.into_iter().map(|w| (w.frame.first_piece, w)));
         let mut queue = self.publish(ledger, Vec::new());
         queue.lanes.push(lane);
+        queue.writing_part &= !part;
         queue.buffered_bytes -= buffered_bytes;
         Ok(())
     }

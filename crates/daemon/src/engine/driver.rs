@@ -25,6 +25,10 @@ use crate::net::{Reader, Shipper, Sockets};
 use crate::seal::{Peers, Settings};
 use crate::source::{Confined, Roots, Wait};
 
+/// What one lane moves with room to spare, even in small datagrams.
+const GBPS_PER_LANE: f64 = 7.0;
+/// More lanes than this gain nothing on busy cores.
+const ORDINARY_LANES: usize = 6;
 /// Up to this rate the engine moves the bytes of cached sources by itself.
 const ENGINE_GBPS: f64 = 1.5;
 /// The most that the engine sends itself in one turn.
@@ -57,13 +61,18 @@ enum End {
     DiskMended,
 }
 
-/// How many threads send, and how many receive. They are more than the work needs, because a thread
-/// that uses little of its core gets it promptly, however busy other programs keep it.
-fn lanes_for(link: &Link) -> (usize, usize) {
+/// How many threads send, and how many receive. Without real-time priority they are more than the
+/// work needs, because only a thread that uses little of a busy core gets it promptly.
+fn lanes_for(link: &Link, realtime: bool) -> (usize, usize) {
+    let needed = (link.gbps / GBPS_PER_LANE).ceil() as usize;
+    let wanted = match realtime {
+        true if link.gbps <= ENGINE_GBPS => 1,
+        true => needed.max(2),
+        false => needed.max(((2.0 * link.gbps).ceil() as usize).min(ORDINARY_LANES)),
+    };
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let lanes = match link.lanes {
-        0 if link.gbps <= ENGINE_GBPS => 1,
-        0 => (link.gbps.sqrt().round() as usize).clamp(1, cores.div_ceil(2).min(16)),
+        0 => wanted.clamp(1, cores.div_ceil(2).min(16)),
         lanes => lanes,
     };
     (
@@ -104,7 +113,7 @@ impl Driver {
         let (config, hosts) = shared.settings.read().unwrap().clone();
         let (link, rate) = (&config.link, config.link.bytes_per_s());
         let realtime = tuning::be_prompt(link.realtime);
-        let (sending, receiving) = lanes_for(link);
+        let (sending, receiving) = lanes_for(link, realtime);
         let sockets = Arc::new(Sockets::bind(address, link, receiving)?);
         let transport = transport_for(link, &sockets, address);
         let mut wall = WallClock::new(&config.storage.dir, shared.fault_switches);

@@ -9,7 +9,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use super::hub::Hub;
-use super::{Waker, clock, tuning};
+use super::{Waker, clock};
 use crate::net::{Reader, Shipper};
 use crate::source::{Roots, Wait};
 
@@ -68,7 +68,6 @@ impl Drop for Lanes {
 }
 
 fn send(hub: &Hub, lane: usize, mut shipper: Shipper) {
-    tuning::set_slice(tagflow_protocol::tune!("TXSLICE", 100) * 1000);
     let (mut state, mut jobs) = (hub.lock(), Vec::new());
     while !state.rota.closed {
         let now = clock::now();
@@ -101,7 +100,6 @@ fn send(hub: &Hub, lane: usize, mut shipper: Shipper) {
 }
 
 fn receive(hub: &Hub, mut reader: Reader, stopped: &AtomicBool, waker: &Waker) {
-    tuning::set_slice(tagflow_protocol::tune!("RXSLICE", 100) * 1000);
     while !stopped.load(SeqCst) {
         let more = reader.receive();
         if !reader.batch.items.is_empty() {

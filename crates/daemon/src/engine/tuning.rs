@@ -11,7 +11,7 @@ const SLICE: Nanos = 100 * MICROSECOND;
 const QUIET: Nanos = SECOND;
 const TURNS_BEFORE_TRIM: u32 = 64;
 
-/// Makes the calling thread, and those that it starts, wake on time. Credit covers less than a
+/// Makes the calling thread, and those that it starts, wake on time. Credit covers about a
 /// millisecond, so a thread that waits out another program's time slice leaves the link idle.
 /// Returns whether they have real-time priority.
 pub fn be_prompt(realtime: bool) -> bool {
@@ -20,28 +20,9 @@ pub fn be_prompt(realtime: bool) -> bool {
     let granted = realtime && schedule(libc::SCHED_RR, 1, 0).is_ok();
     if !granted {
         // Kernels before 6.12 ignore the slice.
-        let _ = schedule(
-            libc::SCHED_OTHER,
-            0,
-            tagflow_protocol::tune!("SLICE", SLICE / 1000) * 1000,
-        );
+        let _ = schedule(libc::SCHED_OTHER, 0, SLICE);
     }
     granted
-}
-
-/// Changes the calling thread's time slice, unless it has real-time priority.
-pub fn set_slice(slice: Nanos) {
-    // SAFETY: the call has no preconditions.
-    if unsafe { libc::sched_getscheduler(0) } == libc::SCHED_OTHER
-        || tagflow_protocol::tune!("RTLANES", 1) == 0
-    {
-        let _ = schedule(libc::SCHED_OTHER, 0, slice);
-    }
-}
-
-/// Undoes [`be_prompt`], for a thread that may compute for a long time.
-pub fn be_ordinary() {
-    let _ = schedule(libc::SCHED_OTHER, 0, 0);
 }
 
 fn schedule(policy: libc::c_int, priority: u32, slice: Nanos) -> io::Result<()> {

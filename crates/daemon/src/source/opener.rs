@@ -164,7 +164,8 @@ impl Pool {
     }
 
     fn serve(self: Arc<Self>) {
-        tuning::be_ordinary();
+        // It may compute for a long time, so it gives up real-time priority.
+        tuning::be_prompt(false);
         let mut state = self.state.lock().unwrap();
         while !state.stopped {
             let now = clock::now();

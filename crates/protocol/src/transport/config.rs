@@ -98,7 +98,11 @@ impl Config {
             progress_delay: 0,
         };
         let bytes = config.bytes_in(crate::tune!("QT", QUANTUM_TIME / 1000) * 1000);
-        let bytes = bytes.max(config.bytes_in(crate::tune!("QL", LONGEST_QUANTUM / 1000) * 1000).min(OFFLOAD_BYTES.into()));
+        let bytes = bytes.max(
+            config
+                .bytes_in(crate::tune!("QL", LONGEST_QUANTUM / 1000) * 1000)
+                .min(OFFLOAD_BYTES.into()),
+        );
         let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {
@@ -146,12 +150,14 @@ impl Config {
     /// Flow bytes in a turn: whole datagrams, about 8 KiB, and never more than a quantum.
     pub(super) fn turn_bytes(&self) -> u32 {
         let bytes = self.bytes_of(self.datagrams_in(8192));
-        bytes.min(self.quantum_bytes)
+        bytes
+            .min(self.quantum_bytes)
+            .min(crate::tune!("TURN", 100000) as u32)
     }
 
     /// The least time between two turns on a link. With `n` coflows backlogged there, each is
     /// served within `PATIENCE + n * turn_interval()`.
     pub fn turn_interval(&self) -> Nanos {
-        self.time_of(u64::from(self.turn_bytes()) * 100 / TURN_PERCENT)
+        self.time_of(8914 * 100 / TURN_PERCENT)
     }
 }

@@ -9,7 +9,7 @@ use crate::Nanos;
 
 /// Credit that would wait behind more quanta of other flows than this is handed back. Less makes
 /// for more messages, and more strands a receiver's window.
-const HOLD_QUANTA: u64 = 4;
+const HOLD_QUANTA: u64 = 8;
 
 struct Credit {
     key: Key,

@@ -311,12 +311,24 @@ impl Receiver {
         } else if flow.is_from(shared.host) {
             return Some(shared.config.burst_bytes.into());
         }
-        let opens_at = self.window.opens_at(flow.granted, flow.meta.length - flow.claimed.prefix())?;
+        let opens_at = self
+            .window
+            .opens_at(flow.granted, flow.meta.length - flow.claimed.prefix())?;
         self.next_grant = Some(opens_at).filter(|&at| at > now);
         // A flow's last few bytes are not worth a message of their own.
-        let (quantum, left) = (shared.config.quantum(), flow.meta.length - flow.claimed.prefix());
-        let long = left >= crate::tune!("LONG", 100000) * quantum && flow.demand.quanta >= crate::tune!("LONGD", 2) as u8;
-        (opens_at <= now).then_some(if left <= quantum * crate::tune!("TAIL", 6) / 4 { left } else if long { 2 * quantum } else { quantum })
+        let (quantum, left) = (
+            shared.config.quantum(),
+            flow.meta.length - flow.claimed.prefix(),
+        );
+        let long = left >= crate::tune!("LONG", 100000) * quantum
+            && flow.demand.quanta >= crate::tune!("LONGD", 2) as u8;
+        (opens_at <= now).then_some(if left <= quantum * crate::tune!("TAIL", 8) / 4 {
+            left
+        } else if long {
+            2 * quantum
+        } else {
+            quantum
+        })
     }
 
     fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, most: u64, turn: bool) {
@@ -385,7 +397,8 @@ impl Receiver {
             shared.counters.grants_returned += 1;
             let end = back.offset.saturating_add(back.length.into());
             let voided = self.outstanding.void(back.receiver, back.offset..end);
-            self.window.refund(voided.into_iter().map(|range| flow.unclaim(range)).sum());
+            self.window
+                .refund(voided.into_iter().map(|range| flow.unclaim(range)).sum());
             self.settle(now, shared, back.receiver);
         }
     }

@@ -28,7 +28,7 @@ const MOST_UNANSWERED: usize = 64;
 const OFFER_BELOW: u64 = 2;
 /// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
 /// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
-const GROW_BELOW: u64 = 2;
+const GROW_BELOW: u64 = 1;
 const SHRINK_FROM: u64 = 4;
 
 /// The demand of a flow within one host, which only has to keep a thread busy.
@@ -220,7 +220,7 @@ impl Sender {
             key,
             handle,
             due: now + self.timeout.get(),
-            hope: left.min(shared.config.quantum()) * crate::tune!("HOPE", 2) / 4,
+            hope: left.min(shared.config.quantum()) * crate::tune!("HOPE", 3) / 4,
         });
     }
 
@@ -284,7 +284,10 @@ impl Sender {
             .get_mut(&handle)
             .filter(|flow| flow.spec.to == from)?;
         if flow.demand.epoch == epoch
-            && let Some(at) = self.unanswered.iter().position(|offer| offer.handle == handle)
+            && let Some(at) = self
+                .unanswered
+                .iter()
+                .position(|offer| offer.handle == handle)
         {
             self.unanswered.remove(at);
             self.stirred = true;
@@ -310,7 +313,9 @@ impl Sender {
                 shared.coflows.uplink.served(now, flow.place.slot, 0);
             }
             if let Some(report) = report {
-                shared.coflows.hear(now, &mut flow.place, from, Side::Receives, report);
+                shared
+                    .coflows
+                    .hear(now, &mut flow.place, from, Side::Receives, report);
             }
         }
     }
@@ -376,7 +381,9 @@ impl Sender {
         (flow.active_at, flow.refusals) = (now, 0);
         let starved = std::mem::take(&mut flow.turn);
         if let Some(report) = grant.report {
-            shared.coflows.hear(now, &mut flow.place, from, Side::Receives, report);
+            shared
+                .coflows
+                .hear(now, &mut flow.place, from, Side::Receives, report);
         }
         // Credit that is granted again has lapsed, as when a source was slow to read.
         if from == shared.host {
@@ -444,7 +451,8 @@ impl Sender {
             });
             let datagrams = shared.config.datagrams_in(grant.length) as usize;
             let bytes = grant.length as usize + datagrams * DataHeader::BYTES + News::BYTES;
-            let start = came_at.max(now.saturating_sub(crate::tune!("CATCH", CATCH_UP / 1000) * 1000));
+            let start =
+                came_at.max(now.saturating_sub(crate::tune!("CATCH", CATCH_UP / 1000) * 1000));
             self.charge(start, &shared.config, datagrams, bytes);
             self.hand_back(now, shared);
             return Some(burst);
@@ -503,7 +511,11 @@ impl Sender {
         uplink.charge(&mut flow.place, spent.length.into());
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
         let ahead = self.hand.ahead_of(&shared.config, key, spent.sender) / shared.config.quantum();
-        let Config { quantum_bytes, burst_bytes, .. } = shared.config;
+        let Config {
+            quantum_bytes,
+            burst_bytes,
+            ..
+        } = shared.config;
         flow.unsettled += burst_bytes;
         let settles = flow.unsettled >= quantum_bytes;
         flow.unsettled %= quantum_bytes;
@@ -511,7 +523,9 @@ impl Sender {
             quanta if quanta == 0 || !settles => quanta,
             quanta if ahead < crate::tune!("GROW", GROW_BELOW) => quanta.saturating_add(1),
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => (quanta - 1).max((flow.sent == length || ahead < crate::tune!("PARK", 0)).into()),
+            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => {
+                (quanta - 1).max((flow.sent == length || ahead < crate::tune!("PARK", 8)).into())
+            }
             quanta => quanta,
         };
         let demand = flow.demand;

@@ -18,9 +18,9 @@ const DISK_BUFFER: Nanos = 50 * MILLISECOND;
 const MOST_DISK_BUFFER_BYTES: u64 = 32 << 20;
 
 /// How far grants may run ahead of the link.
-const LEAD_QUANTA: u64 = 2;
+const LEAD_QUANTA: u64 = 1;
 /// Grants are paced a little below the link's rate, so that a queue that has formed drains.
-pub const PACE_SLACK: f64 = 1.005;
+const PACE_SLACK: f64 = 1.005;
 
 /// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
 const KEPT_TENTHS: u64 = 7;
@@ -69,7 +69,7 @@ impl Sizes {
             burst: config.burst_bytes.into(),
             spare: spare.max(quantum),
             disk_buffer: disk_buffer.max(3 * spare),
-            nanos_per_byte: (1.0 + tune!("SLACK", 5) as f64 / 1000.0) * datagram_time as f64 / f64::from(config.payload_bytes()),
+            nanos_per_byte: PACE_SLACK * datagram_time as f64 / f64::from(config.payload_bytes()),
         }
     }
 }
@@ -81,7 +81,9 @@ impl Window {
             granted: 0,
             limit: u64::MAX,
             cut: (0, u64::MAX),
-            round_trip: RoundTrip::new(config.time_of(tune!("RSPAN", SAMPLING_QUANTA) * config.quantum())),
+            round_trip: RoundTrip::new(
+                config.time_of(tune!("RSPAN", SAMPLING_QUANTA) * config.quantum()),
+            ),
             unsynced: 0,
             idle_at: 0,
         }
@@ -107,7 +109,9 @@ impl Window {
     /// may run further ahead, which covers a late thread here.
     pub fn opens_at(&self, own: u64, need: u64) -> Option<Nanos> {
         let Sizes { quantum, .. } = self.sizes;
-        let alone = own.saturating_sub(self.granted - own).min(tune!("OWN", 0) * quantum);
+        let alone = own
+            .saturating_sub(self.granted - own)
+            .min(tune!("OWN", 0) * quantum);
         let lead = self.time_of(tune!("LEAD", LEAD_QUANTA * 2) * quantum / 2 + alone);
         let has_room = self.granted + quantum.min(need) <= self.most().min(self.limit);
         has_room.then(|| self.idle_at.saturating_sub(lead))
@@ -116,7 +120,8 @@ impl Window {
     /// Turns have room of their own, so that they never wait for the window.
     pub fn has_room_for_turn(&self) -> bool {
         let spare = self.sizes.spare;
-        self.granted < self.most() + spare && self.granted + self.unsynced < self.disk_room() + spare
+        self.granted < self.most() + spare
+            && self.granted + self.unsynced < self.disk_room() + spare
     }
 
     fn disk_room(&self) -> u64 {
@@ -147,7 +152,7 @@ impl Window {
     /// Raises the limit by a burst for each limit's worth that arrives.
     pub fn arrived(&mut self, bytes: u64) {
         self.unsynced += bytes;
-        let growth = bytes * self.sizes.burst / self.limit * tune!("AI", 4) / 4;
+        let growth = bytes * self.sizes.burst / self.limit * tune!("AI", 8) / 4;
         self.limit = self.limit.saturating_add(growth);
     }
 
@@ -156,7 +161,8 @@ impl Window {
         if issue.at >= self.cut.0 {
             self.cut = (now, self.limit);
             let used = self.limit.min(issue.granted.max(self.granted));
-            self.limit = (used * tune!("BETA", KEPT_TENTHS) / 10).max(tune!("LEASTQ", LEAST_QUANTA) * self.sizes.quantum);
+            self.limit = (used * tune!("BETA", KEPT_TENTHS) / 10)
+                .max(tune!("LEASTQ", LEAST_QUANTA) * self.sizes.quantum);
         }
     }
 
