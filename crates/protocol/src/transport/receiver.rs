@@ -431,7 +431,7 @@ impl Receiver {
             if let Some(news) = news.filter(|_| new.start == offset) {
                 let waited = Nanos::from(news.waited) * News::TICK;
                 let took = now.saturating_sub(sighting.issued_at + waited);
-                self.window.round_trip.sample(now, took);
+                self.window.sample(now, took);
                 self.timeout.sample(took.max(sighting.quiet));
             }
         } else if let Some(cause) = flow.given_up.take() {
@@ -439,7 +439,10 @@ impl Receiver {
             self.window.undo_cut();
             match cause {
                 Cause::Overtaken => self.outstanding.allow_more_reordering(),
-                Cause::Silence => self.timeout.back_off(),
+                Cause::Silence => {
+                    self.timeout.back_off();
+                    shared.silence.get(from).map(|silent| silent.lapsed.take());
+                }
             }
         }
         self.window.arrived(new_bytes);

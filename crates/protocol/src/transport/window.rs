@@ -42,7 +42,9 @@ pub(super) struct Window {
     /// When the limit was last cut, and from what.
     cut: (Nanos, u64),
     /// From a grant to its data, less what the credit waited at the sender.
-    pub round_trip: RoundTrip,
+    round_trip: RoundTrip,
+    /// The same over a longer span. What the first has more is a standing queue.
+    empty_trip: RoundTrip,
     /// Bytes received and not yet synced.
     unsynced: u64,
     /// When the link will have carried all that was granted.
@@ -84,6 +86,7 @@ impl Window {
             round_trip: RoundTrip::new(
                 config.time_of(tune!("RSPAN", SAMPLING_QUANTA) * config.quantum()),
             ),
+            empty_trip: RoundTrip::new(config.time_of(tune!("ESPAN", 1000) * config.quantum())),
             unsynced: 0,
             idle_at: 0,
         }
@@ -91,6 +94,11 @@ impl Window {
 
     pub fn resize(&mut self, config: &Config) {
         self.sizes = Sizes::new(config);
+    }
+
+    pub fn sample(&mut self, now: Nanos, took: Nanos) {
+        self.round_trip.sample(now, took);
+        self.empty_trip.sample(now, took);
     }
 
     /// The bytes that the link carries in a round trip.
@@ -101,7 +109,7 @@ impl Window {
 
     /// The window on a path that loses nothing.
     fn most(&self) -> u64 {
-        self.sizes.spare + self.in_flight()
+        self.sizes.spare + self.in_flight() * tune!("FOLLOW", 4) / 4
     }
 
     /// When the next quantum may be granted to a flow that holds `own` of the credit, unless it has
@@ -141,7 +149,14 @@ impl Window {
 
     /// Sets aside the link's time for a grant.
     pub fn book(&mut self, now: Nanos, bytes: u64) {
-        self.idle_at = self.idle_at.max(now) + self.time_of(bytes);
+        let queue = self.round_trip.get().saturating_sub(self.empty_trip.get());
+        let standing = queue > self.time_of(tune!("TARGET", 6) * self.sizes.quantum);
+        let slack = if standing {
+            bytes * tune!("SLOW", 0) / 100
+        } else {
+            0
+        };
+        self.idle_at = self.idle_at.max(now) + self.time_of(bytes + slack);
     }
 
     /// Frees the link's time of credit that was handed back.
