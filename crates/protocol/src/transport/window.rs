@@ -167,7 +167,7 @@ impl Window {
     /// Raises the limit by a burst for each limit's worth that arrives.
     pub fn arrived(&mut self, bytes: u64) {
         self.unsynced += bytes;
-        let growth = bytes * self.sizes.burst / self.limit * tune!("AI", 8) / 4;
+        let growth = bytes * tune!("GROWTH", 48000) / self.limit;
         self.limit = self.limit.saturating_add(growth);
     }
 
