@@ -13,12 +13,18 @@ use super::outstanding::{Cause, Outstanding};
 use super::progress::{Report, Side};
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
-use super::timing::Timeout;
+use super::timing::{Timeout, catch_up};
 use super::window::Window;
 use super::wire::{DataHeader, Demand, FIELD_MASK, Frame, Grant, Handle, News, Offer, Return};
 use super::{Config, Event, Shared};
 use crate::io::{Piece, StoredFlow};
 use crate::{FlowKey, FlowMeta, HostId, Nanos};
+
+/// Whether a sender made `later` after `earlier` in one boot. Should that be chance, the offer that
+/// stands is withdrawn as soon as its credit comes back.
+fn follows(later: Handle, earlier: Handle) -> bool {
+    (1..1 << 32).contains(&(later.wrapping_sub(earlier) & FIELD_MASK))
+}
 
 struct Flow {
     key: FlowKey,
@@ -27,6 +33,9 @@ struct Flow {
     /// The sending host and its handle. A flow found on disk has none until it is offered.
     sender: Option<(HostId, Handle)>,
     demand: Demand,
+    /// The offer that stood before this sender's. Handles of different boots have no order, so it
+    /// may be the current one, and it stands again if this one is withdrawn.
+    displaced: Option<((HostId, Handle), Demand)>,
     /// What its outstanding credit counts for in the window.
     granted: u64,
     /// Received or granted.
@@ -51,6 +60,8 @@ pub(super) struct Receiver {
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
+    /// The time from which the grants now being made are booked.
+    since: Nanos,
     answers: Vec<Handle>,
     pub window: Window,
     pub timeout: Timeout,
@@ -63,6 +74,7 @@ impl Receiver {
             flows: FxHashMap::default(),
             outstanding: Outstanding::default(),
             next_grant: None,
+            since: 0,
             answers: Vec::new(),
             window: Window::new(config),
             timeout: Timeout::new(config),
@@ -90,6 +102,7 @@ impl Receiver {
             place,
             sender: None,
             demand: Demand::default(),
+            displaced: None,
             granted: 0,
             claimed: Ranges::up_to(durable),
             received: Ranges::up_to(durable),
@@ -248,13 +261,17 @@ impl Receiver {
             if demand.is_newer_than(flow.demand) {
                 flow.demand = demand;
             }
+        } else if flow.demand.quanta > 0
+            && flow
+                .sender
+                .is_some_and(|(_, standing)| follows(standing, sender))
+        {
+            return;
         } else {
-            // Which of two handles is current, only their sender knows: the one displaced is
-            // offered again if it still exists.
-            if let Some((to, sender)) = flow.sender.filter(|_| flow.demand.quanta > 0) {
-                let epoch = flow.demand.epoch;
-                shared.outbox.push(to, Frame::Later { sender, epoch });
-            }
+            flow.displaced = flow
+                .sender
+                .map(|sender| (sender, flow.demand))
+                .filter(|old| old.1.quanta > 0);
             flow.demand = demand;
         }
         if flow.sender.replace((from, sender)).is_none() {
@@ -273,7 +290,7 @@ impl Receiver {
 
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, shared: &mut Shared) {
-        self.next_grant = None;
+        self.since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
         while let Some(handle) = shared.coflows.downlink.peek() {
             let Some(most) = self.room_for(now, shared, handle) else {
                 break;
@@ -363,7 +380,7 @@ impl Receiver {
             .add(&grant, self.window.issue(now, length.into()));
         self.settle(now, shared, handle);
         if to != shared.host {
-            self.window.book(now, shared.config.cost_of(length));
+            self.window.book(self.since, shared.config.cost_of(length));
         }
     }
 
@@ -393,6 +410,10 @@ impl Receiver {
         if let Some(flow) = flow.filter(|flow| flow.is_from(from)) {
             if flow.sender == Some((from, back.sender)) {
                 flow.demand.update(back.demand);
+                if let Some((sender, demand)) = flow.displaced.take_if(|_| flow.demand.quanta == 0)
+                {
+                    (flow.sender, flow.demand) = (Some(sender), demand);
+                }
             }
             shared.counters.grants_returned += 1;
             let end = back.offset.saturating_add(back.length.into());

@@ -15,11 +15,11 @@ use super::config::PATIENCE;
 use super::hand::{Hand, Pending};
 use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
-use super::timing::{Pacer, RoundTrip, Timeout};
+use super::timing::{Pacer, RoundTrip, Timeout, catch_up};
 use super::wire::{DataHeader, Demand, Frame, Grant, Handle, News, Offer};
 use super::{Config, Event, Outgoing, Shared};
 use crate::io::{Burst, ENVELOPE_BYTES};
-use crate::{FlowId, HostId, MICROSECOND, Nanos, SECOND};
+use crate::{FlowId, HostId, Nanos, SECOND};
 
 /// Offers that may await an answer at once.
 const MOST_UNANSWERED: usize = 64;
@@ -33,9 +33,6 @@ const SHRINK_FROM: u64 = 4;
 
 /// The demand of a flow within one host, which only has to keep a thread busy.
 const LOCAL_QUANTA: u8 = 4;
-
-/// A sender whose thread was late may make up this much of the time that the link lost.
-const CATCH_UP: Nanos = 500 * MICROSECOND;
 
 /// An offer that has stood this long with no credit is made again, in case the receiver forgot it.
 const REFRESH: Nanos = 10 * SECOND;
@@ -451,9 +448,7 @@ impl Sender {
             });
             let datagrams = shared.config.datagrams_in(grant.length) as usize;
             let bytes = grant.length as usize + datagrams * DataHeader::BYTES + News::BYTES;
-            let start =
-                came_at.max(now.saturating_sub(crate::tune!("CATCH", CATCH_UP / 1000) * 1000));
-            self.charge(start, &shared.config, datagrams, bytes);
+            self.charge(catch_up(came_at, now), &shared.config, datagrams, bytes);
             self.hand_back(now, shared);
             return Some(burst);
         }

@@ -4,6 +4,18 @@ use super::Config;
 
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
+/// A thread that was late may make up this much of the time that its link lost. The queue that this
+/// builds is no longer than the one that drained meanwhile, and rides out the next delay.
+const CATCH_UP: Nanos = 500 * MICROSECOND;
+
+/// When to count work as begun that was ready at `ready`, and is done `now`.
+pub(super) fn catch_up(ready: Nanos, now: Nanos) -> Nanos {
+    ready.clamp(
+        now.saturating_sub(crate::tune!("CATCH", CATCH_UP / 1000) * 1000),
+        now,
+    )
+}
+
 /// How long to wait for an answer, from smoothed samples as in RFC 6298.
 pub(super) struct Timeout {
     mean: Nanos,

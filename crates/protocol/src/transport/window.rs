@@ -119,7 +119,7 @@ impl Window {
         let Sizes { quantum, .. } = self.sizes;
         let alone = own
             .saturating_sub(self.granted - own)
-            .min(tune!("OWN", 0) * quantum);
+            .min(tune!("OWN", 2) * quantum);
         let lead = self.time_of(tune!("LEAD", LEAD_QUANTA * 2) * quantum / 2 + alone);
         let has_room = self.granted + quantum.min(need) <= self.most().min(self.limit);
         has_room.then(|| self.idle_at.saturating_sub(lead))
