@@ -75,10 +75,7 @@ fn lanes_for(link: &Link, realtime: bool) -> (usize, usize) {
         0 => wanted.clamp(1, cores.div_ceil(2).min(16)),
         lanes => lanes,
     };
-    (
-        tagflow_protocol::tune!("TX", lanes) as usize,
-        tagflow_protocol::tune!("RX", if lanes > 1 { lanes } else { 0 }) as usize,
-    )
+    (lanes, if lanes > 1 { lanes } else { 0 })
 }
 
 fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {
@@ -137,11 +134,7 @@ impl Driver {
         let reader = Reader::new(&sockets, 0, peers.unsealer());
         let shipper = Shipper::new(&sockets, &roots, Wait::Never);
         let (mailer, limits) = (shared.mailer.clone(), Limits::new(&config, realtime));
-        let rota = Rota::new(
-            sending,
-            transport.time_of(transport.burst_bytes.into()) * tagflow_protocol::tune!("STAGGER", 4)
-                / 4,
-        );
+        let rota = Rota::new(sending, transport.time_of(transport.burst_bytes.into()));
         let hub = Arc::new(Hub::new(
             (config.host, link.relay),
             sockets,

@@ -88,11 +88,7 @@ impl Sockets {
         let listening = listen().with_context(|| format!("cannot listen for UDP at {address}"))?;
         let mut any_port = address;
         any_port.set_port(0);
-        let ports = if link.relay.is_some() {
-            1
-        } else {
-            tagflow_protocol::tune!("PORTS", STRIPES)
-        };
+        let ports = if link.relay.is_some() { 1 } else { STRIPES };
         let sending = (0..ports).map(|_| Socket::new(UdpSocket::bind(any_port)?, 0, buffer));
         let sending: Vec<_> = sending
             .collect::<io::Result<_>>()

@@ -79,7 +79,7 @@ pub struct Config {
     pub quantum_bytes: u32,
     /// The most flow bytes that are read and sent in one go.
     pub burst_bytes: u32,
-    /// The most credit outstanding: what the socket's receive buffer can hold.
+    /// The most credit outstanding: what the sockets' receive buffers can hold.
     pub receive_buffer_bytes: u64,
     /// How long news of a peer's progress is withheld, to measure the cost of stale views.
     pub progress_delay: Nanos,
@@ -97,17 +97,13 @@ impl Config {
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
         };
-        let bytes = config.bytes_in(crate::tune!("QT", QUANTUM_TIME / 1000) * 1000);
-        let bytes = bytes.max(
-            config
-                .bytes_in(crate::tune!("QL", LONGEST_QUANTUM / 1000) * 1000)
-                .min(OFFLOAD_BYTES.into()),
-        );
+        let full_call = config.bytes_in(LONGEST_QUANTUM).min(OFFLOAD_BYTES.into());
+        let bytes = config.bytes_in(QUANTUM_TIME).max(full_call);
         let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {
             0 => datagrams.max(1),
-            offloads => offloads.min(crate::tune!("MO", BURST_OFFLOADS) as u32) * offload,
+            offloads => offloads.min(BURST_OFFLOADS) * offload,
         };
         config.burst_bytes = config.bytes_of(burst);
         config.quantum_bytes = (datagrams / burst).max(1) * config.burst_bytes;
@@ -150,14 +146,12 @@ impl Config {
     /// Flow bytes in a turn: whole datagrams, about 8 KiB, and never more than a quantum.
     pub(super) fn turn_bytes(&self) -> u32 {
         let bytes = self.bytes_of(self.datagrams_in(8192));
-        bytes
-            .min(self.quantum_bytes)
-            .min(crate::tune!("TURN", 100000) as u32)
+        bytes.min(self.quantum_bytes)
     }
 
     /// The least time between two turns on a link. With `n` coflows backlogged there, each is
     /// served within `PATIENCE + n * turn_interval()`.
     pub fn turn_interval(&self) -> Nanos {
-        self.time_of(8914 * 100 / TURN_PERCENT)
+        self.time_of(u64::from(self.turn_bytes()) * 100 / TURN_PERCENT)
     }
 }

@@ -9,7 +9,7 @@ use crate::Nanos;
 
 /// Credit that would wait behind more quanta of other flows than this is handed back. Less makes
 /// for more messages, and more strands a receiver's window.
-const HOLD_QUANTA: u64 = 8;
+pub(super) const HOLD_QUANTA: u64 = 8;
 
 struct Credit {
     key: Key,
@@ -110,7 +110,7 @@ impl Hand {
     /// Takes a credit that other flows would keep waiting too long, and counts the quanta before it
     /// that its flow keeps.
     pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, u64)> {
-        let most = crate::tune!("HOLD", HOLD_QUANTA) * config.quantum();
+        let most = HOLD_QUANTA * config.quantum();
         let cost = |held: &Credit| config.cost_of(held.grant.length);
         let mut ahead = 0;
         for (at, credit) in self.0.iter().enumerate() {

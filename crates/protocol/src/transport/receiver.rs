@@ -328,24 +328,14 @@ impl Receiver {
         } else if flow.is_from(shared.host) {
             return Some(shared.config.burst_bytes.into());
         }
-        let opens_at = self
-            .window
-            .opens_at(flow.granted, flow.meta.length - flow.claimed.prefix())?;
-        self.next_grant = Some(opens_at).filter(|&at| at > now);
-        // A flow's last few bytes are not worth a message of their own.
         let (quantum, left) = (
             shared.config.quantum(),
             flow.meta.length - flow.claimed.prefix(),
         );
-        let long = left >= crate::tune!("LONG", 100000) * quantum
-            && flow.demand.quanta >= crate::tune!("LONGD", 2) as u8;
-        (opens_at <= now).then_some(if left <= quantum * crate::tune!("TAIL", 8) / 4 {
-            left
-        } else if long {
-            2 * quantum
-        } else {
-            quantum
-        })
+        let opens_at = self.window.opens_at(flow.granted, left)?;
+        self.next_grant = Some(opens_at).filter(|&at| at > now);
+        // A flow's last bytes go with those before them, which saves short flows a round trip.
+        (opens_at <= now).then_some(if left <= 2 * quantum { left } else { quantum })
     }
 
     fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, most: u64, turn: bool) {
@@ -452,7 +442,7 @@ impl Receiver {
             if let Some(news) = news.filter(|_| new.start == offset) {
                 let waited = Nanos::from(news.waited) * News::TICK;
                 let took = now.saturating_sub(sighting.issued_at + waited);
-                self.window.sample(now, took);
+                self.window.round_trip.sample(now, took);
                 self.timeout.sample(took.max(sighting.quiet));
             }
         } else if let Some(cause) = flow.given_up.take() {

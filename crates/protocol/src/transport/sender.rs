@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use super::coflows::unlist;
 use super::config::PATIENCE;
-use super::hand::{Hand, Pending};
+use super::hand::{HOLD_QUANTA, Hand, Pending};
 use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
 use super::timing::{Pacer, RoundTrip, Timeout, catch_up};
@@ -24,12 +24,16 @@ use crate::{FlowId, HostId, Nanos, SECOND};
 /// Offers that may await an answer at once.
 const MOST_UNANSWERED: usize = 64;
 
-/// A flow is offered while fewer quanta than this are in sight ahead of it.
+/// A flow is offered while fewer quanta than this are in sight ahead of it, beyond those
+/// of a round trip.
 const OFFER_BELOW: u64 = 2;
 /// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
 /// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
 const GROW_BELOW: u64 = 1;
 const SHRINK_FROM: u64 = 4;
+
+/// The span in which the least round trip of an offer is taken. Offers are few.
+const SAMPLING_QUANTA: u64 = 1000;
 
 /// The demand of a flow within one host, which only has to keep a thread busy.
 const LOCAL_QUANTA: u8 = 4;
@@ -58,7 +62,7 @@ struct Unanswered {
     key: Key,
     handle: Handle,
     due: Nanos,
-    /// The credit that it may bring. Many offers meet a busy receiver, so that is half a grant.
+    /// The credit that it may bring. Many offers meet a busy receiver, so not a whole grant.
     hope: u64,
 }
 
@@ -89,9 +93,7 @@ impl Sender {
             retries: BinaryHeap::new(),
             next_refresh: None,
             timeout: Timeout::new(config),
-            round_trip: RoundTrip::new(
-                config.time_of(crate::tune!("SSPAN", 1000) * config.quantum()),
-            ),
+            round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
             pacer: Pacer::new(config),
             stirred: false,
             last_served: 0,
@@ -217,15 +219,13 @@ impl Sender {
             key,
             handle,
             due: now + self.timeout.get(),
-            hope: left.min(shared.config.quantum()) * crate::tune!("HOPE", 3) / 4,
+            hope: left.min(shared.config.quantum()) * 3 / 4,
         });
     }
 
     /// Enough credit to last until the receiver hears that more is wanted.
     fn opening_quanta(&self, config: &Config) -> u8 {
-        let quanta = crate::tune!("OPEN", 1)
-            + config.bytes_in(self.round_trip.get()) / config.quantum()
-                * crate::tune!("OPENRTT", 1);
+        let quanta = 1 + config.bytes_in(self.round_trip.get()) / config.quantum();
         u8::try_from(quanta).unwrap_or(u8::MAX)
     }
 
@@ -258,10 +258,7 @@ impl Sender {
             let hoped: u64 = better.map(|offer| offer.hope).sum();
             let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped;
             // The answer to an offer takes a round trip.
-            if in_sight
-                >= crate::tune!("OFFER", OFFER_BELOW) * quantum
-                    + shared.config.bytes_in(self.round_trip.get()) * crate::tune!("OFFERRTT", 1)
-            {
+            if in_sight >= OFFER_BELOW * quantum + shared.config.bytes_in(self.round_trip.get()) {
                 break;
             }
             self.offer(now, shared, key, handle, false);
@@ -516,10 +513,11 @@ impl Sender {
         flow.unsettled %= quantum_bytes;
         flow.demand.quanta = match flow.demand.quanta {
             quanta if quanta == 0 || !settles => quanta,
-            quanta if ahead < crate::tune!("GROW", GROW_BELOW) => quanta.saturating_add(1),
-            // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => {
-                (quanta - 1).max((flow.sent == length || ahead < crate::tune!("PARK", 8)).into())
+            quanta if ahead < GROW_BELOW => quanta.saturating_add(1),
+            // To park a flow and offer it again costs three messages, so it stays on offer while its
+            // credit would be kept. So it does after its last byte, in case some were lost.
+            quanta if ahead >= SHRINK_FROM => {
+                (quanta - 1).max((flow.sent == length || ahead < HOLD_QUANTA).into())
             }
             quanta => quanta,
         };

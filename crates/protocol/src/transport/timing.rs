@@ -10,10 +10,7 @@ const CATCH_UP: Nanos = 500 * MICROSECOND;
 
 /// When to count work as begun that was ready at `ready`, and is done `now`.
 pub(super) fn catch_up(ready: Nanos, now: Nanos) -> Nanos {
-    ready.clamp(
-        now.saturating_sub(crate::tune!("CATCH", CATCH_UP / 1000) * 1000),
-        now,
-    )
+    ready.clamp(now.saturating_sub(CATCH_UP), now)
 }
 
 /// How long to wait for an answer, from smoothed samples as in RFC 6298.
@@ -26,9 +23,8 @@ pub(super) struct Timeout {
 impl Timeout {
     pub fn new(config: &Config) -> Self {
         // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
-        let least = config
-            .time_of(crate::tune!("TO", 16) * config.quantum())
-            .max(crate::tune!("TOMS", 10) * MILLISECOND);
+        let queued = (16 * config.quantum()).max(32 * u64::from(config.datagram_bytes));
+        let least = config.time_of(queued).max(10 * MILLISECOND);
         Self {
             mean: 0,
             deviation: 0,
@@ -96,10 +92,8 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
-        let lead = config.time_of(config.burst_bytes.into()).clamp(
-            crate::tune!("PLEAD", 300) * MICROSECOND,
-            crate::tune!("PLEADMAX", 1500) * MICROSECOND,
-        );
+        let burst = config.time_of(config.burst_bytes.into());
+        let lead = burst.clamp(300 * MICROSECOND, 1500 * MICROSECOND);
         Self { idle_at: 0, lead }
     }
 
@@ -111,7 +105,7 @@ impl Pacer {
         self.idle_at <= now + self.lead
     }
 
-    /// A little after the pacer opens, so that a fast link wakes once for several quanta.
+    /// A little after the pacer opens, so that a fast link wakes once for several bursts.
     pub fn deadline(&self) -> Nanos {
         self.idle_at.saturating_sub(self.lead * 2 / 3)
     }

@@ -3,7 +3,6 @@
 
 use super::Config;
 use super::timing::RoundTrip;
-use crate::tune;
 use crate::{MILLISECOND, Nanos};
 
 /// The credit beyond the round trip's bytes. It covers late threads and a short wait at the senders.
@@ -19,12 +18,18 @@ const MOST_DISK_BUFFER_BYTES: u64 = 32 << 20;
 
 /// How far grants may run ahead of the link.
 const LEAD_QUANTA: u64 = 1;
+/// One sender cannot overflow the link, so a flow that has most of the credit may run this much
+/// further ahead. That covers a late thread here.
+const SURPLUS_QUANTA: u64 = 2;
 /// Grants are paced a little below the link's rate, so that a queue that has formed drains.
 const PACE_SLACK: f64 = 1.005;
 
 /// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
 const KEPT_TENTHS: u64 = 7;
 const LEAST_QUANTA: u64 = 2;
+/// The limit regrows by this in each round trip. All of a host's flows then push about as hard as
+/// a few TCP connections, which is less than they did as TCP.
+const GROWTH_BYTES: u64 = 48_000;
 
 /// When a grant was made, and how much credit was outstanding with it.
 #[derive(Clone, Copy, Debug)]
@@ -42,9 +47,7 @@ pub(super) struct Window {
     /// When the limit was last cut, and from what.
     cut: (Nanos, u64),
     /// From a grant to its data, less what the credit waited at the sender.
-    round_trip: RoundTrip,
-    /// The same over a longer span. What the first has more is a standing queue.
-    empty_trip: RoundTrip,
+    pub round_trip: RoundTrip,
     /// Bytes received and not yet synced.
     unsynced: u64,
     /// When the link will have carried all that was granted.
@@ -54,7 +57,6 @@ pub(super) struct Window {
 /// What follows from the configuration.
 struct Sizes {
     quantum: u64,
-    burst: u64,
     spare: u64,
     disk_buffer: u64,
     nanos_per_byte: f64,
@@ -63,12 +65,11 @@ struct Sizes {
 impl Sizes {
     fn new(config: &Config) -> Self {
         let quantum = config.quantum();
-        let spare = (tune!("SHARED", SPARE_QUANTA) * quantum).min(config.receive_buffer_bytes);
+        let spare = (SPARE_QUANTA * quantum).min(config.receive_buffer_bytes);
         let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
         let disk_buffer = config.bytes_in(DISK_BUFFER).min(MOST_DISK_BUFFER_BYTES);
         Self {
             quantum,
-            burst: config.burst_bytes.into(),
             spare: spare.max(quantum),
             disk_buffer: disk_buffer.max(3 * spare),
             nanos_per_byte: PACE_SLACK * datagram_time as f64 / f64::from(config.payload_bytes()),
@@ -83,10 +84,7 @@ impl Window {
             granted: 0,
             limit: u64::MAX,
             cut: (0, u64::MAX),
-            round_trip: RoundTrip::new(
-                config.time_of(tune!("RSPAN", SAMPLING_QUANTA) * config.quantum()),
-            ),
-            empty_trip: RoundTrip::new(config.time_of(tune!("ESPAN", 1000) * config.quantum())),
+            round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
             unsynced: 0,
             idle_at: 0,
         }
@@ -94,11 +92,6 @@ impl Window {
 
     pub fn resize(&mut self, config: &Config) {
         self.sizes = Sizes::new(config);
-    }
-
-    pub fn sample(&mut self, now: Nanos, took: Nanos) {
-        self.round_trip.sample(now, took);
-        self.empty_trip.sample(now, took);
     }
 
     /// The bytes that the link carries in a round trip.
@@ -109,18 +102,15 @@ impl Window {
 
     /// The window on a path that loses nothing.
     fn most(&self) -> u64 {
-        self.sizes.spare + self.in_flight() * tune!("FOLLOW", 4) / 4
+        self.sizes.spare + self.in_flight()
     }
 
-    /// When the next quantum may be granted to a flow that holds `own` of the credit, unless it has
-    /// to wait for data. One sender cannot overflow the link, so a flow that has the link to itself
-    /// may run further ahead, which covers a late thread here.
+    /// When a flow that holds `own` of the credit and needs `need` more may have its next grant,
+    /// unless it has to wait for data.
     pub fn opens_at(&self, own: u64, need: u64) -> Option<Nanos> {
         let Sizes { quantum, .. } = self.sizes;
-        let alone = own
-            .saturating_sub(self.granted - own)
-            .min(tune!("OWN", 2) * quantum);
-        let lead = self.time_of(tune!("LEAD", LEAD_QUANTA * 2) * quantum / 2 + alone);
+        let surplus = own.saturating_sub(self.granted - own);
+        let lead = self.time_of(LEAD_QUANTA * quantum + surplus.min(SURPLUS_QUANTA * quantum));
         let has_room = self.granted + quantum.min(need) <= self.most().min(self.limit);
         has_room.then(|| self.idle_at.saturating_sub(lead))
     }
@@ -149,14 +139,7 @@ impl Window {
 
     /// Sets aside the link's time for a grant.
     pub fn book(&mut self, now: Nanos, bytes: u64) {
-        let queue = self.round_trip.get().saturating_sub(self.empty_trip.get());
-        let standing = queue > self.time_of(tune!("TARGET", 6) * self.sizes.quantum);
-        let slack = if standing {
-            bytes * tune!("SLOW", 0) / 100
-        } else {
-            0
-        };
-        self.idle_at = self.idle_at.max(now) + self.time_of(bytes + slack);
+        self.idle_at = self.idle_at.max(now) + self.time_of(bytes);
     }
 
     /// Frees the link's time of credit that was handed back.
@@ -164,10 +147,10 @@ impl Window {
         self.idle_at = self.idle_at.saturating_sub(self.time_of(bytes));
     }
 
-    /// Raises the limit by a burst for each limit's worth that arrives.
+    /// Counts bytes as unsynced, and raises the limit.
     pub fn arrived(&mut self, bytes: u64) {
         self.unsynced += bytes;
-        let growth = bytes * tune!("GROWTH", 48000) / self.limit;
+        let growth = bytes * GROWTH_BYTES / self.limit;
         self.limit = self.limit.saturating_add(growth);
     }
 
@@ -176,8 +159,7 @@ impl Window {
         if issue.at >= self.cut.0 {
             self.cut = (now, self.limit);
             let used = self.limit.min(issue.granted.max(self.granted));
-            self.limit = (used * tune!("BETA", KEPT_TENTHS) / 10)
-                .max(tune!("LEASTQ", LEAST_QUANTA) * self.sizes.quantum);
+            self.limit = (used * KEPT_TENTHS / 10).max(LEAST_QUANTA * self.sizes.quantum);
         }
     }
 
