@@ -149,8 +149,8 @@ fn apply(cluster: &Cluster, fault: &Fault, rng: &mut Rng) -> Result<()> {
     }
 }
 
-/// What hosts go on holding although every coflow has been released.
-pub async fn leftovers(cluster: &Cluster) -> Result<Vec<Event>> {
+/// What hosts go on holding although every coflow has been released. `meanwhile` runs while any does.
+pub async fn leftovers(cluster: &Cluster, meanwhile: impl AsyncFn()) -> Result<Vec<Event>> {
     let start = Instant::now();
     let mut events = Vec::new();
     for host in cluster.options().local_hosts() {
@@ -160,6 +160,7 @@ pub async fn leftovers(cluster: &Cluster) -> Result<Vec<Event>> {
                 events.push(Event::Leftover { host, what });
                 break;
             }
+            meanwhile().await;
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }

@@ -35,6 +35,8 @@ pub struct Context {
     pub history: Mutex<History>,
     /// What went wrong that the history has no event for.
     pub complaints: Mutex<Vec<String>>,
+    /// Refused coflows that an earlier try, which got no answer, may yet admit.
+    pub doubtful: Mutex<Vec<usize>>,
 }
 
 /// A client for each of this machine's hosts. Connections belong to the runtime that opened them,
@@ -170,6 +172,10 @@ impl Context {
             .into_iter()
             .chain(verdict),
         );
+    }
+
+    pub fn doubt(&self, number: usize) {
+        self.doubtful.lock().expect("no task panics").push(number);
     }
 
     pub fn complain(&self, number: usize, what: String) {

@@ -116,6 +116,7 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
             ..History::default()
         }),
         complaints: Mutex::default(),
+        doubtful: Mutex::default(),
         sources,
         local,
         start_ms,

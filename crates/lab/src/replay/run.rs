@@ -249,7 +249,16 @@ impl<'a> Run<'a> {
         for &number in held {
             self.checker.release(&self.context, number).await;
         }
-        self.context.record(chaos::leftovers(self.cluster).await?);
+        let context = &self.context;
+        let client = self.cluster.client(context.local.start);
+        let doubtful = context.doubtful.lock().expect("no task panics").clone();
+        // A host that was paused may take up its try at any time, so one release is not enough.
+        let release_doubtful = async || {
+            for &number in &doubtful {
+                let _ = client.release(context.id(number)).await;
+            }
+        };
+        context.record(chaos::leftovers(self.cluster, release_doubtful).await?);
         Ok(())
     }
 

@@ -87,9 +87,7 @@ pub async fn run(context: &Context, clients: &Clients, number: usize) -> Timing 
                 reason: problem.message.clone(),
             }]);
             if context.faulty {
-                // An earlier try that got no answer may still admit it. Usually there is nothing to find.
-                let release = |host| clients.of(host).release(id);
-                let _ = context.call(&mut host, Duration::ZERO, release).await;
+                context.doubt(number);
             }
             (Outcome::Refused, Some(problem.message))
         }

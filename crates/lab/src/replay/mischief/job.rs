@@ -166,8 +166,9 @@ impl<'a> Job<'a> {
             Err(Error::Refused(problem)) => {
                 let reason = problem.message.clone();
                 self.context.record([Event::Refused { coflow, reason }]);
-                let doubtful = (tries.get() > 1).then_some(self.number);
-                self.all.doubtful.borrow_mut().extend(doubtful);
+                if tries.get() > 1 {
+                    self.context.doubt(self.number);
+                }
                 Ok(Some(problem))
             }
             Err(error) => Err(error.into()),

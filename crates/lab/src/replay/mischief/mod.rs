@@ -56,13 +56,11 @@ struct Mischief<'a> {
     context: &'a Context,
     plain: Vec<Client>,
     limited: Vec<Client>,
-    /// Submissions that were refused after a try with no answer, which may yet admit them.
-    doubtful: RefCell<Vec<usize>>,
     tally: RefCell<BTreeMap<&'static str, f64>>,
     next_number: Cell<usize>,
 }
 
-/// Misbehaves on a thread of its own until `end_ms`, and leaves nothing behind. The thread returns
+/// Misbehaves on a thread of its own until `end_ms`. The thread returns
 /// how often each thing happened.
 pub fn start(
     cluster: &Cluster,
@@ -89,7 +87,6 @@ async fn run(
         context,
         plain: each().collect(),
         limited: each().map(|c| c.with_token(quota::TOKEN)).collect(),
-        doubtful: RefCell::default(),
         tally: RefCell::default(),
         next_number: Cell::new(context.workload.stages.len() + FIRST_NUMBER_PAST_STAGES),
     };
@@ -110,10 +107,5 @@ async fn run(
         }
     };
     join_all(CLIENTS.map(|kind| client(kind, rng.fork()))).await;
-    for number in all.doubtful.take() {
-        let (mut host, id) = (context.local.start, context.id(number));
-        let release = |host| clients.of(host).release(id);
-        let _ = context.call(&mut host, Duration::ZERO, release).await;
-    }
     all.tally.take()
 }
