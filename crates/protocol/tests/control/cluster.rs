@@ -41,6 +41,8 @@ pub struct Cluster {
     pub cuts: BTreeSet<(HostId, HostId)>,
     pub clock_jumps: BTreeMap<HostId, Nanos>,
     pub loss: f64,
+    /// If set, hosts hear the checksum of each flow that they save, after missing this many.
+    pub checksums_missed: Option<u32>,
     /// The disks of limited size, whose hosts hear of each change in their free space.
     pub capacities: BTreeMap<HostId, u64>,
     /// Every control datagram sent.
@@ -68,6 +70,7 @@ impl Cluster {
             cuts: BTreeSet::new(),
             clock_jumps: BTreeMap::new(),
             loss: 0.0,
+            checksums_missed: None,
             capacities: BTreeMap::new(),
             datagrams: Vec::new(),
             inputs: BTreeMap::new(),
@@ -236,6 +239,11 @@ impl Cluster {
                 }
             }
             Input::Saved(piece) => {
+                match &mut self.checksums_missed {
+                    Some(0) => self.on(to, |host, _| host.handle_checksum(piece.key, 7)),
+                    Some(left) => *left -= 1,
+                    None => {}
+                }
                 self.on(to, |host, now| host.handle_saved(now, piece));
                 self.report_space(to);
             }

@@ -285,7 +285,7 @@ impl Member {
             }
         }
         self.verdict = Some(Box::new(verdict));
-        self.judge_doubted(cx, all);
+        self.judge_doubted(cx, all, net);
         self.recharge(cx, all, net);
     }
 
@@ -317,7 +317,7 @@ impl Member {
         if !self.content.is_doubted(flow) {
             all.readers.serve(cx, self.key_of(flow), meta.length);
         }
-        self.judge_doubted(cx, all);
+        self.judge_doubted(cx, all, net);
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now), false);
             self.check_declared(cx);

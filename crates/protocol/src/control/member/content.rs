@@ -75,9 +75,25 @@ impl Member {
     }
 
     /// Answers the readers of doubted flows, if all is here that it takes to judge them.
-    pub(super) fn judge_doubted(&mut self, cx: &mut Context, all: &mut Shared) {
+    pub(super) fn judge_doubted(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Shared,
+        net: &mut Transport,
+    ) {
         if self.content.doubted.is_empty() || self.lacks_flows() || !self.is_complete() {
             return;
+        }
+        // A copy that several boots wrote may have no checksum, which disproves nothing.
+        let content = &self.content;
+        let unsummed =
+            |flow: &FlowId| content.recorded.is_some() && !content.checksums.contains_key(flow);
+        let mut unsummed: Vec<_> = content.doubted.iter().copied().filter(unsummed).collect();
+        if !unsummed.is_empty() {
+            unsummed.sort_unstable();
+            return unsummed
+                .into_iter()
+                .for_each(|flow| self.discard(cx, all, net, flow));
         }
         if self.content.recorded.is_none() || self.content.recorded != self.content_sum() {
             self.content.disproved_at.get_or_insert(cx.now);
