@@ -18,7 +18,7 @@ struct Holding {
 pub(super) fn within_quota(history: &History) -> Vec<(f64, String)> {
     let mut breaches = Vec::new();
     let mut held = BTreeMap::<Coflow, Holding>::new();
-    let mut restarted_at = BTreeMap::new();
+    let (mut restarted_at, mut will_restart) = (BTreeMap::new(), BTreeMap::new());
     for (at, event) in history.events() {
         match *event {
             Event::Limited {
@@ -36,9 +36,8 @@ pub(super) fn within_quota(history: &History) -> Vec<(f64, String)> {
                 }
             }
             Event::Leaving { coflow } => _ = held.remove(&coflow),
-            Event::Fault(Fault::Restart(host, _) | Fault::FailSync(host)) => {
-                restarted_at.insert(host, at);
-            }
+            Event::Fault(Fault::Restart(host, _)) => _ = restarted_at.insert(host, at),
+            Event::Fault(Fault::FailSync(host)) => _ = will_restart.insert(host, at),
             Event::Verdict {
                 coflow,
                 outcome: Outcome::Complete,
@@ -51,9 +50,18 @@ pub(super) fn within_quota(history: &History) -> Vec<(f64, String)> {
                 holding.complete = true;
                 let holding = &held[&coflow];
                 for host in holding.bytes.keys() {
+                    // A sync that was set to fail has done so once a later coflow is saved.
+                    if let Some(&set_at) = will_restart.get(host) {
+                        restarted_at.insert(*host, at);
+                        if set_at < holding.submitted_at {
+                            will_restart.remove(host);
+                        }
+                    }
                     let since = restarted_at.get(host).copied().unwrap_or(f64::MIN);
-                    let known = held.iter().filter(|&(&other, holding)| {
-                        other == coflow || (holding.complete && holding.submitted_at > since)
+                    // The host knew of every pair of coflows that both came since it restarted.
+                    let recent = |holding: &Holding| holding.submitted_at > since;
+                    let known = held.iter().filter(|&(&id, other)| {
+                        id == coflow || (other.complete && recent(other) && recent(holding))
                     });
                     let total: u64 = known.filter_map(|(_, h)| h.bytes.get(host)).sum();
                     if total > holding.quota_bytes {
@@ -125,6 +133,12 @@ mod tests {
         assert_eq!(two(Some(Event::Leaving { coflow: 1 }), 100), 0);
         assert_eq!([two(restart(1), 100), two(restart(1), 101)], [0, 1]);
         assert_eq!(two(restart(0), 100), 1);
+        let [limited, written, complete] = completes(1, 60);
+        let overtaken = [limited, written].into_iter().chain(restart(1));
+        assert_eq!(
+            violations(overtaken.chain(completes(2, 60)).chain([complete])),
+            0
+        );
     }
 
     #[test]
