@@ -113,7 +113,7 @@ def congested(bed: Testbed, tpch: Path, rounds: int, seed: int) -> list[Timing]:
 def small(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
     """One stage of 2 million small blocks. It prints what each run cost."""
     bench = Bench(bed, tpch, applications=1, cores=1)
-    jobs: list[Job] = [("wide", 1000, 2000, 15_000_000)]
+    jobs: list[Job] = [("wide", 1000, 2000, 20_000_000)]
     bench.warm_up([jobs])
     timings = []
     for round_ in range(1, rounds + 1):

@@ -84,30 +84,42 @@ def widest(judge: Judge) -> None:
 
 
 def many_batches(judge: Judge) -> None:
-    """The daemons spend no more on a coflow's last 10,000 batches of 100,000 than on its first."""
-    bed, step = judge.bed, 10_000
+    """Batches cost the daemons no more in a coflow that has 100,000 than in a new one.
+
+    CPU time varies with what else the machine is doing, so the two take turns.
+    """
+    bed = judge.bed
     source = bed.folder / "small"
     source.write_bytes(bytes(100))
-    coflow = f"/v1/coflows/{bed.command(0, 'new-id').strip()}"
-    bed.call(0, "PUT", coflow, body={"open": True})
     pids = [bed.host_info(host)["pid"] for host in range(len(bed.hosts))]
 
     def user_ticks() -> int:
         stats = (Path(f"/proc/{pid}/stat").read_text() for pid in pids)
         return sum(int(stat.rpartition(")")[2].split()[11]) for stat in stats)
 
-    def add(number: int) -> None:
+    def add(coflow: str, number: int) -> None:
         flows = [{"from": 1, "to": 2, "path": str(source)}]
         path = f"{coflow}/batches/{number}"
         status, answer = bed.call(2, "PUT", path, body={"flows": flows})
         require(status == 200, f"batch {number} got {answer}")
 
-    costs = []
-    with ThreadPoolExecutor(16) as threads:
-        for first in range(0, 10 * step, step):
-            before = user_ticks()
-            list(threads.map(add, range(first, first + step)))
-            costs.append(user_ticks() - before)
-    bed.call(0, "DELETE", coflow)
-    print(f" {costs} ticks", end="")
-    require(min(costs[-2:]) < 1.5 * max(costs[:2]), "later batches cost more")
+    def cost(coflow: str, first: int, count: int) -> int:
+        before = user_ticks()
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(partial(add, coflow), range(first, first + count)))
+        return user_ticks() - before
+
+    old, new = (f"/v1/coflows/{bed.command(0, 'new-id').strip()}" for _ in range(2))
+    bed.call(0, "PUT", old, body={"open": True})
+    start = cost(old, 0, 10_000)
+    cost(old, 10_000, 90_000)
+    bed.call(0, "PUT", new, body={"open": True})
+    late = early = 0
+    for first in range(0, 10_000, 1000):
+        late += cost(old, 100_000 + first, 1000)
+        early += cost(new, first, 1000)
+    for coflow in (old, new):
+        bed.call(0, "DELETE", coflow)
+    print(f" {start} ticks at first, then {late} against {early}", end="")
+    require(late < 1.3 * early, "a batch costs more in a large coflow")
+    require(late < 3 * start, "a batch costs more on a host that holds many")
