@@ -34,6 +34,9 @@ The patience fell from 30 s to 5 s. Falling back is always safe, so a long wait 
 more bytes on Tagflow. Calls that should be quick now have it as a deadline too: without a quorum of
 keepers, each stage used to wait for two of the daemon's 20 s call timeouts.
 
+A short patience had a trap. The daemon counted as gone when no probe had succeeded for that long, which
+is also true after a long garbage collection. Now a probe must have failed too.
+
 ## Events that never come
 
 Spark drops listener events when a queue is full. A longer queue or a queue of the plugin's own makes
