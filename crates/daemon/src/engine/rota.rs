@@ -73,3 +73,27 @@ impl Rota {
         (self.lanes[lane], self.called) = (Lane::Working, false);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lanes_wake_in_turn_and_are_called_only_when_none_will_be_in_time() {
+        let mut rota = Rota::new(3, 100);
+        assert_eq!(rota.sleep(0, Some(1_000)), Some(1_000));
+        assert_eq!(rota.sleep(1, Some(1_000)), Some(1_100));
+        assert!(!rota.call(900, Some(1_000)));
+        assert!(rota.call(500, Some(0)), "credit has come early");
+        assert!(!rota.call(500, Some(0)), "one is on its way");
+        for lane in 0..3 {
+            assert!(!rota.is_at_rest());
+            rota.wake(lane);
+            assert_eq!(rota.sleep(lane, None), None);
+        }
+        assert!(
+            rota.is_at_rest() && !rota.call(2_000, Some(0)),
+            "the engine takes it"
+        );
+    }
+}

@@ -105,3 +105,27 @@ impl Header {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_header_keeps_its_bytes() {
+        let header = Header {
+            from: 0x0102,
+            to: 0x0304,
+            kind: Kind::Data,
+            stripe: 9,
+            session: 0x1112_1314,
+            counter: 0x2122_2324_2526,
+        };
+        assert_eq!(
+            hex::encode(header.encode()),
+            "02010403029314131211262524232221"
+        );
+        let datagram = [header.encode(), [0; TAG_BYTES]].concat();
+        assert_eq!(Header::decode(&datagram), Ok(header));
+        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7]);
+    }
+}

@@ -50,6 +50,8 @@ struct Flow {
     demand: Demand,
     /// Bursts since the demand last moved, as bytes. It moves once for each quantum.
     unsettled: u32,
+    /// When its latest offer was made, until that is answered.
+    offered_at: Option<Nanos>,
     /// When it was last offered or granted.
     active_at: Nanos,
     /// It was offered because its coflow starves, so its next credit is spent first.
@@ -135,6 +137,7 @@ impl Sender {
                 sent,
                 demand,
                 unsettled: 0,
+                offered_at: None,
                 active_at: now,
                 turn: false,
                 refusals: 0,
@@ -195,7 +198,7 @@ impl Sender {
             epoch: flow.demand.epoch.wrapping_add(1),
             quanta: if local { LOCAL_QUANTA } else { quanta },
         };
-        flow.active_at = now;
+        (flow.offered_at, flow.active_at) = (Some(now), now);
         flow.turn |= turn;
         flow.unsettled = shared.config.quantum_bytes - shared.config.burst_bytes;
         let Outgoing {
@@ -277,16 +280,13 @@ impl Sender {
             .flows
             .get_mut(&handle)
             .filter(|flow| flow.spec.to == from)?;
-        if flow.demand.epoch == epoch
-            && let Some(at) = self
-                .unanswered
-                .iter()
-                .position(|offer| offer.handle == handle)
-        {
-            self.unanswered.remove(at);
+        // An answer that comes after the timeout is the only way to learn of a long round trip.
+        if let Some(offered_at) = flow.offered_at.take_if(|_| flow.demand.epoch == epoch) {
+            self.unanswered.retain(|offer| offer.handle != handle);
             self.stirred = true;
-            self.timeout.sample(now - flow.active_at);
-            self.round_trip.sample(now, now - flow.active_at);
+            let took = now.saturating_sub(offered_at);
+            self.timeout.sample(took.min(2 * self.timeout.get()));
+            self.round_trip.sample(now, took);
         }
         Some(flow)
     }

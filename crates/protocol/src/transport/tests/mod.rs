@@ -1,5 +1,8 @@
 //! Transports wired together in memory, over links that lose, repeat and reorder.
 
+mod golden;
+mod paths;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::*;
@@ -46,7 +49,10 @@ struct Net {
 
 impl Net {
     fn new(policy: Policy, hosts: u16, seed: u64) -> Self {
-        let config = Config::new(policy, RATE, 8972);
+        Self::with(Config::new(policy, RATE, 8972), hosts, seed)
+    }
+
+    fn with(config: Config, hosts: u16, seed: u64) -> Self {
         Self {
             now: 0,
             rng: fastrand::Rng::with_seed(seed),
