@@ -1,9 +1,11 @@
-//! The sending side: offers flows in rank order while the uplink has room, spends credit in rank
-//! order, and hands back what it cannot spend soon.
+//! The sending side: offers flows in rank order while the uplink has room. [`spending`] has what
+//! becomes of their credit.
 //!
 //! A flow is *parked* in the uplink's queue, or *offered*, or asleep. Whichever end has it waiting
 //! watches it for starvation. The receiver grants lost bytes again, so nothing here waits for an
 //! acknowledgement of data.
+
+mod spending;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -12,13 +14,12 @@ use rustc_hash::FxHashMap;
 
 use super::coflows::unlist;
 use super::config::PATIENCE;
-use super::hand::{HOLD_QUANTA, Hand, Pending};
+use super::hand::Hand;
 use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
-use super::timing::{Pacer, RoundTrip, Timeout, catch_up};
-use super::wire::{DataHeader, Demand, Frame, Grant, Handle, News, Offer};
+use super::timing::{Pacer, RoundTrip, Timeout};
+use super::wire::{Demand, Frame, Grant, Handle, Offer};
 use super::{Config, Event, Outgoing, Shared};
-use crate::io::{Burst, ENVELOPE_BYTES};
 use crate::{FlowId, HostId, Nanos, SECOND};
 
 /// Offers that may await an answer at once.
@@ -27,11 +28,6 @@ const MOST_UNANSWERED: usize = 64;
 /// A flow is offered while fewer quanta than this are in sight ahead of it, beyond those
 /// of a round trip.
 const OFFER_BELOW: u64 = 2;
-/// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
-/// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
-const GROW_BELOW: u64 = 1;
-const SHRINK_FROM: u64 = 4;
-
 /// The span in which the least round trip of an offer is taken. Offers are few.
 const SAMPLING_QUANTA: u64 = 1000;
 
@@ -356,183 +352,9 @@ impl Sender {
         }
     }
 
-    pub fn handle_grant(
-        &mut self,
-        now: Nanos,
-        shared: &mut Shared,
-        from: HostId,
-        mut grant: Grant,
-    ) {
-        let flow = self.answered(now, from, grant.sender, grant.epoch);
-        let Some(flow) = flow.filter(|flow| grant.end() <= flow.spec.meta.length) else {
-            let demand = Demand {
-                epoch: grant.epoch,
-                quanta: 0,
-            };
-            return shared.outbox.push(from, grant.handed_back(demand));
-        };
-        let slot = flow.place.slot;
-        (flow.active_at, flow.refusals) = (now, 0);
-        let starved = std::mem::take(&mut flow.turn);
-        if let Some(report) = grant.report {
-            shared
-                .coflows
-                .hear(now, &mut flow.place, from, Side::Receives, report);
-        }
-        // Credit that is granted again has lapsed, as when a source was slow to read.
-        if from == shared.host {
-            self.local.retain(|held| {
-                held.sender != grant.sender || !grant.range().contains(&held.offset)
-            });
-            return self.local.push_back(grant);
-        }
-        self.hand.discard(grant.sender, grant.range());
-        if starved || grant.turn {
-            // Only a turn's worth of an ordinary grant goes out of order.
-            let turn = grant.split_off(if grant.turn {
-                grant.length
-            } else {
-                shared.config.turn_bytes()
-            });
-            self.hand
-                .insert(now, Key::default(), slot, Grant { turn: true, ..turn });
-        }
-        if grant.length > 0 {
-            self.hand.insert(
-                now,
-                self.key_for(shared, grant.sender, grant.offset),
-                slot,
-                grant,
-            );
-        }
-        self.hand_back(now, shared);
-    }
-
-    /// Returns stranded credit, so that its receiver can give it to a sender that is free.
-    fn hand_back(&mut self, now: Nanos, shared: &mut Shared) {
-        while let Some((grant, kept)) = self.hand.take_stranded(&shared.config) {
-            let flow = self
-                .flows
-                .get_mut(&grant.sender)
-                .expect("a flow with credit exists");
-            flow.demand.quanta = u64::from(flow.demand.quanta).min(kept) as u8;
-            shared
-                .outbox
-                .push(flow.spec.to, grant.handed_back(flow.demand));
-            if flow.demand.quanta == 0 {
-                self.withdraw(now, shared, grant.sender);
-            }
-        }
-    }
-
     fn withdraw(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
         self.unanswered.retain(|offer| offer.handle != handle);
         self.park(now, shared, handle);
-    }
-
-    /// Spends the best credit, if the uplink can take it.
-    pub fn poll_burst(&mut self, now: Nanos, shared: &mut Shared) -> Option<Burst> {
-        if self.pacer.is_open(now)
-            && let Some((grant, came_at)) = self.hand.take_best(&shared.config)
-        {
-            let mut burst = self.spend(now, shared, grant);
-            let demand = self.settle(now, shared, grant);
-            let slot = self.flows[&grant.sender].place.slot;
-            burst.header.news = Some(News {
-                demand,
-                waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),
-                report: shared.coflows.report(slot, Side::Sends),
-            });
-            let datagrams = shared.config.datagrams_in(grant.length) as usize;
-            let bytes = grant.length as usize + datagrams * DataHeader::BYTES + News::BYTES;
-            self.charge(catch_up(came_at, now), &shared.config, datagrams, bytes);
-            self.hand_back(now, shared);
-            return Some(burst);
-        }
-        while let Some(grant) = self.local.pop_front() {
-            if self.has(grant.sender) {
-                return Some(self.spend(now, shared, grant));
-            }
-        }
-        None
-    }
-
-    /// When [`Sender::poll_burst`] is next worth calling, unless more credit comes.
-    pub fn next_burst(&self) -> Option<Nanos> {
-        let local = self.local.front().map(|_| 0);
-        local.or((!self.hand.is_empty()).then(|| self.pacer.deadline()))
-    }
-
-    fn spend(&mut self, now: Nanos, shared: &mut Shared, grant: Grant) -> Burst {
-        let flow = self
-            .flows
-            .get_mut(&grant.sender)
-            .expect("a flow with credit exists");
-        let new_bytes = grant.end().saturating_sub(flow.sent);
-        flow.sent += new_bytes;
-        let Outgoing { to, source, .. } = flow.spec;
-        shared
-            .coflows
-            .uplink
-            .served(now, flow.place.slot, new_bytes);
-        shared
-            .coflows
-            .advance(&mut flow.place, Side::Sends, to, new_bytes);
-        shared.counters.bytes_sent += u64::from(grant.length);
-        Burst {
-            to,
-            header: DataHeader {
-                handle: grant.receiver,
-                offset: grant.offset,
-                news: None,
-            },
-            source,
-            length: grant.length,
-            repeat: new_bytes == 0,
-        }
-    }
-
-    /// Charges a flow for its use of the link, and works out how much more credit it wants.
-    fn settle(&mut self, now: Nanos, shared: &mut Shared, spent: Grant) -> Demand {
-        let flow = self
-            .flows
-            .get_mut(&spent.sender)
-            .expect("a flow with credit exists");
-        (self.last_served, self.stirred) = (flow.place.slot, true);
-        let (uplink, length) = (&mut shared.coflows.uplink, flow.spec.meta.length);
-        uplink.charge(&mut flow.place, spent.length.into());
-        let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
-        let ahead = self.hand.ahead_of(&shared.config, key, spent.sender) / shared.config.quantum();
-        let Config {
-            quantum_bytes,
-            burst_bytes,
-            ..
-        } = shared.config;
-        flow.unsettled += burst_bytes;
-        let settles = flow.unsettled >= quantum_bytes;
-        flow.unsettled %= quantum_bytes;
-        flow.demand.quanta = match flow.demand.quanta {
-            quanta if quanta == 0 || !settles => quanta,
-            quanta if ahead < GROW_BELOW => quanta.saturating_add(1),
-            // To park a flow and offer it again costs three messages, so it stays on offer while its
-            // credit would be kept. So it does after its last byte, in case some were lost.
-            quanta if ahead >= SHRINK_FROM => {
-                (quanta - 1).max((flow.sent == length || ahead < HOLD_QUANTA).into())
-            }
-            quanta => quanta,
-        };
-        let demand = flow.demand;
-        if demand.quanta == 0 {
-            self.withdraw(now, shared, spent.sender);
-        }
-        demand
-    }
-
-    /// Charges the uplink for `bytes` of unsealed datagrams.
-    pub fn charge(&mut self, now: Nanos, config: &Config, datagrams: usize, bytes: usize) {
-        let overhead = datagrams * (ENVELOPE_BYTES + config.framing_bytes as usize);
-        self.pacer
-            .charge(now, config.time_of((bytes + overhead) as u64));
     }
 
     pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
