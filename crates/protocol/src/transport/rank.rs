@@ -16,7 +16,7 @@ const WIDTH_EXPONENT: f64 = 0.4;
 
 /// The bottleneck falls more slowly than the share of the work that is left, because the hosts
 /// that lag decide it.
-const FALL_EXPONENT: f64 = 0.7;
+const FALL_EXPONENT: f64 = 0.6;
 
 /// A projection can fall short, and an open coflow can grow. So one of unknown size is taken to have
 /// at least this fraction of what it has moved still to go.
