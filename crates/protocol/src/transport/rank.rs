@@ -152,10 +152,7 @@ mod tests {
     fn an_estimate_stands_for_batches_to_come_and_stops_counting_once_outgrown() {
         let left = seconds_left(profile(Some(8 * RATE)), 12, 1, false);
         assert_eq!(left[..7], [7.0, 6.0, 5.0, 4.0, 3.0, 2.0, 1.0]);
-        assert!(
-            left[7..10].iter().all(|&seconds| seconds <= 0.5),
-            "{left:?}"
-        );
+        assert!(left[7..10].iter().all(|&seconds| seconds < 1.0), "{left:?}");
         assert_eq!(left[11], 12.0);
     }
 

@@ -2,8 +2,8 @@
 
 use std::num::NonZeroU16;
 
-use tagflow_measure::report::Conditions;
-use tagflow_measure::workload::{Receiver, Scale, Sender, Stage, Workload};
+use tagflow_measure::report::{Conditions, Report};
+use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
 
 use super::simulate;
 use crate::Options;
@@ -62,6 +62,13 @@ fn undeclared(stage: Stage) -> Stage {
     Stage { declared, ..stage }
 }
 
+fn run(workload: &Workload, options: &Options) -> Report {
+    let conditions = Conditions::new("test", workload, Scale::default());
+    let report = simulate(workload, conditions, options, |_| {});
+    assert!(report.passed(), "{report}");
+    report
+}
+
 /// When each of two stages ends.
 fn ends_ms(stages: [Stage; 2], options: &Options) -> [f64; 2] {
     let workload = Workload {
@@ -69,9 +76,7 @@ fn ends_ms(stages: [Stage; 2], options: &Options) -> [f64; 2] {
         link_gbps: 0.1,
         stages: stages.into(),
     };
-    let conditions = Conditions::new("test", &workload, Scale::default());
-    let report = simulate(&workload, conditions, options, |_| {});
-    assert!(report.passed(), "{report}");
+    let report = run(&workload, options);
     [0, 1].map(|at| workload.stages[at].arrival_ms + report.stages[at].completion_ms)
 }
 
@@ -82,8 +87,8 @@ fn first_ends_first(stages: [Stage; 2]) -> bool {
 
 #[test]
 fn a_newcomer_passes_a_large_stage_only_until_that_nears_its_end() {
-    type Shape = fn(Stage) -> Stage;
-    let shapes: [(&str, Shape); 6] = [
+    type Reshape = fn(Stage) -> Stage;
+    let shapes: [(&str, Reshape); 6] = [
         ("mesh", |stage| stage),
         ("sparse", sparse),
         ("pairs", pairs),
@@ -130,4 +135,31 @@ fn pilots_tell_two_undeclared_stages_apart_early() {
     // Served by bytes moved alone, they would share the links until the smaller ends at 2,000 ms.
     let [_, smaller] = ends_ms(stages, &Options::default());
     assert!(smaller < 1450.0, "{smaller} ms");
+}
+
+/// Any change to the protocol's timing moves these a little. If one is meant to move them more,
+/// pin the figures that the failure prints.
+#[test]
+fn a_seeded_workload_keeps_its_means() {
+    const PINNED_MS: [f64; 5] = [351.0, 400.0, 486.0, 505.0, 580.0];
+    let shape = Shape {
+        hosts: 12,
+        link_gbps: 0.1,
+        stages: 150,
+        seconds: 8.0,
+        load: 0.6,
+        width: 12,
+        undeclared: 0.0,
+    };
+    let (even, ragged) = (shape.generate(1), shape.generate(1).ragged(1));
+    let workloads = [
+        even.clone(),
+        even.undeclared(),
+        ragged.clone(),
+        ragged.clone().in_batches(NonZeroU16::new(4)),
+        ragged.undeclared(),
+    ];
+    let means = workloads.map(|workload| run(&workload, &Options::default()).summary().mean_ms);
+    let near = |(mean, pinned): (&f64, f64)| (mean / pinned - 1.0).abs() < 0.04;
+    assert!(means.iter().zip(PINNED_MS).all(near), "{means:.0?}");
 }
