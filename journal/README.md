@@ -10,6 +10,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 |---|---|---|
 | Order | [rank.md](rank.md) | Bottleneck and width; pilot flows where sizes are unknown |
 | | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
+| | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |
 | | [seats-and-turns.md](seats-and-turns.md) | How many share a link, and how none starves |
 | Transport | [credit.md](credit.md) | Offers, one small window, and handing credit back |
 | | [carrier.md](carrier.md) | UDP against framed TCP |

@@ -65,6 +65,9 @@ What failed:
   just what it has moved, so it looked finished from its first byte, and 4 hosts lost 11%.
 - Running undeclared flows one after another, so that they end one by one. It lost 1 to 2%.
 
+The power of the share is 0.6 for every coflow. At 0.7 undeclared ragged rack was 1% faster, but the
+undeclared trace 5% slower than under the old rule. Declared stages hardly tell the two apart.
+
 ## Batches
 
 Open coflows in four batches ran 4 to 5% behind whole ones on ragged rack. About 3% is the calls: to
