@@ -3,6 +3,8 @@
 **Kept: UDP with segmentation offload.** The TCP carrier is in commit `2a6a819` (`link.tcp = true`),
 and was removed in `bc5d67c`.
 
+This TCP carrier kept the credit. [fast-links.md](fast-links.md) has one that did not.
+
 ## The question
 
 TCP brings offload on every device, path MTU discovery and loss repair in the kernel. UDP lets the

@@ -1,5 +1,7 @@
 # The credit rule
 
+Sizes and times here are those of 0.1.0. [fast-links.md](fast-links.md) has what changed them.
+
 ## The problem
 
 Receivers grant credit in rank order and senders spend it in rank order. A sender that is busy with a

@@ -1,5 +1,7 @@
 # The engine's threads, and its bottlenecks in the order met
 
+These are the threads of 0.1.0. [fast-links.md](fast-links.md) has today's.
+
 One daemon has to serve two very different cases: 25 Gbps on a machine of its own, and 2 to 100 Mbps
 with up to a thousand others on the same machine. In both, a slow disk must not delay credit or
 verdicts.

@@ -1,0 +1,128 @@
+# Beating TCP on fast links
+
+**Kept: credit over UDP, on a scale of a third of a millisecond, with any thread driving the protocol.**
+
+| Design | Commit | Removed in |
+|---|---|---|
+| Credit in 42 µs quanta, one engine thread (0.1.0) | `bbe36f4` | `0a762af` |
+| B: matching, with kernel TCP moving the bytes | `4f9f90d` | @MERGE@, the merge that brings it in |
+| C: credit with a *leader* that holds milliseconds of it, which is matching over UDP | `d13b8b9` (switches `WHOLE`, `RIVAL`, `EXCL`, `STEP`) | `a32dc65` |
+| Grants that slow down when the round trip shows a queue | `d13b8b9`, `034cdc7` (switch `SLOW`) | `a32dc65`, `f023e77` |
+| **A: paced credit, retuned and rebuilt** | `f023e77` | |
+
+The switches are environment variables. A *ratio* is cubic's mean stage time over the other's.
+
+## The problem
+
+At 25 Gbps 0.1.0 was slower than plain TCP (ratio 0.78 on our first run), and on busy cores four times
+slower. The order was right. The transport had been tuned in a simulator whose hosts are never late:
+
+- Its window was 0.84 ms of the link whatever the round trip: 2% of a 1 Gbps link at 20 ms.
+- One thread decrypted, scheduled and copied every byte, and had to wake every 42 µs.
+- A late offer could park a flow for 20 s, and did so in both of our first two runs.
+
+## The comparison
+
+@TABLE@
+
+## Why not B
+
+B was built to win, and it is the simpler scheduler: a sender wants its
+peers in order, and a receiver says *go* to one. While tuning it was ahead by 10 to 15% on busy cores and at
+12.5 Gbps, with a fifth less CPU, because a lane in mid-flow depends on no other thread or host. It lost on
+what is fixed, and on the floors for bad paths:
+
+- The user-space fabric cannot drop a stream's packets or queue them, and the simulator would need a model of TCP.
+- 10% loss needs BBR (0.50 s for a flow of 0.43 s; with cubic it did not end in 12 s), which an ordinary
+  process may be refused. A silently shrinking MTU cost 2.4 s, against 0.2 s for A.
+- Bytes in a socket's buffer cannot be reordered. The small stage's p99 was 45 ms against 11.
+- `fair` and `fifo-lm` need several senders at once, and 4,000 peers need 24,000 sockets.
+
+What B taught us is in A: staggered lanes, making up lost time, and the flow's end written beside full batches.
+
+## Why not C
+
+The guess was that millisecond grants are what makes B robust, and that they could be had over UDP. One
+sender cannot overflow a link, so one flow may hold 2 to 8 ms of credit, to be recalled when a better coflow comes.
+
+| Mean stage time, ms | Paced credit | Leader |
+|---|---|---|
+| Simulated: one 48 x 48 mesh alone (400 ms at best) | 455 | 552 to 578 |
+| Simulated: pod, rack | 132, 631 | 142, 679 to 694 |
+| Real: 4 hosts at 5 Gbps on 16 busy cores (cubic 130, B 71) | 84 to 86 | 83 to 88 |
+| Real: 4 hosts at 12.5 Gbps (cubic 60, B 35) | 39 to 41 | 38.6 |
+
+One sender at a time is a greedy matching, and on an even mesh its last rounds collide. Sharing by bytes left
+does not have that fault. With real threads the leader only drew level, so its 150 lines went. What is left of it
+is that a flow with most of the credit may run two quanta further ahead.
+
+The first real runs had said otherwise (62 to 103 ms against 104 to 260 at 25 Gbps). That compared the leader with
+quanta of 84 µs and a window of 1 ms. It was the time scale that mattered, not the matching.
+
+## Busy cores
+
+A toy showed what the scheduler rewards: threads with a 100 µs slice, beside one spinner for each core.
+
+| Work, then sleep, µs | Time lost to delays past 0.5 ms |
+|---|---|
+| 60, 600 | 0% |
+| 30, 200 | 0.4% |
+| 60, 140 | 1.8% |
+| 10, 20 | 28% |
+
+A thread that sleeps longer than it works is woken at once. So each lane sleeps until its own turn, and
+without real-time priority there are more lanes than the work needs. On the busy case above:
+
+| Step | Mean, ms |
+|---|---|
+| 2 lanes each way, slices of 400 µs, bursts of 125 kB | 110 |
+| 4 lanes | 95 |
+| and bursts of 250 kB | 86 |
+| and slices of 100 µs (1,000 µs gave 100) | 82 |
+| 6 lanes | 80 |
+
+With real-time priority more lanes only cost CPU: 3.9 s/GB with five against 3.1 with three, on a slow machine.
+
+Threads share the protocol under one lock instead of passing bursts to an engine. A wake-up on another core costs as
+much here as sealing 100 kB, and a lane that asks for its next burst also gets the freshest order.
+The kernel sorts messages and stripes of data into separate sockets at one port, by nine steps of classic BPF.
+
+## The window
+
+- *A mean round trip feeds on itself.* With the mean in the sender's rules, shelf went from 252 to 310 ms and control
+  bytes to 2.3%, because more credit made longer queues. The least recent sample does not.
+- *Slowing grants while the round trip is high* should have drained the standing queue, which adds 3 ms to every
+  stage at 25 Gbps. It cost 5 to 25% in the simulator: a grant also waits in queues that are not this
+  downlink's. Beside TCP it changed nothing (130 against 131 ms). The queue is still there, and is the next thing to
+  attack, with one-way delay.
+- Regrowth sets the share beside TCP. For 4 hosts at 5 Gbps, where cubic took 205 ms and its neighbours 143:
+
+| Regrowth each round trip | Stages, ms | Other traffic, ms |
+|---|---|---|
+| 140 kB | 131 | 139 |
+| **48 kB** | 139 | 114 |
+| 24 kB | 148 | 100 |
+
+## Control bytes at 100 Mbit/s
+
+They were 1.35 to 1.58% on the rack. On the worst host half were grants, and half the cycle of offer, queued and return.
+
+| Simulated rack, seed 2 | Control | Mean, ms |
+|---|---|---|
+| 0.1.0 | 1.58% | 583 |
+| Two datagrams to a grant, and progress on a burst's first datagram only | 1.25% | 590 |
+| A flow's last two quanta in one grant; unchanged progress left out; a flow parks only when its credit would go back | 1.03% | 595 |
+| An unanswered offer counts as 3/4 of its grant, not half | 0.93% | 598 |
+
+So the floor costs the simulated rack 0 to 2.5%. A search over 15 settings found nothing better. Counting a small
+offer as small, not as half a quantum, took the p99 slowdown from 9.5 back to 7.
+
+## Wrong guesses
+
+- *`parking_lot` yields when contended, which must be fatal on busy cores.* Making the yield a spin changed nothing.
+- *A shorter timeout repairs lost tails.* At 3 ms, lapses went from 16 to 1,335 and the mean did not move.
+- *Smaller turns would give back the rack's 2%.* They gave nothing.
+- *The sender can sort out two boots' offers, if told that one was displaced.* That message can be lost, and the
+  soak stalled on 2 of 50,000 seeds. The receiver now keeps the displaced offer.
+
+All tuning figures are single runs on half of a loaded machine, where repeats differ by 10%.
