@@ -50,7 +50,7 @@ pub struct Driver {
     hub: Arc<Hub>,
     reader: Reader,
     shipper: Shipper,
-    _lanes: Lanes,
+    lanes: Lanes,
     disk: DiskHealth,
 }
 
@@ -134,7 +134,7 @@ impl Driver {
         let reader = Reader::new(&sockets, 0, peers.unsealer());
         let shipper = Shipper::new(&sockets, &roots, Wait::Never);
         let (mailer, limits) = (shared.mailer.clone(), Limits::new(&config, realtime));
-        let rota = Rota::new(sending, transport.time_of(transport.burst_bytes.into()));
+        let rota = Rota::new(transport.time_of(transport.burst_bytes.into()));
         let hub = Arc::new(Hub::new(
             (config.host, link.relay),
             sockets,
@@ -144,7 +144,7 @@ impl Driver {
             rota,
         ));
         let driver = Self {
-            _lanes: Lanes::start(&hub, &roots, sending, receiving)?,
+            lanes: Lanes::start(&hub, &roots, sending, receiving)?,
             host: config.host,
             disk,
             shared,
@@ -251,14 +251,15 @@ impl Driver {
             if node.commit() {
                 self.shipper.cursor.close();
             }
+            state.rota.left_over.extend(jobs.drain(..));
             let deadlines = [
+                self.lanes.deadline(&state),
                 state.engine_deadline(),
                 trimmer.turn(now),
                 self.disk.deadline(),
             ];
             let deadline = deadlines.into_iter().flatten().min();
             state.engine_wakes_at = deadline.unwrap_or(Nanos::MAX);
-            state.rota.left_over.extend(jobs.drain(..));
             match unsent {
                 Some(_) => hub.flush(now, state),
                 None => drop(state),
@@ -287,6 +288,7 @@ impl Driver {
             }
             self.handle_mail(now, state, next);
         }
+        self.lanes.look(now, state);
         state.peers.handle_timeout(now);
         let node = state.node.as_mut().expect("it is booted");
         if node.host.next_deadline().is_some_and(|due| due <= now) {

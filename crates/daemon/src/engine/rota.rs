@@ -15,6 +15,8 @@ enum Lane {
     Working,
     Sleeping(Nanos),
     Resting,
+    /// It is stuck in a read, or has ended.
+    Absent,
 }
 
 pub struct Rota {
@@ -28,9 +30,9 @@ pub struct Rota {
 }
 
 impl Rota {
-    pub fn new(lanes: usize, stagger: Nanos) -> Self {
+    pub fn new(stagger: Nanos) -> Self {
         Self {
-            lanes: vec![Lane::Working; lanes],
+            lanes: Vec::new(),
             stagger,
             called: false,
             left_over: VecDeque::new(),
@@ -41,7 +43,11 @@ impl Rota {
     /// While the lanes rest, the engine takes the bursts. It sends the small ones itself, since
     /// that costs less than waking a thread.
     pub fn is_at_rest(&self) -> bool {
-        self.left_over.is_empty() && self.lanes.iter().all(|&lane| lane == Lane::Resting)
+        self.left_over.is_empty()
+            && self
+                .lanes
+                .iter()
+                .all(|lane| matches!(lane, Lane::Resting | Lane::Absent))
     }
 
     fn alarms(&self) -> impl Iterator<Item = Nanos> {
@@ -56,7 +62,12 @@ impl Rota {
         let unwatched = |due: Nanos| self.alarms().all(|at| at > due.max(now) + self.stagger);
         let needed =
             !self.left_over.is_empty() || (!self.is_at_rest() && next_burst.is_some_and(unwatched));
-        let call = needed && !self.called && self.lanes.iter().any(|&lane| lane != Lane::Working);
+        let call = needed
+            && !self.called
+            && self
+                .lanes
+                .iter()
+                .any(|lane| matches!(lane, Lane::Resting | Lane::Sleeping(_)));
         self.called |= call;
         call
     }
@@ -69,7 +80,23 @@ impl Rota {
         until
     }
 
+    /// Counts on a lane no longer.
+    pub fn excuse(&mut self, lane: usize) {
+        self.lanes[lane] = Lane::Absent;
+    }
+
+    /// How many lanes can be counted on.
+    pub fn present(&self) -> usize {
+        self.lanes
+            .iter()
+            .filter(|&&lane| lane != Lane::Absent)
+            .count()
+    }
+
+    /// Also takes in a lane that has just started.
     pub fn wake(&mut self, lane: usize) {
+        self.lanes
+            .resize(self.lanes.len().max(lane + 1), Lane::Absent);
         (self.lanes[lane], self.called) = (Lane::Working, false);
     }
 }
@@ -80,7 +107,9 @@ mod tests {
 
     #[test]
     fn lanes_wake_in_turn_and_are_called_only_when_none_will_be_in_time() {
-        let mut rota = Rota::new(3, 100);
+        let mut rota = Rota::new(100);
+        (0..4).for_each(|lane| rota.wake(lane));
+        rota.excuse(3);
         assert_eq!(rota.sleep(0, Some(1_000)), Some(1_000));
         assert_eq!(rota.sleep(1, Some(1_000)), Some(1_100));
         assert!(!rota.call(900, Some(1_000)));

@@ -213,6 +213,12 @@ impl Transport {
         }
     }
 
+    /// Sets the flows of a source aside while a read of it hangs, so that they hold no link.
+    pub fn set_stalled(&mut self, now: Nanos, token: u64, stalled: bool) {
+        self.sender
+            .set_stalled(now, &mut self.shared, token, stalled);
+    }
+
     /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
     pub fn set_quantum(&mut self, bytes: u32) {
         self.shared.config.quantum_bytes = bytes;

@@ -70,6 +70,8 @@ pub(super) struct Sender {
     /// Credit from this host itself, which needs no link.
     local: VecDeque<Grant>,
     unanswered: Vec<Unanswered>,
+    /// By the token of a source that cannot be read just now, its flows that are set aside.
+    stalled: FxHashMap<u64, Vec<Handle>>,
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     next_refresh: Option<Nanos>,
     pub timeout: Timeout,
@@ -88,6 +90,7 @@ impl Sender {
             hand: Hand::default(),
             local: VecDeque::new(),
             unanswered: Vec::new(),
+            stalled: FxHashMap::default(),
             retries: BinaryHeap::new(),
             next_refresh: None,
             timeout: Timeout::new(config),
@@ -188,6 +191,8 @@ impl Sender {
         shared.coflows.uplink.remove(&mut flow.place);
         if let Some(silent) = shared.silence.get(flow.spec.to) {
             return silent.outgoing.push(handle);
+        } else if let Some(set_aside) = self.stalled.get_mut(&flow.spec.source.token) {
+            return set_aside.push(handle);
         }
         let local = flow.spec.to == shared.host;
         flow.demand = Demand {
@@ -403,6 +408,16 @@ impl Sender {
             .is_some_and(|flow| flow.demand.quanta == 0)
         {
             self.park(now, shared, handle);
+        }
+    }
+
+    pub fn set_stalled(&mut self, now: Nanos, shared: &mut Shared, token: u64, stalled: bool) {
+        if stalled {
+            self.stalled.entry(token).or_default();
+        } else {
+            for handle in self.stalled.remove(&token).unwrap_or_default() {
+                self.wake(now, shared, handle);
+            }
         }
     }
 

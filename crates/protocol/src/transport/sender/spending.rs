@@ -72,25 +72,34 @@ impl Sender {
     /// Returns stranded credit, so that its receiver can give it to a sender that is free.
     fn hand_back(&mut self, now: Nanos, shared: &mut Shared) {
         while let Some((grant, kept)) = self.hand.take_stranded(&shared.config) {
-            let flow = self
-                .flows
-                .get_mut(&grant.sender)
-                .expect("a flow with credit exists");
-            flow.demand.quanta = u64::from(flow.demand.quanta).min(kept) as u8;
-            shared
-                .outbox
-                .push(flow.spec.to, grant.handed_back(flow.demand));
-            if flow.demand.quanta == 0 {
-                self.withdraw(now, shared, grant.sender);
-            }
+            self.give_back(now, shared, grant, kept);
+        }
+    }
+
+    /// Returns a grant, and lowers its flow's demand to the `kept` quanta.
+    fn give_back(&mut self, now: Nanos, shared: &mut Shared, grant: Grant, kept: u64) {
+        let flow = self
+            .flows
+            .get_mut(&grant.sender)
+            .expect("a flow with credit exists");
+        flow.demand.quanta = u64::from(flow.demand.quanta).min(kept) as u8;
+        shared
+            .outbox
+            .push(flow.spec.to, grant.handed_back(flow.demand));
+        if flow.demand.quanta == 0 {
+            self.withdraw(now, shared, grant.sender);
         }
     }
 
     /// Spends the best credit, if the uplink can take it.
     pub fn poll_burst(&mut self, now: Nanos, shared: &mut Shared) -> Option<Burst> {
-        if self.pacer.is_open(now)
+        while self.pacer.is_open(now)
             && let Some((grant, came_at)) = self.hand.take_best(&shared.config)
         {
+            if self.is_stalled(grant) {
+                self.give_back(now, shared, grant, 0);
+                continue;
+            }
             let mut burst = self.spend(now, shared, grant);
             let demand = self.settle(now, shared, grant);
             let slot = self.flows[&grant.sender].place.slot;
@@ -106,11 +115,19 @@ impl Sender {
             return Some(burst);
         }
         while let Some(grant) = self.local.pop_front() {
-            if self.has(grant.sender) {
+            if !self.has(grant.sender) {
+                continue;
+            } else if !self.is_stalled(grant) {
                 return Some(self.spend(now, shared, grant));
             }
+            self.give_back(now, shared, grant, 0);
         }
         None
+    }
+
+    fn is_stalled(&self, grant: Grant) -> bool {
+        let token = || self.flows[&grant.sender].spec.source.token;
+        !self.stalled.is_empty() && self.stalled.contains_key(&token())
     }
 
     /// When [`Sender::poll_burst`] is next worth calling, unless more credit comes.

@@ -39,6 +39,8 @@ struct Net {
     dead: Vec<HostId>,
     /// Each new flow is a batch of its own.
     batch_per_flow: bool,
+    /// The source of new flows.
+    token: u64,
     wire: BTreeMap<(Nanos, u64), (HostId, HostId, Packet)>,
     downlinks: Vec<Nanos>,
     deepest_queue: Nanos,
@@ -64,6 +66,7 @@ impl Net {
             delay: 50 * MICROSECOND,
             dead: Vec::new(),
             batch_per_flow: false,
+            token: 0,
             wire: BTreeMap::new(),
             downlinks: vec![0; hosts.into()],
             deepest_queue: 0,
@@ -126,7 +129,7 @@ impl Net {
                     },
                 };
                 let source = SourceRef {
-                    token: 0,
+                    token: self.token,
                     part: index,
                 };
                 let flow = Outgoing {
