@@ -12,7 +12,8 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
 | | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |
 | | [seats-and-turns.md](seats-and-turns.md) | How many share a link, and how none starves |
-| Transport | [credit.md](credit.md) | Offers, one small window, and handing credit back |
+| Transport | [fast-links.md](fast-links.md) | Paced credit against matching, over UDP and over TCP |
+| | [credit.md](credit.md) | Offers, one small window, and handing credit back |
 | | [carrier.md](carrier.md) | UDP against framed TCP |
 | | [sealing.md](sealing.md) | The handshake and the envelope |
 | | [engine-threads.md](engine-threads.md) | The daemon's threads and bottlenecks |
