@@ -77,3 +77,16 @@ that waits for one batch, so it now holds only for batches that go to one host.
 
 A width exponent of 0.5 would gain 0.7% on ragged rack and 2% on ragged crowd, and lose 0.2 to 0.7% on
 rack, the trace and fleet. It stays at 0.4.
+
+## Where it ended
+
+Simulated, on seeds used for no choice above: four of ragged rack and one of ragged crowd.
+
+| Mean over the ideal's | rack, whole | rack, four batches | crowd, whole | crowd, four batches |
+|---|---|---|---|---|
+| Declared, over Sincronia | 1.14 | 1.16 | 1.12 | 1.13 |
+| Undeclared, over Aalo | 0.74 | 0.77 | 0.66 | 0.64 |
+
+We wanted 1.15 at worst when declared, and rack in batches misses it (1.17 on the six seeds that we
+tuned on). Plain rack, with the mesh's bounds, is at 1.12, and an exact bottleneck did no better than
+the marks on ragged rack. So what remains is the cost of the transport and of the calls, not the rank.
