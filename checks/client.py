@@ -41,7 +41,7 @@ class Client:
         self.give_up = float("inf")
 
     def once(self, call: Call, timeout: float = 25.0) -> Call:
-        call = replace(call, start=time.time(), got=[])
+        call = replace(call, start=time.time(), got=[], crcs=[])
         connection = http.client.HTTPConnection("localhost")
         try:
             connection.sock = self._connect(self.apis[call.host], timeout)
@@ -101,6 +101,8 @@ class Client:
             else None
         )
         place = call.request if call.op == "read" else {}
+        if "crc32c" in place:
+            path += "&crc32c={crc32c}"
         connection.request(
             method, path.format(id=call.id, batch=call.batch, **place), body, headers
         )
@@ -109,24 +111,29 @@ class Client:
             call.http = 200
             self._frames(response, call)
             return
+        time.sleep(place.get("stall", 0))
         data = response.read()
         call.http = response.status
         if response.status == 200 and call.op == "read":
             call.got.append([call.batch, place["index"], len(data), digest(data)])
+            call.crcs.append(int(response.getheader("Tagflow-Crc32c", "-1")))
         elif data:
             call.answer = json.loads(data)
 
     @staticmethod
     def _frames(response: http.client.HTTPResponse, call: Call) -> None:
-        while header := response.read(16):
-            if len(header) < 16:
+        size = 20 if call.request.get("checksums") else 16
+        while header := response.read(size):
+            if len(header) < size:
                 raise http.client.IncompleteRead(header)
-            batch, index, length = struct.unpack(">IIQ", header)
+            batch, index, length = struct.unpack_from(">IIQ", header)
             if length == UNREADABLE:
                 call.answer = json.loads(response.read()) | {"flow": [batch, index]}
                 return
             data = response.read(length)
             if len(data) < length:
                 raise http.client.IncompleteRead(data)
+            if crc := header[16:]:
+                call.crcs.append(int.from_bytes(crc))
             call.got.append([batch, index, length, digest(data)])
         call.broken = len(call.got) < len(call.asked)

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from .record import Call, Json, Record
-from .sources import BRIEF_S, flows_of
+from .sources import BRIEF_S, SMALL_BYTES, flows_of
 
 NEVER = float("inf")
 # Between the clocks of the clients' machine and the senders'.
@@ -24,9 +24,10 @@ class Coflow:
         self.verdicts = [
             c for c in self.statuses if c.answer["state"] in ("complete", "failed")
         ]
-        self.reads = [
-            c for c in self.calls if c.op.startswith("read_") or c.op == "read"
-        ]
+        reads = [c for c in self.calls if c.op in ("read", "read_many")]
+        # These resume a version that never existed, and must be refused.
+        self.misreads = [c for c in reads if c.tag == "other version"]
+        self.reads = [c for c in reads if c.tag != "other version"]
         self.accepted = [c for c in self.statuses if c.op in ("submit", "add")]
         self.flows: dict[tuple[int, int], Json] = {}
         for call in self.accepted:
@@ -91,11 +92,24 @@ class Coflow:
         ]
         return any(path.endswith(("/impossible", ".outside")) for path in paths)
 
+    def named(self) -> list[Json]:
+        """The flows of every manifest that was sent, accepted or not."""
+        return [f for c in self.tries("submit", "add") for f in flows_of(c.request)]
+
+    def overstated(self) -> bool:
+        return any(
+            f.get("path", "").endswith("/small") and f.get("bytes", 0) > SMALL_BYTES
+            for f in self.named()
+        )
+
     def lease_may_be_over(self, at: float) -> bool:
         """Whether a whole lease fits between two calls that surely renewed it."""
-        lease = (
-            min(float(call.request["lease_ms"]) for call in self.tries("submit")) / 1000
-        )
+        requests = [call.request for call in self.accepted if call.op == "submit"]
+        requests = requests or [call.request for call in self.tries("submit")]
+        if self.completed_at < NEVER and not any("lease_ms" in r for r in requests):
+            return False
+        default = 1000 * self.record.lease
+        lease = min(float(r.get("lease_ms", default)) for r in requests) / 1000
         renewed = self.born
         for call in self.statuses:
             if call.end >= at or call.answer["released"]:

@@ -4,11 +4,12 @@ import argparse
 import copy
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from pathlib import Path
 
 from .coflow import NEVER, Coflow
 from .judge import COFLOW_RULES, RECORD_RULES, coflows_of, judge
-from .record import Call, Record, read_record
+from .record import Call, Fault, Record, read_record
 
 Forgery = Callable[[Record], object]
 
@@ -21,6 +22,7 @@ def plain(record: Record, opened: bool = False) -> Coflow:
             and bool(coflow.accepted[0].request.get("open")) == opened
             and not coflow.source_may_be_gone(NEVER)
             and not coflow.tries("cancel")
+            and "lease_ms" in coflow.accepted[0].request
             and not coflow.tried(coflow.completed_at, "release")
             and all(call.http == 200 for call in coflow.tries("submit"))
             and any(len(c.got) > 1 and not c.request["any_order"] for c in coflow.reads)
@@ -53,6 +55,16 @@ def short_flow(record: Record) -> None:
     full_read(record).got[0][2] -= 1
 
 
+def wrong_checksum(record: Record) -> None:
+    call = full_read(record)
+    call.crcs = [1] * len(call.got)
+
+
+def versions_joined(record: Record) -> None:
+    call = next(call for call in record.calls if call.tag == "other version")
+    call.got = [[*call.asked[0], 1, "0" * 16]]
+
+
 def flow_twice(record: Record) -> None:
     call = full_read(record)
     call.got.insert(0, call.got[0])
@@ -72,6 +84,14 @@ def complete_with_a_flow_unsaved(record: Record) -> None:
 
 def complete_before_the_seal(record: Record) -> None:
     plain(record, opened=True).statuses[0].answer["state"] = "complete"
+
+
+def complete_though_short(record: Record) -> None:
+    flow = {"from": 0, "to": 0, "path": "/small", "bytes": 1 << 20}
+    coflow = plain(record)
+    record.calls.append(
+        replace(coflow.accepted[0], http=0, answer={}, request={"flows": [flow]})
+    )
 
 
 def saved_flow_lost(record: Record) -> None:
@@ -105,7 +125,12 @@ def call_never_answered(record: Record) -> None:
 
 def refusal_without_a_hint(record: Record) -> None:
     call = next(c for c in record.calls if c.op == "submit" and c.http == 429)
-    del call.answer["retry_after_ms"]
+    call.answer["code"] = "overloaded"
+
+
+def hint_that_cannot_help(record: Record) -> None:
+    call = next(c for c in record.calls if c.op == "submit" and c.http == 429)
+    call.answer["retry_after_ms"] = 1000
 
 
 def refused_yet_admitted(record: Record) -> None:
@@ -123,6 +148,10 @@ def both_manifests_accepted(record: Record) -> None:
     call.request["lease_ms"] += 1
 
 
+def label_changed(record: Record) -> None:
+    last_status(record).answer["label"] = "another"
+
+
 def coflow_forgotten(record: Record) -> None:
     call = last_status(record)
     call.http, call.answer = 404, {"code": "not_found"}
@@ -132,6 +161,27 @@ def live_host_blamed(record: Record) -> None:
     record.faults = []
     for call in plain(record).verdicts:
         call.answer |= {"state": "failed", "failure": {"code": "host_lost", "host": 0}}
+
+
+def bystander_blamed(record: Record) -> None:
+    record.faults = [Fault("down", [99], 0, NEVER)]
+    for call in plain(record).verdicts:
+        call.answer |= {"state": "failed", "failure": {"code": "host_lost", "host": 99}}
+
+
+def complete_coflow_expired(record: Record) -> None:
+    coflow, record.lease = plain(record), 0
+    for call in coflow.tries("submit"):
+        del call.request["lease_ms"]
+    coflow.verdicts[0].answer["released"] = True
+
+
+def lease_ended_under_a_reader(record: Record) -> None:
+    tagged(record, "slow reader")[-1].answer["released"] = True
+
+
+def read_needed_a_quorum(record: Record) -> None:
+    tagged(record, "lone receiver")[0].got = []
 
 
 def release_undone(record: Record) -> None:
@@ -154,18 +204,28 @@ def bytes_left_behind(record: Record) -> None:
 
 FORGERIES: dict[str, list[Forgery]] = {
     "right_bytes": [wrong_byte, short_flow],
+    "right_checksums": [wrong_checksum, versions_joined],
+    "readers_are_served": [lease_ended_under_a_reader, read_needed_a_quorum],
     "each_flow_once": [flow_twice],
     "one_verdict": [second_verdict, verdict_undone],
-    "complete_is_whole": [complete_with_a_flow_unsaved, complete_before_the_seal],
+    "complete_is_whole": [
+        complete_with_a_flow_unsaved,
+        complete_before_the_seal,
+        complete_though_short,
+    ],
     "saved_stays_readable": [saved_flow_lost],
     "resumes": [flow_restarted_from_zero, flow_stored_twice],
     "nobody_starves": [coflow_starved],
     "everything_ends": [coflow_never_ends, call_never_answered],
-    "clear_refusals": [refusal_without_a_hint, refused_yet_admitted],
-    "one_admission": [second_ticket, both_manifests_accepted],
+    "clear_refusals": [
+        refusal_without_a_hint,
+        hint_that_cannot_help,
+        refused_yet_admitted,
+    ],
+    "one_admission": [second_ticket, both_manifests_accepted, label_changed],
     "never_forgotten": [coflow_forgotten],
-    "failures_have_causes": [live_host_blamed],
-    "release_is_final": [release_undone, released_early],
+    "failures_have_causes": [live_host_blamed, bystander_blamed],
+    "release_is_final": [release_undone, released_early, complete_coflow_expired],
     "keys_keep_out": [stranger_let_in],
     "hosts_end_clean": [bytes_left_behind],
 }
@@ -180,9 +240,9 @@ def sample(record: Record) -> Record:
             call.id for call in record.calls if call.op == "submit" and call.http == 429
         )
     )
-    return Record(
-        record.host_timeout, [c for c in record.calls if c.id in ids], record.faults
-    )
+    for tag in ("other version", "slow reader", "lone receiver"):
+        ids.add(next(call.id for call in record.calls if call.tag == tag))
+    return replace(record, calls=[c for c in record.calls if c.id in ids])
 
 
 def main() -> None:

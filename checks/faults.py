@@ -40,6 +40,7 @@ class Faults:
             self.lose_disk,
             self.lose_disk,
             self.mangle,
+            self.fail_sync,
         ]
         time.sleep(1)
         self.kill([self.victim])
@@ -69,6 +70,9 @@ class Faults:
 
     def disk(self, host: int) -> Path:
         return next(self.data.glob(f"*.data/disk-{host}"))
+
+    def files(self, host: int) -> list[Path]:
+        return [path for path in self.disk(host).iterdir() if path.is_file()]
 
     def kill(self, hosts: list[int]) -> None:
         start = time.time()
@@ -106,6 +110,19 @@ class Faults:
         self.cluster("heal")
         self.note("network", self.client.hosts, start, "loss")
 
+    def fail_sync(self, hosts: list[int]) -> None:
+        """Each host's next sync fails, and destroys what it should have saved."""
+        start = time.time()
+        switches = [self.disk(host) / "faults" / "fail-sync" for host in hosts]
+        for switch in switches:
+            switch.touch()
+        while any(s.exists() for s in switches) and time.time() < start + 2:
+            time.sleep(0.02)
+        failed = [host for host, s in zip(hosts, switches) if not s.exists()]
+        for switch in switches:
+            switch.unlink(missing_ok=True)
+        self.note("down", failed, start, "failed sync")
+
     def overlap(self) -> None:
         """Lets a network fault last, at times with another fault inside it."""
         if self.rng.random() < 0.4:
@@ -116,20 +133,25 @@ class Faults:
 
     def lose_disk(self, hosts: list[int]) -> None:
         """One host loses state, while one other may be restarting."""
-        start, wiping = time.time(), time.time() < self.wipes_until
+        wiping = time.time() < self.wipes_until
         host = hosts[0] if wiping else self.victim
         how = (
             "empty"
             if wiping
             else self.rng.choice(["old", "old", "corrupt", "corrupt", "empty"])
         )
-        down = sorted({host, *hosts[1:2]})
+        self.replace_disk(host, sorted({host, *hosts[1:2]}), how)
+        if wiping:
+            self.await_repair(host)
+
+    def replace_disk(self, host: int, down: list[int], how: str) -> None:
+        start = time.time()
         self.cluster("kill", *down)
         disk = self.disk(host)
         if how == "corrupt":
-            self.corrupt(disk)
+            self.corrupt(host)
         else:
-            for file in disk.iterdir():
+            for file in self.files(host):
                 file.unlink()
             if how == "old":
                 shutil.copytree(self.backup, disk, dirs_exist_ok=True)
@@ -137,13 +159,15 @@ class Faults:
         self.cluster("restart", *down)
         self.note("disk", [host], start, f"{how} disk")
         self.note("down", down, start, "kill")
-        while wiping and time.time() < self.client.give_up:
+
+    def await_repair(self, host: int) -> None:
+        while time.time() < self.client.give_up:
             if self.client.once(Call("host", host)).answer.get("handovers_left") == 0:
                 break
             time.sleep(0.2)
 
-    def corrupt(self, disk: Path) -> None:
-        for path in disk.iterdir():
+    def corrupt(self, host: int) -> None:
+        for path in self.files(host):
             size = path.stat().st_size
             with path.open("r+b") as file:
                 for _ in range(self.rng.choice([0, 1, 30]) if size else 0):

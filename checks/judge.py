@@ -10,8 +10,8 @@ from . import rules
 from .coflow import Coflow, Finding, Findings
 from .record import Call, Json, Record, read_record
 
-# Bytes that were in flight or unsynced at a crash may be sent again.
-RESENT_BYTES = 4 << 20
+# Bytes that were in flight or unsynced at a crash may be sent again: 4 MiB at 100 Mbps.
+RESENT_SHARE = 1 / 8
 LONGEST_WAIT_S = 1.0
 
 
@@ -30,7 +30,7 @@ def resumes(record: Record) -> Findings:
         came = end["wire_bytes_received"] - (
             0 if restarted == 1 else kill["wire_bytes_received"]
         )
-        if came > left + RESENT_BYTES:
+        if came > left + RESENT_SHARE * total:
             yield (
                 calls["end"],
                 f"{came} bytes came after a restart, with {left} left to save",
@@ -38,7 +38,7 @@ def resumes(record: Record) -> Findings:
         stored = (
             calls["end"].answer["stored_bytes"] - calls["start"].answer["stored_bytes"]
         )
-        if stored > total + RESENT_BYTES:
+        if stored > total + RESENT_SHARE * total:
             yield calls["end"], f"{stored} bytes stored for a flow of {total}"
 
 
@@ -57,6 +57,15 @@ def nobody_starves(record: Record) -> Findings:
                 return
 
 
+def readers_are_served(record: Record) -> Findings:
+    for call in record.calls:
+        if call.tag in ("slow reader", "lone receiver"):
+            if call.op == "read" and not call.got:
+                yield call, f"the {call.tag} did not get its bytes: {call.answer}"
+            if call.answer.get("released"):
+                yield call, "the lease ended under a reader"
+
+
 def hosts_end_clean(record: Record) -> Findings:
     for line in record.exits:
         yield None, f"a daemon exited unasked: {line}"
@@ -71,6 +80,7 @@ def hosts_end_clean(record: Record) -> Findings:
 
 COFLOW_RULES: list[Callable[[Coflow], Findings]] = [
     rules.right_bytes,
+    rules.right_checksums,
     rules.each_flow_once,
     rules.one_verdict,
     rules.complete_is_whole,
@@ -86,6 +96,7 @@ COFLOW_RULES: list[Callable[[Coflow], Findings]] = [
 RECORD_RULES: list[Callable[[Record], Findings]] = [
     resumes,
     nobody_starves,
+    readers_are_served,
     hosts_end_clean,
 ]
 

@@ -20,8 +20,8 @@ HELD_TO_THE_END = 0.15
 
 
 class Load:
-    def __init__(self, client: Client, root: str, seed: int) -> None:
-        self.client, self.root, self.seed = client, root, seed
+    def __init__(self, client: Client, root: str, seed: int, bulk: float) -> None:
+        self.client, self.root, self.seed, self.bulk = client, root, seed, bulk
         self.stories: list[Story] = []
         self.held: list[tuple[float, Story]] = []
         self.lock = threading.Lock()
@@ -47,7 +47,7 @@ class Load:
             turn += 1
             story = Story(self.client, self.root, f"{self.seed}/{number}/{turn}")
             self.stories.append(story)
-            story.run()
+            story.run(self.bulk)
             forever = story.rng.random() < HELD_TO_THE_END
             with self.lock:
                 until = (
@@ -79,6 +79,21 @@ class Load:
                 time.sleep(1)
 
 
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--clients", type=int, default=32)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument(
+        "--bulk",
+        type=float,
+        default=0,
+        help="coflows of about 100 MB, for each 23 others",
+    )
+    parser.add_argument(
+        "--lease", type=float, default=10, help="the hosts' limits.lease_ms, in seconds"
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description="Load a running cluster, and record every call."
@@ -90,14 +105,14 @@ def main() -> None:
         "--root", required=True, help="where checks.sources runs on every host"
     )
     parser.add_argument("--record", type=Path, required=True)
-    parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--clients", type=int, default=32)
-    parser.add_argument("--seed", type=int, default=1)
+    add_arguments(parser)
     args = parser.parse_args()
     client = Client(
         args.apis, Recorder(args.record), os.environ.get("TAGFLOW_TOKEN", "")
     )
-    Load(client, args.root, args.seed).run(args.clients, args.seconds, lambda _: None)
+    client.recorder.write("lease", args.lease)
+    load = Load(client, args.root, args.seed, args.bulk)
+    load.run(args.clients, args.seconds, lambda _: None)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ from pathlib import Path
 from . import judge, probes, sources
 from .client import Client
 from .faults import Cluster, Faults
-from .load import DRAIN_S, Load
+from .load import DRAIN_S, Load, add_arguments
 from .record import Recorder, read_record
 
 
@@ -23,19 +23,31 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
         target=sources.follow, args=(root, hosts), daemon=True
     )
     publisher.start()
-    timeout = f"limits.host_timeout_ms={int(args.host_timeout * 1000)}"
-    size = [f"--hosts={args.hosts}", "--link-gbps=0.1"]
-    cluster("start", *size, "--root", root, "--data-root", data, "--set", timeout)
+    flags = [
+        f"--hosts={args.hosts}",
+        f"--link-gbps={args.link_gbps}",
+        # Never reached. A cap makes the hosts obey their fault switches.
+        "--disk-gbps=1000",
+        f"--set=limits.host_timeout_ms={int(args.host_timeout * 1000)}",
+        f"--set=limits.lease_ms={int(args.lease * 1000)}",
+        *[f"--set={line}" for line in args.set],
+    ]
+    cluster("start", *flags, "--root", root, "--data-root", data)
     apis = [cluster("socket", host) for host in hosts]
     try:
         client = Client(apis, Recorder(args.record))
         client.recorder.write("host_timeout", args.host_timeout)
         client.give_up = time.time() + DRAIN_S
-        probes.resume(cluster, client, str(root), 0)
-        probes.resume(cluster, client, str(root), 1)
-        probes.crowd(client, str(root))
+        client.recorder.write("lease", args.lease)
         faults = Faults(cluster, client, data, args.seed)
-        Load(client, str(root), args.seed).run(args.clients, args.seconds, faults.run)
+        probes.resume(cluster, client, str(root), 0, args.link_gbps)
+        probes.resume(cluster, client, str(root), 1, args.link_gbps)
+        probes.crowd(client, str(root))
+        probes.slow_reader(client, str(root))
+        probes.lone_receiver(cluster, client, str(root))
+        probes.touched_source(faults, client, str(root))
+        load = Load(client, str(root), args.seed, args.bulk)
+        load.run(args.clients, args.seconds, faults.run)
         faults.note_exits()
     finally:
         with args.record.with_suffix(".log").open("w") as log:
@@ -52,10 +64,12 @@ def main() -> None:
     parser.add_argument(
         "--record", type=Path, required=True, help="the hosts' logs go beside it"
     )
-    parser.add_argument("--seed", type=int, default=1)
+    add_arguments(parser)
     parser.add_argument("--hosts", type=int, default=8)
-    parser.add_argument("--clients", type=int, default=32)
-    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--link-gbps", type=float, default=0.1)
+    parser.add_argument(
+        "--set", action="append", default=[], help="a line of the hosts' configuration"
+    )
     parser.add_argument("--host-timeout", type=float, default=60)
     args = parser.parse_args()
     if args.binary is None or args.hosts < 2:

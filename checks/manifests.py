@@ -4,7 +4,7 @@ import random
 import time
 
 from .record import Json
-from .sources import MOST_RECEIVERS, POOL_BYTES, TIMED_BYTES
+from .sources import MOST_RECEIVERS, POOL_BYTES, SMALL_BYTES, TIMED_BYTES
 
 
 class Manifests:
@@ -93,6 +93,22 @@ class Manifests:
             "flows": flows,
             "shuffles": [self.shuffle()] if self.rng.random() < 0.25 else [],
         }
+
+    def bulk(self) -> Json:
+        """A few flows of about 50 MB, which keep a fast link busy."""
+        flows = [self.ends() for _ in range(self.rng.randint(1, 3))]
+        for flow in flows:
+            path = self.path(flow["from"], "pool")
+            flow["extents"] = [
+                {"path": path, "offset": self.rng.randrange(POOL_BYTES)}
+                for _ in range(self.rng.randint(2, 10))
+            ]
+        return {"flows": flows}
+
+    def overstated(self) -> Json:
+        flow = self.ends()
+        short = {"path": self.path(flow["from"], "small"), "bytes": SMALL_BYTES + 1}
+        return {"flows": [self.flow(1 << 16), flow | short]}
 
     def brief(self) -> Json:
         return {"flows": [self.timed("brief") for _ in range(self.rng.randint(1, 6))]}

@@ -1,25 +1,30 @@
-"""Two experiments on an idle cluster, for the promises that a busy one hides."""
+"""Experiments on an idle cluster, for the promises that a busy one hides."""
 
+import os
 import time
 
 from .client import Client
-from .faults import Cluster
+from .faults import Cluster, Faults
 from .record import Call, Fault
 from .sources import POOL_BYTES
 from .stories import Story
 
 
-def send(client: Client, root: str, size: int) -> Story:
+def send(client: Client, root: str, size: int, lease_ms: int = 3_600_000) -> Story:
     """Starts one flow from host 0 to host 1."""
     story = Story(client, root, "probe")
-    extent = {"path": story.make.path(0, "pool"), "offset": 0, "length": size // 4}
-    story.submit({"flows": [{"from": 0, "to": 1, "extents": [extent] * 4}]})
+    count = max(4, size // POOL_BYTES)
+    extent = {"path": story.make.path(0, "pool"), "offset": 0, "length": size // count}
+    flow = {"from": 0, "to": 1, "extents": [extent] * count}
+    story.submit({"flows": [flow], "lease_ms": lease_ms})
     return story
 
 
-def resume(cluster: Cluster, client: Client, root: str, victim: int) -> None:
+def resume(
+    cluster: Cluster, client: Client, root: str, victim: int, gbps: float
+) -> None:
     """Restarts the sender (0) or the receiver (1) halfway through a flow."""
-    size = 2 * POOL_BYTES
+    size = 2 * POOL_BYTES * min(max(round(10 * gbps), 1), 32)
 
     def counters(moment: str) -> dict[str, int]:
         call = client.settle(
@@ -52,3 +57,41 @@ def crowd(client: Client, root: str) -> None:
     for story in stories:
         story.wait()
         story.finish()
+
+
+def read_once(story: Story, tag: str, stall: float = 0) -> None:
+    request = {"index": 0, "offset": 0, "stall": stall}
+    call = Call("read", 1, story.id, request=request, tag=tag, asked=[[0, 0]])
+    story.client.once(call, 5.0)
+
+
+def slow_reader(client: Client, root: str) -> None:
+    """Stalls a read for more than two leases."""
+    story = send(client, root, POOL_BYTES, lease_ms=2000)
+    story.wait()
+    read_once(story, "slow reader", stall=5)
+    client.settle(Call("status", 1, story.id, tag="slow reader"))
+    story.finish()
+
+
+def lone_receiver(cluster: Cluster, client: Client, root: str) -> None:
+    """Reads while every other host is paused."""
+    story = send(client, root, 1 << 20)
+    story.wait()
+    time.sleep(0.3)
+    start, others = time.time(), [host for host in client.hosts if host != 1]
+    cluster("pause", *others)
+    read_once(story, "lone receiver")
+    cluster("resume", *others)
+    client.recorder.write("fault", Fault("down", others, start, time.time(), "pause"))
+    story.finish()
+
+
+def touched_source(faults: Faults, client: Client, root: str) -> None:
+    """Touches a source after the verdict, and takes the saved copy away."""
+    story = send(client, root, 1 << 20)
+    story.wait()
+    os.utime(story.make.path(0, "pool"))
+    faults.replace_disk(1, [1], "empty")
+    faults.await_repair(1)
+    story.finish()

@@ -27,6 +27,8 @@ class Call:
     # Of a read: the [batch, index] asked for, and the [batch, index, length, hash] that came whole.
     asked: list[list[int]] = field(default_factory=list)
     got: list[list[Any]] = field(default_factory=list)
+    # The CRC-32C that came with each of `got`, if any did.
+    crcs: list[int] = field(default_factory=list)
     broken: bool = False
 
     @property
@@ -60,6 +62,8 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     exits: list[str] = field(default_factory=list)
+    # The hosts' `limits.lease_ms`, in seconds.
+    lease: float = 600.0
 
 
 class Recorder:
@@ -86,6 +90,8 @@ def read_record(paths: list[Path]) -> Record:
                 record.exits.append(entry)
             elif kind == "host_timeout":
                 record.host_timeout = entry
+            elif kind == "lease":
+                record.lease = entry
             else:
                 raise ValueError(f"{path}: unknown entry {kind}")
     return record

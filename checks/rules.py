@@ -3,12 +3,17 @@
 import json
 
 from .coflow import NEVER, Coflow, Findings
+from .crc import crc32c
 from .record import Call
-from .sources import VERSIONS, digest, expected
+from .sources import VERSIONS, digest, expected, flows_of
 
 SOURCE_CODES = ("source_missing", "source_changed")
 # The time for a release to reach every host that is up.
 SPREAD_S = 10
+# The judge works out the checksums of flows up to this size. Longer ones must agree with each other.
+SUMMED_BYTES = 4 << 20
+# No disk of the check holds this much.
+NEVER_FITS = 1 << 44
 
 
 def right_bytes(coflow: Coflow) -> Findings:
@@ -39,6 +44,35 @@ def right_bytes(coflow: Coflow) -> Findings:
                 and first.setdefault(key, hashed) != hashed
             ):
                 yield call, f"flow {batch}/{index} changed after the verdict"
+
+
+def right_checksums(coflow: Coflow) -> Findings:
+    known: dict[tuple[int, int, int], int] = {}
+    for call in coflow.reads:
+        for (batch, index, _, hashed), crc in zip(call.got, call.crcs):
+            flow, version = coflow.flows.get((batch, index)), 0
+            if flow is None:
+                continue
+            if call.request.get("crc32c", crc) != crc:
+                yield call, "a resumed read went on with another version"
+            if flow.get("path", "").endswith("/changing"):
+                offset = call.request.get("offset", 0)
+                tails = [digest(expected(flow, v)[offset:]) for v in range(VERSIONS)]
+                if tails.count(hashed) != 1:
+                    continue
+                version = tails.index(hashed)
+            key = batch, index, version
+            if key not in known:
+                data = expected(flow, version)
+                known[key] = crc32c(data) if len(data) <= SUMMED_BYTES else crc
+            if crc != known[key]:
+                yield (
+                    call,
+                    f"flow {batch}/{index} came with checksum {crc}, not {known[key]}",
+                )
+    for call in coflow.misreads:
+        if call.got:
+            yield call, "a resume with another version's checksum got bytes"
 
 
 def each_flow_once(coflow: Coflow) -> Findings:
@@ -73,6 +107,8 @@ def complete_is_whole(coflow: Coflow) -> Findings:
     opened = coflow.accepted[0].request.get("open")
     if opened and not coflow.tried(coflow.completed_at, "seal"):
         yield coflow.verdicts[0], "complete before any seal"
+    if coflow.overstated():
+        yield coflow.verdicts[0], "complete, with fewer bytes than were declared"
     flows, size = (
         len(coflow.flows),
         sum(len(expected(flow)) for flow in coflow.flows.values()),
@@ -135,10 +171,18 @@ def everything_ends(coflow: Coflow) -> Findings:
 def clear_refusals(coflow: Coflow) -> Findings:
     submits = coflow.tries("submit")
     for call in submits:
-        if call.http == 429 and not (
-            call.answer.get("retry_after_ms") and call.answer["message"]
-        ):
-            yield call, "a refusal without a reason and a retry hint"
+        if call.http != 429:
+            continue
+        hopeless = call.code == "no_space" and any(
+            flow.get("bytes") == NEVER_FITS for flow in flows_of(call.request)
+        )
+        if not call.answer["message"]:
+            yield call, "a refusal without a reason"
+        if bool(call.answer.get("retry_after_ms")) == hopeless:
+            yield call, "a retry hint must come exactly when a retry can succeed"
+    for call in coflow.verdicts:
+        if "retry_after_ms" in call.answer.get("failure", {}):
+            yield call, "a failed coflow has a retry hint"
     for call in coflow.statuses:
         earlier = [submit for submit in submits if submit.start < call.end]
         if all(submit.settled and submit.http != 200 for submit in earlier):
@@ -153,6 +197,10 @@ def one_admission(coflow: Coflow) -> Findings:
     for call in coflow.accepted:
         if first.setdefault((call.op, call.batch), call).request != call.request:
             yield call, "two different manifests were both accepted"
+    if submitted := first.get(("submit", 0)):
+        for call in coflow.statuses:
+            if call.answer.get("label") != submitted.request.get("label"):
+                yield call, "not the label that was submitted"
     for call in coflow.tries("submit", "add"):
         winner = first.get((call.op, call.batch))
         if (
@@ -197,13 +245,17 @@ def failures_have_causes(coflow: Coflow) -> Findings:
         elif code == "lease_expired":
             fair = coflow.lease_may_be_over(at)
         elif code == "host_lost":
-            fair = "host" in failure and coflow.out_of_reach(failure["host"], at)
+            ends = {flow[end] for flow in coflow.named() for end in ("from", "to")}
+            fair = failure.get("host") in ends and coflow.out_of_reach(
+                failure["host"], at
+            )
         elif code == "conflict":
             fair = any(
                 other.request != call.request for other in coflow.tries("submit")
             )
         elif code in SOURCE_CODES:
-            fair = coflow.impossible() or coflow.source_may_be_gone(at)
+            short = code == "source_changed" and coflow.overstated()
+            fair = short or coflow.impossible() or coflow.source_may_be_gone(at)
         else:
             fair = code in ("no_space", "source_forbidden") and coflow.impossible()
         if not fair:

@@ -20,6 +20,7 @@ from .record import Json
 
 POOL_BYTES = 16 << 20
 MAP_BYTES = 600_000
+SMALL_BYTES = 777
 TIMED_BYTES = {"late": 20_000, "brief": 400_000}
 BRIEF_S = 4
 VERSIONS = 5
@@ -41,7 +42,7 @@ def content(host: int, name: str, version: int = 0) -> bytes:
         "pool": POOL_BYTES,
         "map": MAP_BYTES,
         "changing": 3_000_000,
-        "small": 777,
+        "small": SMALL_BYTES,
         "empty": 0,
     }
     return rng.randbytes((sizes | TIMED_BYTES)[kind])

@@ -4,13 +4,14 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 from .client import Client, new_id
 from .manifests import Manifests
 from .record import Call, Json
 from .sources import expected, flows_of
 
-LONG_LEASE = {"lease_ms": 3_600_000}
+LONG_LEASE: Json = {"lease_ms": 3_600_000}
 SHORT_LEASE_S = 3
 
 
@@ -26,9 +27,15 @@ class Story:
         self.make = Manifests(root, client.hosts, self.rng)
         self.flows: dict[int, list[Json]] = {}
         self.admitted = self.abandoned = False
+        self.terms = {"label": f"étape <{seed}>"} | self.rng.choice(
+            [LONG_LEASE] * 2 + [{}]
+        )
 
-    def run(self) -> None:
+    def run(self, bulk: float) -> None:
+        """`bulk` is the weight of large coflows, against about 23 for the rest."""
         plots = {
+            self.bulk: bulk,
+            self.overstated: 0.5,
             self.whole: 5,
             self.brief: 6,
             self.in_batches: 4,
@@ -60,6 +67,12 @@ class Story:
 
     def whole(self) -> None:
         self.submit(self.make.batch())
+
+    def bulk(self) -> None:
+        self.submit(self.make.bulk())
+
+    def overstated(self) -> None:
+        self.submit(self.make.overstated())
 
     def brief(self) -> None:
         self.submit(self.make.brief())
@@ -138,7 +151,7 @@ class Story:
         self.abandoned = True
 
     def submit(self, batch: Json) -> None:
-        manifest = LONG_LEASE | batch
+        manifest = self.terms | batch
         if self.client.ask("submit", self.id, manifest).http == 200:
             self.admitted, self.manifest = True, manifest
             self.flows[0] = flows_of(manifest)
@@ -175,7 +188,11 @@ class Story:
             if asked:
                 self.rng.shuffle(asked)
                 ranges = [{"batch": batch, "index": index} for batch, index in asked]
-                request = {"flows": ranges, "any_order": self.rng.random() < 0.5}
+                request = {
+                    "flows": ranges,
+                    "any_order": self.rng.random() < 0.5,
+                    "checksums": self.rng.random() < 0.5,
+                }
                 call = Call("read_many", host, self.id, request=request, asked=asked)
                 self.fetch(call)
 
@@ -185,15 +202,22 @@ class Story:
             offset = self.rng.randint(0, len(expected(flow)))
         request = {"index": index, "offset": offset}
         call = Call("read", host, self.id, batch, request, asked=[[batch, index]])
-        self.fetch(call)
+        first = self.fetch(call)
+        if first.got and self.rng.random() < 0.3:
+            offset += self.rng.randint(0, first.got[0][2])
+            request = {"index": index, "offset": offset, "crc32c": first.crcs[0]}
+            self.fetch(replace(call, request=request))
+            other = request | {"crc32c": first.crcs[0] ^ 1}
+            self.fetch(replace(call, request=other, tag="other version"))
 
-    def fetch(self, read: Call) -> None:
+    def fetch(self, read: Call) -> Call:
         """Repeats a read while a complete coflow's sender is away."""
-        while self.client.settle(read, roam=False).code == "host_lost":
+        while (result := self.client.settle(read, roam=False)).code == "host_lost":
             state = self.client.ask("status", self.id).answer.get("state")
             if state != "complete" or time.time() > self.client.give_up:
-                return
+                break
             time.sleep(0.5)
+        return result
 
     def visit(self, ops: list[str]) -> None:
         if not self.flows.get(0):
