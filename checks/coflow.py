@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from .record import Call, Json, Record
+from .record import RATIONED, Call, Json, Record
 from .sources import BRIEF_S, SMALL_BYTES, flows_of
 
 NEVER = float("inf")
@@ -95,6 +95,9 @@ class Coflow:
     def named(self) -> list[Json]:
         """The flows of every manifest that was sent, accepted or not."""
         return [f for c in self.tries("submit", "add") for f in flows_of(c.request)]
+
+    def rationed(self) -> bool:
+        return any(c.request.get("label") == RATIONED for c in self.tries("submit"))
 
     def overstated(self) -> bool:
         return any(

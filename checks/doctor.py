@@ -9,7 +9,7 @@ from pathlib import Path
 
 from .coflow import NEVER, Coflow
 from .judge import COFLOW_RULES, RECORD_RULES, coflows_of, judge
-from .record import Call, Fault, Record, read_record
+from .record import RATIONED, Call, Fault, Record, read_record
 
 Forgery = Callable[[Record], object]
 
@@ -124,12 +124,12 @@ def call_never_answered(record: Record) -> None:
 
 
 def refusal_without_a_hint(record: Record) -> None:
-    call = next(c for c in record.calls if c.op == "submit" and c.http == 429)
+    call = next(c for c in record.calls if c.op == "submit" and c.code == "no_space")
     call.answer["code"] = "overloaded"
 
 
 def hint_that_cannot_help(record: Record) -> None:
-    call = next(c for c in record.calls if c.op == "submit" and c.http == 429)
+    call = next(c for c in record.calls if c.op == "submit" and c.code == "no_space")
     call.answer["retry_after_ms"] = 1000
 
 
@@ -184,6 +184,12 @@ def read_needed_a_quorum(record: Record) -> None:
     tagged(record, "lone receiver")[0].got = []
 
 
+def quota_passed(record: Record) -> None:
+    for call in record.calls:
+        if call.answer.get("label") == RATIONED:
+            call.answer |= {"state": "complete", "bytes_saved": 600_000}
+
+
 def release_undone(record: Record) -> None:
     call = last_status(record)
     call.start, call.end = call.start + 60, call.end + 60
@@ -226,6 +232,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     "never_forgotten": [coflow_forgotten],
     "failures_have_causes": [live_host_blamed, bystander_blamed],
     "release_is_final": [release_undone, released_early, complete_coflow_expired],
+    "quotas_hold": [quota_passed],
     "keys_keep_out": [stranger_let_in],
     "hosts_end_clean": [bytes_left_behind],
 }
@@ -237,9 +244,12 @@ def sample(record: Record) -> Record:
     ids.add(next(call.id for call in record.calls if call.stranger))
     ids.add(
         next(
-            call.id for call in record.calls if call.op == "submit" and call.http == 429
+            call.id
+            for call in record.calls
+            if call.op == "submit" and call.code == "no_space"
         )
     )
+    ids |= {call.id for call in record.calls if call.request.get("label") == RATIONED}
     for tag in ("other version", "slow reader", "lone receiver"):
         ids.add(next(call.id for call in record.calls if call.tag == tag))
     return replace(record, calls=[c for c in record.calls if c.id in ids])

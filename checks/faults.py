@@ -31,14 +31,14 @@ class Faults:
         self.backup = data / "backup"
         self.wipes_until = 0.0
 
-    def run(self, end: float) -> None:
+    def run(self, end: float, keep_disks: bool) -> None:
         self.wipes_until = (time.time() + end) / 2
         faults = [
             self.kill,
             self.pause,
             self.cut,
-            self.lose_disk,
-            self.lose_disk,
+            self.kill if keep_disks else self.lose_disk,
+            self.fail_sync if keep_disks else self.lose_disk,
             self.mangle,
             self.fail_sync,
         ]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from . import rules
 from .coflow import Coflow, Finding, Findings
-from .record import Call, Json, Record, read_record
+from .record import QUOTA_BYTES, RATIONED, Call, Json, Record, read_record
 
 # Bytes that were in flight or unsynced at a crash may be sent again: 4 MiB at 100 Mbps.
 RESENT_SHARE = 1 / 8
@@ -66,6 +66,18 @@ def readers_are_served(record: Record) -> Findings:
                 yield call, "the lease ended under a reader"
 
 
+def quotas_hold(record: Record) -> Findings:
+    """The probe releases nothing until all its coflows have ended."""
+    calls = [call for call in record.calls if call.answer.get("label") == RATIONED]
+    held = {
+        call.id: call.answer["bytes_saved"]
+        for call in calls
+        if call.answer["state"] == "complete"
+    }
+    if calls and not QUOTA_BYTES / 2 < sum(held.values()) <= QUOTA_BYTES:
+        yield calls[-1], f"{sum(held.values())} bytes held of a quota of {QUOTA_BYTES}"
+
+
 def hosts_end_clean(record: Record) -> Findings:
     for line in record.exits:
         yield None, f"a daemon exited unasked: {line}"
@@ -97,6 +109,7 @@ RECORD_RULES: list[Callable[[Record], Findings]] = [
     resumes,
     nobody_starves,
     readers_are_served,
+    quotas_hold,
     hosts_end_clean,
 ]
 

@@ -13,7 +13,9 @@ from . import judge, probes, sources
 from .client import Client
 from .faults import Cluster, Faults
 from .load import DRAIN_S, Load, add_arguments
-from .record import Recorder, read_record
+from .record import QUOTA_BYTES, Recorder, read_record
+
+TOKEN = "of-the-rationed-tenant"
 
 
 def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
@@ -30,6 +32,7 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
         "--disk-gbps=1000",
         f"--set=limits.host_timeout_ms={int(args.host_timeout * 1000)}",
         f"--set=limits.lease_ms={int(args.lease * 1000)}",
+        f'--set=tenants=[{{name="rationed", token="{TOKEN}", roots=["{root}"], max_bytes={QUOTA_BYTES}}}]',
         *[f"--set={line}" for line in args.set],
     ]
     cluster("start", *flags, "--root", root, "--data-root", data)
@@ -43,11 +46,16 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
         probes.resume(cluster, client, str(root), 0, args.link_gbps)
         probes.resume(cluster, client, str(root), 1, args.link_gbps)
         probes.crowd(client, str(root))
+        rationed = Client(apis, client.recorder, TOKEN)
+        rationed.give_up = client.give_up
+        probes.fill_quota(rationed, str(root))
         probes.slow_reader(client, str(root))
         probes.lone_receiver(cluster, client, str(root))
         probes.touched_source(faults, client, str(root))
         load = Load(client, str(root), args.seed, args.bulk)
-        load.run(args.clients, args.seconds, faults.run)
+        load.run(
+            args.clients, args.seconds, lambda end: faults.run(end, args.keep_disks)
+        )
         faults.note_exits()
     finally:
         with args.record.with_suffix(".log").open("w") as log:
@@ -71,6 +79,11 @@ def main() -> None:
         "--set", action="append", default=[], help="a line of the hosts' configuration"
     )
     parser.add_argument("--host-timeout", type=float, default=60)
+    parser.add_argument(
+        "--keep-disks",
+        action="store_true",
+        help="no fault under load takes synced bytes",
+    )
     args = parser.parse_args()
     if args.binary is None or args.hosts < 2:
         parser.error("the check needs the tagflow binary, and two hosts or more")

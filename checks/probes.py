@@ -2,12 +2,13 @@
 
 import os
 import time
+from functools import partial
 
 from .client import Client
 from .faults import Cluster, Faults
-from .record import Call, Fault
+from .record import RATIONED, Call, Fault
 from .sources import POOL_BYTES
-from .stories import Story
+from .stories import LONG_LEASE, Story, together
 
 
 def send(client: Client, root: str, size: int, lease_ms: int = 3_600_000) -> Story:
@@ -95,3 +96,23 @@ def touched_source(faults: Faults, client: Client, root: str) -> None:
     faults.replace_disk(1, [1], "empty")
     faults.await_repair(1)
     story.finish()
+
+
+def fill_quota(client: Client, root: str) -> None:
+    """Sends twice a tenant's quota at once, with sizes left out or understated."""
+
+    def push(story: Story, sender: int, declared: dict[str, int]) -> None:
+        flow = {"from": sender, "to": 1, "path": story.make.path(sender, "map")}
+        story.submit({"flows": [flow | declared], "label": RATIONED, **LONG_LEASE})
+        if story.admitted:
+            story.wait()
+
+    stories = [Story(client, root, "probe") for _ in range(16)]
+    together(
+        *[
+            partial(push, story, n % len(client.hosts), {"bytes": 1} if n % 3 else {})
+            for n, story in enumerate(stories)
+        ]
+    )
+    for story in stories:
+        story.finish()

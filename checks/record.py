@@ -7,6 +7,9 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+# The coflows with this label are of a tenant that may hold QUOTA_BYTES on a host.
+RATIONED = "rationed"
+QUOTA_BYTES = 4_500_000
 
 
 @dataclass

@@ -253,6 +253,8 @@ def failures_have_causes(coflow: Coflow) -> Findings:
             fair = any(
                 other.request != call.request for other in coflow.tries("submit")
             )
+        elif code == "over_quota":
+            fair = coflow.rationed()
         elif code in SOURCE_CODES:
             short = code == "source_changed" and coflow.overstated()
             fair = short or coflow.impossible() or coflow.source_may_be_gone(at)
