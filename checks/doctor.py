@@ -100,11 +100,13 @@ def saved_flow_lost(record: Record) -> None:
 
 
 def flow_restarted_from_zero(record: Record) -> None:
-    tagged(record, "resume 1")[-1].answer["counters"]["wire_bytes_received"] += 16 << 20
+    call = tagged(record, "resume 1")[-1]
+    call.answer["counters"]["wire_bytes_received"] += int(call.tag.split()[2]) // 2
 
 
 def flow_stored_twice(record: Record) -> None:
-    tagged(record, "resume 0")[-1].answer["stored_bytes"] += 16 << 20
+    call = tagged(record, "resume 0")[-1]
+    call.answer["stored_bytes"] += int(call.tag.split()[2]) // 2
 
 
 def coflow_starved(record: Record) -> None:
@@ -257,7 +259,9 @@ def sample(record: Record) -> Record:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("record", type=Path, help="of a run of checks.local")
+    parser.add_argument(
+        "record", type=Path, help="of a run of checks.local at 100 Mbps"
+    )
     clean = sample(read_record([parser.parse_args().record]))
     if judge(clean):
         sys.exit("The record already breaks a rule.")
