@@ -175,8 +175,8 @@ mod tests {
             report.summary().mean_ms
         };
         for grain in [Grain::Datagrams, Grain::Chunks(256 << 10)] {
-            // At first, admission and syncs take most of a stage's time, and no order can help.
-            for (bytes, ratio) in [(1.0, 1.05), (8.0, 0.9)] {
+            // At first, admission and syncs take most of a stage's time, so order helps little.
+            for (bytes, ratio) in [(1.0, 1.0), (8.0, 0.9)] {
                 let [ordered, fair] =
                     [Policy::default(), Policy::Fair].map(|p| mean_ms(p, grain, bytes));
                 assert!(ordered < ratio * fair, "{ordered} ms against {fair} ms");
