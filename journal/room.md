@@ -28,8 +28,16 @@ once to one receiver with `max_bytes` of 86 MiB. Flow sizes are log-normal. One 
 The run with four shows that a forecast is not a reservation. The price of the wait is that the other
 19 hear `no_space` after 10 s, where they used to after 1 s.
 
-Reservations are not stored, because a member gets its share again after a restart. For about a
-second after a boot, undeclared flows therefore wait for the shares that are still to come.
+At first reservations were not stored, because a member gets its share again after a restart, and
+undeclared flows waited about a second for those shares. That was wrong: declared coflows did not wait,
+and 4 of 150 replays under faults passed a quota. The checker was widened to excuse it, which hid the
+fault. Now the tenant and the reservation are stored, and the checker excuses only a disk that lost
+synced data.
+
+The record alone is not enough, since a sync of it would slow every stage, and without one a flow can
+be durable before it. Holding back all room until every steward has spoken would let one dead steward
+stop a host. So flows of no known tenant count against every quota, and only a coflow that would not
+fit beside them waits. It is not failed yet, as they may be another tenant's, or released.
 
 ## How much to leave free
 

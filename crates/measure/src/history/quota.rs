@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Coflow, Event, Fault, History, Host, Outcome};
+use super::{Coflow, Disk, Event, Fault, History, Host, Outcome};
 
 /// A coflow of the tenant that has a quota.
 #[derive(Default)]
@@ -13,12 +13,12 @@ struct Holding {
     complete: bool,
 }
 
-/// The tenant's complete and unreleased coflows never pass its quota on any host. After a restart
-/// a host knows whose bytes it holds only once each steward has said so, and until then it may.
+/// The tenant's complete and unreleased coflows never pass its quota on any host. A host whose
+/// disk lost what it had synced cannot count that, so there the earlier coflows count only alone.
 pub(super) fn within_quota(history: &History) -> Vec<(f64, String)> {
     let mut breaches = Vec::new();
     let mut held = BTreeMap::<Coflow, Holding>::new();
-    let (mut restarted_at, mut will_restart) = (BTreeMap::new(), BTreeMap::new());
+    let mut lost_at = BTreeMap::new();
     for (at, event) in history.events() {
         match *event {
             Event::Limited {
@@ -36,8 +36,9 @@ pub(super) fn within_quota(history: &History) -> Vec<(f64, String)> {
                 }
             }
             Event::Leaving { coflow } => _ = held.remove(&coflow),
-            Event::Fault(Fault::Restart(host, _)) => _ = restarted_at.insert(host, at),
-            Event::Fault(Fault::FailSync(host)) => _ = will_restart.insert(host, at),
+            Event::Fault(Fault::Restart(host, Disk::Old | Disk::Empty | Disk::Corrupt)) => {
+                lost_at.insert(host, at);
+            }
             Event::Verdict {
                 coflow,
                 outcome: Outcome::Complete,
@@ -50,15 +51,7 @@ pub(super) fn within_quota(history: &History) -> Vec<(f64, String)> {
                 holding.complete = true;
                 let holding = &held[&coflow];
                 for host in holding.bytes.keys() {
-                    // A sync that was set to fail has done so once a later coflow is saved.
-                    if let Some(&set_at) = will_restart.get(host) {
-                        restarted_at.insert(*host, at);
-                        if set_at < holding.submitted_at {
-                            will_restart.remove(host);
-                        }
-                    }
-                    let since = restarted_at.get(host).copied().unwrap_or(f64::MIN);
-                    // The host knew of every pair of coflows that both came since it restarted.
+                    let since = lost_at.get(host).copied().unwrap_or(f64::MIN);
                     let recent = |holding: &Holding| holding.submitted_at > since;
                     let known = held.iter().filter(|&(&id, other)| {
                         id == coflow || (other.complete && recent(other) && recent(holding))
@@ -82,7 +75,7 @@ pub(super) fn within_quota(history: &History) -> Vec<(f64, String)> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{Cause, Content, Disk, Flow, check};
+    use super::super::{Cause, Content, Flow, check};
     use super::*;
 
     fn violations(events: impl IntoIterator<Item = Event>) -> usize {
@@ -128,17 +121,19 @@ mod tests {
             let first = completes(1, 60).into_iter();
             violations(first.chain(between).chain(completes(2, length)))
         };
-        let restart = |host| Some(Event::Fault(Fault::Restart(host, Disk::Intact)));
+        let restart = |host, disk| Some(Event::Fault(Fault::Restart(host, disk)));
         assert_eq!([two(None, 40), two(None, 41)], [0, 1]);
         assert_eq!(two(Some(Event::Leaving { coflow: 1 }), 100), 0);
-        assert_eq!([two(restart(1), 100), two(restart(1), 101)], [0, 1]);
-        assert_eq!(two(restart(0), 100), 1);
-        let [limited, written, complete] = completes(1, 60);
-        let overtaken = [limited, written].into_iter().chain(restart(1));
-        assert_eq!(
-            violations(overtaken.chain(completes(2, 60)).chain([complete])),
-            0
-        );
+        assert_eq!(two(restart(1, Disk::Intact), 41), 1);
+        assert_eq!(two(Some(Event::Fault(Fault::FailSync(1))), 41), 1);
+        assert_eq!([100, 101].map(|n| two(restart(1, Disk::Empty), n)), [0, 1]);
+        assert_eq!(two(restart(0, Disk::Empty), 41), 1);
+        let overtaken = |disk| {
+            let [limited, written, complete] = completes(1, 60);
+            let first = [limited, written].into_iter().chain(restart(1, disk));
+            violations(first.chain(completes(2, 60)).chain([complete]))
+        };
+        assert_eq!([Disk::Intact, Disk::Empty].map(overtaken), [1, 0]);
     }
 
     #[test]

@@ -27,6 +27,8 @@ pub enum Key {
     Final(CoflowId),
     /// The current and previous host lists.
     Hosts,
+    /// The tenant of a coflow that this host takes part in, and the room promised to it.
+    Charge(Ticket),
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

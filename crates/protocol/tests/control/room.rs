@@ -106,6 +106,69 @@ fn a_reservation_outlasts_its_receivers_restart() {
     assert_eq!(failure(&mut cluster, reserved), None);
 }
 
+/// Restarts host 2 where only hosts 3 and 4 can be heard, and submits a flow from 3 through 4.
+/// Returns how that ends, with the others heard again after `silence`.
+fn outcome_after_restart(cluster: &mut Cluster, bytes: Option<u64>, silence: u64) -> Option<Code> {
+    cluster.cuts.extend([0, 1, 5, 6, 7].map(|host| (host, 2)));
+    cluster.cuts.extend([(0, 3), (0, 4)]);
+    cluster.boot(2);
+    let id = cluster.id();
+    let request = cluster.start(4, id, whole(declaring(&[3], bytes)));
+    cluster.sleep(silence);
+    cluster.cuts.clear();
+    match cluster.finish(request) {
+        Response::Error(error) => Some(error.code),
+        _ => failure(cluster, id),
+    }
+}
+
+#[test]
+fn a_restarted_receiver_keeps_its_promises_before_any_steward_speaks() {
+    for (mut cluster, code) in [
+        (with_disk(1), Code::NoSpace),
+        (with_quota(FLOW_BYTES), Code::OverQuota),
+    ] {
+        let reserved = reserve(&mut cluster, FLOW_BYTES);
+        let end = outcome_after_restart(&mut cluster, Some(FLOW_BYTES), 200 * MILLISECOND);
+        assert_eq!((end, cluster.stored_bytes(2)), (Some(code), 0));
+        source_appears(&mut cluster);
+        assert_eq!(failure(&mut cluster, reserved), None);
+    }
+}
+
+#[test]
+fn saved_flows_count_against_a_quota_before_any_steward_speaks() {
+    // The first byte of a key names its kind. 0.1.0 stored no charge, and a crash can lose both.
+    const MEMBER: u8 = 6;
+    const CHARGE: u8 = 11;
+    for lost in [&[][..], &[CHARGE], &[CHARGE, MEMBER]] {
+        for (declared, room) in [(Some(FLOW_BYTES), 1), (None, 1), (Some(FLOW_BYTES), 2)] {
+            let mut cluster = with_quota(room * FLOW_BYTES);
+            let saved = cluster.submit(0, declaring(&[1], None));
+            assert_eq!(failure(&mut cluster, saved), None);
+            let records = &mut cluster.disks.get_mut(&2).unwrap().records;
+            records.retain(|key, _| !lost.contains(&key[0]));
+            let end = outcome_after_restart(&mut cluster, declared, 200 * MILLISECOND);
+            assert_eq!(end, (room == 1).then_some(Code::OverQuota), "{lost:?}");
+            assert_eq!(cluster.stored_bytes(2), room * FLOW_BYTES);
+        }
+    }
+}
+
+#[test]
+fn flows_that_no_steward_claims_only_delay_a_coflow() {
+    let mut cluster = with_quota(FLOW_BYTES);
+    let gone = cluster.submit(0, shuffle(&[1], &[2]));
+    assert_eq!(failure(&mut cluster, gone), None);
+    let flows = cluster.disks[&2].flows.clone();
+    cluster.ok(0, gone, Call::Release);
+    cluster.sleep(SECOND);
+    cluster.disks.get_mut(&2).unwrap().flows = flows;
+    cluster.boot(2);
+    assert_eq!(outcome(&mut cluster, shuffle(&[3], &[2])), None);
+    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+}
+
 #[test]
 fn a_coflow_admitted_while_its_receiver_was_cut_off_still_needs_room() {
     for (mut cluster, code) in [

@@ -120,7 +120,7 @@ impl Member {
         brief: Brief,
         share: Share,
     ) {
-        let fresh = self.term.is_none();
+        let (fresh, restored) = (self.term.is_none(), self.room.restored);
         if fresh {
             self.tenant = brief.tenant;
             net.open(cx.now, brief.profile);
@@ -144,12 +144,14 @@ impl Member {
         self.key = self.key.or(brief.key);
         self.check_at = cx.now + check_interval(cx);
         let undecided = brief.decision.is_none() && self.verdict.is_none();
-        // What it had before a restart was admitted then. The rest came while it was out of reach.
         let restarted = all.rejoining.remove(&self.ticket);
-        let unadmitted = brief.again && !restarted;
-        let excess = unadmitted.then(|| self.excess(cx, all, &share)).flatten();
+        // Any other share has just been admitted, though against the known tenants' bytes only.
+        let unproven = brief.again || restarted || !all.unowned.is_empty();
+        let excess = (undecided && unproven)
+            .then(|| self.vet(cx, all, &share, restored))
+            .flatten();
         self.take_on(cx, all, net, share, undecided);
-        if let Some(error) = excess.filter(|_| undecided && self.lacks_flows()) {
+        if let Some(error) = excess.filter(|_| self.lacks_flows()) {
             self.fail(error);
         }
         if let Some(decision) = brief.decision {
@@ -185,7 +187,11 @@ impl Member {
                 let (charge, receives) = self.room.with(more);
                 let change = (Some(self.room.charge), charge);
                 match all.ledger.admit(cx, &self.tenant, change, receives) {
-                    Ok(()) => self.take_on(cx, all, net, share, self.verdict.is_none()),
+                    Ok(()) => {
+                        let grows = charge.bytes() > self.room.charge.bytes();
+                        self.room.in_doubt |= grows && !all.unowned.is_empty();
+                        self.take_on(cx, all, net, share, self.verdict.is_none());
+                    }
                     Err(error) => self.fail(error),
                 }
             }
@@ -510,6 +516,12 @@ impl Member {
         all.rejoining.remove(&self.ticket);
         cx.outputs.push_back(Output::Discard(self.ticket));
         cx.erase(Key::Member(self.ticket));
+        cx.erase(Key::Charge(self.ticket));
+        all.unowned.remove(&self.ticket);
+        if self.room.restored.is_some() {
+            all.ledger
+                .update(self.ticket, &self.tenant, self.room.restored, None);
+        }
         if let Some(term) = self.term {
             all.ledger
                 .update(self.ticket, &self.tenant, Some(self.room.charge), None);

@@ -266,6 +266,19 @@ impl Ledger {
         }
     }
 
+    /// Refuses, for now, what the tenant has been charged, if it and `more` pass its quota.
+    pub fn check_quota(&self, cx: &Context, tenant: &str, more: u64) -> Result<(), Error> {
+        let bytes = self.tenants.get(tenant).map_or(0, |usage| usage.bytes) + u128::from(more);
+        match cx.config.quota(tenant).bytes {
+            Some(most) if bytes > most.into() => {
+                let reason =
+                    format!("allows tenant {tenant:?} {most} bytes, and its coflows need {bytes}");
+                Err(refusal(cx, Code::OverQuota, reason, true))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The error for a coflow that the disk can no longer give the `needed` bytes.
     pub fn no_space(&self, cx: &Context, needed: u64) -> Error {
         let reason = match (&self.disk.fault, self.free()) {

@@ -1,13 +1,15 @@
 //! The member's role: send and receive this host's share of each coflow, and report on it.
 //!
-//! A member stores only which coflows it is in and what its sources looked like. After a restart
-//! it asks each steward for its share again, so an old disk and a current one take the same path.
+//! A member stores only which coflows it is in, their room, and what its sources looked like. After
+//! a restart it asks each steward for its share again, so an old disk and a current one take the
+//! same path.
 
 mod coflow;
 mod content;
 mod lease;
 mod ledger;
 mod readers;
+mod restart;
 mod room;
 mod source;
 mod sources;
@@ -20,6 +22,7 @@ use smallvec::SmallVec;
 use self::coflow::Member;
 use self::ledger::Ledger;
 use self::readers::Readers;
+pub use self::restart::Promise;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::source::{Tokens, source_changed};
@@ -43,6 +46,8 @@ struct Shared {
     stored: BTreeMap<Ticket, Vec<StoredFlow>>,
     /// The coflows found on disk at `booted_at` whose share has not come.
     rejoining: BTreeSet<Ticket>,
+    /// The lengths of the flows in `stored` whose tenant is not known.
+    unowned: BTreeMap<Ticket, u64>,
     booted_at: Nanos,
     /// Since when the disk has had less free than is promised.
     short_since: Option<Nanos>,
@@ -73,6 +78,13 @@ impl Members {
                     Some((member, fingerprint)) => member.sources.restore(first, fingerprint),
                     None => cx.erase(*key),
                 }
+            } else if let Key::Charge(ticket) = *key {
+                match this.members.get_mut(&ticket).zip(disk::decode(bytes)) {
+                    Some((member, (tenant, promise))) => {
+                        (member.tenant, member.room.promise) = (tenant, Some(promise));
+                    }
+                    None => cx.erase(*key),
+                }
             }
         }
         for flow in flows {
@@ -82,6 +94,7 @@ impl Members {
                 .or_default()
                 .push(flow);
         }
+        this.restore_charges();
         if this
             .all
             .stored
@@ -109,6 +122,7 @@ impl Members {
                 .extend((!claimed).then_some(Output::Discard(ticket)));
             claimed
         });
+        self.all.unowned.clear();
     }
 
     pub fn len(&self) -> usize {

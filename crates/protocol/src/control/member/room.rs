@@ -5,6 +5,7 @@
 
 use super::coflow::Member;
 use super::ledger::{Charge, Disk};
+use super::restart::Promise;
 use super::{Members, Shared};
 use crate::control::context::Context;
 use crate::control::message::Share;
@@ -34,6 +35,12 @@ pub struct Room {
     waiting_since: Nanos,
     /// When flows that wait for room will ask again.
     pub retry_at: Option<Nanos>,
+    /// What is stored of the charge.
+    pub promise: Option<Promise>,
+    /// What the ledger holds for it from a restart until its share comes.
+    pub restored: Option<Charge>,
+    /// It has room that may not fit its tenant's quota, and gets no credit until that is known.
+    pub in_doubt: bool,
 }
 
 impl Room {
@@ -61,12 +68,22 @@ impl Member {
         self.room.partly_undeclared |= part.reserve == 0 && !part.receives.is_empty();
     }
 
-    /// Why the declared bytes that are new in this share do not fit, if they do not.
-    pub(super) fn excess(&self, cx: &Context, all: &Shared, share: &Share) -> Option<Error> {
+    /// Vets a share that could not be refused, if it needs more than was `restored`. Returns why
+    /// it does not fit the disk, and leaves the quota in doubt.
+    pub(super) fn vet(
+        &mut self,
+        cx: &Context,
+        all: &Shared,
+        share: &Share,
+        restored: Option<Charge>,
+    ) -> Option<Error> {
         let new = share.parts.iter().filter(|part| !self.has(part));
-        let more = self.room.with(new).0.bytes() - self.room.charge.bytes();
-        let fits = || all.ledger.check_room(cx, Some(&self.tenant), more, None);
-        (more > 0).then(fits)?.err()
+        let (had, needs) = (self.room.charge.bytes(), self.room.with(new).0.bytes());
+        if needs <= had.max(restored.map_or(0, Charge::bytes)) {
+            return None;
+        }
+        self.room.in_doubt = true;
+        all.ledger.check_room(cx, None, needs - had, None).err()
     }
 
     /// Charges for the flows that were found on disk, which have had their room before.
@@ -74,7 +91,10 @@ impl Member {
         self.room.charge.allowed = net.offered(self.ticket).1;
         self.room.charge.written = net.saved(self.ticket).1;
         let charge = Some(self.room.charge);
-        all.ledger.update(self.ticket, &self.tenant, None, charge);
+        let restored = self.room.restored.take();
+        all.ledger
+            .update(self.ticket, &self.tenant, restored, charge);
+        all.unowned.remove(&self.ticket);
     }
 
     /// Brings the charge up to date, and finds room for the flows that are offered past it.
@@ -85,7 +105,8 @@ impl Member {
             // Whatever it wrote stays until it is released, and nothing more will come.
             (charge.declared, charge.allowed, charge.forecast) = (0, charge.written, 0);
             self.room.retry_at = None;
-            return self.set_charge(all, charge);
+            self.set_charge(all, charge);
+            return self.store_promise(cx);
         }
         charge.written = net.saved(self.ticket).1;
         charge.allowed = charge.allowed.max(offered.min(charge.bytes()));
@@ -108,9 +129,16 @@ impl Member {
         } else if let Err(error) = self.find_room(cx, all, offered) {
             self.wait_for_room(cx, all, error);
         }
-        let allowance = match all.ledger.free() {
-            0 => 0,
-            _ => self.room.charge.bytes(),
+        self.store_promise(cx);
+        if self.room.in_doubt {
+            self.settle_doubt(cx, all);
+        }
+        if self.room.in_doubt && !self.is_doomed() {
+            (self.room.waiting_since, self.room.retry_at) = (cx.now, Some(cx.now + RETRY));
+        }
+        let allowance = match all.ledger.free() == 0 || self.room.in_doubt {
+            true => 0,
+            false => self.room.charge.bytes(),
         };
         net.allow(cx.now, self.ticket, allowance);
     }
@@ -123,11 +151,12 @@ impl Member {
         all.ledger.check_size(cx, tenant, offered)?;
         all.ledger.check_room(cx, tenant, more, Some(self.ticket))?;
         if !all.rejoining.is_empty() && cx.now < all.booted_at + cx.link.patience() {
-            // Reservations are not stored, and come back with their coflows' shares.
+            // The last reservations may not have been synced, and come back with their shares.
             return Err(all.ledger.no_space(cx, more));
         }
         let allowed = charge.allowed.max(offered);
         self.set_charge(all, Charge { allowed, ..charge });
+        self.room.in_doubt |= more > 0 && !all.unowned.is_empty();
         self.room.retry_at = None;
         Ok(())
     }

@@ -165,6 +165,11 @@ fn records_keep_their_bytes() {
     let digest = Entry::pack(0, &batch()).unwrap().digest;
     let mut limited = batch();
     limited.limit_to(41);
+    let promise = Promise {
+        declared: 42,
+        flows: 43,
+        source_bytes: 44,
+    };
     let found = [
         ("hosts", stored(Key::Hosts, hex(&lists))),
         ("draining", stored(Key::Draining, hex(&()))),
@@ -174,6 +179,10 @@ fn records_keep_their_bytes() {
         ("final", stored(Key::Final(ID), hex(&last()))),
         ("member", stored(Key::Member(TICKET), hex(&ID))),
         ("stamp", stored(Key::Stamp(TICKET, FLOW), hex(&TALLY))),
+        (
+            "charge",
+            stored(Key::Charge(TICKET), hex(&("etl", promise))),
+        ),
         ("complete", hex(&Verdict::Complete)),
         // A client that repeats a submission after an upgrade must get the same digest.
         ("manifest", hex(&(batch(), digest))),

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use super::Lists;
 use super::context::Context;
 use super::disk::{self, Key};
+use super::member::Promise;
 use super::message::{Final, Mark};
 use super::record::{Entry, Value};
 use super::register::Slot;
@@ -49,6 +50,7 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
             disk::decode::<(u64, Entry)>(value).is_some_and(|(_, entry)| entry.unpack().is_some())
         }
         Key::Member(_) => is::<CoflowId>(value),
+        Key::Charge(_) => is::<(String, Promise)>(value),
         Key::Stamp(..) => is::<Tally>(value),
         Key::HostsV1 | Key::SlotV1(_) | Key::FinalV1(_) => v1::upgrade(key, value).is_some(),
     }
