@@ -37,7 +37,10 @@ synced data.
 The record alone is not enough, since a sync of it would slow every stage, and without one a flow can
 be durable before it. Holding back all room until every steward has spoken would let one dead steward
 stop a host. So flows of no known tenant count against every quota, and only a coflow that would not
-fit beside them waits. It is not failed yet, as they may be another tenant's, or released.
+fit beside them waits. It is not failed yet, as they may be another tenant's, or released. My
+first version waited until they were deleted, a host timeout later, and one soak seed in 20,000 found a
+coflow stuck behind flows that no one would claim. The wait now ends 5 s after the boot, in a failure
+that says to retry: letting the coflow through would pass the quota if the steward were only slow.
 
 ## How much to leave free
 

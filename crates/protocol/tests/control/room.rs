@@ -156,7 +156,7 @@ fn saved_flows_count_against_a_quota_before_any_steward_speaks() {
 }
 
 #[test]
-fn flows_that_no_steward_claims_only_delay_a_coflow() {
+fn flows_that_no_steward_claims_keep_no_coflow_waiting_and_count_until_deleted() {
     let mut cluster = with_quota(FLOW_BYTES);
     let gone = cluster.submit(0, shuffle(&[1], &[2]));
     assert_eq!(failure(&mut cluster, gone), None);
@@ -165,6 +165,11 @@ fn flows_that_no_steward_claims_only_delay_a_coflow() {
     cluster.sleep(SECOND);
     cluster.disks.get_mut(&2).unwrap().flows = flows;
     cluster.boot(2);
+    let start = cluster.now;
+    let refused = outcome(&mut cluster, shuffle(&[3], &[2]));
+    assert_eq!(refused, Some(Code::OverQuota));
+    assert!(cluster.now - start < 6 * SECOND);
+    cluster.sleep(cluster.limits.host_timeout);
     assert_eq!(outcome(&mut cluster, shuffle(&[3], &[2])), None);
     assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
 }

@@ -2,7 +2,7 @@
 //!
 //! A member stores its tenant and its reservation, and waits for no sync of them. So flows can be
 //! on disk with no word of whose they are, and those count against every quota until a steward
-//! says. A coflow whose room is in doubt meanwhile gets no credit, and is not failed on a guess.
+//! says. A coflow whose room is in doubt meanwhile gets no credit.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,10 @@ use super::ledger::Charge;
 use super::{Members, Shared};
 use crate::control::context::Context;
 use crate::control::disk::Key;
+use crate::{Nanos, SECOND};
+
+/// How long after a restart a coflow may wait to hear whose the bytes in its way are.
+const LONGEST_DOUBT: Nanos = 5 * SECOND;
 
 /// The part of a charge that the flows on disk do not show.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,10 +68,9 @@ impl Member {
 
     /// Settles room that is in doubt, once that can be done: it fits the quota, or the coflow fails.
     pub(super) fn settle_doubt(&mut self, cx: &Context, all: &Shared) {
-        // Stewards that are silent for longer have their coflows counted as the disk has them.
-        let more_to_hear = cx.now < all.booted_at + cx.config.host_timeout
+        let more_to_hear = cx.now < all.booted_at + LONGEST_DOUBT
             && !(all.rejoining.is_empty() && all.unowned.is_empty());
-        let unowned = all.unowned.values().filter(|_| more_to_hear).sum();
+        let unowned = all.unowned.values().sum();
         let needs_none = self.room.charge.reserved() == 0 || self.verdict.is_some();
         match all.ledger.check_quota(cx, &self.tenant, unowned) {
             Err(_) if !needs_none && (more_to_hear || self.is_doomed()) => {}
