@@ -26,10 +26,10 @@ use crate::seal::{Peers, Settings};
 use crate::source::{Confined, Roots, Wait};
 
 /// What one lane moves with room to spare, even in small datagrams.
-const GBPS_PER_LANE: f64 = 7.0;
+const GBPS_PER_LANE: f64 = 9.0;
 /// More lanes than this gain nothing on busy cores.
 const ORDINARY_LANES: usize = 6;
-/// Up to this rate the engine moves the bytes of cached sources by itself.
+/// Up to this rate the engine receives the data too.
 const ENGINE_GBPS: f64 = 1.5;
 /// The most that the engine sends itself in one turn.
 const ENGINE_BYTES: u32 = 64 << 10;
@@ -66,8 +66,7 @@ enum End {
 fn lanes_for(link: &Link, realtime: bool) -> (usize, usize) {
     let needed = (link.gbps / GBPS_PER_LANE).ceil() as usize;
     let wanted = match realtime {
-        true if link.gbps <= ENGINE_GBPS => 1,
-        true => needed.max(2),
+        true => needed,
         false => needed.max(((2.0 * link.gbps).ceil() as usize).min(ORDINARY_LANES)),
     };
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -75,7 +74,8 @@ fn lanes_for(link: &Link, realtime: bool) -> (usize, usize) {
         0 => wanted.clamp(1, cores.div_ceil(2).min(16)),
         lanes => lanes,
     };
-    (lanes, if lanes > 1 { lanes } else { 0 })
+    let apart = lanes > 1 || link.gbps > ENGINE_GBPS;
+    (lanes, if apart { lanes } else { 0 })
 }
 
 fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {

@@ -138,6 +138,11 @@ impl Config {
         self.quantum_bytes.into()
     }
 
+    /// Whether a quantum is so small that its messages come near 1% of the link.
+    pub(super) fn messages_are_dear(&self) -> bool {
+        self.quantum_bytes < 32 << 10
+    }
+
     /// The least that a grant counts for in a window, which caps the number of tiny grants.
     pub(super) fn cost_of(&self, length: impl Into<u64>) -> u64 {
         length.into().max(u64::from(self.burst_bytes) / 16)

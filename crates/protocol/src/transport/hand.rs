@@ -8,8 +8,8 @@ use super::wire::{Grant, Handle};
 use crate::Nanos;
 
 /// Credit that would wait behind more quanta of other flows than this is handed back. Less makes
-/// for more messages, and more strands a receiver's window.
-pub(super) const HOLD_QUANTA: u64 = 8;
+/// for more messages, and more strands a receiver's window. Where messages are dear it is doubled.
+const HOLD_QUANTA: u64 = 5;
 
 struct Credit {
     key: Key,
@@ -110,7 +110,7 @@ impl Hand {
     /// Takes a credit that other flows would keep waiting too long, and counts the quanta before it
     /// that its flow keeps.
     pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, u64)> {
-        let most = HOLD_QUANTA * config.quantum();
+        let most = (HOLD_QUANTA * config.quantum()) << u8::from(config.messages_are_dear());
         let cost = |held: &Credit| config.cost_of(held.grant.length);
         let mut ahead = 0;
         for (at, credit) in self.0.iter().enumerate() {

@@ -20,6 +20,9 @@ use super::{Config, Event, Shared};
 use crate::io::{Piece, StoredFlow};
 use crate::{FlowKey, FlowMeta, HostId, Nanos};
 
+/// Where messages are dear, a flow with this many quanta to go is granted two at a time.
+const LONG_QUANTA: u64 = 8;
+
 /// Whether a sender made `later` after `earlier` in one boot. Should that be chance, the offer that
 /// stands is withdrawn as soon as its credit comes back.
 fn follows(later: Handle, earlier: Handle) -> bool {
@@ -335,7 +338,11 @@ impl Receiver {
         let opens_at = self.window.opens_at(flow.granted, left)?;
         self.next_grant = Some(opens_at).filter(|&at| at > now);
         // A flow's last bytes go with those before them, which saves short flows a round trip.
-        (opens_at <= now).then_some(if left <= 2 * quantum { left } else { quantum })
+        let double = left <= 2 * quantum
+            || (shared.config.messages_are_dear()
+                && left >= LONG_QUANTA * quantum
+                && flow.demand.quanta > 1);
+        (opens_at <= now).then_some(if double { 2 * quantum } else { quantum })
     }
 
     fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, most: u64, turn: bool) {

@@ -93,7 +93,7 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(config: &Config) -> Self {
         let burst = config.time_of(config.burst_bytes.into());
-        let lead = burst.clamp(300 * MICROSECOND, 1500 * MICROSECOND);
+        let lead = burst.clamp(300 * MICROSECOND, 500 * MICROSECOND);
         Self { idle_at: 0, lead }
     }
 

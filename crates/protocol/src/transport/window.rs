@@ -3,9 +3,10 @@
 
 use super::Config;
 use super::timing::RoundTrip;
-use crate::{MILLISECOND, Nanos};
+use crate::{MICROSECOND, MILLISECOND, Nanos};
 
-/// The credit beyond the round trip's bytes. It covers late threads and a short wait at the senders.
+/// The window on a short path. It covers late threads and a short wait at the senders. Half of it
+/// is added to what a long path needs: any more would only stand in a queue.
 const SPARE_QUANTA: u64 = 8;
 /// The span in which the round trip's least sample is taken.
 const SAMPLING_QUANTA: u64 = 50;
@@ -14,19 +15,21 @@ const MOST_IN_FLIGHT: u64 = 48 << 20;
 
 /// Enough unsynced bytes to ride out a slow sync. More would only queue, unranked, at the disk.
 const DISK_BUFFER: Nanos = 50 * MILLISECOND;
-const MOST_DISK_BUFFER_BYTES: u64 = 32 << 20;
+const MOST_DISK_BUFFER_BYTES: u64 = 24 << 20;
 
 /// How far grants may run ahead of the link.
 const LEAD_QUANTA: u64 = 1;
 /// One sender cannot overflow the link, so a flow that has most of the credit may run this much
 /// further ahead. That covers a late thread here.
-const SURPLUS_QUANTA: u64 = 2;
+const SURPLUS: Nanos = 600 * MICROSECOND;
 /// Grants are paced a little below the link's rate, so that a queue that has formed drains.
 const PACE_SLACK: f64 = 1.005;
 
 /// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
 const KEPT_TENTHS: u64 = 7;
+/// With less than this outstanding, too many losses would have no later data to reveal them.
 const LEAST_QUANTA: u64 = 2;
+const LEAST_BURSTS: u64 = 4;
 /// The limit regrows by this in each round trip. All of a host's flows then push about as hard as
 /// a few TCP connections, which is less than they did as TCP.
 const GROWTH_BYTES: u64 = 48_000;
@@ -57,6 +60,7 @@ pub(super) struct Window {
 /// What follows from the configuration.
 struct Sizes {
     quantum: u64,
+    least: u64,
     spare: u64,
     disk_buffer: u64,
     nanos_per_byte: f64,
@@ -70,6 +74,7 @@ impl Sizes {
         let disk_buffer = config.bytes_in(DISK_BUFFER).min(MOST_DISK_BUFFER_BYTES);
         Self {
             quantum,
+            least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
             spare: spare.max(quantum),
             disk_buffer: disk_buffer.max(3 * spare),
             nanos_per_byte: PACE_SLACK * datagram_time as f64 / f64::from(config.payload_bytes()),
@@ -102,7 +107,8 @@ impl Window {
 
     /// The window on a path that loses nothing.
     fn most(&self) -> u64 {
-        self.sizes.spare + self.in_flight()
+        let spare = self.sizes.spare;
+        spare.max(self.in_flight() * 5 / 4 + spare / 2)
     }
 
     /// When a flow that holds `own` of the credit and needs `need` more may have its next grant,
@@ -110,7 +116,7 @@ impl Window {
     pub fn opens_at(&self, own: u64, need: u64) -> Option<Nanos> {
         let Sizes { quantum, .. } = self.sizes;
         let surplus = own.saturating_sub(self.granted - own);
-        let lead = self.time_of(LEAD_QUANTA * quantum + surplus.min(SURPLUS_QUANTA * quantum));
+        let lead = self.time_of(LEAD_QUANTA * quantum) + self.time_of(surplus).min(SURPLUS);
         let has_room = self.granted + quantum.min(need) <= self.most().min(self.limit);
         has_room.then(|| self.idle_at.saturating_sub(lead))
     }
@@ -159,7 +165,7 @@ impl Window {
         if issue.at >= self.cut.0 {
             self.cut = (now, self.limit);
             let used = self.limit.min(issue.granted.max(self.granted));
-            self.limit = (used * KEPT_TENTHS / 10).max(LEAST_QUANTA * self.sizes.quantum);
+            self.limit = (used * KEPT_TENTHS / 10).max(self.sizes.least);
         }
     }
 

@@ -3,7 +3,7 @@
 
 use super::Sender;
 use crate::io::{Burst, ENVELOPE_BYTES};
-use crate::transport::hand::{HOLD_QUANTA, Pending};
+use crate::transport::hand::Pending;
 use crate::transport::progress::Side;
 use crate::transport::queue::Key;
 use crate::transport::timing::catch_up;
@@ -14,7 +14,7 @@ use crate::{HostId, Nanos};
 /// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
 /// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
 const GROW_BELOW: u64 = 1;
-const SHRINK_FROM: u64 = 4;
+const SHRINK_FROM: u64 = 3;
 
 impl Sender {
     pub fn handle_grant(
@@ -187,11 +187,8 @@ impl Sender {
         flow.demand.quanta = match flow.demand.quanta {
             quanta if quanta == 0 || !settles => quanta,
             quanta if ahead < GROW_BELOW => quanta.saturating_add(1),
-            // To park a flow and offer it again costs three messages, so it stays on offer while its
-            // credit would be kept. So it does after its last byte, in case some were lost.
-            quanta if ahead >= SHRINK_FROM => {
-                (quanta - 1).max((flow.sent == length || ahead < HOLD_QUANTA).into())
-            }
+            // After its last byte a flow stays on offer, in case some were lost.
+            quanta if ahead >= SHRINK_FROM => (quanta - 1).max((flow.sent == length).into()),
             quanta => quanta,
         };
         let demand = flow.demand;
