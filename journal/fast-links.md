@@ -5,10 +5,10 @@
 | Design | Commit | Removed in |
 |---|---|---|
 | Credit in 42 µs quanta, one engine thread (0.1.0) | `bbe36f4` | `0a762af` |
-| B: matching, with kernel TCP moving the bytes | `4f9f90d` | @MERGE@, the merge that brings it in |
+| B: matching, with kernel TCP moving the bytes | `4f9f90d` | The merge that has it as a parent |
 | C: credit with a *leader* that holds milliseconds of it, which is matching over UDP | `d13b8b9` (switches `WHOLE`, `RIVAL`, `EXCL`, `STEP`) | `a32dc65` |
 | Grants that slow down when the round trip shows a queue | `d13b8b9`, `034cdc7` (switch `SLOW`) | `a32dc65`, `f023e77` |
-| **A: paced credit, retuned and rebuilt** | `f023e77` | |
+| **A: paced credit, retuned and rebuilt** | `f023e77`, retuned in `ee1907f` | |
 
 The switches are environment variables. A *ratio* is cubic's mean stage time over the other's.
 
@@ -23,7 +23,27 @@ slower. The order was right. The transport had been tuned in a simulator whose h
 
 ## The comparison
 
-@TABLE@
+One fresh seed, one run each, on 32 cores with every byte checked. A is `ee1907f`. Its first three runs had some other
+load beside them, and B's had none. The other two seeds are in [docs/performance/tcp.md](../docs/performance/tcp.md).
+
+| Mean stage time in ms (CPU-s/GB) | Cubic | A | B |
+|---|---|---|---|
+| fast | 104 (1.5) | 45 (2.5) | **38** (2.2) |
+| fast, MTU 1500 | 124 (1.7) | 52 (2.8) | **41** (2.3) |
+| pod | 331 (2.3) | **119** (3.0) | 131 (3.2) |
+| shelf (0.1.0: 238, and 10.1) | 814 (4.3) | **194** (5.0) | 212 (5.3) |
+| pod beside other TCP | 487 (2.5) | **262** (3.5) | 294 (3.5) |
+| pod on busy cores | 380 (2.0) | 185 (3.2) | **170** (2.7) |
+
+Each was also run against 0.1.0, on different machines:
+
+| Over 0.1.0 | A | B |
+|---|---|---|
+| Rack, mean | 1.01 to 1.02 | 1.04 (its first 10 s, in namespaces) |
+| 40,000 small flows, rate | 1.2 | 1.36 |
+| Small stage, p99 | 0.9 | 4 |
+
+B is quicker where threads are the limit, and A where the order is.
 
 ## Why not B
 
@@ -81,7 +101,9 @@ without real-time priority there are more lanes than the work needs. On the busy
 | and slices of 100 µs (1,000 µs gave 100) | 82 |
 | 6 lanes | 80 |
 
-With real-time priority more lanes only cost CPU: 3.9 s/GB with five against 3.1 with three, on a slow machine.
+With real-time priority more lanes mostly cost CPU: 3.9 s/GB with five against 3.1 with three, on a slow machine, and
+4.3 with two against 3.7 with one at 5 Gbps. On a link set to 50 Gbps, though, six lanes in place of eight took both
+ways at once from 27 to 22 Gbps.
 
 Threads share the protocol under one lock instead of passing bursts to an engine. A wake-up on another core costs as
 much here as sealing 100 kB, and a lane that asks for its next burst also gets the freshest order.
@@ -114,13 +136,20 @@ They were 1.35 to 1.58% on the rack. On the worst host half were grants, and hal
 | A flow's last two quanta in one grant; unchanged progress left out; a flow parks only when its credit would go back | 1.03% | 595 |
 | An unanswered offer counts as 3/4 of its grant, not half | 0.93% | 598 |
 
-So the floor costs the simulated rack 0 to 2.5%. A search over 15 settings found nothing better. Counting a small
+That held on the tuning seeds. Three others gave 1.01 to 1.05%, a mean up to 4% worse and a median 15% worse. A pacing lead of 0.5 ms
+instead of 1.4, a window that does not add a short round trip, and double grants for long flows brought them to 0.94 to 0.98%,
+and the median back to within 10%.
+
+So the floor still costs the simulated rack 1 to 2.5%. At MTU 1500 it is missed, because the handle on every datagram is 0.41% by
+itself. The next step is to send that once a burst. A search over 15 settings found nothing better. Counting a small
 offer as small, not as half a quantum, took the p99 slowdown from 9.5 back to 7.
 
 ## Wrong guesses
 
 - *`parking_lot` yields when contended, which must be fatal on busy cores.* Making the yield a spin changed nothing.
 - *A shorter timeout repairs lost tails.* At 3 ms, lapses went from 16 to 1,335 and the mean did not move.
+- *Two quanta are enough to keep out under loss.* At 10% loss a flow took 2.4 to 5.1 times as long, because too often no
+  later data revealed a loss. With four bursts it takes 1.3 times.
 - *Smaller turns would give back the rack's 2%.* They gave nothing.
 - *The sender can sort out two boots' offers, if told that one was displaced.* That message can be lost, and the
   soak stalled on 2 of 50,000 seeds. The receiver now keeps the displaced offer.

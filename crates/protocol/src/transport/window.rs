@@ -76,7 +76,7 @@ impl Sizes {
             quantum,
             least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
             spare: spare.max(quantum),
-            disk_buffer: disk_buffer.max(3 * spare),
+            disk_buffer: disk_buffer.max(2 * spare),
             nanos_per_byte: PACE_SLACK * datagram_time as f64 / f64::from(config.payload_bytes()),
         }
     }
