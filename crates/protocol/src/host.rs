@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::control::{self, Control};
 use crate::io::{Boot, Output, Piece, SourceInfo, Transmit, kind};
 use crate::request::{Error, Request, RequestId};
-use crate::transport::{self, DataHeader, Transport};
+use crate::transport::{self, Transport};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
 
 #[derive(Clone, Debug)]
@@ -44,18 +44,6 @@ impl Host {
             }
             _ => {}
         }
-    }
-
-    /// `length` bytes of one flow, from one datagram or several adjacent ones. Returns the part
-    /// to store, if any is new.
-    pub fn handle_data(
-        &mut self,
-        now: Nanos,
-        from: HostId,
-        header: DataHeader,
-        length: u32,
-    ) -> Option<Piece> {
-        self.transport.handle_data(now, from, header, length)
     }
 
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
@@ -113,7 +101,6 @@ impl Host {
     pub fn poll_transmit(&mut self, now: Nanos) -> Option<Transmit> {
         loop {
             if let Some((to, bytes)) = self.control.poll_transmit(now) {
-                self.transport.charge(now, bytes.len());
                 return Some(Transmit::Datagram { to, bytes });
             }
             let transmit = self.transport.poll_transmit(now);

@@ -1,7 +1,9 @@
 //! Pieces gathered in memory, to be written as one frame.
 
+use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::{ArcRwLockReadGuard, RawRwLock, RwLock};
 use tagflow_protocol::io::Piece;
 
 use crate::buffer::{BUFFER_BYTES, Buffer};
@@ -24,6 +26,8 @@ pub struct Batch {
     pub due: Instant,
     /// The last piece may still grow. A discard ends that, since it applies to whole pieces.
     pub joinable: bool,
+    /// Shared by those who are still copying into the buffer.
+    pub filling: Arc<RwLock<()>>,
 }
 
 impl Batch {
@@ -37,6 +41,7 @@ impl Batch {
             changes_before: 0,
             due,
             joinable: false,
+            filling: Arc::default(),
         }
     }
 
@@ -54,12 +59,16 @@ impl Batch {
         BUFFER_BYTES.saturating_sub(self.bytes() + Entry::BYTES)
     }
 
-    /// Copies as much of `bytes` as fits in one extent, as the flow's bytes from `piece.offset`.
+    /// Reserves as much of `bytes` as fits in one extent, as the flow's bytes from `piece.offset`.
     /// Returns how many that was.
-    pub fn push(&mut self, piece: Piece, bytes: &[u8]) -> usize {
+    pub fn push<'a>(&mut self, piece: Piece, bytes: &'a [u8], copies: &mut Vec<Copy<'a>>) -> usize {
         let to_stride = (STRIDE - piece.offset % STRIDE) as usize;
         let count = bytes.len().min(self.room()).min(to_stride);
-        self.buffer[HEADER_BYTES + self.data_bytes..][..count].copy_from_slice(&bytes[..count]);
+        copies.push(Copy {
+            from: &bytes[..count],
+            to: self.buffer.pointer(HEADER_BYTES + self.data_bytes),
+            _filling: self.filling.read_arc(),
+        });
         self.data_bytes += count;
         let piece = Piece {
             length: count as u32,
@@ -75,6 +84,7 @@ impl Batch {
 
     /// The frame's table, with the checksum of each piece.
     pub fn entries(&self) -> Vec<Entry> {
+        drop(self.filling.write());
         let mut data = &self.buffer[HEADER_BYTES..];
         let entry = |&Piece {
                          key,
@@ -95,6 +105,49 @@ impl Batch {
         };
         self.pieces.iter().map(entry).collect()
     }
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        drop(self.filling.write());
+    }
+}
+
+/// Bytes that have a place in a batch. Dropping it copies them there, under no shared lock.
+pub struct Copy<'a> {
+    from: &'a [u8],
+    to: *mut u8,
+    _filling: ArcRwLockReadGuard<RawRwLock, ()>,
+}
+
+impl Drop for Copy<'_> {
+    fn drop(&mut self) {
+        // SAFETY: the place is this copy's alone, and the batch is neither read nor freed until
+        // `_filling` is released.
+        unsafe { copy_past_cache(self.from, self.to) }
+    }
+}
+
+unsafe fn copy_past_cache(from: &[u8], to: *mut u8) {
+    static PAST: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var("TF_NT").map_or(true, |v| v == "1"));
+    let mut done = 0;
+    #[cfg(target_arch = "x86_64")]
+    if from.len() >= 4096 && *PAST {
+        use std::arch::x86_64::{_mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+        done = to.align_offset(64);
+        unsafe {
+            to.copy_from_nonoverlapping(from.as_ptr(), done);
+            while done + 64 <= from.len() {
+                for at in [done, done + 16, done + 32, done + 48] {
+                    _mm_stream_si128(to.add(at).cast(), _mm_loadu_si128(from.as_ptr().add(at).cast()));
+                }
+                done += 64;
+            }
+            _mm_sfence();
+        }
+    }
+    unsafe { to.add(done).copy_from_nonoverlapping(from.as_ptr().add(done), from.len() - done) }
 }
 
 fn continues(last: &Piece, next: &Piece) -> bool {

@@ -90,6 +90,12 @@ pub struct Buffer {
     spares: Arc<Mutex<Spares>>,
 }
 
+impl Buffer {
+    pub fn pointer(&mut self, at: usize) -> *mut u8 {
+        self[at..].as_mut_ptr()
+    }
+}
+
 impl Deref for Buffer {
     type Target = [u8];
 

@@ -26,7 +26,7 @@ mod worker;
 pub use error::Error;
 pub use read::{ReadError, Reader, Span};
 pub use recover::Recovered;
-pub use store::{Event, Options, Stats, Store};
+pub use store::{Appender, Event, Options, Stats, Store};
 
 /// The version of the on-disk format.
 pub const FORMAT_VERSION: u32 = 1;

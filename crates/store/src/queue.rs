@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tagflow_protocol::io::Piece;
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Copy};
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
 use crate::journal::Journal;
@@ -106,7 +106,7 @@ impl Queue {
     }
 
     /// Adds `bytes` at `piece.offset`. Returns whether that filled a batch.
-    pub fn append(&mut self, pool: &Pool, mut piece: Piece, mut bytes: &[u8]) -> bool {
+    pub fn append<'a>(&mut self, pool: &Pool, mut piece: Piece, mut bytes: &'a [u8], copies: &mut Vec<Copy<'a>>) -> bool {
         let mut filled = false;
         loop {
             let before = self.open.as_ref().map_or(0, Batch::bytes);
@@ -114,7 +114,7 @@ impl Queue {
                 let buffer = pool.take(BUFFER_BYTES, self.streaming);
                 Batch::new(buffer, self.next_piece, Instant::now() + LINGER)
             });
-            let count = batch.push(piece, bytes);
+            let count = batch.push(piece, bytes, copies);
             bytes = &bytes[count..];
             piece.offset += count as u64;
             batch.changes_before = self.changes_queued;
@@ -171,10 +171,10 @@ impl Queue {
     }
 
     /// Lets go of memory and files, since readers may keep a stopped store's queue for long.
-    pub fn abandon(&mut self) {
-        (self.open, self.journal) = (None, None);
-        self.full.clear();
+    pub fn abandon(&mut self) -> Vec<Batch> {
+        self.journal = None;
         self.lanes.clear();
+        self.full.drain(..).chain(self.open.take()).collect()
     }
 
     /// A batch that is not full waits for the writes before it, which is what groups commits.

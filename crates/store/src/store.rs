@@ -9,6 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use tagflow_protocol::io::Piece;
 use tagflow_protocol::{FlowKey, Ticket};
 
+use crate::batch::Copy;
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
 use crate::disk::{Directory, Disk, Lock};
@@ -145,10 +146,10 @@ impl Store {
     pub fn append<'a>(&self, piece: Piece, parts: impl IntoIterator<Item = &'a [u8]>) {
         let pool = &self.shared.pool;
         let mut queue = self.shared.queue.lock();
-        let mut offset = piece.offset;
-        let mut filled = piece.length == 0 && queue.append(pool, piece, &[]);
+        let (mut offset, mut copies) = (piece.offset, Vec::new());
+        let mut filled = piece.length == 0 && queue.append(pool, piece, &[], &mut copies);
         for part in parts.into_iter().filter(|part| !part.is_empty()) {
-            filled |= queue.append(pool, Piece { offset, ..piece }, part);
+            filled |= queue.append(pool, Piece { offset, ..piece }, part, &mut copies);
             offset += part.len() as u64;
         }
         assert_eq!(
@@ -156,6 +157,7 @@ impl Store {
             piece.length.into(),
             "a piece's parts must make it up"
         );
+        drop(copies);
         if filled {
             worker::schedule(&self.shared, &mut queue);
         }
@@ -220,8 +222,35 @@ impl Store {
         }
     }
 
+    pub fn appender(&self) -> Appender {
+        Appender(self.shared.clone())
+    }
+
     pub fn reader(&self) -> Reader {
         Reader::new(self.shared.clone())
+    }
+}
+
+/// Lets several threads append at once.
+#[derive(Clone)]
+pub struct Appender(Arc<Shared>);
+
+impl Appender {
+    pub fn has_room(&self) -> bool {
+        self.0.stopped.load(Relaxed) || self.0.queue.lock().buffered_bytes < self.0.options.buffer_bytes
+    }
+
+    /// Gives a piece its place in the log's order. Then pass `copies` to [`Appender::fill`].
+    pub fn reserve<'a>(&self, piece: Piece, bytes: &'a [u8], copies: &mut Vec<Copy<'a>>) {
+        let mut queue = self.0.queue.lock();
+        if !self.0.stopped.load(Relaxed) {
+            queue.append(&self.0.pool, piece, bytes, copies);
+        }
+    }
+
+    pub fn fill(&self, copies: Vec<Copy>) {
+        drop(copies);
+        worker::schedule(&self.0, &mut self.0.queue.lock());
     }
 }
 
@@ -234,6 +263,8 @@ impl Drop for Store {
         self.shared
             .wake
             .wait_while(&mut queue, |queue| queue.workers > 0);
-        queue.abandon();
+        let batches = queue.abandon();
+        drop(queue);
+        drop(batches);
     }
 }

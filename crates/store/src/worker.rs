@@ -130,11 +130,7 @@ impl Worker {
                 .meters
                 .bytes_written
                 .fetch_add((frame.end - frame.start).into(), Relaxed);
-            let Batch {
-                pieces,
-                changes_before,
-                ..
-            } = batch;
+            let (pieces, changes_before) = (take(&mut batch.pieces), batch.changes_before);
             written.push(Written {
                 frame,
                 pieces,

@@ -29,14 +29,11 @@ mod cluster;
 mod cluster_args;
 mod compare;
 mod daemon;
-mod demo;
 mod fabric;
 mod generate;
 mod operator;
 mod replay;
 mod run_args;
-mod sim;
-mod soak;
 
 subcommands! {
     /// Send files between hosts as one coflow, and print its ID
@@ -71,12 +68,6 @@ subcommands! {
     Drain => operator::drain,
     /// Have a host read its configuration and host list again
     Reload => operator::reload,
-    /// Run a workload on simulated hosts
-    Sim => sim,
-    /// Check the promises on many small simulated clusters, under seeded faults
-    Soak => soak,
-    /// Compare fair sharing with the default policy on a small local cluster
-    Demo => demo,
     /// Run a workload on real daemons, and check every byte
     Replay => replay,
     /// Measure the speed of real daemons on this machine

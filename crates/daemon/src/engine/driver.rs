@@ -1,15 +1,14 @@
 //! The engine's thread. It alone touches the protocol's state, and it waits for no disk.
 
 use std::net::SocketAddr;
-use std::num::NonZero;
 use std::os::fd::AsFd;
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tagflow_protocol::io::{Burst, Transmit};
+use tagflow_protocol::io::Transmit;
 use tagflow_protocol::request::Error;
-use tagflow_protocol::transport::{self, Queued};
+use tagflow_protocol::transport::{self, Queued, Run};
 use tagflow_protocol::{HostId, Nanos};
 
 use super::clock::{self, WallClock};
@@ -18,13 +17,10 @@ use super::node::Node;
 use super::tuning::{self, Trimmer};
 use super::{Mail, QueueEntry, Shared, Snapshot, random};
 use crate::config::{Config, HostList, Link, PrivateKey};
-use crate::net::{Job, Lanes, Receiver, Route, Sockets};
+use crate::net::{Inlets, Job, Lanes, Receiver, Shape, Sink, Sockets, knob};
 use crate::seal::{Inbound, Item, Peers, Ready, Settings};
 use crate::source::{Confined, Roots};
 
-/// What one lane can send with room to spare, even in small datagrams.
-const GBPS_PER_LANE: f64 = 10.0;
-const GRANTS_PER_BUFFER: usize = 3;
 /// The most work of each kind in one turn, so that no kind starves the others.
 const MAIL_PER_TURN: usize = 256;
 const BATCHES_PER_TURN: usize = 16;
@@ -44,6 +40,8 @@ pub struct Driver {
     sockets: Arc<Sockets>,
     peers: Peers,
     lanes: Lanes,
+    sink: Arc<RwLock<Sink>>,
+    _inlets: Inlets,
     limits: Limits,
     disk_failures: u64,
 }
@@ -54,24 +52,12 @@ enum End {
     DiskFailed(tagflow_store::Error),
 }
 
-fn lanes_for(link: &Link) -> usize {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    match link.lanes {
-        0 => ((link.gbps / GBPS_PER_LANE).ceil() as usize).clamp(1, cores.div_ceil(2)),
-        lanes => lanes,
-    }
-}
-
-fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {
+fn transport_for(link: &Link) -> transport::Config {
     let mut config = transport::Config::new(link.policy, link.bytes_per_s(), link.datagram_bytes);
-    config.receive_buffer_bytes = sockets.receive_buffer_bytes() as u64;
-    // A buffer that held a single grant would leave the link idle for every round trip.
-    let payload = config.payload_bytes();
-    let fitting = (sockets.receive_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / payload;
-    config.quantum_bytes = config.quantum_bytes.min(fitting.max(1) * payload);
-    if link.relay.is_none() {
-        config.framing_bytes = Sockets::framing_bytes(address);
-    }
+    config.handover = knob("TF_HANDOVER_US", config.handover / 1000) * 1000;
+    config.most_unanswered = knob("TF_UNANSWERED", config.most_unanswered);
+    config.stickiness = knob("TF_STICKY", config.stickiness);
+    config.make_before_break = knob("TF_OVERLAP", config.make_before_break);
     config
 }
 
@@ -93,7 +79,7 @@ impl Driver {
         let (link, rate) = (&config.link, config.link.bytes_per_s());
         let realtime = tuning::be_prompt(link.realtime);
         let sockets = Arc::new(Sockets::bind(address, link)?);
-        let transport = transport_for(link, &sockets, address);
+        let transport = transport_for(link);
         let mut wall = WallClock::new(&config.storage.dir);
         let node = loop {
             match Node::boot(&shared, &roots, &transport, &mut wall) {
@@ -111,11 +97,15 @@ impl Driver {
 
         let settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
         let peers = Peers::new(settings, key, hosts, random() as u32);
-        let lanes = lanes_for(link);
-        let to_wake = (lanes > 1).then(|| shared.mailer.clone());
-        let receiver = Receiver::start(&sockets, peers.unsealer(), to_wake)?;
+        let shape = Shape::of(link);
+        let lanes = shape.lanes;
+        let receiver = Receiver::start(&sockets, peers.unsealer(), None)?;
+        let sink = Arc::new(RwLock::new(node.sink()));
+        let inlets = Inlets::start(address, shape, peers.unsealer(), &sink)?;
         let driver = Self {
-            lanes: Lanes::start(lanes, &sockets, &roots, &shared.mailer)?,
+            lanes: Lanes::start(shape, &roots, &shared.mailer, &sink),
+            sink,
+            _inlets: inlets,
             limits: Limits::new(&config, realtime),
             host: config.host,
             relay: link.relay,
@@ -139,11 +129,14 @@ impl Driver {
             tracing::error!(%error, "the disk failed; recovering it");
             self.disk_failures += 1;
             self.shared.reader.write().unwrap().take();
+            self.lanes.replace(Default::default(), 0);
             drop(node);
             match self.reboot() {
                 Some(booted) => node = booted,
                 None => return,
             }
+            self.lanes.take_claims();
+            *self.sink.write().unwrap() = node.sink();
         }
         node.perform_outputs();
         node.store.commit();
@@ -178,6 +171,7 @@ impl Driver {
         loop {
             let mut now = clock::now();
             node.host.handle_wall_clock(now, self.wall.unix_nanos(now));
+            node.host.transport_mut().handle_arrivals(now);
             if let Err(error) = node.poll_store(now) {
                 return End::DiskFailed(error);
             }
@@ -262,14 +256,7 @@ impl Driver {
                     node.host.handle_source(now, token, result);
                 }
             }
-            Mail::LocalData {
-                boot,
-                header,
-                bytes,
-            } if boot == node.boot => {
-                node.handle_data(now, self.host, header, &bytes);
-            }
-            Mail::Source { .. } | Mail::LocalData { .. } | Mail::Stop => {}
+            Mail::Source { .. } | Mail::Stop => {}
         }
     }
 
@@ -296,13 +283,7 @@ impl Driver {
     fn handle_batch(&mut self, now: Nanos, node: &mut Node, batch: &mut Inbound) {
         for item in batch.items.drain(..) {
             match item {
-                Item::Data {
-                    from,
-                    header,
-                    bytes,
-                } => {
-                    node.handle_data(now, from, header, &batch.plain[bytes]);
-                }
+                Item::Data { .. } => {}
                 Item::Message { from, bytes } => {
                     node.host.handle_datagram(now, from, &batch.plain[bytes]);
                 }
@@ -316,69 +297,48 @@ impl Driver {
 
     /// Sends and does everything that the protocol has ready.
     fn flush(&mut self, now: Nanos, node: &mut Node) {
+        let transport = node.host.transport_mut();
+        for (handle, end) in self.lanes.take_claims() {
+            transport.handle_claimed(now, handle, end);
+        }
         loop {
-            while let Some(transmit) = self.poll_transmit(now, node) {
+            // A record must be queued for the log before a `go` lets its coflow's bytes come.
+            node.perform_outputs();
+            while let Some(transmit) = node.host.poll_transmit(now) {
                 match transmit {
                     Transmit::Datagram { to, bytes } if to == self.host => {
                         node.host.handle_datagram(now, to, &bytes);
                     }
-                    Transmit::Data(burst) if burst.to == self.host => {
-                        self.dispatch(node, burst, Route::Local);
-                    }
-                    Transmit::Datagram { to, .. } | Transmit::Data(Burst { to, .. }) => {
-                        self.peers.send(now, to, transmit);
-                        self.send_sealed(node);
-                    }
+                    Transmit::Datagram { to, .. } => self.peers.send(now, to, transmit),
+                    Transmit::Data(_) => {}
                 }
             }
             if !node.perform_outputs() {
                 break;
             }
         }
-        self.send_sealed(node);
-        self.lanes.flush();
-        if node.sources.flush() {
-            self.lanes.close_file();
-        }
-    }
-
-    fn poll_transmit(&self, now: Nanos, node: &mut Node) -> Option<Transmit> {
-        node.host
-            .transport_mut()
-            .set_backlogged(self.lanes.is_full());
-        node.host.poll_transmit(now)
-    }
-
-    fn send_sealed(&mut self, node: &Node) {
-        while let Some(ready) = self.peers.poll() {
-            let address = |to| {
-                self.relay
-                    .or_else(|| Some(self.peers.hosts().get(to)?.address))
+        if let Some(plan) = node.host.transport_mut().poll_plan(now) {
+            let job = |run: &Run| {
+                let route = match run.to == self.host {
+                    true => None,
+                    false => Some((
+                        self.peers.hosts().get(run.to)?.address,
+                        self.peers.session(run.to)?.clone(),
+                    )),
+                };
+                let source = node.sources.get(run.source.token)?.clone();
+                Some(Job { run: *run, source, route, boot: node.boot })
             };
-            match ready {
-                Ready::Datagram(to, bytes) => {
-                    if let Some(address) = address(to) {
-                        self.sockets.send_message(address, &bytes);
-                    }
-                }
-                Ready::Burst(burst, session) => {
-                    if let Some(address) = address(burst.to) {
-                        self.dispatch(node, burst, Route::Peer(address, session));
-                    }
-                }
+            self.lanes.replace(plan.runs.iter().filter_map(job).collect(), plan.report_after);
+        }
+        while let Some(ready) = self.peers.poll() {
+            if let Ready::Datagram(to, bytes) = ready
+                && let Some(address) = self.relay.or_else(|| Some(self.peers.hosts().get(to)?.address))
+            {
+                self.sockets.send_message(address, &bytes);
             }
         }
-    }
-
-    fn dispatch(&mut self, node: &Node, burst: Burst, route: Route) {
-        if let Some(source) = node.sources.get(burst.source.token) {
-            self.lanes.push(Job {
-                burst,
-                source: source.clone(),
-                route,
-                boot: node.boot,
-            });
-        }
+        node.sources.flush();
     }
 
     fn limits_met(&self, node: &Node) -> Vec<String> {

@@ -5,7 +5,6 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 
 use tagflow_protocol::request::{Error, Request, RequestId, Response};
-use tagflow_protocol::transport::DataHeader;
 use tagflow_protocol::{CoflowId, FlowKey};
 use tokio::sync::oneshot;
 
@@ -31,12 +30,6 @@ pub enum Mail {
         boot: u64,
         token: u64,
         result: Result<Opened, Error>,
-    },
-    /// Flow bytes that this host sent to itself.
-    LocalData {
-        boot: u64,
-        header: DataHeader,
-        bytes: Vec<u8>,
     },
 }
 

@@ -6,14 +6,15 @@ use anyhow::Result;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Boot, Output};
 use tagflow_protocol::request::{RequestId, Response};
-use tagflow_protocol::transport::{self, DataHeader};
-use tagflow_protocol::{Host, HostId, Nanos};
+use tagflow_protocol::transport;
+use tagflow_protocol::{Host, Nanos};
 use tagflow_store::{Event, Store};
 use tokio::sync::oneshot;
 
 use super::clock::{self, WallClock};
 use super::sources::Sources;
 use super::{Mail, Shared, random};
+use crate::net::Sink;
 use crate::source::{Confined, Opener, Roots, Wanted};
 
 pub struct Node {
@@ -89,14 +90,10 @@ impl Node {
         })
     }
 
-    pub fn handle_data(&mut self, now: Nanos, from: HostId, header: DataHeader, bytes: &[u8]) {
-        // A discard or record that is already decided must reach the log before these bytes.
-        self.perform_outputs();
-        if self.store.has_room()
-            && let Some(piece) = self.host.handle_data(now, from, header, bytes.len() as u32)
-        {
-            let new = &bytes[(piece.offset - header.offset) as usize..];
-            self.store.append(piece, [&new[..piece.length as usize]]);
+    pub fn sink(&self) -> Sink {
+        Sink {
+            intake: self.host.transport().intake(),
+            log: self.store.appender(),
         }
     }
 

@@ -1,167 +1,268 @@
-//! Chooses the thread that sends each burst. Waking a thread costs more than sending a small burst,
-//! so the engine sends those itself when their bytes are in memory. The rest go to lanes, where a
-//! slow source holds up no credit or verdict.
+//! The sending threads. Each claims the plan's next record when the link's clock allows, then reads,
+//! seals and writes it to its own connection. None waits for the engine while the plan lasts.
 
 use std::collections::VecDeque;
-use std::io;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::{Arc, Condvar, Mutex, OnceLock};
-use std::thread;
+use std::io::{self, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::{Arc, Condvar, Mutex, RwLock};
+use std::time::Duration;
 
-use super::Sockets;
-use super::shipper::{Job, Shipper, Turn};
-use crate::engine::Mailer;
-use crate::source::{Roots, Wait};
+use aws_lc_rs::aead::{Aad, LessSafeKey};
+use rustc_hash::FxHashMap;
+use tagflow_protocol::transport::{Chunk, Run};
+use tagflow_protocol::{HostId, Nanos};
 
-/// The most that the engine sends itself between two flushes.
-const INLINE_BYTES: u32 = 64 << 10;
-/// Waiting bursts for each lane that is awake. One busy lane is cheaper than two that doze.
-const JOBS_PER_LANE: usize = 4;
+use super::Sink;
+use super::stream::{self, HELLO_BYTES, LENGTH_BYTES, Shape, TAG_BYTES};
+use crate::engine::{Mail, Mailer, clock};
+use crate::seal::{Session, nonce};
+use crate::source::{Cursor, Opened, Roots, Wait};
+
+const MOST_CHUNKS: usize = 64;
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub struct Job {
+    pub run: Run,
+    pub source: Arc<Opened>,
+    /// `None` leads back to this host.
+    pub route: Option<(SocketAddr, Arc<Session>)>,
+    pub boot: u64,
+}
 
 #[derive(Default)]
-struct Queue {
+struct Feed {
     jobs: VecDeque<Job>,
-    /// By a flow's handle, whether the latest job that a lane has taken of it has been read.
-    latest: Vec<(u64, Arc<OnceLock<()>>)>,
-    /// Lanes that are working or have been told to, and how many have yet to hear it.
-    awake: usize,
-    called: usize,
+    /// What the engine has yet to hear: a flow's handle, and the end of its claimed bytes.
+    claims: Vec<(u64, u64)>,
+    claimed_bytes: u64,
+    report_after: u64,
+    /// When the link will have carried all that was claimed.
+    idle_at: Nanos,
+    /// Lanes that wait for the clock, and for a plan.
+    timed: u64,
+    idle: usize,
     closed: bool,
 }
 
 #[derive(Default)]
 struct Shared {
-    queue: Mutex<Queue>,
+    feed: Mutex<Feed>,
     work: Condvar,
-    /// Jobs that are queued or being sent.
-    unfinished: AtomicUsize,
 }
 
-pub struct Lanes {
-    shared: Arc<Shared>,
-    count: usize,
-    staged: Vec<Job>,
-    inline: Shipper,
-    inline_bytes_left: u32,
-}
+pub struct Lanes(Arc<Shared>);
 
 impl Lanes {
-    pub fn start(
-        count: usize,
-        sockets: &Arc<Sockets>,
-        roots: &Arc<Roots>,
-        mailer: &Mailer,
-    ) -> io::Result<Self> {
-        let lanes = Self {
-            shared: Arc::default(),
-            count,
-            staged: Vec::new(),
-            inline: Shipper::new(sockets, roots, mailer, Wait::Never),
-            inline_bytes_left: INLINE_BYTES,
-        };
-        lanes.shared.queue.lock().unwrap().awake = count;
-        for _ in 0..count {
-            let shared = lanes.shared.clone();
-            let shipper = Shipper::new(sockets, roots, mailer, Wait::AsNeeded);
-            let builder = thread::Builder::new().name("lane".into());
-            let (engine, limit) = (mailer.clone(), lanes.limit());
-            builder.spawn(move || shared.serve(shipper, &engine, limit))?;
+    pub fn start(shape: Shape, roots: &Arc<Roots>, mailer: &Mailer, sink: &Arc<RwLock<Sink>>) -> Self {
+        let shared = Arc::<Shared>::default();
+        for number in 0..shape.lanes {
+            let lane = Lane {
+                number: number as u8,
+                shape,
+                shared: shared.clone(),
+                mailer: mailer.clone(),
+                sink: sink.clone(),
+                cursor: Cursor::new(roots.clone(), Wait::AsNeeded),
+                connections: FxHashMap::default(),
+                blocked: Vec::new(),
+                buffer: vec![0; shape.record_bytes + (MOST_CHUNKS + 1) * Chunk::MOST_BYTES],
+            };
+            let builder = std::thread::Builder::new().name("lane".into());
+            builder.spawn(|| lane.serve()).expect("a thread can be started");
         }
-        Ok(lanes)
+        Self(shared)
     }
 
-    pub fn push(&mut self, job: Job) {
-        // A burst must not overtake one that a lane has.
-        if self.backlog() == 0 && job.burst.length <= self.inline_bytes_left {
-            self.inline_bytes_left -= job.burst.length;
-            if self.inline.ship(&job, Turn::default()) {
-                return;
-            }
+    pub fn take_claims(&self) -> Vec<(u64, u64)> {
+        let mut feed = self.0.feed.lock().unwrap();
+        feed.claimed_bytes = 0;
+        std::mem::take(&mut feed.claims)
+    }
+
+    pub fn replace(&self, mut jobs: VecDeque<Job>, report_after: u64) {
+        let mut feed = self.0.feed.lock().unwrap();
+        // The lanes went on while the plan was made.
+        for &(handle, end) in &feed.claims {
+            jobs.retain_mut(|Job { run, .. }| {
+                if run.handle == handle {
+                    run.next.offset = end;
+                }
+                run.handle != handle || end < run.next.meta.length
+            });
         }
-        self.shared.unfinished.fetch_add(1, Relaxed);
-        self.staged.push(job);
-    }
-
-    /// Whether more bursts would only wait, where they could no longer be reordered by rank. The
-    /// engine is woken when that ends.
-    pub fn is_full(&self) -> bool {
-        self.backlog() >= self.limit()
-    }
-
-    fn limit(&self) -> usize {
-        (self.count + 1) * JOBS_PER_LANE
-    }
-
-    /// Bursts that were pushed and are not yet sent.
-    fn backlog(&self) -> usize {
-        self.shared.unfinished.load(Acquire)
-    }
-
-    /// Closes the file that the engine last read, which the client may now delete.
-    pub fn close_file(&mut self) {
-        self.inline.cursor.close();
-    }
-
-    /// Hands the pushed jobs to the lanes.
-    pub fn flush(&mut self) {
-        self.inline_bytes_left = INLINE_BYTES;
-        if self.staged.is_empty() {
-            return;
+        let call = feed.idle > 0 && !jobs.is_empty();
+        std::mem::swap(&mut feed.jobs, &mut jobs);
+        feed.report_after = report_after;
+        drop(feed);
+        if call {
+            self.0.work.notify_all();
         }
-        let mut queue = self.shared.queue.lock().unwrap();
-        queue.jobs.extend(self.staged.drain(..));
-        let wanted = queue.jobs.len().div_ceil(JOBS_PER_LANE).min(self.count);
-        let calls = wanted.saturating_sub(queue.awake);
-        queue.awake += calls;
-        queue.called += calls;
-        drop(queue);
-        (0..calls).for_each(|_| self.shared.work.notify_one());
     }
 }
 
-/// The threads are not joined, because one may be stuck on a dead disk.
 impl Drop for Lanes {
     fn drop(&mut self) {
-        let mut queue = self.shared.queue.lock().unwrap();
-        queue.closed = true;
-        queue.jobs.clear();
-        self.shared.work.notify_all();
+        self.0.feed.lock().unwrap().closed = true;
+        self.0.work.notify_all();
     }
 }
 
-impl Shared {
-    fn serve(&self, mut shipper: Shipper, engine: &Mailer, limit: usize) {
-        while let Some((job, turn)) = self.next(&mut shipper) {
-            shipper.ship(&job, turn);
-            if self.unfinished.fetch_sub(1, Release) == limit {
-                engine.wake();
+struct Connection {
+    socket: TcpStream,
+    session: u32,
+    key: LessSafeKey,
+    records: u64,
+}
+
+struct Lane {
+    number: u8,
+    shape: Shape,
+    shared: Arc<Shared>,
+    mailer: Mailer,
+    sink: Arc<RwLock<Sink>>,
+    cursor: Cursor,
+    connections: FxHashMap<HostId, Connection>,
+    /// Peers whose connection still holds a record unsent.
+    blocked: Vec<HostId>,
+    buffer: Vec<u8>,
+}
+
+impl Lane {
+    fn serve(mut self) {
+        let mut record = Vec::new();
+        while self.claim(&mut record) {
+            let Some(Job { run, route, .. }) = record.first().cloned() else { continue };
+            let end = self.read(&mut record);
+            match route {
+                None => Sink::take(&self.sink, run.to, &self.buffer[LENGTH_BYTES..end]),
+                // What a broken connection lost is found by the protocol's probes.
+                Some((address, session)) => {
+                    if let Err(error) = self.write(address, &session, end) {
+                        tracing::warn!(peer = run.to, %error, "a connection broke");
+                        self.connections.remove(&run.to);
+                    }
+                }
             }
         }
     }
 
-    fn next(&self, shipper: &mut Shipper) -> Option<(Job, Turn)> {
-        let mut queue = self.queue.lock().unwrap();
-        while queue.jobs.is_empty() && !queue.closed {
-            if shipper.cursor.is_open() {
-                // An open file would keep its disk space after the client has deleted it.
-                drop(queue);
-                shipper.cursor.close();
-                queue = self.queue.lock().unwrap();
-                continue;
-            }
-            queue.awake -= 1;
-            let idle = |queue: &mut Queue| queue.called == 0 && !queue.closed;
-            queue = self.work.wait_while(queue, idle).unwrap();
-            queue.called = queue.called.saturating_sub(1);
+    /// Claims a record's chunks, or waits a while and claims none. False is an order to stop.
+    fn claim(&mut self, record: &mut Vec<Job>) -> bool {
+        let full = self.shape.record_bytes;
+        let clogged = |connection: &Connection| stream::unsent_bytes(&connection.socket) > full / 2;
+        self.blocked.retain(|peer| self.connections.get(peer).is_some_and(clogged));
+        let mut guard = self.shared.feed.lock().unwrap();
+        let (feed, now) = (&mut *guard, clock::now());
+        if feed.closed {
+            return false;
         }
-        let job = queue.jobs.pop_front()?;
-        let (handle, read) = (job.burst.header.handle, Arc::<OnceLock<()>>::default());
-        queue.latest.retain(|(_, read)| read.get().is_none());
-        let same_flow = queue.latest.iter().position(|latest| latest.0 == handle);
-        let previous = same_flow.map(|at| queue.latest.swap_remove(at).1);
-        queue.latest.push((handle, read.clone()));
-        let read = Some(read);
-        Some((job, Turn { previous, read }))
+        let ready = |job: &Job| {
+            job.route.is_none() || (feed.idle_at <= now && !self.blocked.contains(&job.run.to))
+        };
+        let Some(at) = feed.jobs.iter().position(ready) else {
+            if feed.jobs.is_empty() {
+                feed.idle += 1;
+                let linger = Duration::from_millis(if self.cursor.is_open() { 50 } else { 1 << 30 });
+                let (mut feed, waited) = self.shared.work.wait_timeout(guard, linger).unwrap();
+                feed.idle -= 1;
+                drop(feed);
+                if waited.timed_out() {
+                    self.cursor.close();
+                }
+            } else {
+                // Each waits for a later record than the last, and so covers for one that is late.
+                let turn = feed.timed + u64::from(feed.idle_at <= now);
+                let wait = feed.idle_at.saturating_sub(now) + turn * self.shape.time_of(full);
+                feed.timed += 1;
+                drop(guard);
+                std::thread::sleep(Duration::from_nanos(wait));
+                self.shared.feed.lock().unwrap().timed -= 1;
+            }
+            return true;
+        };
+        let (to, mut room) = (feed.jobs[at].run.to, full as u64);
+        while let Some(job) = feed.jobs.get_mut(at).filter(|job| job.run.to == to) {
+            let next = &mut job.run.next;
+            let left = next.meta.length - next.offset;
+            // Only a flow's first record could be ragged, so it starts a new one.
+            if (left > room && !record.is_empty()) || record.len() == MOST_CHUNKS {
+                break;
+            }
+            next.length = left.min(room) as u32;
+            room -= u64::from(next.length);
+            record.push(job.clone());
+            let run = &mut job.run;
+            run.next.offset += u64::from(run.next.length);
+            feed.claims.pop_if(|claim| claim.0 == run.handle);
+            feed.claims.push((run.handle, run.next.offset));
+            if run.next.offset < run.next.meta.length {
+                break;
+            }
+            feed.jobs.remove(at);
+        }
+        let bytes = full - room as usize;
+        if record[0].route.is_some() {
+            let start = feed.idle_at.max(now.saturating_sub(self.shape.catch_up));
+            feed.idle_at = start + self.shape.time_of(bytes + 64 * record.len());
+            feed.claimed_bytes += bytes as u64;
+        }
+        let report = feed.claimed_bytes >= feed.report_after || feed.jobs.len() <= at;
+        drop(guard);
+        if report {
+            self.mailer.wake();
+        }
+        true
+    }
+
+    /// Reads the chunks into the buffer, and returns where they end.
+    fn read(&mut self, record: &mut Vec<Job>) -> usize {
+        let mut end = LENGTH_BYTES;
+        for Job { run, source, boot, .. } in record.drain(..) {
+            let start = end + run.next.encode(&mut self.buffer[end..]);
+            let bytes = &mut self.buffer[start..][..run.next.length as usize];
+            match self.cursor.read(&source, run.source.part, run.next.offset, bytes) {
+                Ok(true) => end = start + bytes.len(),
+                Ok(false) => {}
+                Err(error) => self.mailer.send(Mail::Source {
+                    boot,
+                    token: run.source.token,
+                    result: Err(error),
+                }),
+            }
+        }
+        end
+    }
+
+    fn write(&mut self, address: SocketAddr, session: &Session, end: usize) -> io::Result<()> {
+        let peer = session.peer;
+        if self.connections.get(&peer).is_none_or(|open| open.session != session.peer_id) {
+            self.connections.insert(peer, self.connect(address, session)?);
+        }
+        let connection = self.connections.get_mut(&peer).expect("it is connected");
+        let (length, body) = self.buffer[..end].split_at_mut(LENGTH_BYTES);
+        length.copy_from_slice(&((end + TAG_BYTES) as u32).to_le_bytes());
+        let tag = connection.key.seal_in_place_separate_tag(nonce(connection.records), Aad::empty(), body);
+        connection.records += 1;
+        self.buffer[end..][..TAG_BYTES].copy_from_slice(tag.map_err(io::Error::other)?.as_ref());
+        connection.socket.write_all(&self.buffer[..end + TAG_BYTES])?;
+        self.blocked.push(peer);
+        Ok(())
+    }
+
+    fn connect(&self, address: SocketAddr, session: &Session) -> io::Result<Connection> {
+        let mut socket = TcpStream::connect_timeout(&address, PATIENCE)?;
+        stream::tune(&socket, &self.shape);
+        socket.set_write_timeout(Some(10 * PATIENCE))?;
+        let mut hello = [self.number; HELLO_BYTES];
+        hello[..4].copy_from_slice(&session.peer_id.to_le_bytes());
+        aws_lc_rs::rand::fill(&mut hello[5..]).map_err(io::Error::other)?;
+        socket.write_all(&hello)?;
+        Ok(Connection {
+            socket,
+            session: session.peer_id,
+            key: session.stream_key(true, &hello),
+            records: 0,
+        })
     }
 }

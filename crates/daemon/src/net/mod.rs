@@ -1,12 +1,15 @@
-//! The sockets, and the threads that move flow bytes through them.
+//! The sockets, and the threads that move flow bytes through them. Messages go as datagrams, and
+//! flow bytes as sealed records over TCP.
 
+mod inlets;
 mod lanes;
 mod meter;
 mod receiver;
-mod shipper;
 mod socket;
+mod stream;
 
-pub use lanes::Lanes;
+pub use inlets::{Inlets, Sink};
+pub use lanes::{Job, Lanes};
 pub use receiver::Receiver;
-pub use shipper::{Job, Route};
 pub use socket::Sockets;
+pub use stream::{Shape, knob};

@@ -109,6 +109,10 @@ pub struct Unsealer {
 }
 
 impl Unsealer {
+    pub fn session(&self, id: u32) -> Option<Arc<Session>> {
+        self.sessions.read().unwrap().get(&id).cloned()
+    }
+
     /// Adds datagrams to `batch`, and tells `count` each one's size and whether it had flow bytes.
     pub fn open<'a>(
         &self,

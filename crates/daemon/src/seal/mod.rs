@@ -16,4 +16,4 @@ pub use curve::key_pair;
 pub use envelope::{DATA_OVERHEAD, WIRE_VERSION};
 pub use inbound::{Inbound, Item, Unsealer};
 pub use peers::{Peers, Ready, Settings};
-pub use session::Session;
+pub use session::{Session, nonce};

@@ -125,6 +125,10 @@ impl Peers {
         &self.unsealer
     }
 
+    pub fn session(&self, peer: HostId) -> Option<&Arc<Session>> {
+        self.peers.get(&peer)?.sessions.last()
+    }
+
     pub fn hosts(&self) -> &HostList {
         &self.hosts
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
 use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
@@ -20,9 +21,11 @@ pub struct Session {
     pub peer: HostId,
     /// The numbers by which this host and the peer know the session.
     pub(super) id: u32,
-    peer_id: u32,
+    pub peer_id: u32,
     sealing: LessSafeKey,
     opening: LessSafeKey,
+    /// What the keys of streams are derived from: for sealing, and for opening.
+    secrets: [[u8; 32]; 2],
     /// Datagrams sealed so far, and the most that the key may seal.
     sealed: AtomicU64,
     limit: u64,
@@ -52,6 +55,7 @@ impl Session {
             peer_id: agreed.peer_id,
             sealing: key(agreed.sealing),
             opening: key(agreed.opening),
+            secrets: [agreed.sealing, agreed.opening],
             sealed: AtomicU64::new(0),
             limit: 2 * settings.rotate_datagrams,
             window: Mutex::new(ReplayWindow::new(settings.replay_span)),
@@ -59,6 +63,14 @@ impl Session {
             largest_received: AtomicUsize::new(0),
             datagram_bytes: AtomicUsize::new(settings.datagram_bytes),
         }
+    }
+
+    /// The key of one connection, whose opener chose `salt` at random.
+    pub fn stream_key(&self, sealing: bool, salt: &[u8]) -> LessSafeKey {
+        let secret = hmac::Key::new(hmac::HMAC_SHA256, &self.secrets[usize::from(!sealing)]);
+        let bytes = hmac::sign(&secret, salt);
+        let key = UnboundKey::new(&AES_128_GCM, &bytes.as_ref()[..AES_128_GCM.key_len()]);
+        LessSafeKey::new(key.expect("the key has the algorithm's length"))
     }
 
     pub(super) fn datagrams_sealed(&self) -> u64 {
@@ -139,7 +151,7 @@ impl Session {
     }
 }
 
-fn nonce(counter: u64) -> Nonce {
+pub fn nonce(counter: u64) -> Nonce {
     let mut bytes = [0; 12];
     bytes[4..].copy_from_slice(&counter.to_be_bytes());
     Nonce::assume_unique_for_key(bytes)

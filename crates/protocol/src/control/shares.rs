@@ -159,14 +159,17 @@ impl Survey {
         let groups = || groups(batch).map(|(_, group)| group);
         let from = distinct(groups().flat_map(|group| group.senders.iter().map(|s| s.host)));
         let to = distinct(groups().flat_map(|group| group.receivers.iter().map(|r| r.host)));
-        let pairs = groups().flat_map(|group| {
+        let pairs = || groups().flat_map(|group| {
             group
                 .senders
                 .iter()
                 .flat_map(|s| group.receivers.iter().map(|r| (s.host, r.host)))
         });
         (self.profile.senders, self.profile.receivers) = (from as u32, to as u32);
-        self.profile.mesh = groups().count() == 1 || distinct(pairs) == from * to;
+        // A host knows its own progress, so it needs no flow to itself.
+        let hosts = distinct(pairs().flat_map(|(from, to)| [from, to]));
+        self.profile.mesh = groups().count() == 1
+            || distinct(pairs().filter(|(from, to)| from != to)) == from * to - (from + to - hosts);
     }
 
     fn measure_loads(&mut self, batch: &Batch) {

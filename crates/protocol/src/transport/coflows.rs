@@ -1,176 +1,95 @@
-//! The coflows that this host takes part in: their progress, their ranks, and both links' queues.
-
-use std::collections::VecDeque;
+//! The coflows that this host takes part in: their progress and their ranks.
 
 use rustc_hash::FxHashMap;
-use slab::Slab;
 
 use super::progress::{Progress, Report, Side};
-use super::queue::{Place, Queue, Slot};
-use super::rank::{self, Rank};
-use super::wire::Handle;
+use super::rank;
 use super::{Config, Load, Profile};
-use crate::{FlowId, HostId, Nanos, Ticket};
+use crate::{FlowId, FlowKey, FlowMeta, HostId, Ticket};
 
-/// Reports held back by `Config::progress_delay`; more are dropped.
-const MOST_DELAYED: usize = 1 << 16;
+/// A pair's precedence: the coflow's rank and tie-break, then the load at the far end, negated.
+/// The lowest goes first.
+pub(super) type Key = (u64, u32, i16);
 
 pub(super) struct Coflow {
-    pub profile: Profile,
+    profile: Profile,
     pub progress: Progress,
     weight: f64,
-    rank: Rank,
-    pub outgoing: FxHashMap<FlowId, Handle>,
-    pub incoming: FxHashMap<FlowId, Handle>,
-    /// The lengths of the flows that are wholly durable here.
-    pub saved: FxHashMap<FlowId, crate::FlowMeta>,
+    pub rank: u64,
+    /// The flows that are wholly durable here.
+    pub saved: FxHashMap<FlowId, FlowMeta>,
     /// Durable bytes, those of unfinished flows included.
     pub saved_bytes: u64,
 }
 
-/// Removes a finished flow, and frees the table with the last: idle coflows are many.
-pub(super) fn unlist(flows: &mut FxHashMap<FlowId, Handle>, flow: FlowId) {
-    flows.remove(&flow);
-    if flows.is_empty() {
-        flows.shrink_to_fit();
+impl Coflow {
+    pub fn key(&self, far_load: u8, bonus: u8) -> Key {
+        let load = i16::from(far_load) + i16::from(bonus);
+        (self.rank, self.profile.ticket.salt, -load)
     }
 }
 
 pub(super) struct Coflows {
     host: HostId,
     config: Config,
-    pub all: Slab<Coflow>,
-    slots: FxHashMap<Ticket, Slot>,
-    pub uplink: Queue,
-    pub downlink: Queue,
-    delayed: VecDeque<(Nanos, Ticket, HostId, Side, Report)>,
+    pub all: FxHashMap<Ticket, Coflow>,
+    /// Some rank or report has changed.
+    pub changed: bool,
 }
 
 impl Coflows {
     pub fn new(host: HostId, config: Config) -> Self {
         Self {
             host,
-            all: Slab::new(),
-            slots: FxHashMap::default(),
-            uplink: Queue::new(&config),
-            downlink: Queue::new(&config),
-            delayed: VecDeque::new(),
             config,
+            all: FxHashMap::default(),
+            changed: false,
         }
     }
 
-    pub fn slot(&self, ticket: Ticket) -> Option<Slot> {
-        self.slots.get(&ticket).copied()
-    }
-
-    pub fn get(&self, ticket: Ticket) -> Option<&Coflow> {
-        self.slot(ticket).map(|slot| &self.all[slot])
-    }
-
-    pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
+    pub fn open(&mut self, profile: Profile, load: Load) {
         let progress = Progress::new(&profile, load, self.config.policy);
         let weight = rank::weight(&profile);
-        let rank = rank::rank(&self.config, &profile, weight, &progress);
-        let slot = self.all.insert(Coflow {
+        let coflow = Coflow {
+            rank: rank::rank(&self.config, &profile, weight, &progress).time,
             profile,
             progress,
             weight,
-            rank,
-            outgoing: FxHashMap::default(),
-            incoming: FxHashMap::default(),
             saved: FxHashMap::default(),
             saved_bytes: 0,
-        });
-        self.slots.insert(profile.ticket, slot);
-        for queue in [&mut self.uplink, &mut self.downlink] {
-            queue.open(now, slot, profile.ticket, rank, profile.size.is_some());
-        }
-    }
-
-    /// Removes a coflow, all of whose flows have left the queues.
-    pub fn close(&mut self, slot: Slot) {
-        self.slots.remove(&self.all.remove(slot).profile.ticket);
-        self.uplink.close(slot);
-        self.downlink.close(slot);
-        if self.all.is_empty() {
-            (self.all, self.slots) = Default::default();
-            self.uplink.shrink();
-            self.downlink.shrink();
-        }
+        };
+        self.all.insert(profile.ticket, coflow);
+        self.changed = true;
     }
 
     /// Counts bytes of a flow to or from `peer` as moved. A flow within one host uses no link.
-    pub fn advance(&mut self, place: &Place, side: Side, peer: HostId, bytes: u64) {
-        let bytes = if peer == self.host { 0 } else { bytes };
-        let host = self.host;
-        self.update(place.slot, |progress| {
-            progress.advance(host, side, bytes, place.pilot)
+    pub fn advance(&mut self, key: FlowKey, side: Side, peer: HostId, bytes: u64) {
+        let (host, bytes) = (self.host, if peer == self.host { 0 } else { bytes });
+        self.update(key.ticket, |progress| {
+            progress.advance(host, side, bytes, progress.is_pilot(key.flow))
         });
     }
 
-    pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId) -> Place {
-        Place::new(
-            slot,
-            handle,
-            flow.batch,
-            self.all[slot].progress.is_pilot(flow),
-        )
-    }
-
     /// Takes in the report of a peer on `side`.
-    pub fn hear(
-        &mut self,
-        now: Nanos,
-        place: &mut Place,
-        peer: HostId,
-        side: Side,
-        report: Report,
-    ) {
-        let slot = place.slot;
-        if place.heard.replace(report) == Some(report) {
+    pub fn hear(&mut self, ticket: Ticket, peer: HostId, side: Side, report: Report) {
+        self.update(ticket, |progress| progress.hear(peer, side, report));
+    }
+
+    pub fn update(&mut self, ticket: Ticket, change: impl FnOnce(&mut Progress)) {
+        let Some(coflow) = self.all.get_mut(&ticket) else {
             return;
-        }
-        if self.config.progress_delay == 0 {
-            self.update(slot, |progress| progress.hear(peer, side, report));
-        } else if self.delayed.len() < MOST_DELAYED {
-            let ticket = self.all[slot].profile.ticket;
-            self.delayed
-                .push_back((now + self.config.progress_delay, ticket, peer, side, report));
-        }
-    }
-
-    /// Takes in the delayed reports that are due.
-    pub fn catch_up(&mut self, now: Nanos) {
-        while let Some((_, ticket, peer, side, report)) =
-            self.delayed.pop_front_if(|entry| entry.0 <= now)
-        {
-            if let Some(slot) = self.slot(ticket) {
-                self.update(slot, |progress| progress.hear(peer, side, report));
-            }
-        }
-    }
-
-    fn update(&mut self, slot: Slot, change: impl FnOnce(&mut Progress)) {
-        let coflow = &mut self.all[slot];
-        let inputs = |p: &Progress| (p.bottleneck_left(), p.bottleneck_moved(), p.projected());
-        let before = inputs(&coflow.progress);
+        };
+        let view = |p: &Progress| [p.report(Side::Sends), p.report(Side::Receives)];
+        let before = view(&coflow.progress);
         change(&mut coflow.progress);
-        if inputs(&coflow.progress) == before {
-            return;
-        }
-        let rank = rank::rank(
-            &self.config,
-            &coflow.profile,
-            coflow.weight,
-            &coflow.progress,
-        );
-        if std::mem::replace(&mut coflow.rank, rank) != rank {
-            self.uplink.rerank(slot, rank);
-            self.downlink.rerank(slot, rank);
+        if view(&coflow.progress) != before {
+            let Coflow { profile, weight, progress, .. } = &*coflow;
+            coflow.rank = rank::rank(&self.config, profile, *weight, progress).time;
+            self.changed = true;
         }
     }
 
-    pub fn report(&self, slot: Slot, side: Side) -> Report {
-        self.all[slot].progress.report(side)
+    pub fn report(&self, ticket: Ticket, side: Side) -> Option<Report> {
+        Some(self.all.get(&ticket)?.progress.report(side))
     }
 }

@@ -55,9 +55,6 @@ impl FromStr for Policy {
 /// How long a coflow may go unserved on a link before it gets a turn out of order.
 pub const PATIENCE: Nanos = 250 * MILLISECOND;
 
-/// Turns take at most this much of a link.
-const TURN_PERCENT: u64 = 3;
-
 /// A quantum is a 32nd of the 1.3 ms that a switch port is assumed to buffer.
 const QUANTUM_TIME: Nanos = 42 * MICROSECOND;
 
@@ -75,6 +72,14 @@ pub struct Config {
     pub receive_buffer_bytes: u64,
     /// How long news of a peer's progress is withheld, to measure the cost of stale views.
     pub progress_delay: Nanos,
+    /// A sender passes a `go` on when this much of the link's time is left of its use for it.
+    pub handover: Nanos,
+    /// Wants that may await an answer at once.
+    pub most_unanswered: usize,
+    /// Within a coflow, the steps of load by which a rival must pass the present match.
+    pub stickiness: u8,
+    /// The old holder of a downlink stops only once the new one has taken it up.
+    pub make_before_break: bool,
 }
 
 impl Config {
@@ -87,6 +92,10 @@ impl Config {
             quantum_bytes: 0,
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
+            handover: 200 * MICROSECOND,
+            most_unanswered: 4,
+            stickiness: 2,
+            make_before_break: true,
         };
         let datagrams = config.bytes_in(QUANTUM_TIME) / u64::from(datagram_bytes);
         config.quantum_bytes = datagrams.max(1) as u32 * config.payload_bytes();
@@ -105,26 +114,5 @@ impl Config {
 
     pub(super) fn bytes_in(&self, time: Nanos) -> u64 {
         (time as f64 * self.link_bytes_per_s as f64 / SECOND as f64) as u64
-    }
-
-    pub(super) fn quantum(&self) -> u64 {
-        self.quantum_bytes.into()
-    }
-
-    /// The least that a grant counts for in a window, which caps the number of tiny grants.
-    pub(super) fn cost_of(&self, length: u32) -> u64 {
-        u64::from(length).max(self.quantum() / 8)
-    }
-
-    /// Flow bytes in a turn: whole datagrams, about 8 KiB, and never more than a quantum.
-    pub(super) fn turn_bytes(&self) -> u32 {
-        let payload = self.payload_bytes();
-        (8192u32.div_ceil(payload) * payload).min(self.quantum_bytes)
-    }
-
-    /// The least time between two turns on a link. With `n` coflows backlogged there, each is
-    /// served within `PATIENCE + n * turn_interval()`.
-    pub fn turn_interval(&self) -> Nanos {
-        self.time_of(u64::from(self.turn_bytes()) * 100 / TURN_PERCENT)
     }
 }

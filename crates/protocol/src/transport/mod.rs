@@ -1,40 +1,35 @@
-//! Moves flows in rank order.
+//! Decides who may send to whom. The driver's lanes move the bytes, over reliable streams.
 //!
-//! Senders offer flows, receivers grant credit, and busy senders hand it back, each in the same
-//! order. That is a running stable matching between uplinks and downlinks, with no one in charge.
+//! Senders want receivers in rank order, and each receiver says `go` to its best want. That is a
+//! running stable matching between uplinks and downlinks, with no one in charge.
 //! Nothing here is stored: after a crash, the control plane opens the coflows again.
 
 mod coflows;
 mod config;
-mod early;
-mod hand;
+mod intake;
 mod progress;
-mod queue;
 mod ranges;
 mod rank;
 mod receiver;
 mod sender;
-mod silence;
-#[cfg(test)]
-mod tests;
-mod timing;
 mod types;
-mod window;
 mod wire;
 
 use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
+pub use intake::Intake;
 pub use progress::Level;
 pub use types::*;
-pub use wire::DataHeader;
+pub use wire::{Chunk, DataHeader};
 
 use self::coflows::Coflows;
-use self::early::EarlyOffers;
+use self::intake::News;
+use self::progress::Side;
 use self::receiver::Receiver;
 use self::sender::Sender;
-use self::silence::Silence;
-use self::wire::{FIELD_MASK, Frame, Handle, Outbox};
+use self::wire::{Epoch, Frame, Outbox};
 use crate::io::{ENVELOPE_BYTES, Piece, StoredFlow, Transmit};
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
@@ -43,166 +38,145 @@ struct Shared {
     host: HostId,
     config: Config,
     coflows: Coflows,
-    silence: Silence,
     outbox: Outbox,
     events: VecDeque<Event>,
     counters: Counters,
-    last_handle: Handle,
+    epoch: Epoch,
 }
 
 impl Shared {
-    fn new_handle(&mut self) -> Handle {
-        self.last_handle = (self.last_handle + 1) & FIELD_MASK;
-        self.last_handle
+    fn next_epoch(&mut self) -> Epoch {
+        self.epoch = self.epoch.wrapping_add(1);
+        self.epoch
     }
 }
 
 /// One host's sending and receiving. After any call that changes it, drain
-/// [`Transport::poll_transmit`] and then [`Transport::poll_event`].
+/// [`Transport::poll_transmit`], [`Transport::poll_event`] and [`Transport::poll_plan`].
 pub struct Transport {
     shared: Shared,
     sender: Sender,
     receiver: Receiver,
-    early: EarlyOffers,
+    intake: Arc<Mutex<Intake>>,
 }
 
 impl Transport {
     pub fn new(host: HostId, config: Config, seed: u64) -> Self {
         Self {
-            sender: Sender::new(&config),
-            receiver: Receiver::new(&config),
-            early: EarlyOffers::default(),
+            sender: Sender::default(),
+            receiver: Receiver::default(),
+            intake: Arc::default(),
             shared: Shared {
                 host,
                 coflows: Coflows::new(host, config.clone()),
-                silence: Silence::new(&config),
                 outbox: Outbox::new(config.datagram_bytes as usize - ENVELOPE_BYTES),
                 events: VecDeque::new(),
                 counters: Counters::default(),
-                last_handle: fastrand::Rng::with_seed(seed).u64(..FIELD_MASK),
+                epoch: seed as Epoch,
                 config,
             },
         }
     }
 
-    /// Starts taking part in a coflow. Offers for it are accepted from the next poll, so restore
-    /// its stored flows first. A repeat changes nothing.
-    pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
-        if self.shared.coflows.slot(profile.ticket).is_none() {
-            self.shared.coflows.open(now, profile, load);
-            self.early.admit(profile.ticket);
+    /// For the receiving lanes. They queue a piece for the log before they unlock it.
+    pub fn intake(&self) -> Arc<Mutex<Intake>> {
+        self.intake.clone()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Intake> {
+        self.intake.lock().unwrap()
+    }
+
+    /// Starts taking part in a coflow. A repeat changes nothing.
+    pub fn open(&mut self, _now: Nanos, profile: Profile, load: Load) {
+        if !self.shared.coflows.all.contains_key(&profile.ticket) {
+            self.shared.coflows.open(profile, load);
+            self.lock().coflows.entry(profile.ticket).or_default();
         }
     }
 
     /// Tells of a flow found on disk, whole or in part.
-    pub fn restore(&mut self, flow: StoredFlow) {
-        if let Some(slot) = self.shared.coflows.slot(flow.key.ticket) {
-            self.receiver.restore(&mut self.shared, slot, flow);
+    pub fn restore(&mut self, StoredFlow { key, meta, durable }: StoredFlow) {
+        let intake = &mut *self.intake.lock().unwrap();
+        if let Some(coflow) = self.shared.coflows.all.get_mut(&key.ticket)
+            && let Some(flows) = intake.coflows.get_mut(&key.ticket)
+            && !flows.contains_key(&key.flow)
+        {
+            intake.last_handle += 1;
+            let mut flow = intake::Flow::new(meta, intake.last_handle, durable);
+            flow.begun = true;
+            flows.insert(key.flow, flow);
+            coflow.saved_bytes += durable;
+            if durable >= meta.length {
+                coflow.saved.insert(key.flow, meta);
+            }
         }
     }
 
-    /// Offers a flow until it is delivered. A repeat offers it afresh, which is how a receiver that
-    /// restarted or lost its copy gets it again.
-    pub fn send(&mut self, now: Nanos, flow: Outgoing) {
-        if let Some(slot) = self.shared.coflows.slot(flow.key.ticket) {
-            self.sender.add(now, &mut self.shared, slot, flow);
+    /// Sends a flow until it is delivered. A repeat sends it afresh.
+    pub fn send(&mut self, _now: Nanos, flow: Outgoing) {
+        if self.shared.coflows.all.contains_key(&flow.key.ticket) {
+            self.sender.add(&mut self.shared, flow);
         }
     }
 
-    /// Stops offering a flow whose source can no longer be read.
+    /// Stops sending a flow whose source can no longer be read.
     pub fn cancel(&mut self, key: FlowKey) {
-        if let Some(slot) = self.shared.coflows.slot(key.ticket) {
-            self.sender.cancel(&mut self.shared, slot, key.flow);
-        }
+        self.sender.cancel(key);
     }
 
     /// Forgets whatever was received of a flow.
     pub fn forget(&mut self, key: FlowKey) {
-        if let Some(slot) = self.shared.coflows.slot(key.ticket) {
-            self.receiver.forget(&mut self.shared, slot, key);
+        let flow = self.lock().coflows.get_mut(&key.ticket).and_then(|flows| flows.remove(&key.flow));
+        if let Some((flow, coflow)) = flow.zip(self.shared.coflows.all.get_mut(&key.ticket)) {
+            coflow.saved.remove(&key.flow);
+            coflow.saved_bytes -= flow.durable.prefix();
         }
     }
 
     /// Drops all state of a coflow.
     pub fn close(&mut self, ticket: Ticket) {
-        if let Some(slot) = self.shared.coflows.slot(ticket) {
-            self.sender.close(&mut self.shared, slot);
-            self.receiver.close(&mut self.shared, slot);
-            self.shared.coflows.close(slot);
+        if self.shared.coflows.all.remove(&ticket).is_some() {
+            self.sender.close(ticket);
+            let _flows = self.lock().coflows.remove(&ticket);
+            self.shared.coflows.changed = true;
         }
     }
 
     /// The flow's length and stamp, if it is saved here.
     pub fn saved_meta(&self, key: FlowKey) -> Option<FlowMeta> {
-        self.shared
-            .coflows
-            .get(key.ticket)?
-            .saved
-            .get(&key.flow)
-            .copied()
+        self.shared.coflows.all.get(&key.ticket)?.saved.get(&key.flow).copied()
     }
 
     /// Flows and bytes of a coflow that are durable here, restored ones included.
     pub fn saved(&self, ticket: Ticket) -> (u64, u64) {
-        let coflow = self.shared.coflows.get(ticket);
-        coflow.map_or((0, 0), |coflow| {
-            (coflow.saved.len() as u64, coflow.saved_bytes)
-        })
+        let coflow = self.shared.coflows.all.get(&ticket);
+        coflow.map_or((0, 0), |coflow| (coflow.saved.len() as u64, coflow.saved_bytes))
     }
 
     /// The better-ranked coflow that this host is serving instead, if any.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
-        let coflows = &self.shared.coflows;
-        let slot = coflows.slot(ticket)?;
-        let on_uplink = coflows.uplink.outranked_by(slot, self.sender.last_served);
-        on_uplink.or_else(|| {
-            coflows
-                .downlink
-                .outranked_by(slot, self.receiver.last_served)
-        })
+        let rank = |ticket| self.shared.coflows.all.get(&ticket).map_or(u64::MAX, |c| c.rank);
+        let serving = [self.sender.serving(), self.receiver.serving()];
+        serving.into_iter().flatten().find(|&other| rank(other) < rank(ticket))
     }
 
-    /// Whether credit is being withheld because the disk is behind.
+    /// Not known here: a slow disk holds the streams back by itself.
     pub fn disk_bound(&self) -> bool {
-        self.receiver.window.is_disk_bound()
+        false
     }
 
-    /// The best-ranked `limit` coflows that have flows to send, in order.
-    pub fn uplink(&self, limit: usize) -> Vec<Queued> {
-        self.shared.coflows.uplink.snapshot(limit)
+    /// Not built for this transport: the views of both links' queues are empty.
+    pub fn uplink(&self, _limit: usize) -> Vec<Queued> {
+        Vec::new()
     }
 
-    /// The best-ranked `limit` coflows that have flows to receive, in order.
-    pub fn downlink(&self, limit: usize) -> Vec<Queued> {
-        self.shared.coflows.downlink.snapshot(limit)
+    pub fn downlink(&self, _limit: usize) -> Vec<Queued> {
+        Vec::new()
     }
 
     pub fn counters(&self) -> Counters {
-        let Coflows {
-            uplink, downlink, ..
-        } = &self.shared.coflows;
-        Counters {
-            longest_wait: uplink.longest_wait().max(downlink.longest_wait()),
-            ..self.shared.counters
-        }
-    }
-
-    /// While the driver's send path is backed up, no data is handed to it, so that the order is
-    /// still chosen as late as possible. Credit keeps flowing.
-    pub fn set_backlogged(&mut self, backlogged: bool) {
-        self.sender.backlogged = backlogged;
-    }
-
-    /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
-    pub fn set_quantum(&mut self, bytes: u32) {
-        self.shared.config.quantum_bytes = bytes;
-        self.receiver.window.resize(&self.shared.config);
-    }
-
-    /// Charges the uplink for a control datagram of this unsealed size.
-    pub fn charge(&mut self, now: Nanos, datagram_bytes: usize) {
-        self.sender
-            .charge(now, &self.shared.config, 1, datagram_bytes);
+        self.shared.counters
     }
 
     /// Takes a datagram of kind `CREDIT`.
@@ -211,102 +185,84 @@ impl Transport {
     }
 
     fn handle_frame(&mut self, now: Nanos, from: HostId, frame: Frame) {
-        let Self {
-            shared,
-            sender: sending,
-            receiver: receiving,
-            early,
-        } = self;
+        let Self { shared, sender, receiver, intake } = self;
         match frame {
-            Frame::Offer(offer) => match shared.coflows.slot(offer.key.ticket) {
-                Some(slot) => receiving.handle_offer(now, shared, slot, from, offer),
-                None => {
-                    early.keep(now, from, offer);
-                    shared.outbox.push(
-                        from,
-                        Frame::Later {
-                            sender: offer.sender,
-                            epoch: offer.demand.epoch,
-                        },
-                    );
-                }
-            },
-            Frame::Grant(grant) => sending.handle_grant(now, shared, from, grant),
-            Frame::Queued {
-                sender,
-                epoch,
-                report,
-            } => sending.handle_queued(now, shared, from, sender, epoch, report),
-            Frame::Later { sender, epoch } => sending.handle_later(now, from, sender, epoch),
-            Frame::Return(back) => receiving.handle_return(now, shared, from, back),
-            Frame::Saved { sender, report } => {
-                sending.handle_saved(now, shared, from, sender, report)
+            Frame::Want { epoch, ticket, report, using } => {
+                receiver.handle_want(now, shared, from, epoch, Some((ticket, report, using)))
             }
-            Frame::Ping => shared.outbox.push(from, Frame::Pong),
-            Frame::Pong => {
-                let Some(silent) = shared.silence.clear(from) else {
-                    return;
+            Frame::Unwant { epoch } => receiver.handle_want(now, shared, from, epoch, None),
+            Frame::Answer { .. } => sender.handle_answer(now, shared, from, frame),
+            Frame::Saved { key, report } => sender.handle_saved(shared, from, key, report),
+            Frame::Missing { key, offset } => sender.handle_missing(shared, from, key, offset),
+            Frame::Probe { key } => {
+                let Some(coflow) = shared.coflows.all.get(&key.ticket) else { return };
+                if coflow.saved.contains_key(&key.flow) {
+                    let report = coflow.progress.report(Side::Receives);
+                    return shared.outbox.push(from, Frame::Saved { key, report });
+                }
+                let gap = match intake.lock().unwrap().flow(key) {
+                    Some(flow) => flow.received.first_gap(0..flow.meta.length),
+                    None => Some(0..0),
                 };
-                // Without this, a round trip longer than the timeouts would never be measured.
-                if silent.pings > 1 {
-                    sending.timeout.back_off();
-                    receiving.timeout.back_off();
+                if let Some(gap) = gap {
+                    shared.outbox.push(from, Frame::Missing { key, offset: gap.start });
                 }
-                if silent.pings <= 2 {
-                    receiving.window.lost(silent.lapsed_bytes);
-                }
-                silent
-                    .outgoing
-                    .into_iter()
-                    .for_each(|handle| sending.wake(now, shared, handle));
-                silent
-                    .incoming
-                    .into_iter()
-                    .for_each(|handle| receiving.wake(now, shared, handle));
             }
         }
     }
 
-    /// Takes `length` bytes of one flow, and returns the part to store, if any is new.
-    pub fn handle_data(
-        &mut self,
-        now: Nanos,
-        from: HostId,
-        header: DataHeader,
-        length: u32,
-    ) -> Option<Piece> {
-        self.receiver
-            .handle_data(now, &mut self.shared, from, header, length)
+    /// The lanes have taken the bytes of a plan's run up to `end`.
+    pub fn handle_claimed(&mut self, now: Nanos, handle: u64, end: u64) {
+        self.sender.handle_claimed(now, &mut self.shared, handle, end);
+    }
+
+    /// Takes note of what the receiving lanes have accepted.
+    pub fn handle_arrivals(&mut self, now: Nanos) {
+        let news = std::mem::take(&mut self.lock().news);
+        let shared = &mut self.shared;
+        for news in news {
+            match news {
+                News::Changed(sender, key) => shared.events.push_back(Event::Changed { key, sender }),
+                News::Arrived(from, Chunk { key, length, report, .. }, new_bytes) => {
+                    shared.counters.bytes_received += new_bytes;
+                    shared.counters.bytes_duplicate += u64::from(length) - new_bytes;
+                    shared.coflows.hear(key.ticket, from, Side::Sends, report);
+                    shared.coflows.advance(key, Side::Receives, from, new_bytes);
+                    self.receiver.handle_data(now, from, key.ticket, report);
+                }
+            }
+        }
     }
 
     /// Takes back a piece once it is synced.
     pub fn handle_saved(&mut self, _now: Nanos, piece: Piece) {
-        self.receiver.handle_saved(&mut self.shared, piece);
-    }
-
-    pub fn handle_timeout(&mut self, now: Nanos) {
-        let Self {
-            shared,
-            sender,
-            receiver,
-            ..
-        } = self;
-        sender.handle_timeout(now, shared);
-        receiver.handle_timeout(now, shared);
-        while let Some((peer, silent)) = shared.silence.poll_ping(now, sender.timeout()) {
-            silent.outgoing.retain(|&handle| sender.has(handle));
-            silent.incoming.retain(|&handle| receiver.has(handle));
-            if silent.pings > 1 && silent.outgoing.is_empty() && silent.incoming.is_empty() {
-                shared.silence.clear(peer);
-            } else {
-                shared.outbox.push(peer, Frame::Ping);
+        let (shared, Piece { key, meta, offset, .. }) = (&mut self.shared, piece);
+        shared.counters.bytes_saved += u64::from(piece.length);
+        let mut intake = self.intake.lock().unwrap();
+        let flow = intake.flow(key).filter(|flow| flow.handle == piece.handle);
+        let Some((flow, coflow)) = flow.zip(shared.coflows.all.get_mut(&key.ticket)) else {
+            return;
+        };
+        let before = flow.durable.prefix();
+        flow.durable.insert(offset..offset + u64::from(piece.length));
+        coflow.saved_bytes += flow.durable.prefix() - before;
+        if flow.durable.prefix() == meta.length && coflow.saved.insert(key.flow, meta).is_none() {
+            if let Some(to) = flow.sender {
+                let report = coflow.progress.report(Side::Receives);
+                shared.outbox.push(to, Frame::Saved { key, report });
             }
+            shared.events.push_back(Event::Saved { key, length: meta.length });
         }
     }
 
-    /// Whether the peer has left an offer or a grant unanswered, and every ping since.
+    pub fn handle_timeout(&mut self, now: Nanos) {
+        self.sender.handle_timeout(now, &mut self.shared);
+        self.receiver.handle_timeout(now, &mut self.shared);
+    }
+
+    /// Whether the peer has left several wants in a row unanswered.
     pub fn suspects(&self, peer: HostId) -> bool {
-        self.shared.silence.has(peer)
+        self.sender.suspects(peer)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -314,49 +270,23 @@ impl Transport {
     }
 
     pub fn poll_transmit(&mut self, now: Nanos) -> Option<Transmit> {
-        while let Some((from, offer)) = self.early.pop_admitted() {
-            self.handle_frame(now, from, Frame::Offer(offer));
+        if std::mem::take(&mut self.shared.coflows.changed) {
+            (self.sender.stirred, self.receiver.stirred) = (true, true);
         }
-        let Self {
-            shared,
-            sender,
-            receiver,
-            ..
-        } = self;
-        shared.coflows.catch_up(now);
-        receiver.make_grants(now, shared);
-        sender.make_offers(now, shared);
-        let Some((to, bytes)) = shared.outbox.pop() else {
-            return sender.poll_burst(now, shared).map(Transmit::Data);
-        };
-        if to != shared.host {
-            self.charge(now, bytes.len());
-        }
+        self.receiver.settle(now, &mut self.shared);
+        self.sender.settle(now, &mut self.shared);
+        let (to, bytes) = self.shared.outbox.pop()?;
         Some(Transmit::Datagram { to, bytes })
     }
 
+    /// What the lanes are to send from now on, if that may have changed.
+    pub fn poll_plan(&mut self, now: Nanos) -> Option<Plan> {
+        self.sender.settle(now, &mut self.shared);
+        self.sender.poll_plan(&self.shared)
+    }
+
     pub fn next_deadline(&self) -> Option<Nanos> {
-        let Shared {
-            coflows, silence, ..
-        } = &self.shared;
-        let others = [
-            self.receiver.deadline(),
-            coflows
-                .downlink
-                .turn_deadline()
-                .filter(|_| self.receiver.window.has_room_for_turn()),
-            coflows.uplink.turn_deadline(),
-            silence.deadline(),
-            self.receiver
-                .window
-                .opens_at()
-                .filter(|_| coflows.downlink.peek().is_some()),
-        ];
-        self.sender
-            .deadlines()
-            .into_iter()
-            .chain(others)
-            .flatten()
-            .min()
+        let deadlines = self.sender.deadlines().into_iter();
+        deadlines.chain([self.receiver.deadline()]).flatten().min()
     }
 }

@@ -28,6 +28,10 @@ impl Level {
         Self((4 * shift as u8 + ((bytes - 1) >> shift) as u8 + 1).min(Self::TOP.0))
     }
 
+    pub(super) fn step(self) -> u8 {
+        self.0
+    }
+
     /// The largest size of this level.
     pub fn bytes(self) -> u64 {
         match self.0.min(Self::TOP.0) {
@@ -51,6 +55,13 @@ pub(super) enum Side {
 pub(super) struct Report(pub [u8; 3]);
 
 const UNSIZED: u8 = u8::MAX;
+
+impl Report {
+    /// The step of what the reporting host has left, or 0 if that is unknown.
+    pub fn left(self) -> u8 {
+        if self.0[0] == UNSIZED { 0 } else { self.0[0] }
+    }
+}
 
 /// The hosts on one side of a coflow.
 #[derive(Debug)]

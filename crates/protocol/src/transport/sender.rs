@@ -1,548 +1,420 @@
-//! The sending side: offers flows in rank order while the uplink has room, spends credit in rank
-//! order, and hands back what it cannot spend soon.
-//!
-//! A flow is *parked* in the uplink's queue, or *offered*, or asleep. Whichever end has it waiting
-//! watches it for starvation. The receiver grants lost bytes again, so nothing here waits for an
-//! acknowledgement of data.
+//! The uplink's half of the matching. It wants its peers in order, down to the first that says
+//! `go`, and plans what the lanes send to that one.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::coflows::unlist;
-use super::config::PATIENCE;
-use super::hand::{Hand, Pending};
 use super::progress::{Report, Side};
-use super::queue::{Key, Place, Slot};
-use super::timing::{Pacer, Timeout};
-use super::wire::{DataHeader, Demand, Frame, Grant, Handle, Offer};
-use super::{Config, Event, Outgoing, Shared};
-use crate::io::{Burst, ENVELOPE_BYTES};
-use crate::{FlowId, HostId, Nanos, SECOND};
+use super::wire::{Epoch, Frame, Handle, is_stale};
+use super::{Chunk, Event, Outgoing, PATIENCE, Plan, Run, Shared};
+use crate::{FlowKey, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
-/// Offers that may await an answer at once.
-const MOST_UNANSWERED: usize = 64;
-
-/// A flow is offered while fewer quanta than this are in sight ahead of it.
-const OFFER_BELOW: u64 = 3;
-/// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
-/// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
-const GROW_BELOW: u64 = 2;
-const SHRINK_FROM: u64 = 4;
-
-/// The most grants that one flow asks to have outstanding.
-const MOST_GRANTS: u8 = 32;
-
-/// An offer that has stood this long with no credit is made again, in case the receiver forgot it.
-const REFRESH: Nanos = 10 * SECOND;
+/// A want is repeated after this long without an answer, and then less often.
+const RETRY: Nanos = 4 * MILLISECOND;
+/// An answered want is repeated in case the receiver forgot it.
+const REFRESH: Nanos = 2 * PATIENCE;
+/// A flow that was all sent this long ago is asked after.
+const PROBE_AFTER: Nanos = SECOND;
+/// A plan lasts the lanes this long if the engine is held up.
+const PLAN_TIME: Nanos = 10 * MILLISECOND;
+const PLAN_RUNS: usize = 96;
+const REPORT_TIME: Nanos = MILLISECOND;
 
 struct Flow {
     spec: Outgoing,
-    place: Place,
-    /// The end of the furthest bytes sent, or skipped because the receiver had them.
+    /// The end of what the lanes have claimed, and the furthest that it has been.
     sent: u64,
-    /// No grants while it is parked or asleep.
-    demand: Demand,
-    /// When it was last offered or granted.
-    active_at: Nanos,
-    /// It was offered because its coflow starves, so its next credit is spent first.
-    turn: bool,
-    /// `Later` answers in a row.
-    refusals: u8,
+    counted: u64,
+    state: State,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// In its pair's queue.
+    Waiting,
+    /// In `tail` or `local`, where it needs no `go`.
+    Committed,
+    Sent,
+}
+
+/// One coflow's waiting flows to one peer.
+struct Pair {
+    ticket: Ticket,
+    flows: VecDeque<Handle>,
+    bytes: u64,
+    far_load: u8,
+    /// The peer is known to have the coflow open.
+    open: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    pairs: Vec<Pair>,
+    want: Option<Want>,
+    /// The latest answer's epoch.
+    heard: Option<Epoch>,
+    go: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Want {
+    ticket: Ticket,
+    /// The first statement of this spell of wanting, and the first for this ticket.
+    spell: Epoch,
+    since: Epoch,
+    left: u8,
+    using: bool,
+    /// Statements since the last answer.
+    unanswered: u8,
+    due: Nanos,
+}
+
+#[derive(Default)]
 pub(super) struct Sender {
     flows: FxHashMap<Handle, Flow>,
-    hand: Hand,
-    /// Credit from this host itself, which needs no link.
-    local: VecDeque<Grant>,
-    unanswered: Vec<(Key, Handle, Nanos)>,
-    retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
-    next_refresh: Option<Nanos>,
-    pub timeout: Timeout,
-    pacer: Pacer,
-    /// Something has changed that may call for another offer.
-    stirred: bool,
-    pub backlogged: bool,
-    pub last_served: Slot,
+    handles: FxHashMap<FlowKey, Handle>,
+    last_handle: Handle,
+    peers: FxHashMap<HostId, Peer>,
+    /// The ends of pairs whose `go` has been passed on.
+    tail: VecDeque<Handle>,
+    local: VecDeque<Handle>,
+    probes: VecDeque<(Nanos, Handle)>,
+    matched: Option<(HostId, Ticket)>,
+    next_retry: Option<Nanos>,
+    pub stirred: bool,
+    replan: bool,
 }
 
 impl Sender {
-    pub fn new(config: &Config) -> Self {
-        Self {
-            flows: FxHashMap::default(),
-            hand: Hand::default(),
-            local: VecDeque::new(),
-            unanswered: Vec::new(),
-            retries: BinaryHeap::new(),
-            next_refresh: None,
-            timeout: Timeout::new(config),
-            pacer: Pacer::new(config),
-            stirred: false,
-            backlogged: false,
-            last_served: 0,
-        }
-    }
-
-    pub fn has(&self, handle: Handle) -> bool {
-        self.flows.contains_key(&handle)
-    }
-
-    pub fn add(&mut self, now: Nanos, shared: &mut Shared, slot: Slot, spec: Outgoing) {
-        let handle = shared.new_handle();
-        let coflow = &mut shared.coflows.all[slot];
+    pub fn add(&mut self, shared: &mut Shared, spec: Outgoing) {
         if let Some(left) = spec.receiver_load {
-            coflow.progress.hear_left(spec.to, Side::Receives, left);
+            let hear = |p: &mut super::progress::Progress| p.hear_left(spec.to, Side::Receives, left);
+            shared.coflows.update(spec.key.ticket, hear);
         }
-        // A new handle tells the receiver to start afresh, and makes old answers harmless.
-        let old = coflow.outgoing.remove(&spec.key.flow);
-        // Data names no sender's handle, so epochs run on, or late data could withdraw the new offer.
-        let (sent, epoch) = old
-            .and_then(|old| self.remove(shared, old))
-            .map_or((0, 0), |old| {
-                (old.sent.min(spec.meta.length), old.demand.epoch)
-            });
-        shared.coflows.all[slot]
-            .outgoing
-            .insert(spec.key.flow, handle);
-        let place = shared.coflows.place(slot, handle, spec.key.flow);
-        shared.coflows.uplink.join(&place, spec.meta.length - sent);
-        let demand = Demand { epoch, grants: 0 };
-        self.flows.insert(
-            handle,
-            Flow {
-                spec,
-                place,
-                sent,
-                demand,
-                active_at: now,
-                turn: false,
-                refusals: 0,
-            },
-        );
-        self.next_refresh.get_or_insert(now + REFRESH);
-        self.park(now, shared, handle);
+        let counted = self.remove(spec.key).map_or(0, |old| old.counted);
+        self.enqueue(shared, spec, 0, counted);
     }
 
-    fn remove(&mut self, shared: &mut Shared, handle: Handle) -> Option<Flow> {
-        let mut flow = self.flows.remove(&handle)?;
-        self.stirred = true;
-        shared
-            .coflows
-            .uplink
-            .leave(&mut flow.place, flow.spec.meta.length - flow.sent);
-        self.hand.discard(|grant| grant.sender == handle);
-        self.unanswered.retain(|offer| offer.1 != handle);
-        if self.flows.is_empty() {
-            (self.flows, self.retries, self.next_refresh) = Default::default();
-        }
-        Some(flow)
-    }
-
-    pub fn cancel(&mut self, shared: &mut Shared, slot: Slot, flow: FlowId) {
-        if let Some(handle) = shared.coflows.all[slot].outgoing.remove(&flow) {
-            self.remove(shared, handle);
-        }
-    }
-
-    pub fn close(&mut self, shared: &mut Shared, slot: Slot) {
-        for handle in std::mem::take(&mut shared.coflows.all[slot].outgoing).into_values() {
-            self.remove(shared, handle);
-        }
-    }
-
-    /// Lets a flow wait to be offered.
-    pub fn park(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
-        if let Some(flow) = self.flows.get_mut(&handle) {
-            flow.demand.grants = 0;
-            self.stirred = true;
-            shared
-                .coflows
-                .uplink
-                .push(now, &mut flow.place, flow.sent, flow.spec.meta.length);
-        }
-    }
-
-    fn offer(&mut self, now: Nanos, shared: &mut Shared, key: Key, handle: Handle, turn: bool) {
-        let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
-        shared.coflows.uplink.remove(&mut flow.place);
-        if let Some(silent) = shared.silence.get(flow.spec.to) {
-            return silent.outgoing.push(handle);
-        }
-        let grants = if flow.spec.to == shared.host {
-            MOST_GRANTS
+    fn enqueue(&mut self, shared: &Shared, spec: Outgoing, sent: u64, counted: u64) {
+        self.last_handle += 1;
+        let (handle, ticket) = (self.last_handle, spec.key.ticket);
+        let state = if spec.to == shared.host {
+            self.local.push_back(handle);
+            State::Committed
         } else {
-            1
+            let pairs = &mut self.peers.entry(spec.to).or_default().pairs;
+            let at = pairs.iter().rposition(|pair| pair.ticket == ticket);
+            let at = at.unwrap_or_else(|| {
+                pairs.push(Pair {
+                    ticket,
+                    flows: VecDeque::new(),
+                    bytes: 0,
+                    far_load: spec.receiver_load.map_or(0, |load| load.step()),
+                    open: false,
+                });
+                pairs.len() - 1
+            });
+            pairs[at].flows.push_back(handle);
+            pairs[at].bytes += spec.meta.length - sent;
+            State::Waiting
         };
-        flow.demand = Demand {
-            epoch: flow.demand.epoch.wrapping_add(1),
-            grants,
-        };
-        flow.active_at = now;
-        flow.turn |= turn;
-        let Outgoing {
-            key: flow_key,
-            meta,
-            to,
-            ..
-        } = flow.spec;
-        let report = shared.coflows.report(flow.place.slot, Side::Sends);
-        let offer = Offer {
-            key: flow_key,
-            meta,
-            sender: handle,
-            demand: flow.demand,
-            report,
-        };
-        shared.outbox.push(to, Frame::Offer(offer));
-        shared.counters.offers += 1;
-        self.unanswered
-            .push((key, handle, now + self.timeout.get()));
+        self.handles.insert(spec.key, handle);
+        self.flows.insert(handle, Flow { spec, sent, counted, state });
+        self.stirred = true;
     }
 
-    /// Where a flow's next credit goes among the credit in hand.
-    fn key_for(&self, shared: &Shared, handle: Handle, offset: u64) -> Key {
-        let flow = &self.flows[&handle];
-        let pending = self.hand.pending(flow.place.slot, handle);
-        let key = shared
-            .coflows
-            .uplink
-            .key(&flow.place, offset, flow.spec.meta.length, pending);
-        // A flow's grants are spent in the order they came, or the receiver would see a loss.
-        key.max(pending.last)
+    fn remove(&mut self, key: FlowKey) -> Option<Flow> {
+        let handle = self.handles.remove(&key)?;
+        self.unlist(handle);
+        self.flows.remove(&handle)
     }
 
-    /// Offers the best parked flows, until there is enough work in sight that outranks the rest.
-    pub fn make_offers(&mut self, now: Nanos, shared: &mut Shared) {
-        while let Some(handle) = shared.coflows.uplink.poll_turn(now, self.timeout.get()) {
-            self.offer(now, shared, (u64::MAX, 0, 0), handle, true);
+    /// Takes a flow out of whichever queue has it.
+    fn unlist(&mut self, handle: Handle) {
+        let take = |queue: &mut VecDeque<Handle>| {
+            let at = queue.iter().position(|&listed| listed == handle);
+            at.and_then(|at| queue.remove(at))
+        };
+        let Some(flow) = self.flows.get_mut(&handle) else { return };
+        match std::mem::replace(&mut flow.state, State::Sent) {
+            State::Sent => return,
+            State::Committed => _ = take(&mut self.tail).or_else(|| take(&mut self.local)),
+            State::Waiting => {
+                let peer = self.peers.get_mut(&flow.spec.to).expect("a waiting flow has a peer");
+                let pair = peer.pair(flow.spec.key.ticket).expect("a waiting flow has a pair");
+                take(&mut pair.flows);
+                pair.bytes -= flow.spec.meta.length - flow.sent;
+                if pair.flows.is_empty() {
+                    peer.pairs.retain(|pair| !pair.flows.is_empty());
+                }
+            }
         }
+        self.stirred = true;
+    }
+
+    pub fn cancel(&mut self, key: FlowKey) {
+        self.remove(key);
+    }
+
+    pub fn close(&mut self, ticket: Ticket) {
+        let keys = self.handles.keys().filter(|key| key.ticket == ticket);
+        let mut flows: Vec<_> = keys.map(|key| (self.handles[key], *key)).collect();
+        flows.sort_unstable();
+        flows.into_iter().for_each(|(_, key)| self.cancel(key));
+    }
+
+    /// The lanes have taken a flow's bytes up to `end`.
+    pub fn handle_claimed(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, end: u64) {
+        self.stirred = true;
+        let Some(flow) = self.flows.get_mut(&handle) else { return };
+        let Outgoing { key, to, meta, .. } = flow.spec;
+        let (bytes, new_bytes) = (end.saturating_sub(flow.sent), end.saturating_sub(flow.counted));
+        flow.sent += bytes;
+        flow.counted += new_bytes;
+        shared.counters.bytes_sent += bytes;
+        shared.coflows.advance(key, Side::Sends, to, new_bytes);
+        if flow.state == State::Waiting
+            && let Some(pair) = self.peers.get_mut(&to).and_then(|peer| peer.pair(key.ticket))
+        {
+            pair.bytes -= bytes;
+        }
+        if end == meta.length {
+            self.unlist(handle);
+            self.probes.push_back((now + PROBE_AFTER, handle));
+        }
+    }
+
+    pub fn handle_saved(&mut self, shared: &mut Shared, from: HostId, key: FlowKey, report: Report) {
+        if self.flow(key).is_some_and(|flow| flow.spec.to == from)
+            && let Some(flow) = self.remove(key)
+        {
+            let skipped = flow.spec.meta.length.saturating_sub(flow.counted);
+            shared.coflows.advance(key, Side::Sends, from, skipped);
+            shared.coflows.hear(key.ticket, from, Side::Receives, report);
+            shared.events.push_back(Event::Delivered { key });
+            while self.probes.pop_front_if(|probe| !self.flows.contains_key(&probe.1)).is_some() {}
+        }
+    }
+
+    fn flow(&self, key: FlowKey) -> Option<&Flow> {
+        self.flows.get(self.handles.get(&key)?)
+    }
+
+    pub fn handle_missing(&mut self, shared: &mut Shared, from: HostId, key: FlowKey, offset: u64) {
+        let lacks = |flow: &Flow| {
+            flow.spec.to == from && flow.state == State::Sent && offset <= flow.spec.meta.length
+        };
+        if self.flow(key).is_some_and(lacks)
+            && let Some(flow) = self.remove(key)
+        {
+            shared.counters.bytes_lost += flow.spec.meta.length - offset;
+            self.enqueue(shared, flow.spec, offset, flow.counted);
+        }
+    }
+
+    pub fn handle_answer(&mut self, now: Nanos, shared: &mut Shared, from: HostId, frame: Frame) {
+        let Frame::Answer { want: about, epoch, go, ask, report } = frame else { return };
+        let peer = self.peers.entry(from).or_default();
+        if peer.heard.is_some_and(|heard| is_stale(epoch, heard)) {
+            return;
+        }
+        peer.heard = Some(epoch);
+        let Some(want) = &mut peer.want else {
+            if ask {
+                let epoch = shared.next_epoch();
+                shared.outbox.push(from, Frame::Unwant { epoch });
+            }
+            return;
+        };
+        if ask {
+            want.due = now;
+            self.stirred = true;
+        }
+        if is_stale(about, want.spell) {
+            return;
+        }
+        (peer.go, self.stirred) = (go, true);
+        want.using &= go;
+        if is_stale(about, want.since) {
+            return;
+        }
+        want.unanswered = 0;
+        if !ask {
+            want.due = now + if report.is_some() { REFRESH } else { 4 * RETRY };
+        }
+        let ticket = want.ticket;
+        if let Some(report) = report {
+            shared.coflows.hear(ticket, from, Side::Receives, report);
+            if let Some(pair) = peer.pair(ticket) {
+                (pair.open, pair.far_load) = (true, report.left());
+            }
+        }
+    }
+
+    pub fn suspects(&self, peer: HostId) -> bool {
+        let want = self.peers.get(&peer).and_then(|peer| peer.want);
+        want.is_some_and(|want| want.unanswered > 3)
+    }
+
+    pub fn serving(&self) -> Option<Ticket> {
+        self.matched.map(|matched| matched.1)
+    }
+
+    pub fn settle(&mut self, now: Nanos, shared: &mut Shared) {
         if !std::mem::take(&mut self.stirred) {
             return;
         }
-        while self.unanswered.len() < MOST_UNANSWERED
-            && let Some(handle) = shared.coflows.uplink.peek()
-        {
-            let key = self.key_for(shared, handle, self.flows[&handle].sent);
-            // Many offers meet a busy receiver, so each counts as half a grant.
-            let quantum = shared.config.quantum();
-            let hoped = self
-                .unanswered
-                .iter()
-                .filter(|offer| offer.0 <= key)
-                .count() as u64;
-            let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped * quantum / 2;
-            if in_sight >= OFFER_BELOW * quantum {
-                break;
+        self.replan = true;
+        let order = loop {
+            let order = self.order(shared);
+            let going = |&&(_, host): &&_| self.peers[&host].go;
+            let host = order.iter().find(going).map(|entry| entry.1);
+            self.matched = host.map(|host| (host, self.peers[&host].pairs[0].ticket));
+            if !self.commit_tail(shared) {
+                break order;
             }
-            self.offer(now, shared, key, handle, false);
-        }
-    }
-
-    /// Finds the flow that a frame is about, and notes that its offer was answered.
-    fn answered(
-        &mut self,
-        now: Nanos,
-        from: HostId,
-        handle: Handle,
-        epoch: u8,
-    ) -> Option<&mut Flow> {
-        let flow = self
-            .flows
-            .get_mut(&handle)
-            .filter(|flow| flow.spec.to == from)?;
-        if flow.demand.epoch == epoch
-            && let Some(at) = self.unanswered.iter().position(|offer| offer.1 == handle)
-        {
-            self.unanswered.remove(at);
-            self.stirred = true;
-            self.timeout.sample(now - flow.active_at);
-        }
-        Some(flow)
-    }
-
-    pub fn handle_queued(
-        &mut self,
-        now: Nanos,
-        shared: &mut Shared,
-        from: HostId,
-        handle: Handle,
-        epoch: u8,
-        report: Report,
-    ) {
-        if let Some(flow) = self.answered(now, from, handle, epoch) {
-            flow.refusals = 0;
-            if flow.turn {
-                // The receiver now watches the coflow for starvation.
-                shared.coflows.uplink.served(now, flow.place.slot, 0);
-            }
-            shared
-                .coflows
-                .hear(now, &mut flow.place, from, Side::Receives, report);
-        }
-    }
-
-    pub fn handle_later(&mut self, now: Nanos, from: HostId, handle: Handle, epoch: u8) {
-        let timeout = self.timeout.get();
-        let Some(flow) = self.answered(now, from, handle, epoch) else {
-            return;
         };
-        if flow.demand.epoch == epoch && flow.demand.grants > 0 {
-            let due = now + (timeout << flow.refusals.min(8)).min(2 * PATIENCE);
-            flow.refusals = flow.refusals.saturating_add(1);
-            self.retries.push(Reverse((due, handle)));
+        let (mut unanswered, mut passed) = (0, false);
+        self.next_retry = None;
+        for (_, host) in order {
+            let peer = self.peers.get_mut(&host).expect("it was just listed");
+            let using = self.matched.is_some_and(|matched| matched.0 == host);
+            if passed {
+                peer.unwant(shared, host);
+            } else if peer.want.is_some() || unanswered < shared.config.most_unanswered {
+                let want = peer.want(now, shared, host, using);
+                unanswered += usize::from(want.unanswered == 1 && !using);
+                self.next_retry = Some(self.next_retry.map_or(want.due, |due| due.min(want.due)));
+            }
+            passed |= using;
+        }
+        for (&host, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.pairs.is_empty()) {
+            peer.unwant(shared, host);
         }
     }
 
-    pub fn handle_saved(
-        &mut self,
-        now: Nanos,
-        shared: &mut Shared,
-        from: HostId,
-        handle: Handle,
-        report: Report,
-    ) {
-        if self
-            .flows
-            .get(&handle)
-            .is_some_and(|flow| flow.spec.to == from)
-            && let Some(Flow {
-                spec,
-                mut place,
-                sent,
-                ..
-            }) = self.remove(shared, handle)
-        {
-            unlist(&mut shared.coflows.all[place.slot].outgoing, spec.key.flow);
-            shared
-                .coflows
-                .advance(&place, Side::Sends, from, spec.meta.length - sent);
-            shared
-                .coflows
-                .hear(now, &mut place, from, Side::Receives, report);
-            shared.events.push_back(Event::Delivered { key: spec.key });
-        }
-    }
-
-    pub fn handle_grant(
-        &mut self,
-        now: Nanos,
-        shared: &mut Shared,
-        from: HostId,
-        mut grant: Grant,
-    ) {
-        let flow = self.answered(now, from, grant.sender, grant.epoch);
-        let Some(flow) = flow.filter(|flow| grant.end() <= flow.spec.meta.length) else {
-            let demand = Demand {
-                epoch: grant.epoch,
-                grants: 0,
-            };
-            return shared.outbox.push(from, grant.handed_back(demand));
-        };
-        let slot = flow.place.slot;
-        (flow.active_at, flow.refusals) = (now, 0);
-        let starved = std::mem::take(&mut flow.turn);
-        shared
-            .coflows
-            .hear(now, &mut flow.place, from, Side::Receives, grant.report);
-        // Credit that is granted again has lapsed, as when a source was slow to read.
-        if from == shared.host {
-            self.local.retain(|held| !held.overlaps(&grant));
-            return self.local.push_back(grant);
-        }
-        self.hand.discard(|held| held.overlaps(&grant));
-        if starved || grant.turn {
-            // Only a turn's worth of an ordinary grant goes out of order.
-            let turn = grant.split_off(if grant.turn {
-                grant.length
-            } else {
-                shared.config.turn_bytes()
-            });
-            self.hand
-                .insert(Key::default(), slot, Grant { turn: true, ..turn });
-        }
-        if grant.length > 0 {
-            self.hand.insert(
-                self.key_for(shared, grant.sender, grant.offset),
-                slot,
-                grant,
-            );
-        }
-        self.hand_back(now, shared);
-    }
-
-    /// Returns stranded credit, so that its receiver can give it to a sender that is free.
-    fn hand_back(&mut self, now: Nanos, shared: &mut Shared) {
-        while let Some((grant, kept)) = self.hand.take_stranded(&shared.config) {
-            let flow = self
-                .flows
-                .get_mut(&grant.sender)
-                .expect("a flow with credit exists");
-            flow.demand.grants = usize::from(flow.demand.grants).min(kept) as u8;
-            shared
-                .outbox
-                .push(flow.spec.to, grant.handed_back(flow.demand));
-            if flow.demand.grants == 0 {
-                self.withdraw(now, shared, grant.sender);
+    /// The peers that have flows waiting, best first. Each one's best pair is moved to its front.
+    fn order(&mut self, shared: &Shared) -> Vec<((super::coflows::Key, HostId), HostId)> {
+        let mut order = Vec::new();
+        for (&host, peer) in &mut self.peers {
+            let holds = self.matched.is_some_and(|matched| matched.0 == host);
+            let bonus = if holds { shared.config.stickiness } else { 0 };
+            let key = |pair: &Pair| shared.coflows.all[&pair.ticket].key(pair.far_load, bonus);
+            if let Some((key, at)) = peer.pairs.iter().map(key).zip(0..).min() {
+                peer.pairs.swap(0, at);
+                order.push(((key, host.wrapping_sub(shared.host)), host));
             }
         }
+        order.sort_unstable();
+        order
     }
 
-    fn withdraw(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
-        self.unanswered.retain(|offer| offer.1 != handle);
-        self.park(now, shared, handle);
+    fn tail_bytes(&self) -> u64 {
+        let flows = self.tail.iter().map(|handle| &self.flows[handle]);
+        flows.map(|flow| flow.spec.meta.length - flow.sent).sum()
     }
 
-    /// Spends the best credit, if the uplink can take it.
-    pub fn poll_burst(&mut self, now: Nanos, shared: &mut Shared) -> Option<Burst> {
-        if self.backlogged {
+    /// Near its end a pair no longer needs its `go`, so the next match is made while it drains.
+    fn commit_tail(&mut self, shared: &Shared) -> bool {
+        let Some((host, _)) = self.matched else { return false };
+        let room = shared.config.bytes_in(shared.config.handover).checked_sub(self.tail_bytes());
+        let pairs = &mut self.peers.get_mut(&host).expect("it is matched").pairs;
+        let fits = room.is_some_and(|room| pairs[0].bytes <= room);
+        if !fits || !pairs[0].open || self.tail.len() + pairs[0].flows.len() > PLAN_RUNS {
+            return false;
+        }
+        for handle in pairs.swap_remove(0).flows {
+            self.flows.get_mut(&handle).expect("a listed flow exists").state = State::Committed;
+            self.tail.push_back(handle);
+        }
+        true
+    }
+
+    pub fn poll_plan(&mut self, shared: &Shared) -> Option<Plan> {
+        if !std::mem::take(&mut self.replan) {
             return None;
         }
-        while let Some(grant) = self.local.pop_front() {
-            if self.has(grant.sender) {
-                return Some(self.spend(now, shared, grant));
-            }
-        }
-        if !self.pacer.is_open(now) {
-            return None;
-        }
-        let grant = self.hand.take_best(&shared.config)?;
-        let mut burst = self.spend(now, shared, grant);
-        burst.header.demand = self.settle(now, shared, grant);
-        let datagrams = grant.length.div_ceil(shared.config.payload_bytes()) as usize;
-        self.charge(
-            now,
-            &shared.config,
-            datagrams,
-            grant.length as usize + datagrams * DataHeader::BYTES,
-        );
-        self.hand_back(now, shared);
-        Some(burst)
-    }
-
-    fn spend(&mut self, now: Nanos, shared: &mut Shared, grant: Grant) -> Burst {
-        let flow = self
-            .flows
-            .get_mut(&grant.sender)
-            .expect("a flow with credit exists");
-        let new_bytes = grant.end().saturating_sub(flow.sent);
-        flow.sent += new_bytes;
-        let Outgoing { to, source, .. } = flow.spec;
-        shared
-            .coflows
-            .uplink
-            .served(now, flow.place.slot, new_bytes);
-        shared
-            .coflows
-            .advance(&flow.place, Side::Sends, to, new_bytes);
-        shared.counters.bytes_sent += u64::from(grant.length);
-        let report = shared.coflows.report(flow.place.slot, Side::Sends);
-        let header = DataHeader {
-            handle: grant.receiver,
-            offset: grant.offset,
-            demand: flow.demand,
-            report,
+        let config = &shared.config;
+        let pairs = self.matched.map_or(&[][..], |(host, _)| &self.peers[&host].pairs);
+        let matched = pairs.iter().filter(|pair| pair.open).flat_map(|pair| &pair.flows);
+        let run = |&handle: &Handle| {
+            let Flow { spec, sent, .. } = self.flows[&handle];
+            let report = shared.coflows.report(spec.key.ticket, Side::Sends).unwrap_or_default();
+            let next = Chunk { key: spec.key, meta: spec.meta, offset: sent, length: 0, report };
+            Run { handle, to: spec.to, source: spec.source, next }
         };
-        Burst {
-            to,
-            header,
-            source,
-            length: grant.length,
-        }
-    }
-
-    /// Charges a flow for its use of the link, and works out how much more credit it wants.
-    fn settle(&mut self, now: Nanos, shared: &mut Shared, spent: Grant) -> Demand {
-        let flow = self
-            .flows
-            .get_mut(&spent.sender)
-            .expect("a flow with credit exists");
-        (self.last_served, self.stirred) = (flow.place.slot, true);
-        let (uplink, length) = (&mut shared.coflows.uplink, flow.spec.meta.length);
-        uplink.charge(&mut flow.place, spent.length.into());
-        let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
-        let ahead = self.hand.ahead_of(&shared.config, key, spent.sender) / shared.config.quantum();
-        flow.demand.grants = match flow.demand.grants {
-            0 => 0,
-            grants if ahead < GROW_BELOW => (grants + 1).min(MOST_GRANTS),
-            // After its last byte a flow stays on offer, in case some were lost.
-            grants if ahead >= SHRINK_FROM => (grants - 1).max((flow.sent == length).into()),
-            grants => grants,
-        };
-        let demand = flow.demand;
-        if demand.grants == 0 {
-            self.withdraw(now, shared, spent.sender);
-        }
-        demand
-    }
-
-    /// Charges the uplink for `bytes` of unsealed datagrams.
-    pub fn charge(&mut self, now: Nanos, config: &Config, datagrams: usize, bytes: usize) {
-        let overhead = datagrams * (ENVELOPE_BYTES + config.framing_bytes as usize);
-        self.pacer
-            .charge(now, config.time_of((bytes + overhead) as u64));
+        let (mut bytes, most) = (0, config.bytes_in(PLAN_TIME));
+        let remote = self.tail.iter().chain(matched).take(PLAN_RUNS).map(run);
+        let remote = remote.take_while(|run| {
+            let before = bytes;
+            bytes += run.next.meta.length - run.next.offset;
+            before < most
+        });
+        let runs = remote.chain(self.local.iter().take(PLAN_RUNS).map(run)).collect();
+        let to_handover = pairs.first().map_or(u64::MAX, |pair| {
+            (self.tail_bytes() + pair.bytes).saturating_sub(config.bytes_in(config.handover))
+        });
+        let report_after = to_handover.min(config.bytes_in(REPORT_TIME).max(64 << 10)).min(bytes / 2);
+        Some(Plan { runs, report_after })
     }
 
     pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
-        for (_, handle, _) in self.unanswered.extract_if(.., |offer| offer.2 <= now) {
-            let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
-            flow.demand.grants = 0;
-            self.stirred = true;
-            shared
-                .silence
-                .suspect(now, flow.spec.to)
-                .outgoing
-                .push(handle);
-        }
-        while let Some(&Reverse((due, handle))) = self.retries.peek()
-            && due <= now
-        {
-            self.retries.pop();
-            if self
-                .flows
-                .get(&handle)
-                .is_some_and(|flow| flow.refusals > 0)
-            {
-                self.withdraw(now, shared, handle);
+        self.stirred |= self.next_retry.is_some_and(|due| due <= now);
+        while let Some((_, handle)) = self.probes.pop_front_if(|probe| probe.0 <= now) {
+            if let Some(Flow { spec, .. }) = self.flows.get(&handle) {
+                shared.outbox.push(spec.to, Frame::Probe { key: spec.key });
+                self.probes.push_back((now + PROBE_AFTER, handle));
             }
         }
-        if self.next_refresh.is_some_and(|due| due <= now) {
-            self.next_refresh = Some(now + REFRESH);
-            let stale = |flow: &&Flow| flow.demand.grants > 0 && flow.active_at + REFRESH <= now;
-            let handles: Vec<Handle> = self
-                .flows
-                .values()
-                .filter(stale)
-                .map(|flow| flow.place.handle)
-                .collect();
-            handles
-                .into_iter()
-                .for_each(|handle| self.withdraw(now, shared, handle));
+    }
+
+    pub fn deadlines(&self) -> [Option<Nanos>; 2] {
+        [self.next_retry, self.probes.front().map(|probe| probe.0)]
+    }
+}
+
+impl Peer {
+    fn pair(&mut self, ticket: Ticket) -> Option<&mut Pair> {
+        self.pairs.iter_mut().find(|pair| pair.ticket == ticket)
+    }
+
+    /// Says that the best pair is wanted, unless that would be no news.
+    fn want(&mut self, now: Nanos, shared: &mut Shared, to: HostId, using: bool) -> Want {
+        let ticket = self.pairs[0].ticket;
+        let report = shared.coflows.report(ticket, Side::Sends).unwrap_or_default();
+        let same = self.want.filter(|want| want.ticket == ticket);
+        // The holder's reports ride on its data.
+        let fallen = |want: &Want| !using && want.left.saturating_sub(report.left()) >= 2;
+        if let Some(want) = same.filter(|want| now < want.due && want.using == using && !fallen(want)) {
+            return want;
         }
+        let epoch = shared.next_epoch();
+        let (unanswered, due) = match same {
+            Some(want) if now < want.due => (want.unanswered, want.due),
+            _ => {
+                let tries = same.map_or(0, |want| want.unanswered);
+                (tries.saturating_add(1), now + (RETRY << (tries / 2).min(8)).min(PATIENCE))
+            }
+        };
+        shared.outbox.push(to, Frame::Want { epoch, ticket, report, using });
+        shared.counters.offers += 1;
+        *self.want.insert(Want {
+            ticket,
+            spell: self.want.map_or(epoch, |want| want.spell),
+            since: same.map_or(epoch, |want| want.since),
+            left: report.left(),
+            using,
+            unanswered,
+            due,
+        })
     }
 
-    /// Parks a flow that was asleep, unless it has been offered since.
-    pub fn wake(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
-        if self
-            .flows
-            .get(&handle)
-            .is_some_and(|flow| flow.demand.grants == 0)
-        {
-            self.park(now, shared, handle);
+    fn unwant(&mut self, shared: &mut Shared, to: HostId) {
+        if self.want.take().is_some() {
+            shared.counters.grants_returned += u64::from(std::mem::take(&mut self.go));
+            let epoch = shared.next_epoch();
+            shared.outbox.push(to, Frame::Unwant { epoch });
         }
-    }
-
-    pub fn timeout(&self) -> Nanos {
-        self.timeout.get()
-    }
-
-    pub fn deadlines(&self) -> [Option<Nanos>; 4] {
-        [
-            (!self.hand.is_empty() && !self.backlogged).then(|| self.pacer.deadline()),
-            self.unanswered.iter().map(|offer| offer.2).min(),
-            self.retries.peek().map(|retry| retry.0.0),
-            self.next_refresh,
-        ]
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Level;
+use super::{Chunk, Level};
 use crate::io::{Piece, SourceRef};
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
@@ -88,4 +88,22 @@ pub struct Counters {
     pub turns: u64,
     /// The longest that a coflow with flows waiting for one of this host's links went unserved.
     pub longest_wait: Nanos,
+}
+
+/// The unsent part of a flow, for the driver's lanes to cut into records.
+#[derive(Clone, Copy, Debug)]
+pub struct Run {
+    pub handle: u64,
+    pub to: HostId,
+    pub source: SourceRef,
+    /// The next chunk's header, but for its length.
+    pub next: Chunk,
+}
+
+/// What the lanes send, in order, until the next plan replaces it.
+#[derive(Debug, Default)]
+pub struct Plan {
+    pub runs: Vec<Run>,
+    /// Report the claims once they come to this many bytes of the link, or the runs end.
+    pub report_after: u64,
 }

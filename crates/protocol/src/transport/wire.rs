@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::progress::Report;
 use crate::io::{ENVELOPE_BYTES, kind};
-use crate::{FlowKey, FlowMeta, HostId};
+use crate::{FlowKey, FlowMeta, HostId, Ticket};
 
 /// One end's name for a flow: 48 bits, counted up from a random start at each boot, so that a
 /// datagram meant for an earlier flow or boot finds nothing.
@@ -22,16 +22,6 @@ pub(super) struct Demand {
     pub epoch: u8,
     /// Grants that may be outstanding at once. Zero withdraws the offer.
     pub grants: u8,
-}
-
-impl Demand {
-    /// Takes in `news`, unless it is out of date.
-    pub fn update(&mut self, news: Self) {
-        let age = news.epoch.wrapping_sub(self.epoch) as i8;
-        if age > 0 || (age == 0 && self.grants > 0) {
-            *self = news;
-        }
-    }
 }
 
 /// Leads the flow bytes of every data datagram.
@@ -82,99 +72,73 @@ impl DataHeader {
     }
 }
 
-/// Sender to receiver: this flow is ready, and I have room for it.
+/// Leads each run of flow bytes in a stream's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Offer {
+pub struct Chunk {
     pub key: FlowKey,
     pub meta: FlowMeta,
-    pub sender: Handle,
-    pub demand: Demand,
-    pub report: Report,
-}
-
-/// Receiver to sender: send these bytes soon, or hand the credit back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Grant {
-    pub sender: Handle,
-    pub receiver: Handle,
-    pub epoch: u8,
     pub offset: u64,
     pub length: u32,
-    /// A starved coflow's turn: spend it first.
-    pub turn: bool,
-    pub report: Report,
+    pub(super) report: Report,
 }
 
-impl Grant {
-    /// Whether both are for some of the same bytes.
-    pub fn overlaps(&self, other: &Self) -> bool {
-        self.sender == other.sender && self.offset < other.end() && other.offset < self.end()
+impl Chunk {
+    /// No header encodes to more than this.
+    pub const MOST_BYTES: usize = 80;
+
+    pub fn encode(&self, out: &mut [u8]) -> usize {
+        postcard::to_slice(self, out).expect("there is room").len()
     }
 
-    pub fn end(&self) -> u64 {
-        self.offset.saturating_add(self.length.into())
-    }
-
-    /// Takes up to `most` bytes off the front.
-    pub fn split_off(&mut self, most: u32) -> Self {
-        let front = Self {
-            length: self.length.min(most),
-            ..*self
-        };
-        self.offset += u64::from(front.length);
-        self.length -= front.length;
-        front
-    }
-
-    pub fn handed_back(self, demand: Demand) -> Frame {
-        let Self {
-            sender,
-            receiver,
-            offset,
-            ..
-        } = self;
-        Frame::Return(Return {
-            sender,
-            receiver,
-            offset,
-            demand,
-        })
+    /// The header, its flow bytes, and the rest of the record.
+    pub fn decode(record: &[u8]) -> Option<(Self, &[u8], &[u8])> {
+        let (chunk, rest) = postcard::take_from_bytes::<Self>(record).ok()?;
+        let (bytes, rest) = rest.split_at_checked(chunk.length as usize)?;
+        Some((chunk, bytes, rest))
     }
 }
 
-/// Sender to receiver: I am too busy to spend a grant, from this offset on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Return {
-    pub sender: Handle,
-    pub receiver: Handle,
-    pub offset: u64,
-    pub demand: Demand,
+/// Counts a host's statements, from a random start at each boot.
+pub(super) type Epoch = u32;
+
+/// Whether `news` was overtaken by `known`. One that is far off comes from another boot.
+pub(super) fn is_stale(news: Epoch, known: Epoch) -> bool {
+    (1..1 << 24).contains(&known.wrapping_sub(news))
 }
 
-/// A datagram of kind `CREDIT` is a run of these.
+/// A datagram of kind `CREDIT` is a run of these. Each states the whole of one side's view of a
+/// pair of hosts, so a repeat repairs any loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Frame {
-    Offer(Offer),
-    Grant(Grant),
-    /// The offer stands, and credit follows when the flow's place comes up.
-    Queued {
-        sender: Handle,
-        epoch: u8,
+    /// My best coflow for you. With `using`, I have taken up your `go`.
+    Want {
+        #[serde(with = "postcard::fixint::le")]
+        epoch: Epoch,
+        ticket: Ticket,
         report: Report,
+        using: bool,
     },
-    /// The offer cannot be taken yet: make it again later.
-    Later {
-        sender: Handle,
-        epoch: u8,
+    Unwant {
+        #[serde(with = "postcard::fixint::le")]
+        epoch: Epoch,
     },
-    Return(Return),
+    /// Go or stop. There is a report once the wanted coflow is open here.
+    Answer {
+        #[serde(with = "postcard::fixint::le")]
+        want: Epoch,
+        #[serde(with = "postcard::fixint::le")]
+        epoch: Epoch,
+        go: bool,
+        /// No data has come: say whether you still want the link.
+        ask: bool,
+        report: Option<Report>,
+    },
     /// The whole flow is durable.
-    Saved {
-        sender: Handle,
-        report: Report,
-    },
-    Ping,
-    Pong,
+    Saved { key: FlowKey, report: Report },
+    /// I sent all of this flow long ago.
+    Probe { key: FlowKey },
+    /// A connection broke: send the flow again from here.
+    Missing { key: FlowKey, offset: u64 },
 }
 
 /// The frames of a datagram, up to the first that does not decode.
