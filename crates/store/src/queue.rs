@@ -17,6 +17,10 @@ use crate::space::Reclaim;
 /// Segments written at once.
 pub const LANES: usize = 4;
 
+static BESIDE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
+    std::env::var("TF_BESIDE").map_or(0, |text| text.parse().unwrap())
+});
+
 /// With a backlog, this many frames share a sync.
 const FRAMES_PER_SYNC: usize = 4;
 
@@ -183,6 +187,10 @@ impl Queue {
             0 => None,
             _ if !self.full.is_empty() => Some(now),
             LANES => self.open.as_ref().map(|batch| batch.due),
+            // A flow's end need not wait for the one write before it.
+            free if free + *BESIDE >= LANES => {
+                self.open.as_ref().map(|batch| batch.due).filter(|&due| due <= now)
+            }
             _ => None,
         }
     }
@@ -231,7 +239,7 @@ impl Queue {
 
     fn take_batches(&mut self) -> Vec<Batch> {
         let batches: Vec<Batch> = if self.full.is_empty() {
-            self.streaming = false;
+            self.streaming = self.open.as_ref().is_some_and(|batch| batch.data_bytes >= BUFFER_BYTES / 8);
             self.open.take().into_iter().collect()
         } else {
             let share = self.full.len().div_ceil(self.lanes.len() + 1);

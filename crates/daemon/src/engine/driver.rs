@@ -55,6 +55,7 @@ enum End {
 fn transport_for(link: &Link) -> transport::Config {
     let mut config = transport::Config::new(link.policy, link.bytes_per_s(), link.datagram_bytes);
     config.handover = knob("TF_HANDOVER_US", config.handover / 1000) * 1000;
+    config.handover_percent = knob("TF_HANDOVER_PCT", config.handover_percent);
     config.most_unanswered = knob("TF_UNANSWERED", config.most_unanswered);
     config.stickiness = knob("TF_STICKY", config.stickiness);
     config.make_before_break = knob("TF_OVERLAP", config.make_before_break);

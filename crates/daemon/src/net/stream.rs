@@ -35,7 +35,7 @@ impl Shape {
     pub fn of(link: &Link) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let lanes = match link.lanes {
-            0 => (link.gbps.sqrt().ceil() as usize).clamp(1, 4).min(cores),
+            0 => (link.gbps.ceil() as usize).clamp(1, 4).min(cores),
             lanes => lanes,
         };
         let rate = link.bytes_per_s() as f64;
@@ -69,7 +69,9 @@ pub fn tune(socket: impl AsFd, shape: &Shape) {
     const TCP_DELACK_MAX_US: libc::c_int = 46;
     let socket = socket.as_fd();
     set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUF, shape.buffer_bytes);
-    set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, shape.buffer_bytes);
+    if let kib @ 1.. = knob("TF_RCVBUF_KB", 4096usize) {
+        set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, kib << 10);
+    }
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_NODELAY, 1);
     // The kernel refuses less than two of its ticks.
     let rto = knob("TF_RTO_US", 2_000);

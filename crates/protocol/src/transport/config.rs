@@ -74,6 +74,8 @@ pub struct Config {
     pub progress_delay: Nanos,
     /// A sender passes a `go` on when this much of the link's time is left of its use for it.
     pub handover: Nanos,
+    /// Or this share of the round trip, if that is more.
+    pub handover_percent: u64,
     /// Wants that may await an answer at once.
     pub most_unanswered: usize,
     /// Within a coflow, the steps of load by which a rival must pass the present match.
@@ -93,9 +95,10 @@ impl Config {
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
             handover: 200 * MICROSECOND,
-            most_unanswered: 4,
+            handover_percent: 100,
+            most_unanswered: 8,
             stickiness: 2,
-            make_before_break: true,
+            make_before_break: false,
         };
         let datagrams = config.bytes_in(QUANTUM_TIME) / u64::from(datagram_bytes);
         config.quantum_bytes = datagrams.max(1) as u32 * config.payload_bytes();

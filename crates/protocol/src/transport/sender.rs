@@ -18,6 +18,7 @@ const REFRESH: Nanos = 2 * PATIENCE;
 const PROBE_AFTER: Nanos = SECOND;
 /// A plan lasts the lanes this long if the engine is held up.
 const PLAN_TIME: Nanos = 10 * MILLISECOND;
+const MOST_HANDOVER: Nanos = 4 * MILLISECOND;
 const PLAN_RUNS: usize = 96;
 const REPORT_TIME: Nanos = MILLISECOND;
 
@@ -67,6 +68,7 @@ struct Want {
     using: bool,
     /// Statements since the last answer.
     unanswered: u8,
+    asked_at: Nanos,
     due: Nanos,
 }
 
@@ -82,6 +84,8 @@ pub(super) struct Sender {
     probes: VecDeque<(Nanos, Handle)>,
     matched: Option<(HostId, Ticket)>,
     next_retry: Option<Nanos>,
+    /// How long answers take of late, queues and busy cores included.
+    round_trip: Nanos,
     pub stirred: bool,
     replan: bool,
 }
@@ -239,7 +243,9 @@ impl Sender {
         if is_stale(about, want.since) {
             return;
         }
-        want.unanswered = 0;
+        if (1..=2).contains(&std::mem::take(&mut want.unanswered)) {
+            self.round_trip = (7 * self.round_trip + (now - want.asked_at)) / 8;
+        }
         if !ask {
             want.due = now + if report.is_some() { REFRESH } else { 4 * RETRY };
         }
@@ -310,6 +316,11 @@ impl Sender {
         order
     }
 
+    fn handover_bytes(&self, shared: &Shared) -> u64 {
+        let lead = (self.round_trip * shared.config.handover_percent / 100).min(MOST_HANDOVER);
+        shared.config.bytes_in(lead.max(shared.config.handover))
+    }
+
     fn tail_bytes(&self) -> u64 {
         let flows = self.tail.iter().map(|handle| &self.flows[handle]);
         flows.map(|flow| flow.spec.meta.length - flow.sent).sum()
@@ -318,7 +329,7 @@ impl Sender {
     /// Near its end a pair no longer needs its `go`, so the next match is made while it drains.
     fn commit_tail(&mut self, shared: &Shared) -> bool {
         let Some((host, _)) = self.matched else { return false };
-        let room = shared.config.bytes_in(shared.config.handover).checked_sub(self.tail_bytes());
+        let room = self.handover_bytes(shared).checked_sub(self.tail_bytes());
         let pairs = &mut self.peers.get_mut(&host).expect("it is matched").pairs;
         let fits = room.is_some_and(|room| pairs[0].bytes <= room);
         if !fits || !pairs[0].open || self.tail.len() + pairs[0].flows.len() > PLAN_RUNS {
@@ -353,7 +364,7 @@ impl Sender {
         });
         let runs = remote.chain(self.local.iter().take(PLAN_RUNS).map(run)).collect();
         let to_handover = pairs.first().map_or(u64::MAX, |pair| {
-            (self.tail_bytes() + pair.bytes).saturating_sub(config.bytes_in(config.handover))
+            (self.tail_bytes() + pair.bytes).saturating_sub(self.handover_bytes(shared))
         });
         let report_after = to_handover.min(config.bytes_in(REPORT_TIME).max(64 << 10)).min(bytes / 2);
         Some(Plan { runs, report_after })
@@ -406,6 +417,7 @@ impl Peer {
             left: report.left(),
             using,
             unanswered,
+            asked_at: same.filter(|want| want.unanswered > 0).map_or(now, |want| want.asked_at),
             due,
         })
     }
