@@ -18,7 +18,7 @@ use crate::space::Reclaim;
 pub const LANES: usize = 4;
 
 static BESIDE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("TF_BESIDE").map_or(0, |text| text.parse().unwrap())
+    std::env::var("TF_BESIDE").map_or(2, |text| text.parse().unwrap())
 });
 
 /// With a backlog, this many frames share a sync.

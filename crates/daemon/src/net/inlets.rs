@@ -112,6 +112,7 @@ fn greet(mut socket: TcpStream, shape: Shape, keys: &Unsealer, polls: &[Arc<Owne
 }
 
 fn serve(poll: &OwnedFd, sink: &RwLock<Sink>) {
+    stream::yield_to_engine();
     let mut events = Vec::with_capacity(16);
     loop {
         let _ = epoll::wait(poll, spare_capacity(&mut events), None);

@@ -88,7 +88,7 @@ impl Lanes {
                 if run.handle == handle {
                     run.next.offset = end;
                 }
-                run.handle != handle || end < run.next.meta.length
+                run.handle != handle || end < run.end
             });
         }
         let call = feed.idle > 0 && !jobs.is_empty();
@@ -130,6 +130,7 @@ struct Lane {
 
 impl Lane {
     fn serve(mut self) {
+        stream::yield_to_engine();
         let mut record = Vec::new();
         while self.claim(&mut record) {
             let Some(Job { run, route, .. }) = record.first().cloned() else { continue };
@@ -184,7 +185,7 @@ impl Lane {
         let (to, mut room) = (feed.jobs[at].run.to, full as u64);
         while let Some(job) = feed.jobs.get_mut(at).filter(|job| job.run.to == to) {
             let next = &mut job.run.next;
-            let left = next.meta.length - next.offset;
+            let left = job.run.end - next.offset;
             // Only a flow's first record could be ragged, so it starts a new one.
             if (left > room && !record.is_empty()) || record.len() == MOST_CHUNKS {
                 break;
@@ -196,7 +197,7 @@ impl Lane {
             run.next.offset += u64::from(run.next.length);
             feed.claims.pop_if(|claim| claim.0 == run.handle);
             feed.claims.push((run.handle, run.next.offset));
-            if run.next.offset < run.next.meta.length {
+            if run.next.offset < run.end {
                 break;
             }
             feed.jobs.remove(at);

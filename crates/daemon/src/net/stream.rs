@@ -39,7 +39,7 @@ impl Shape {
             lanes => lanes,
         };
         let rate = link.bytes_per_s() as f64;
-        let record = ((rate * 300e-6) as usize).next_power_of_two().clamp(16 << 10, 256 << 10);
+        let record = ((rate * 300e-6) as usize).next_power_of_two().clamp(32 << 10, 256 << 10);
         let datagram = f64::from(link.datagram_bytes);
         let framing = (datagram + 66.0) / (datagram - 24.0);
         Self {
@@ -53,6 +53,13 @@ impl Shape {
 
     pub fn time_of(&self, bytes: usize) -> Nanos {
         (bytes as f64 * self.nanos_per_byte) as Nanos
+    }
+}
+
+/// Threads that move bytes may never sleep. At real-time priority they would starve the API.
+pub fn yield_to_engine() {
+    if !knob("TF_BULK_RT", false) {
+        crate::engine::tuning::be_prompt(false);
     }
 }
 

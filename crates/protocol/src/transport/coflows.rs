@@ -16,6 +16,7 @@ pub(super) struct Coflow {
     pub progress: Progress,
     weight: f64,
     pub rank: u64,
+    pub last_sent: crate::Nanos,
     /// The flows that are wholly durable here.
     pub saved: FxHashMap<FlowId, FlowMeta>,
     /// Durable bytes, those of unfinished flows included.
@@ -47,11 +48,12 @@ impl Coflows {
         }
     }
 
-    pub fn open(&mut self, profile: Profile, load: Load) {
+    pub fn open(&mut self, now: crate::Nanos, profile: Profile, load: Load) {
         let progress = Progress::new(&profile, load, self.config.policy);
         let weight = rank::weight(&profile);
         let coflow = Coflow {
             rank: rank::rank(&self.config, &profile, weight, &progress).time,
+            last_sent: now,
             profile,
             progress,
             weight,

@@ -97,7 +97,7 @@ impl Config {
             handover: 200 * MICROSECOND,
             handover_percent: 100,
             most_unanswered: 8,
-            stickiness: 2,
+            stickiness: 4,
             make_before_break: false,
         };
         let datagrams = config.bytes_in(QUANTUM_TIME) / u64::from(datagram_bytes);

@@ -88,9 +88,9 @@ impl Transport {
     }
 
     /// Starts taking part in a coflow. A repeat changes nothing.
-    pub fn open(&mut self, _now: Nanos, profile: Profile, load: Load) {
+    pub fn open(&mut self, now: Nanos, profile: Profile, load: Load) {
         if !self.shared.coflows.all.contains_key(&profile.ticket) {
-            self.shared.coflows.open(profile, load);
+            self.shared.coflows.open(now, profile, load);
             self.lock().coflows.entry(profile.ticket).or_default();
         }
     }

@@ -19,6 +19,9 @@ const PROBE_AFTER: Nanos = SECOND;
 /// A plan lasts the lanes this long if the engine is held up.
 const PLAN_TIME: Nanos = 10 * MILLISECOND;
 const MOST_HANDOVER: Nanos = 4 * MILLISECOND;
+const WANT_TIME: Nanos = 500 * crate::MICROSECOND;
+/// A starved coflow's turn needs no `go`. Turns take at most 3% of the uplink.
+const TURN_BYTES: u64 = 8 << 10;
 const PLAN_RUNS: usize = 96;
 const REPORT_TIME: Nanos = MILLISECOND;
 
@@ -86,6 +89,9 @@ pub(super) struct Sender {
     next_retry: Option<Nanos>,
     /// How long answers take of late, queues and busy cores included.
     round_trip: Nanos,
+    /// The flow that has a turn and where that ends, and when to look for the next.
+    turn: Option<(Handle, u64)>,
+    next_turn: Option<Nanos>,
     pub stirred: bool,
     replan: bool,
 }
@@ -177,6 +183,10 @@ impl Sender {
         flow.sent += bytes;
         flow.counted += new_bytes;
         shared.counters.bytes_sent += bytes;
+        self.turn.take_if(|turn| turn.0 == handle);
+        if let Some(coflow) = shared.coflows.all.get_mut(&key.ticket) {
+            coflow.last_sent = now;
+        }
         shared.coflows.advance(key, Side::Sends, to, new_bytes);
         if flow.state == State::Waiting
             && let Some(pair) = self.peers.get_mut(&to).and_then(|peer| peer.pair(key.ticket))
@@ -272,6 +282,9 @@ impl Sender {
             return;
         }
         self.replan = true;
+        if !self.flows.is_empty() {
+            self.next_turn.get_or_insert(now + PATIENCE);
+        }
         let order = loop {
             let order = self.order(shared);
             let going = |&&(_, host): &&_| self.peers[&host].go;
@@ -282,13 +295,15 @@ impl Sender {
             }
         };
         let (mut unanswered, mut passed) = (0, false);
+        // Each `go` that is not taken up stops another sender, so a short path asks one at a time.
+        let window = (1 + (self.round_trip / WANT_TIME) as usize).min(shared.config.most_unanswered);
         self.next_retry = None;
         for (_, host) in order {
             let peer = self.peers.get_mut(&host).expect("it was just listed");
             let using = self.matched.is_some_and(|matched| matched.0 == host);
             if passed {
                 peer.unwant(shared, host);
-            } else if peer.want.is_some() || unanswered < shared.config.most_unanswered {
+            } else if peer.want.is_some() || unanswered < window {
                 let want = peer.want(now, shared, host, using);
                 unanswered += usize::from(want.unanswered == 1 && !using);
                 self.next_retry = Some(self.next_retry.map_or(want.due, |due| due.min(want.due)));
@@ -353,7 +368,7 @@ impl Sender {
             let Flow { spec, sent, .. } = self.flows[&handle];
             let report = shared.coflows.report(spec.key.ticket, Side::Sends).unwrap_or_default();
             let next = Chunk { key: spec.key, meta: spec.meta, offset: sent, length: 0, report };
-            Run { handle, to: spec.to, source: spec.source, next }
+            Run { handle, to: spec.to, source: spec.source, next, end: spec.meta.length }
         };
         let (mut bytes, most) = (0, config.bytes_in(PLAN_TIME));
         let remote = self.tail.iter().chain(matched).take(PLAN_RUNS).map(run);
@@ -362,7 +377,13 @@ impl Sender {
             bytes += run.next.meta.length - run.next.offset;
             before < most
         });
-        let runs = remote.chain(self.local.iter().take(PLAN_RUNS).map(run)).collect();
+        let mut runs: Vec<_> = remote.chain(self.local.iter().take(PLAN_RUNS).map(run)).collect();
+        if let Some((handle, end)) = self.turn
+            && self.flows.contains_key(&handle)
+            && runs.iter().all(|run| run.handle != handle)
+        {
+            runs.insert(0, Run { end, ..run(&handle) });
+        }
         let to_handover = pairs.first().map_or(u64::MAX, |pair| {
             (self.tail_bytes() + pair.bytes).saturating_sub(self.handover_bytes(shared))
         });
@@ -372,6 +393,9 @@ impl Sender {
 
     pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
         self.stirred |= self.next_retry.is_some_and(|due| due <= now);
+        if self.next_turn.is_some_and(|due| due <= now) {
+            self.take_turn(now, shared);
+        }
         while let Some((_, handle)) = self.probes.pop_front_if(|probe| probe.0 <= now) {
             if let Some(Flow { spec, .. }) = self.flows.get(&handle) {
                 shared.outbox.push(spec.to, Frame::Probe { key: spec.key });
@@ -380,8 +404,24 @@ impl Sender {
         }
     }
 
-    pub fn deadlines(&self) -> [Option<Nanos>; 2] {
-        [self.next_retry, self.probes.front().map(|probe| probe.0)]
+    /// Lets the coflow that has waited longest send a little, if it starves.
+    fn take_turn(&mut self, now: Nanos, shared: &mut Shared) {
+        let live = self.peers.values().filter(|peer| peer.want.is_none_or(|want| want.unanswered < 3));
+        let pairs = live.flat_map(|peer| &peer.pairs);
+        let waits = pairs.map(|pair| (shared.coflows.all[&pair.ticket].last_sent, pair.flows[0]));
+        self.next_turn = waits.min().map(|(since, handle)| {
+            if since + PATIENCE > now {
+                return since + PATIENCE;
+            }
+            let Flow { spec, sent, .. } = self.flows[&handle];
+            (self.turn, self.stirred) = (Some((handle, spec.meta.length.min(sent + TURN_BYTES))), true);
+            shared.counters.turns += 1;
+            now + shared.config.time_of(TURN_BYTES * 100 / 3).max(MILLISECOND)
+        });
+    }
+
+    pub fn deadlines(&self) -> [Option<Nanos>; 3] {
+        [self.next_retry, self.next_turn, self.probes.front().map(|probe| probe.0)]
     }
 }
 

@@ -98,6 +98,7 @@ pub struct Run {
     pub source: SourceRef,
     /// The next chunk's header, but for its length.
     pub next: Chunk,
+    pub end: u64,
 }
 
 /// What the lanes send, in order, until the next plan replaces it.
