@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{Aad, LessSafeKey};
 use rustc_hash::FxHashMap;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use tagflow_protocol::transport::{Chunk, Run};
 use tagflow_protocol::{HostId, Nanos};
 
@@ -18,6 +19,8 @@ use crate::engine::{Mail, Mailer, clock};
 use crate::seal::{Session, nonce};
 use crate::source::{Cursor, Opened, Roots, Wait};
 
+/// Every IPv4 and IPv6 path carries this.
+const NARROW_SEGMENT_BYTES: usize = 1_200;
 const MOST_CHUNKS: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -151,7 +154,9 @@ impl Lane {
     /// Claims a record's chunks, or waits a while and claims none. False is an order to stop.
     fn claim(&mut self, record: &mut Vec<Job>) -> bool {
         let full = self.shape.record_bytes;
-        let clogged = |connection: &Connection| stream::unsent_bytes(&connection.socket) > full / 2;
+        let clogged = |Connection { socket, .. }: &Connection| {
+            stream::unsent_bytes(socket) > full / 2 && !stream::is_stuck(socket)
+        };
         self.blocked.retain(|peer| self.connections.get(peer).is_some_and(clogged));
         let mut guard = self.shared.feed.lock().unwrap();
         let (feed, now) = (&mut *guard, clock::now());
@@ -237,8 +242,11 @@ impl Lane {
 
     fn write(&mut self, address: SocketAddr, session: &Session, end: usize) -> io::Result<()> {
         let peer = session.peer;
-        if self.connections.get(&peer).is_none_or(|open| open.session != session.peer_id) {
-            self.connections.insert(peer, self.connect(address, session)?);
+        // The peer answers small messages, so its path may be dropping large packets in silence.
+        let open = self.connections.get(&peer);
+        let narrow = open.is_some_and(|open| stream::is_stuck(&open.socket));
+        if narrow || open.is_none_or(|open| open.session != session.peer_id) {
+            self.connections.insert(peer, self.connect(address, session, narrow)?);
         }
         let connection = self.connections.get_mut(&peer).expect("it is connected");
         let (length, body) = self.buffer[..end].split_at_mut(LENGTH_BYTES);
@@ -251,9 +259,16 @@ impl Lane {
         Ok(())
     }
 
-    fn connect(&self, address: SocketAddr, session: &Session) -> io::Result<Connection> {
-        let mut socket = TcpStream::connect_timeout(&address, PATIENCE)?;
+    fn connect(&self, address: SocketAddr, session: &Session, narrow: bool) -> io::Result<Connection> {
+        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+        let socket = rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        let mut socket = TcpStream::from(socket);
         stream::tune(&socket, &self.shape);
+        if narrow {
+            stream::set_option(&socket, libc::IPPROTO_TCP, libc::TCP_MAXSEG, NARROW_SEGMENT_BYTES);
+        }
+        socket.set_write_timeout(Some(2 * PATIENCE))?;
+        rustix::net::connect(&socket, &address)?;
         socket.set_write_timeout(Some(10 * PATIENCE))?;
         let mut hello = [self.number; HELLO_BYTES];
         hello[..4].copy_from_slice(&session.peer_id.to_le_bytes());

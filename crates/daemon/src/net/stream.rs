@@ -35,7 +35,7 @@ impl Shape {
     pub fn of(link: &Link) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let lanes = match link.lanes {
-            0 => (link.gbps.ceil() as usize).clamp(1, 4).min(cores),
+            0 => (link.gbps.ceil() as usize).clamp(1, 3).min(cores),
             lanes => lanes,
         };
         let rate = link.bytes_per_s() as f64;
@@ -86,7 +86,17 @@ pub fn tune(socket: impl AsFd, shape: &Shape) {
         set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, micros);
         set_option(socket, libc::IPPROTO_TCP, TCP_DELACK_MAX_US, micros);
     }
-    let _ = rustix::net::sockopt::set_tcp_congestion(socket, &knob("TF_CC", "cubic".to_owned()));
+    // Cubic all but stops at 10% loss. Where BBR is not allowed, the system's choice stays.
+    let _ = rustix::net::sockopt::set_tcp_congestion(socket, &knob("TF_CC", "bbr".to_owned()));
+}
+
+/// Whether the oldest bytes have timed out several times in a row.
+pub fn is_stuck(socket: impl AsFd) -> bool {
+    // The third byte of `tcp_info` counts them.
+    let (fd, mut info, mut length) = (socket.as_fd().as_raw_fd(), [0u8; 8], 8);
+    // SAFETY: the kernel writes at most `length` bytes.
+    unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut length) };
+    info[2] >= 5
 }
 
 /// Bytes that were written and that the kernel has not yet sent.
