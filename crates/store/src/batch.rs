@@ -140,14 +140,20 @@ unsafe fn copy_past_cache(from: &[u8], to: *mut u8) {
             to.copy_from_nonoverlapping(from.as_ptr(), done);
             while done + 64 <= from.len() {
                 for at in [done, done + 16, done + 32, done + 48] {
-                    _mm_stream_si128(to.add(at).cast(), _mm_loadu_si128(from.as_ptr().add(at).cast()));
+                    _mm_stream_si128(
+                        to.add(at).cast(),
+                        _mm_loadu_si128(from.as_ptr().add(at).cast()),
+                    );
                 }
                 done += 64;
             }
             _mm_sfence();
         }
     }
-    unsafe { to.add(done).copy_from_nonoverlapping(from.as_ptr().add(done), from.len() - done) }
+    unsafe {
+        to.add(done)
+            .copy_from_nonoverlapping(from.as_ptr().add(done), from.len() - done)
+    }
 }
 
 fn continues(last: &Piece, next: &Piece) -> bool {

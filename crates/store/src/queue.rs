@@ -17,9 +17,8 @@ use crate::space::Reclaim;
 /// Segments written at once.
 pub const LANES: usize = 4;
 
-static BESIDE: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("TF_BESIDE").map_or(2, |text| text.parse().unwrap())
-});
+static BESIDE: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("TF_BESIDE").map_or(2, |text| text.parse().unwrap()));
 
 /// With a backlog, this many frames share a sync.
 const FRAMES_PER_SYNC: usize = 4;
@@ -110,7 +109,13 @@ impl Queue {
     }
 
     /// Adds `bytes` at `piece.offset`. Returns whether that filled a batch.
-    pub fn append<'a>(&mut self, pool: &Pool, mut piece: Piece, mut bytes: &'a [u8], copies: &mut Vec<Copy<'a>>) -> bool {
+    pub fn append<'a>(
+        &mut self,
+        pool: &Pool,
+        mut piece: Piece,
+        mut bytes: &'a [u8],
+        copies: &mut Vec<Copy<'a>>,
+    ) -> bool {
         let mut filled = false;
         loop {
             let before = self.open.as_ref().map_or(0, Batch::bytes);
@@ -188,9 +193,11 @@ impl Queue {
             _ if !self.full.is_empty() => Some(now),
             LANES => self.open.as_ref().map(|batch| batch.due),
             // A flow's end need not wait for the one write before it.
-            free if free + *BESIDE >= LANES => {
-                self.open.as_ref().map(|batch| batch.due).filter(|&due| due <= now)
-            }
+            free if free + *BESIDE >= LANES => self
+                .open
+                .as_ref()
+                .map(|batch| batch.due)
+                .filter(|&due| due <= now),
             _ => None,
         }
     }
@@ -239,7 +246,10 @@ impl Queue {
 
     fn take_batches(&mut self) -> Vec<Batch> {
         let batches: Vec<Batch> = if self.full.is_empty() {
-            self.streaming = self.open.as_ref().is_some_and(|batch| batch.data_bytes >= BUFFER_BYTES / 8);
+            self.streaming = self
+                .open
+                .as_ref()
+                .is_some_and(|batch| batch.data_bytes >= BUFFER_BYTES / 8);
             self.open.take().into_iter().collect()
         } else {
             let share = self.full.len().div_ceil(self.lanes.len() + 1);

@@ -237,7 +237,8 @@ pub struct Appender(Arc<Shared>);
 
 impl Appender {
     pub fn has_room(&self) -> bool {
-        self.0.stopped.load(Relaxed) || self.0.queue.lock().buffered_bytes < self.0.options.buffer_bytes
+        self.0.stopped.load(Relaxed)
+            || self.0.queue.lock().buffered_bytes < self.0.options.buffer_bytes
     }
 
     /// Gives a piece its place in the log's order. Then pass `copies` to [`Appender::fill`].

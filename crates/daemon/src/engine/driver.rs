@@ -328,13 +328,23 @@ impl Driver {
                     )),
                 };
                 let source = node.sources.get(run.source.token)?.clone();
-                Some(Job { run: *run, source, route, boot: node.boot })
+                Some(Job {
+                    run: *run,
+                    source,
+                    route,
+                    boot: node.boot,
+                })
             };
-            self.lanes.replace(plan.runs.iter().filter_map(job).collect(), plan.report_after);
+            self.lanes.replace(
+                plan.runs.iter().filter_map(job).collect(),
+                plan.report_after,
+            );
         }
         while let Some(ready) = self.peers.poll() {
             if let Ready::Datagram(to, bytes) = ready
-                && let Some(address) = self.relay.or_else(|| Some(self.peers.hosts().get(to)?.address))
+                && let Some(address) = self
+                    .relay
+                    .or_else(|| Some(self.peers.hosts().get(to)?.address))
             {
                 self.sockets.send_message(address, &bytes);
             }

@@ -39,7 +39,8 @@ impl Node {
         let (config, hosts) = shared.settings.read().unwrap().clone();
         let options = tagflow_store::Options {
             // 16 ms of the link, which is a third of what the transport lets be unsynced.
-            batch_bytes: ((config.link.gbps * 2e6) as usize).min(crate::net::knob("TF_BATCH_KB", 2048usize) << 10),
+            batch_bytes: ((config.link.gbps * 2e6) as usize)
+                .min(crate::net::knob("TF_BATCH_KB", 2048usize) << 10),
             // More would only queue, unranked, at the disk.
             buffer_bytes: crate::net::knob("TF_STORE_MB", 24usize) << 20,
             capacity_bytes: config.storage.max_bytes,

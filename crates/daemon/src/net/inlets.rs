@@ -48,25 +48,38 @@ impl Sink {
 pub struct Inlets(TcpListener);
 
 impl Inlets {
-    pub fn start(address: SocketAddr, shape: Shape, keys: &Unsealer, sink: &Arc<RwLock<Sink>>) -> Result<Self> {
-        let listener = TcpListener::bind(address).with_context(|| format!("cannot listen for TCP at {address}"))?;
+    pub fn start(
+        address: SocketAddr,
+        shape: Shape,
+        keys: &Unsealer,
+        sink: &Arc<RwLock<Sink>>,
+    ) -> Result<Self> {
+        let listener = TcpListener::bind(address)
+            .with_context(|| format!("cannot listen for TCP at {address}"))?;
         stream::tune(&listener, &shape);
         let mut polls = Vec::new();
         for _ in 0..stream::knob("TF_INLETS", shape.lanes) {
-            let (poll, sink) = (Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?), sink.clone());
+            let (poll, sink) = (
+                Arc::new(epoll::create(epoll::CreateFlags::CLOEXEC)?),
+                sink.clone(),
+            );
             polls.push(poll.clone());
-            thread::Builder::new().name("inlet".into()).spawn(move || serve(&poll, &sink))?;
+            thread::Builder::new()
+                .name("inlet".into())
+                .spawn(move || serve(&poll, &sink))?;
         }
         let (accepting, keys) = (listener.try_clone()?, keys.clone());
-        thread::Builder::new().name("accept".into()).spawn(move || {
-            for socket in accepting.incoming() {
-                match socket {
-                    Ok(socket) => drop(greet(socket, shape, &keys, &polls)),
-                    Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
-                    Err(_) => thread::sleep(Duration::from_millis(10)),
+        thread::Builder::new()
+            .name("accept".into())
+            .spawn(move || {
+                for socket in accepting.incoming() {
+                    match socket {
+                        Ok(socket) => drop(greet(socket, shape, &keys, &polls)),
+                        Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
+                        Err(_) => thread::sleep(Duration::from_millis(10)),
+                    }
                 }
-            }
-        })?;
+            })?;
         Ok(Self(listener))
     }
 }
@@ -88,7 +101,12 @@ struct Connection {
     low_water: usize,
 }
 
-fn greet(mut socket: TcpStream, shape: Shape, keys: &Unsealer, polls: &[Arc<OwnedFd>]) -> io::Result<()> {
+fn greet(
+    mut socket: TcpStream,
+    shape: Shape,
+    keys: &Unsealer,
+    polls: &[Arc<OwnedFd>],
+) -> io::Result<()> {
     let mut hello = [0; HELLO_BYTES];
     socket.set_read_timeout(Some(Duration::from_secs(1)))?;
     socket.read_exact(&mut hello)?;
@@ -107,8 +125,15 @@ fn greet(mut socket: TcpStream, shape: Shape, keys: &Unsealer, polls: &[Arc<Owne
     }));
     let poll = &polls[(usize::from(hello[4]) + usize::from(session.peer)) % polls.len()];
     // SAFETY: the pointer is valid, and belongs to the inlet from the moment that it is added.
-    let fd = unsafe { std::os::fd::BorrowedFd::borrow_raw(std::os::fd::AsRawFd::as_raw_fd(&(*connection).socket)) };
-    Ok(epoll::add(poll, fd, epoll::EventData::new_ptr(connection.cast()), epoll::EventFlags::IN)?)
+    let fd = unsafe {
+        std::os::fd::BorrowedFd::borrow_raw(std::os::fd::AsRawFd::as_raw_fd(&(*connection).socket))
+    };
+    Ok(epoll::add(
+        poll,
+        fd,
+        epoll::EventData::new_ptr(connection.cast()),
+        epoll::EventFlags::IN,
+    )?)
 }
 
 fn serve(poll: &OwnedFd, sink: &RwLock<Sink>) {
@@ -139,10 +164,15 @@ impl Connection {
         loop {
             let needed = self.needed();
             if self.filled >= LENGTH_BYTES {
-                (LENGTH_BYTES + TAG_BYTES..=MOST_RECORD_BYTES).contains(&needed).then_some(())?;
+                (LENGTH_BYTES + TAG_BYTES..=MOST_RECORD_BYTES)
+                    .contains(&needed)
+                    .then_some(())?;
                 if self.filled >= needed {
                     let sealed = &mut self.buffer[LENGTH_BYTES..needed];
-                    let plain = self.key.open_in_place(nonce(self.records), Aad::empty(), sealed).ok()?;
+                    let plain = self
+                        .key
+                        .open_in_place(nonce(self.records), Aad::empty(), sealed)
+                        .ok()?;
                     self.records += 1;
                     Sink::take(sink, self.from, plain);
                     self.buffer.copy_within(needed..self.filled, 0);
@@ -154,7 +184,11 @@ impl Connection {
                 }
             }
             // Up to the next record's length, so that little has to be moved afterwards.
-            let end = if self.filled < LENGTH_BYTES { 64 } else { needed + LENGTH_BYTES };
+            let end = if self.filled < LENGTH_BYTES {
+                64
+            } else {
+                needed + LENGTH_BYTES
+            };
             if self.buffer.len() < end {
                 self.buffer.resize(end, 0);
             }
@@ -165,7 +199,11 @@ impl Connection {
                 Err(_) => return None,
             }
         }
-        let low_water = if self.filled < LENGTH_BYTES { 1 } else { self.needed() - self.filled };
+        let low_water = if self.filled < LENGTH_BYTES {
+            1
+        } else {
+            self.needed() - self.filled
+        };
         if std::mem::replace(&mut self.low_water, low_water) != low_water {
             stream::set_option(&self.socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, low_water);
         }

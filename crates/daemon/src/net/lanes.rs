@@ -57,7 +57,12 @@ struct Shared {
 pub struct Lanes(Arc<Shared>);
 
 impl Lanes {
-    pub fn start(shape: Shape, roots: &Arc<Roots>, mailer: &Mailer, sink: &Arc<RwLock<Sink>>) -> Self {
+    pub fn start(
+        shape: Shape,
+        roots: &Arc<Roots>,
+        mailer: &Mailer,
+        sink: &Arc<RwLock<Sink>>,
+    ) -> Self {
         let shared = Arc::<Shared>::default();
         for number in 0..shape.lanes {
             let lane = Lane {
@@ -72,7 +77,9 @@ impl Lanes {
                 buffer: vec![0; shape.record_bytes + (MOST_CHUNKS + 1) * Chunk::MOST_BYTES],
             };
             let builder = std::thread::Builder::new().name("lane".into());
-            builder.spawn(|| lane.serve()).expect("a thread can be started");
+            builder
+                .spawn(|| lane.serve())
+                .expect("a thread can be started");
         }
         Self(shared)
     }
@@ -136,7 +143,9 @@ impl Lane {
         stream::yield_to_engine();
         let mut record = Vec::new();
         while self.claim(&mut record) {
-            let Some(Job { run, route, .. }) = record.first().cloned() else { continue };
+            let Some(Job { run, route, .. }) = record.first().cloned() else {
+                continue;
+            };
             let end = self.read(&mut record);
             match route {
                 None => Sink::take(&self.sink, run.to, &self.buffer[LENGTH_BYTES..end]),
@@ -157,7 +166,8 @@ impl Lane {
         let clogged = |Connection { socket, .. }: &Connection| {
             stream::unsent_bytes(socket) > full / 2 && !stream::is_stuck(socket)
         };
-        self.blocked.retain(|peer| self.connections.get(peer).is_some_and(clogged));
+        self.blocked
+            .retain(|peer| self.connections.get(peer).is_some_and(clogged));
         let mut guard = self.shared.feed.lock().unwrap();
         let (feed, now) = (&mut *guard, clock::now());
         if feed.closed {
@@ -169,7 +179,8 @@ impl Lane {
         let Some(at) = feed.jobs.iter().position(ready) else {
             if feed.jobs.is_empty() {
                 feed.idle += 1;
-                let linger = Duration::from_millis(if self.cursor.is_open() { 50 } else { 1 << 30 });
+                let linger =
+                    Duration::from_millis(if self.cursor.is_open() { 50 } else { 1 << 30 });
                 let (mut feed, waited) = self.shared.work.wait_timeout(guard, linger).unwrap();
                 feed.idle -= 1;
                 drop(feed);
@@ -224,10 +235,16 @@ impl Lane {
     /// Reads the chunks into the buffer, and returns where they end.
     fn read(&mut self, record: &mut Vec<Job>) -> usize {
         let mut end = LENGTH_BYTES;
-        for Job { run, source, boot, .. } in record.drain(..) {
+        for Job {
+            run, source, boot, ..
+        } in record.drain(..)
+        {
             let start = end + run.next.encode(&mut self.buffer[end..]);
             let bytes = &mut self.buffer[start..][..run.next.length as usize];
-            match self.cursor.read(&source, run.source.part, run.next.offset, bytes) {
+            match self
+                .cursor
+                .read(&source, run.source.part, run.next.offset, bytes)
+            {
                 Ok(true) => end = start + bytes.len(),
                 Ok(false) => {}
                 Err(error) => self.mailer.send(Mail::Source {
@@ -246,33 +263,56 @@ impl Lane {
         let open = self.connections.get(&peer);
         let narrow = open.is_some_and(|open| stream::is_stuck(&open.socket));
         if narrow || open.is_none_or(|open| open.session != session.peer_id) {
-            self.connections.insert(peer, self.connect(address, session, narrow)?);
+            self.connections
+                .insert(peer, self.connect(address, session, narrow)?);
         }
         let connection = self.connections.get_mut(&peer).expect("it is connected");
         let (length, body) = self.buffer[..end].split_at_mut(LENGTH_BYTES);
         length.copy_from_slice(&((end + TAG_BYTES) as u32).to_le_bytes());
-        let tag = connection.key.seal_in_place_separate_tag(nonce(connection.records), Aad::empty(), body);
+        let tag = connection.key.seal_in_place_separate_tag(
+            nonce(connection.records),
+            Aad::empty(),
+            body,
+        );
         connection.records += 1;
         self.buffer[end..][..TAG_BYTES].copy_from_slice(tag.map_err(io::Error::other)?.as_ref());
-        connection.socket.write_all(&self.buffer[..end + TAG_BYTES])?;
+        connection
+            .socket
+            .write_all(&self.buffer[..end + TAG_BYTES])?;
         self.blocked.push(peer);
         Ok(())
     }
 
-    fn connect(&self, address: SocketAddr, session: &Session, narrow: bool) -> io::Result<Connection> {
-        let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
-        let socket = rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    fn connect(
+        &self,
+        address: SocketAddr,
+        session: &Session,
+        narrow: bool,
+    ) -> io::Result<Connection> {
+        let family = if address.is_ipv4() {
+            AddressFamily::INET
+        } else {
+            AddressFamily::INET6
+        };
+        let socket =
+            rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
         let mut socket = TcpStream::from(socket);
         stream::tune(&socket, &self.shape);
         if narrow {
-            stream::set_option(&socket, libc::IPPROTO_TCP, libc::TCP_MAXSEG, NARROW_SEGMENT_BYTES);
+            stream::set_option(
+                &socket,
+                libc::IPPROTO_TCP,
+                libc::TCP_MAXSEG,
+                NARROW_SEGMENT_BYTES,
+            );
         }
         socket.set_write_timeout(Some(2 * PATIENCE))?;
         rustix::net::connect(&socket, &address)?;
         socket.set_write_timeout(Some(10 * PATIENCE))?;
         let mut hello = [self.number; HELLO_BYTES];
         hello[..4].copy_from_slice(&session.peer_id.to_le_bytes());
-        aws_lc_rs::rand::fill(&mut hello[5..]).map_err(io::Error::other)?;
+        // The crypto library spends 45 ms on seeding its own generator.
+        rustix::rand::getrandom(&mut hello[5..], rustix::rand::GetRandomFlags::empty())?;
         socket.write_all(&hello)?;
         Ok(Connection {
             socket,

@@ -16,7 +16,10 @@ pub const MOST_RECORD_BYTES: usize = 2 << 20;
 
 /// A setting that an experiment may override.
 pub fn knob<T: FromStr>(name: &str, default: T) -> T {
-    std::env::var(name).ok().and_then(|text| text.parse().ok()).unwrap_or(default)
+    std::env::var(name)
+        .ok()
+        .and_then(|text| text.parse().ok())
+        .unwrap_or(default)
 }
 
 /// How a link of some rate is driven.
@@ -39,7 +42,9 @@ impl Shape {
             lanes => lanes,
         };
         let rate = link.bytes_per_s() as f64;
-        let record = ((rate * 300e-6) as usize).next_power_of_two().clamp(32 << 10, 256 << 10);
+        let record = ((rate * 300e-6) as usize)
+            .next_power_of_two()
+            .clamp(32 << 10, 256 << 10);
         let datagram = f64::from(link.datagram_bytes);
         let framing = (datagram + 66.0) / (datagram - 24.0);
         Self {
@@ -75,14 +80,22 @@ pub fn tune(socket: impl AsFd, shape: &Shape) {
     const TCP_RTO_MIN_US: libc::c_int = 45;
     const TCP_DELACK_MAX_US: libc::c_int = 46;
     let socket = socket.as_fd();
-    set_option(socket, libc::SOL_SOCKET, libc::SO_SNDBUF, shape.buffer_bytes);
+    set_option(
+        socket,
+        libc::SOL_SOCKET,
+        libc::SO_SNDBUF,
+        shape.buffer_bytes,
+    );
     if let kib @ 1.. = knob("TF_RCVBUF_KB", 4096usize) {
         set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, kib << 10);
     }
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_NODELAY, 1);
     // The kernel refuses less than two of its ticks.
     let rto = knob("TF_RTO_US", 2_000);
-    for micros in [20_000, 8_000, 2_000].into_iter().filter(|&micros| micros >= rto) {
+    for micros in [20_000, 8_000, 2_000]
+        .into_iter()
+        .filter(|&micros| micros >= rto)
+    {
         set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, micros);
         set_option(socket, libc::IPPROTO_TCP, TCP_DELACK_MAX_US, micros);
     }
@@ -95,7 +108,15 @@ pub fn is_stuck(socket: impl AsFd) -> bool {
     // The third byte of `tcp_info` counts them.
     let (fd, mut info, mut length) = (socket.as_fd().as_raw_fd(), [0u8; 8], 8);
     // SAFETY: the kernel writes at most `length` bytes.
-    unsafe { libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut length) };
+    unsafe {
+        libc::getsockopt(
+            fd,
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            info.as_mut_ptr().cast(),
+            &raw mut length,
+        )
+    };
     info[2] >= 5
 }
 
@@ -103,6 +124,12 @@ pub fn is_stuck(socket: impl AsFd) -> bool {
 pub fn unsent_bytes(socket: impl AsFd) -> usize {
     let mut bytes: libc::c_int = 0;
     // SAFETY: the kernel writes one int.
-    unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut bytes) };
+    unsafe {
+        libc::ioctl(
+            socket.as_fd().as_raw_fd(),
+            libc::SIOCOUTQNSD as _,
+            &raw mut bytes,
+        )
+    };
     bytes as usize
 }

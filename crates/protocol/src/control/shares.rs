@@ -159,12 +159,14 @@ impl Survey {
         let groups = || groups(batch).map(|(_, group)| group);
         let from = distinct(groups().flat_map(|group| group.senders.iter().map(|s| s.host)));
         let to = distinct(groups().flat_map(|group| group.receivers.iter().map(|r| r.host)));
-        let pairs = || groups().flat_map(|group| {
-            group
-                .senders
-                .iter()
-                .flat_map(|s| group.receivers.iter().map(|r| (s.host, r.host)))
-        });
+        let pairs = || {
+            groups().flat_map(|group| {
+                group
+                    .senders
+                    .iter()
+                    .flat_map(|s| group.receivers.iter().map(|r| (s.host, r.host)))
+            })
+        };
         (self.profile.senders, self.profile.receivers) = (from as u32, to as u32);
         // A host knows its own progress, so it needs no flow to itself.
         let hosts = distinct(pairs().flat_map(|(from, to)| [from, to]));

@@ -85,7 +85,12 @@ impl Coflows {
         let before = view(&coflow.progress);
         change(&mut coflow.progress);
         if view(&coflow.progress) != before {
-            let Coflow { profile, weight, progress, .. } = &*coflow;
+            let Coflow {
+                profile,
+                weight,
+                progress,
+                ..
+            } = &*coflow;
             coflow.rank = rank::rank(&self.config, profile, *weight, progress).time;
             self.changed = true;
         }

@@ -34,9 +34,15 @@ pub struct Intake {
 impl Intake {
     /// Gives `keep` the parts of a chunk that are to be stored.
     pub fn accept(&mut self, from: HostId, chunk: Chunk, mut keep: impl FnMut(Piece)) {
-        let Chunk { key, meta, offset, .. } = chunk;
+        let Chunk {
+            key, meta, offset, ..
+        } = chunk;
         let end = offset.saturating_add(chunk.length.into());
-        let Some(flows) = self.coflows.get_mut(&key.ticket).filter(|_| end <= meta.length) else {
+        let Some(flows) = self
+            .coflows
+            .get_mut(&key.ticket)
+            .filter(|_| end <= meta.length)
+        else {
             return;
         };
         let flow = flows.entry(key.flow).or_insert_with(|| {
@@ -48,7 +54,13 @@ impl Intake {
         }
         flow.sender = Some(from);
         let handle = flow.handle;
-        let piece = |offset, length| Piece { key, meta, offset, length, handle };
+        let piece = |offset, length| Piece {
+            key,
+            meta,
+            offset,
+            length,
+            handle,
+        };
         if !std::mem::replace(&mut flow.begun, true) && meta.length == 0 {
             keep(piece(0, 0));
         }

@@ -127,7 +127,11 @@ impl Transport {
 
     /// Forgets whatever was received of a flow.
     pub fn forget(&mut self, key: FlowKey) {
-        let flow = self.lock().coflows.get_mut(&key.ticket).and_then(|flows| flows.remove(&key.flow));
+        let flow = self
+            .lock()
+            .coflows
+            .get_mut(&key.ticket)
+            .and_then(|flows| flows.remove(&key.flow));
         if let Some((flow, coflow)) = flow.zip(self.shared.coflows.all.get_mut(&key.ticket)) {
             coflow.saved.remove(&key.flow);
             coflow.saved_bytes -= flow.durable.prefix();
@@ -145,20 +149,37 @@ impl Transport {
 
     /// The flow's length and stamp, if it is saved here.
     pub fn saved_meta(&self, key: FlowKey) -> Option<FlowMeta> {
-        self.shared.coflows.all.get(&key.ticket)?.saved.get(&key.flow).copied()
+        self.shared
+            .coflows
+            .all
+            .get(&key.ticket)?
+            .saved
+            .get(&key.flow)
+            .copied()
     }
 
     /// Flows and bytes of a coflow that are durable here, restored ones included.
     pub fn saved(&self, ticket: Ticket) -> (u64, u64) {
         let coflow = self.shared.coflows.all.get(&ticket);
-        coflow.map_or((0, 0), |coflow| (coflow.saved.len() as u64, coflow.saved_bytes))
+        coflow.map_or((0, 0), |coflow| {
+            (coflow.saved.len() as u64, coflow.saved_bytes)
+        })
     }
 
     /// The better-ranked coflow that this host is serving instead, if any.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
-        let rank = |ticket| self.shared.coflows.all.get(&ticket).map_or(u64::MAX, |c| c.rank);
+        let rank = |ticket| {
+            self.shared
+                .coflows
+                .all
+                .get(&ticket)
+                .map_or(u64::MAX, |c| c.rank)
+        };
         let serving = [self.sender.serving(), self.receiver.serving()];
-        serving.into_iter().flatten().find(|&other| rank(other) < rank(ticket))
+        serving
+            .into_iter()
+            .flatten()
+            .find(|&other| rank(other) < rank(ticket))
     }
 
     /// Not known here: a slow disk holds the streams back by itself.
@@ -185,17 +206,27 @@ impl Transport {
     }
 
     fn handle_frame(&mut self, now: Nanos, from: HostId, frame: Frame) {
-        let Self { shared, sender, receiver, intake } = self;
+        let Self {
+            shared,
+            sender,
+            receiver,
+            intake,
+        } = self;
         match frame {
-            Frame::Want { epoch, ticket, report, using } => {
-                receiver.handle_want(now, shared, from, epoch, Some((ticket, report, using)))
-            }
+            Frame::Want {
+                epoch,
+                ticket,
+                report,
+                using,
+            } => receiver.handle_want(now, shared, from, epoch, Some((ticket, report, using))),
             Frame::Unwant { epoch } => receiver.handle_want(now, shared, from, epoch, None),
             Frame::Answer { .. } => sender.handle_answer(now, shared, from, frame),
             Frame::Saved { key, report } => sender.handle_saved(shared, from, key, report),
             Frame::Missing { key, offset } => sender.handle_missing(shared, from, key, offset),
             Frame::Probe { key } => {
-                let Some(coflow) = shared.coflows.all.get(&key.ticket) else { return };
+                let Some(coflow) = shared.coflows.all.get(&key.ticket) else {
+                    return;
+                };
                 if coflow.saved.contains_key(&key.flow) {
                     let report = coflow.progress.report(Side::Receives);
                     return shared.outbox.push(from, Frame::Saved { key, report });
@@ -205,7 +236,13 @@ impl Transport {
                     None => Some(0..0),
                 };
                 if let Some(gap) = gap {
-                    shared.outbox.push(from, Frame::Missing { key, offset: gap.start });
+                    shared.outbox.push(
+                        from,
+                        Frame::Missing {
+                            key,
+                            offset: gap.start,
+                        },
+                    );
                 }
             }
         }
@@ -213,7 +250,8 @@ impl Transport {
 
     /// The lanes have taken the bytes of a plan's run up to `end`.
     pub fn handle_claimed(&mut self, now: Nanos, handle: u64, end: u64) {
-        self.sender.handle_claimed(now, &mut self.shared, handle, end);
+        self.sender
+            .handle_claimed(now, &mut self.shared, handle, end);
     }
 
     /// Takes note of what the receiving lanes have accepted.
@@ -222,8 +260,19 @@ impl Transport {
         let shared = &mut self.shared;
         for news in news {
             match news {
-                News::Changed(sender, key) => shared.events.push_back(Event::Changed { key, sender }),
-                News::Arrived(from, Chunk { key, length, report, .. }, new_bytes) => {
+                News::Changed(sender, key) => {
+                    shared.events.push_back(Event::Changed { key, sender })
+                }
+                News::Arrived(
+                    from,
+                    Chunk {
+                        key,
+                        length,
+                        report,
+                        ..
+                    },
+                    new_bytes,
+                ) => {
                     shared.counters.bytes_received += new_bytes;
                     shared.counters.bytes_duplicate += u64::from(length) - new_bytes;
                     shared.coflows.hear(key.ticket, from, Side::Sends, report);
@@ -236,7 +285,12 @@ impl Transport {
 
     /// Takes back a piece once it is synced.
     pub fn handle_saved(&mut self, _now: Nanos, piece: Piece) {
-        let (shared, Piece { key, meta, offset, .. }) = (&mut self.shared, piece);
+        let (
+            shared,
+            Piece {
+                key, meta, offset, ..
+            },
+        ) = (&mut self.shared, piece);
         shared.counters.bytes_saved += u64::from(piece.length);
         let mut intake = self.intake.lock().unwrap();
         let flow = intake.flow(key).filter(|flow| flow.handle == piece.handle);
@@ -244,14 +298,18 @@ impl Transport {
             return;
         };
         let before = flow.durable.prefix();
-        flow.durable.insert(offset..offset + u64::from(piece.length));
+        flow.durable
+            .insert(offset..offset + u64::from(piece.length));
         coflow.saved_bytes += flow.durable.prefix() - before;
         if flow.durable.prefix() == meta.length && coflow.saved.insert(key.flow, meta).is_none() {
             if let Some(to) = flow.sender {
                 let report = coflow.progress.report(Side::Receives);
                 shared.outbox.push(to, Frame::Saved { key, report });
             }
-            shared.events.push_back(Event::Saved { key, length: meta.length });
+            shared.events.push_back(Event::Saved {
+                key,
+                length: meta.length,
+            });
         }
     }
 

@@ -41,13 +41,19 @@ impl Receiver {
         epoch: Epoch,
         want: Option<(Ticket, Report, bool)>,
     ) {
-        let peer = self.peers.entry(from).or_insert(Peer { epoch, ..Peer::default() });
+        let peer = self.peers.entry(from).or_insert(Peer {
+            epoch,
+            ..Peer::default()
+        });
         if is_stale(epoch, peer.epoch) {
             return;
         }
         self.stirred = true;
         let Some((ticket, report, using)) = want else {
-            return *peer = Peer { epoch, ..Peer::default() };
+            return *peer = Peer {
+                epoch,
+                ..Peer::default()
+            };
         };
         shared.coflows.hear(ticket, from, Side::Sends, report);
         // Taking up a `go` needs no answer.
@@ -107,7 +113,9 @@ impl Receiver {
     }
 
     pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
-        if let Some(host) = self.best.filter(|_| self.deadline().is_some_and(|due| due <= now))
+        if let Some(host) = self
+            .best
+            .filter(|_| self.deadline().is_some_and(|due| due <= now))
             && let Some(peer) = self.peers.get_mut(&host)
         {
             peer.asks += 1;

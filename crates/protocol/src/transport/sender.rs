@@ -99,7 +99,8 @@ pub(super) struct Sender {
 impl Sender {
     pub fn add(&mut self, shared: &mut Shared, spec: Outgoing) {
         if let Some(left) = spec.receiver_load {
-            let hear = |p: &mut super::progress::Progress| p.hear_left(spec.to, Side::Receives, left);
+            let hear =
+                |p: &mut super::progress::Progress| p.hear_left(spec.to, Side::Receives, left);
             shared.coflows.update(spec.key.ticket, hear);
         }
         let counted = self.remove(spec.key).map_or(0, |old| old.counted);
@@ -130,7 +131,15 @@ impl Sender {
             State::Waiting
         };
         self.handles.insert(spec.key, handle);
-        self.flows.insert(handle, Flow { spec, sent, counted, state });
+        self.flows.insert(
+            handle,
+            Flow {
+                spec,
+                sent,
+                counted,
+                state,
+            },
+        );
         self.stirred = true;
     }
 
@@ -146,13 +155,20 @@ impl Sender {
             let at = queue.iter().position(|&listed| listed == handle);
             at.and_then(|at| queue.remove(at))
         };
-        let Some(flow) = self.flows.get_mut(&handle) else { return };
+        let Some(flow) = self.flows.get_mut(&handle) else {
+            return;
+        };
         match std::mem::replace(&mut flow.state, State::Sent) {
             State::Sent => return,
             State::Committed => _ = take(&mut self.tail).or_else(|| take(&mut self.local)),
             State::Waiting => {
-                let peer = self.peers.get_mut(&flow.spec.to).expect("a waiting flow has a peer");
-                let pair = peer.pair(flow.spec.key.ticket).expect("a waiting flow has a pair");
+                let peer = self
+                    .peers
+                    .get_mut(&flow.spec.to)
+                    .expect("a waiting flow has a peer");
+                let pair = peer
+                    .pair(flow.spec.key.ticket)
+                    .expect("a waiting flow has a pair");
                 take(&mut pair.flows);
                 pair.bytes -= flow.spec.meta.length - flow.sent;
                 if pair.flows.is_empty() {
@@ -177,9 +193,14 @@ impl Sender {
     /// The lanes have taken a flow's bytes up to `end`.
     pub fn handle_claimed(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, end: u64) {
         self.stirred = true;
-        let Some(flow) = self.flows.get_mut(&handle) else { return };
+        let Some(flow) = self.flows.get_mut(&handle) else {
+            return;
+        };
         let Outgoing { key, to, meta, .. } = flow.spec;
-        let (bytes, new_bytes) = (end.saturating_sub(flow.sent), end.saturating_sub(flow.counted));
+        let (bytes, new_bytes) = (
+            end.saturating_sub(flow.sent),
+            end.saturating_sub(flow.counted),
+        );
         flow.sent += bytes;
         flow.counted += new_bytes;
         shared.counters.bytes_sent += bytes;
@@ -189,7 +210,10 @@ impl Sender {
         }
         shared.coflows.advance(key, Side::Sends, to, new_bytes);
         if flow.state == State::Waiting
-            && let Some(pair) = self.peers.get_mut(&to).and_then(|peer| peer.pair(key.ticket))
+            && let Some(pair) = self
+                .peers
+                .get_mut(&to)
+                .and_then(|peer| peer.pair(key.ticket))
         {
             pair.bytes -= bytes;
         }
@@ -199,15 +223,27 @@ impl Sender {
         }
     }
 
-    pub fn handle_saved(&mut self, shared: &mut Shared, from: HostId, key: FlowKey, report: Report) {
+    pub fn handle_saved(
+        &mut self,
+        shared: &mut Shared,
+        from: HostId,
+        key: FlowKey,
+        report: Report,
+    ) {
         if self.flow(key).is_some_and(|flow| flow.spec.to == from)
             && let Some(flow) = self.remove(key)
         {
             let skipped = flow.spec.meta.length.saturating_sub(flow.counted);
             shared.coflows.advance(key, Side::Sends, from, skipped);
-            shared.coflows.hear(key.ticket, from, Side::Receives, report);
+            shared
+                .coflows
+                .hear(key.ticket, from, Side::Receives, report);
             shared.events.push_back(Event::Delivered { key });
-            while self.probes.pop_front_if(|probe| !self.flows.contains_key(&probe.1)).is_some() {}
+            while self
+                .probes
+                .pop_front_if(|probe| !self.flows.contains_key(&probe.1))
+                .is_some()
+            {}
         }
     }
 
@@ -228,7 +264,16 @@ impl Sender {
     }
 
     pub fn handle_answer(&mut self, now: Nanos, shared: &mut Shared, from: HostId, frame: Frame) {
-        let Frame::Answer { want: about, epoch, go, ask, report } = frame else { return };
+        let Frame::Answer {
+            want: about,
+            epoch,
+            go,
+            ask,
+            report,
+        } = frame
+        else {
+            return;
+        };
         let peer = self.peers.entry(from).or_default();
         if peer.heard.is_some_and(|heard| is_stale(epoch, heard)) {
             return;
@@ -296,7 +341,8 @@ impl Sender {
         };
         let (mut unanswered, mut passed) = (0, false);
         // Each `go` that is not taken up stops another sender, so a short path asks one at a time.
-        let window = (1 + (self.round_trip / WANT_TIME) as usize).min(shared.config.most_unanswered);
+        let window =
+            (1 + (self.round_trip / WANT_TIME) as usize).min(shared.config.most_unanswered);
         self.next_retry = None;
         for (_, host) in order {
             let peer = self.peers.get_mut(&host).expect("it was just listed");
@@ -310,7 +356,11 @@ impl Sender {
             }
             passed |= using;
         }
-        for (&host, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.pairs.is_empty()) {
+        for (&host, peer) in self
+            .peers
+            .iter_mut()
+            .filter(|(_, peer)| peer.pairs.is_empty())
+        {
             peer.unwant(shared, host);
         }
     }
@@ -343,7 +393,9 @@ impl Sender {
 
     /// Near its end a pair no longer needs its `go`, so the next match is made while it drains.
     fn commit_tail(&mut self, shared: &Shared) -> bool {
-        let Some((host, _)) = self.matched else { return false };
+        let Some((host, _)) = self.matched else {
+            return false;
+        };
         let room = self.handover_bytes(shared).checked_sub(self.tail_bytes());
         let pairs = &mut self.peers.get_mut(&host).expect("it is matched").pairs;
         let fits = room.is_some_and(|room| pairs[0].bytes <= room);
@@ -351,7 +403,10 @@ impl Sender {
             return false;
         }
         for handle in pairs.swap_remove(0).flows {
-            self.flows.get_mut(&handle).expect("a listed flow exists").state = State::Committed;
+            self.flows
+                .get_mut(&handle)
+                .expect("a listed flow exists")
+                .state = State::Committed;
             self.tail.push_back(handle);
         }
         true
@@ -362,13 +417,33 @@ impl Sender {
             return None;
         }
         let config = &shared.config;
-        let pairs = self.matched.map_or(&[][..], |(host, _)| &self.peers[&host].pairs);
-        let matched = pairs.iter().filter(|pair| pair.open).flat_map(|pair| &pair.flows);
+        let pairs = self
+            .matched
+            .map_or(&[][..], |(host, _)| &self.peers[&host].pairs);
+        let matched = pairs
+            .iter()
+            .filter(|pair| pair.open)
+            .flat_map(|pair| &pair.flows);
         let run = |&handle: &Handle| {
             let Flow { spec, sent, .. } = self.flows[&handle];
-            let report = shared.coflows.report(spec.key.ticket, Side::Sends).unwrap_or_default();
-            let next = Chunk { key: spec.key, meta: spec.meta, offset: sent, length: 0, report };
-            Run { handle, to: spec.to, source: spec.source, next, end: spec.meta.length }
+            let report = shared
+                .coflows
+                .report(spec.key.ticket, Side::Sends)
+                .unwrap_or_default();
+            let next = Chunk {
+                key: spec.key,
+                meta: spec.meta,
+                offset: sent,
+                length: 0,
+                report,
+            };
+            Run {
+                handle,
+                to: spec.to,
+                source: spec.source,
+                next,
+                end: spec.meta.length,
+            }
         };
         let (mut bytes, most) = (0, config.bytes_in(PLAN_TIME));
         let remote = self.tail.iter().chain(matched).take(PLAN_RUNS).map(run);
@@ -377,17 +452,27 @@ impl Sender {
             bytes += run.next.meta.length - run.next.offset;
             before < most
         });
-        let mut runs: Vec<_> = remote.chain(self.local.iter().take(PLAN_RUNS).map(run)).collect();
+        let mut runs: Vec<_> = remote
+            .chain(self.local.iter().take(PLAN_RUNS).map(run))
+            .collect();
         if let Some((handle, end)) = self.turn
             && self.flows.contains_key(&handle)
             && runs.iter().all(|run| run.handle != handle)
         {
-            runs.insert(0, Run { end, ..run(&handle) });
+            runs.insert(
+                0,
+                Run {
+                    end,
+                    ..run(&handle)
+                },
+            );
         }
         let to_handover = pairs.first().map_or(u64::MAX, |pair| {
             (self.tail_bytes() + pair.bytes).saturating_sub(self.handover_bytes(shared))
         });
-        let report_after = to_handover.min(config.bytes_in(REPORT_TIME).max(64 << 10)).min(bytes / 2);
+        let report_after = to_handover
+            .min(config.bytes_in(REPORT_TIME).max(64 << 10))
+            .min(bytes / 2);
         Some(Plan { runs, report_after })
     }
 
@@ -406,7 +491,10 @@ impl Sender {
 
     /// Lets the coflow that has waited longest send a little, if it starves.
     fn take_turn(&mut self, now: Nanos, shared: &mut Shared) {
-        let live = self.peers.values().filter(|peer| peer.want.is_none_or(|want| want.unanswered < 3));
+        let live = self
+            .peers
+            .values()
+            .filter(|peer| peer.want.is_none_or(|want| want.unanswered < 3));
         let pairs = live.flat_map(|peer| &peer.pairs);
         let waits = pairs.map(|pair| (shared.coflows.all[&pair.ticket].last_sent, pair.flows[0]));
         self.next_turn = waits.min().map(|(since, handle)| {
@@ -414,14 +502,21 @@ impl Sender {
                 return since + PATIENCE;
             }
             let Flow { spec, sent, .. } = self.flows[&handle];
-            (self.turn, self.stirred) = (Some((handle, spec.meta.length.min(sent + TURN_BYTES))), true);
+            (self.turn, self.stirred) = (
+                Some((handle, spec.meta.length.min(sent + TURN_BYTES))),
+                true,
+            );
             shared.counters.turns += 1;
             now + shared.config.time_of(TURN_BYTES * 100 / 3).max(MILLISECOND)
         });
     }
 
     pub fn deadlines(&self) -> [Option<Nanos>; 3] {
-        [self.next_retry, self.next_turn, self.probes.front().map(|probe| probe.0)]
+        [
+            self.next_retry,
+            self.next_turn,
+            self.probes.front().map(|probe| probe.0),
+        ]
     }
 }
 
@@ -433,11 +528,16 @@ impl Peer {
     /// Says that the best pair is wanted, unless that would be no news.
     fn want(&mut self, now: Nanos, shared: &mut Shared, to: HostId, using: bool) -> Want {
         let ticket = self.pairs[0].ticket;
-        let report = shared.coflows.report(ticket, Side::Sends).unwrap_or_default();
+        let report = shared
+            .coflows
+            .report(ticket, Side::Sends)
+            .unwrap_or_default();
         let same = self.want.filter(|want| want.ticket == ticket);
         // The holder's reports ride on its data.
         let fallen = |want: &Want| !using && want.left.saturating_sub(report.left()) >= 2;
-        if let Some(want) = same.filter(|want| now < want.due && want.using == using && !fallen(want)) {
+        if let Some(want) =
+            same.filter(|want| now < want.due && want.using == using && !fallen(want))
+        {
             return want;
         }
         let epoch = shared.next_epoch();
@@ -445,10 +545,21 @@ impl Peer {
             Some(want) if now < want.due => (want.unanswered, want.due),
             _ => {
                 let tries = same.map_or(0, |want| want.unanswered);
-                (tries.saturating_add(1), now + (RETRY << (tries / 2).min(8)).min(PATIENCE))
+                (
+                    tries.saturating_add(1),
+                    now + (RETRY << (tries / 2).min(8)).min(PATIENCE),
+                )
             }
         };
-        shared.outbox.push(to, Frame::Want { epoch, ticket, report, using });
+        shared.outbox.push(
+            to,
+            Frame::Want {
+                epoch,
+                ticket,
+                report,
+                using,
+            },
+        );
         shared.counters.offers += 1;
         *self.want.insert(Want {
             ticket,
@@ -457,7 +568,9 @@ impl Peer {
             left: report.left(),
             using,
             unanswered,
-            asked_at: same.filter(|want| want.unanswered > 0).map_or(now, |want| want.asked_at),
+            asked_at: same
+                .filter(|want| want.unanswered > 0)
+                .map_or(now, |want| want.asked_at),
             due,
         })
     }
