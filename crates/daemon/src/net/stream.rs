@@ -86,7 +86,7 @@ pub fn tune(socket: impl AsFd, shape: &Shape) {
         libc::SO_SNDBUF,
         shape.buffer_bytes,
     );
-    if let kib @ 1.. = knob("TF_RCVBUF_KB", 4096usize) {
+    if let kib @ 1.. = knob("TF_RCVBUF_KB", 4096 / shape.lanes) {
         set_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUF, kib << 10);
     }
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_NODELAY, 1);
