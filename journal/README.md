@@ -13,6 +13,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |
 | | [seats-and-turns.md](seats-and-turns.md) | How many share a link, and how none starves |
 | Transport | [fast-links.md](fast-links.md) | Paced credit against matching, over UDP and over TCP |
+| | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
 | | [credit.md](credit.md) | Offers, one small window, and handing credit back |
 | | [carrier.md](carrier.md) | UDP against framed TCP |
 | | [sealing.md](sealing.md) | The handshake and the envelope |
