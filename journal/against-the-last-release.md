@@ -81,5 +81,9 @@ and p99 in ms, as medians of three runs at `57a4c33` (the first row at `74fef54`
 
 One frame for each sync, in place of four, made it worse: 18 ms at 25 Gbps.
 
+We kept two windows and 24 MiB. Taking turns with 0.1.0 at 50 Gbps and `--scale 0.4`, that gives a p50 of
+18.2 ms (16.9-20.6) against 14.7 (14.6-15.4), and a p99 of 30 (25-32) against 27 (26-30). The smaller scale
+has shorter giants and fewer stages, so compare it only with its own 0.1.0. Bulk rates were not measured again.
+
 `ee1907f` also uses fewer lanes. Before it, bulk rates were 46 Gbps one way, 27 each way at once and 44
 from 32 senders, for about the same CPU a byte. Those were measured on another machine of the same kind.
