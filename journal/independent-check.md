@@ -49,3 +49,38 @@ and the documents' sentences.
   coflows' release at that moment. Two controls settled it. With no read racing a release, 82 power
   cuts of a host logged no refetch. With the races and no fault at all, 100 s of load logged two
   checksum failures and 46 copies as gone. The answers are right, but the warning still misleads.
+
+## Version 0.2.0
+
+The transport, the daemon's threads, leases, room and reads had all changed. The check was again brought up to date from
+the documents, and broke no promise in any run. Only one rule had to change its demand: a 429 used to need a retry
+hint, and now must lack one if the coflow can never fit.
+
+**Reaching the threads.** At 100 Mbps one thread moves all of a host's bytes, so the old runs could not touch the lanes or
+the concurrent copies into the store. Raising the rate was not enough: the usual coflows end in milliseconds, and faults
+fell between them. With `--bulk 1`, 2 of 16 kills met a coflow of over 20 MB on a killed host. With `--bulk 10`, 13 of 21 did.
+
+**A refetch hides a bad copy too.** If two threads wrote over each other, the read would fail its checksum, fetch the
+flow again and give the right bytes. Large flows have lasting sources, so the judge would see nothing. `--keep-disks`
+takes away every fair cause of a refetch, and the logs must then show none. They showed none, though reads raced releases, so that
+misleading warning did not come back either.
+
+**The resume probe.** On a fast link a flow of 32 MiB is over before the kill. The flow now grows to 1 GiB, and the
+allowance is an eighth of it, which is the old 4 MiB at 100 Mbps. At 5 to 25 Gbps, up to 38 MiB came beyond what was left.
+
+**CRC-32C in Python.** The library has none, and the check takes no dependency. Folding big integers does 4 MiB in 63 ms.
+
+**A wrong guess.** The first client read an error frame's JSON straight after 16 bytes. With `checksums` the header has 20,
+also before an error. The API's page now says so.
+
+### The tests that changed
+
+Each existing test that changed since 0.1.0 in the control plane, the transport, sealing and the soak was compared with its old form.
+
+| Test | Judgement |
+|---|---|
+| Order beats fair sharing (`sim/src/stages`) | Weakened to "under 1.05 times". The strict form holds, and is back. No drops are still demanded on the old workload. The added one, with 8 times the bytes, is exempt, and does drop: 359 datagrams, and 190 under `fair`. |
+| Undeclared bytes and quotas | Moved to `room.rs`, and stricter: it also bounds what is stored. |
+| Two lease tests | They now set `complete_lease`, with the same assertions. `leases.rs` covers the new default. |
+| The soak | More faults: cut links, racks and careless rollouts. But it always sets `complete_lease`, so never runs the default. And it records a cut link as a partition, which excuses `host_lost` for any host meanwhile. |
+| Fuzzing, transport, sealing, paths, membership | Follow the new interfaces, with the same assertions, limits and seeds. |
