@@ -58,3 +58,15 @@ figure separates their effects from that of the added CPU. With 4ff7aba, 2,000 h
 The caps are shares of a link, and know nothing of CPU. 1,000 daemons on a 32-core machine that other work had
 already saturated (load average 70) spent most of their traffic on retries, and had moved about half of a 200 s
 workload after 340 s, when they were stopped. That was before 4ff7aba.
+
+## Still open in 0.2.0
+
+Twenty seeds of `replay rack.jsonl --scale-link 0.25 --chaos SEED` ran five at a time beside other tests, at a load of
+120 to 170 on 32 cores. Sixteen kept every promise. Seeds 4, 8, 12 and 16, whose host timeout is 4 s, did not end, and
+were stopped after 3 to 9 minutes. In seed 4 each host had about 40 of its 47 peers silent, and sent 0.8 MB of control
+traffic a second, or 27% of its link. The fabric's one thread was busy with it, and the storm went on once half the
+machine was idle.
+
+Seed 20, with the same timeout, began as the load fell, and passed with 4.1% control traffic. So did seed 8 when run
+again then, with 3.3%. We do not know which messages sustain the storm, or whether 0.1.0 does the same under that load.
+Suspects are the ticks, which shrink with the host timeout, and the detours through a third host, which multiply repeats.

@@ -111,7 +111,7 @@ impl Driver {
         let (link, rate) = (&config.link, config.link.bytes_per_s());
         let realtime = tuning::be_prompt(link.realtime);
         let (sending, receiving) = lanes_for(link, realtime);
-        let sockets = Arc::new(Sockets::bind(address, link, receiving)?);
+        let sockets = Arc::new(Sockets::bind(address, link, receiving, &hosts)?);
         let transport = transport_for(link, &sockets, address);
         let mut wall = WallClock::new(&config.storage.dir, shared.fault_switches);
         let disk = DiskHealth::default();

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 use super::meter::{Meter, Tally};
 use super::{Route, steering};
-use crate::config::Link;
+use crate::config::{HostList, Link};
 use crate::engine::{Traffic, clock};
 use crate::seal::STRIPES;
 use crate::source::Wait;
@@ -63,6 +63,24 @@ impl Socket {
     }
 }
 
+/// Takes any port that no listed host has, since one on this machine may be about to start.
+fn bind_unlisted(any_port: SocketAddr, hosts: &HostList) -> io::Result<UdpSocket> {
+    // They are held meanwhile, so that the kernel cannot choose one twice.
+    let mut listed = Vec::new();
+    loop {
+        let socket = UdpSocket::bind(any_port)?;
+        let port = socket.local_addr()?.port();
+        if hosts
+            .entries()
+            .iter()
+            .all(|host| host.address.port() != port)
+        {
+            return Ok(socket);
+        }
+        listed.push(socket);
+    }
+}
+
 pub struct Sockets {
     /// All at the host's address. The first also sends the messages.
     listening: Vec<Socket>,
@@ -77,7 +95,12 @@ pub struct Sockets {
 
 impl Sockets {
     /// With `for_data` above 0, that many sockets receive data apart from the messages.
-    pub fn bind(address: SocketAddr, link: &Link, for_data: usize) -> Result<Self> {
+    pub fn bind(
+        address: SocketAddr,
+        link: &Link,
+        for_data: usize,
+        hosts: &HostList,
+    ) -> Result<Self> {
         let buffer = link.socket_buffer_bytes;
         let listen = || -> io::Result<Vec<_>> {
             let first = UdpSocket::bind(address)?;
@@ -89,7 +112,7 @@ impl Sockets {
         let mut any_port = address;
         any_port.set_port(0);
         let ports = if link.relay.is_some() { 1 } else { STRIPES };
-        let sending = (0..ports).map(|_| Socket::new(UdpSocket::bind(any_port)?, 0, buffer));
+        let sending = (0..ports).map(|_| Socket::new(bind_unlisted(any_port, hosts)?, 0, buffer));
         let sending: Vec<_> = sending
             .collect::<io::Result<_>>()
             .context("cannot open a UDP socket")?;
@@ -211,5 +234,25 @@ impl Sockets {
 
     pub(super) fn listening(&self, socket: usize) -> BorrowedFd<'_> {
         self.listening[socket].io.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::PrivateKey;
+
+    #[test]
+    fn data_leaves_from_no_port_of_a_listed_host() {
+        let line = |host: u16| {
+            let (port, key) = (32_768 + 16 * host, PrivateKey::generate().public());
+            format!("{host} 127.0.0.1:{port} {key}\n")
+        };
+        let hosts: HostList = (0..1_800).map(line).collect::<String>().parse().unwrap();
+        for _ in 0..300 {
+            let socket = bind_unlisted("127.0.0.1:0".parse().unwrap(), &hosts).unwrap();
+            let address = socket.local_addr().unwrap();
+            assert!(hosts.entries().iter().all(|host| host.address != address));
+        }
     }
 }
