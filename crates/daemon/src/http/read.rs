@@ -70,14 +70,7 @@ pub async fn read_flow(
     Query(Start { offset, crc32c }): Query<Start>,
 ) -> Result<Response, Refusal> {
     let (flow, framing) = (FlowId { batch, index }, Framing::Bare);
-    let reading = Arc::new(Reading {
-        _hold: Hold::start(&app, id, &caller),
-        app,
-        id,
-        caller,
-        framing,
-        repairing: AtomicBool::new(false),
-    });
+    let reading = Reading::start(app, id, caller, framing);
     let mut part = reading.locate(flow).await?;
     let length = part.flow_bytes.saturating_sub(offset);
     (part.span.offset, part.span.length) = (offset.min(part.flow_bytes), length);
@@ -120,14 +113,7 @@ pub async fn read_flows(
         true => Framing::Checksums,
         false => Framing::Headers,
     };
-    let reading = Arc::new(Reading {
-        _hold: Hold::start(&app, id, &caller),
-        app,
-        id,
-        caller,
-        framing,
-        repairing: AtomicBool::new(false),
-    });
+    let reading = Reading::start(app, id, caller, framing);
     let locator = reading.clone();
     let flows = request
         .flows
@@ -279,6 +265,17 @@ struct Reading {
 }
 
 impl Reading {
+    fn start(app: App, id: CoflowId, caller: Caller, framing: Framing) -> Arc<Self> {
+        Arc::new(Self {
+            _hold: Hold::start(&app, id, &caller),
+            app,
+            id,
+            caller,
+            framing,
+            repairing: AtomicBool::new(false),
+        })
+    }
+
     async fn locate(&self, flow: FlowId) -> Result<Part, Failure> {
         let mut since = None;
         loop {
