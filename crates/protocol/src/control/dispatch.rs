@@ -72,16 +72,16 @@ impl Control {
             return Some(Answer::NotSteward);
         };
         let other = self.keeper.promised(id).filter(|&term| {
-            Some(term) != avoid && term.host != cx.host && !cx.link.is_suspect(term.host)
+            Some(term) != avoid && term.host != cx.host() && !cx.link().is_suspect(term.host)
         });
-        let full = self.stewards.len() >= cx.config.max_coflows;
+        let full = self.stewards.len() >= cx.config().max_coflows;
         if other.is_none() && full && matches!(ask.op, Op::Submit { .. }) {
             let message = format!(
                 "host {} is steward of as many coflows as it may be",
-                cx.host
+                cx.host()
             );
             let error = Error::new(Code::Overloaded, message)
-                .at(cx.host)
+                .at(cx.host())
                 .retry_after(1_000);
             return Some(Answer::Error(error));
         }
@@ -110,7 +110,7 @@ impl Control {
         };
         event(steward, cx);
         let end = steward.advance(cx);
-        if steward.has_passed_over(cx.host) {
+        if steward.has_passed_over(cx.host()) {
             self.keeper.forget(cx, id);
         }
         if let Some(end) = end
@@ -163,12 +163,13 @@ impl Control {
             }
             link::Event::Silence => {
                 self.keeper.on_silence(&mut self.cx);
-                self.members
-                    .lose_stewards(&mut self.cx, net, |cx, term| cx.link.is_suspect(term.host));
+                self.members.lose_stewards(&mut self.cx, net, |cx, term| {
+                    cx.link().is_suspect(term.host)
+                });
                 self.with_stewards(Steward::awaits_suspect, |steward, cx| {
                     steward.on_silence(cx)
                 });
-                self.retry_calls(|this, host| this.cx.link.is_suspect(host));
+                self.retry_calls(|this, host| this.cx.link().is_suspect(host));
             }
         }
     }

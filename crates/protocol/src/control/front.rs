@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::context::Timer;
+use super::context::{Clients, Timer};
 use super::link::Watch;
 use super::message::{Answer, Ask, Message, Op, Route, Standing};
 use super::record::{Entry, Leases};
@@ -69,7 +69,7 @@ impl Control {
             caller,
             call,
         } = call;
-        self.cx.requests.insert(request);
+        self.cx.open_request(request);
         // These cost nothing beyond the connection that they stand for, and must work in overload.
         let call = match call {
             Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
@@ -91,33 +91,33 @@ impl Control {
     fn check_load(&self, call: &Call) -> Result<(), Error> {
         let cx = &self.cx;
         let most = cx
-            .config
+            .config()
             .max_calls
             .saturating_mul(if matches!(call, Call::Release) { 2 } else { 1 });
         let adds_work = matches!(call, Call::Submit { .. } | Call::Add { .. });
-        let reason = if cx.requests.len() > most || self.front.calls.len() / 2 > most {
+        let reason = if cx.open_requests() > most || self.front.calls.len() / 2 > most {
             "has too many calls in progress"
-        } else if adds_work && cx.link.is_backlogged(MAX_BACKLOG_BYTES) {
+        } else if adds_work && cx.link().is_backlogged(MAX_BACKLOG_BYTES) {
             "has too many manifests waiting to be sent"
         } else {
             return Ok(());
         };
-        let message = format!("host {} {reason}", cx.host);
+        let message = format!("host {} {reason}", cx.host());
         Err(Error::new(Code::Overloaded, message)
-            .at(cx.host)
+            .at(cx.host())
             .retry_after(200))
     }
 
     fn op_for(&self, id: CoflowId, call: Call) -> Result<Op, Error> {
         let cx = &self.cx;
         let pack = |number, batch: Batch| {
-            shares::check(&batch, &cx.placement)?;
+            shares::check(&batch, cx.placement())?;
             Entry::pack(number, &batch)
         };
-        if id.created_ms() > cx.clock.wall_ms(cx.now) + MAX_ID_LEAD_MS {
+        if id.created_ms() > cx.wall_ms() + MAX_ID_LEAD_MS {
             let message = format!(
                 "the time in this ID is over a day ahead of host {}'s clock",
-                cx.host
+                cx.host()
             );
             return Err(Error::new(Code::BadManifest, message));
         }
@@ -127,7 +127,7 @@ impl Control {
                 estimate,
                 lease_ms,
             } => {
-                let allowed = MIN_LEASE_MS..=cx.config.max_lease / MILLISECOND;
+                let allowed = MIN_LEASE_MS..=cx.config().max_lease / MILLISECOND;
                 if let Some(asked) = lease_ms.filter(|asked| !allowed.contains(asked)) {
                     let (least, most) = allowed.into_inner();
                     let message =
@@ -138,8 +138,9 @@ impl Control {
                     whole: whole.map(|batch| pack(0, batch)).transpose()?,
                     estimate,
                     lease: Leases {
-                        ms: lease_ms.unwrap_or(cx.config.lease / MILLISECOND),
-                        complete_ms: lease_ms.or(cx.config.complete_lease.map(|n| n / MILLISECOND)),
+                        ms: lease_ms.unwrap_or(cx.config().lease / MILLISECOND),
+                        complete_ms: lease_ms
+                            .or(cx.config().complete_lease.map(|n| n / MILLISECOND)),
                     },
                 }
             }
@@ -168,7 +169,7 @@ impl Control {
         if let Some(parked) = self.front.parked.get_mut(&id) {
             if parked.len() == parked.capacity() {
                 // Readers that have gone must not pile up behind a slow call.
-                parked.retain(|reader| self.cx.requests.contains(&reader.0));
+                parked.retain(|reader| self.cx.is_waiting(reader.0));
             }
             parked.push((request, caller, flow));
         } else {
@@ -191,7 +192,7 @@ impl Control {
         caller: &Caller,
         flow: FlowId,
     ) -> Option<Standing> {
-        if !self.cx.requests.contains(&request) {
+        if !self.cx.is_waiting(request) {
             return None;
         }
         self.members
@@ -217,7 +218,7 @@ impl Control {
             via: self.members.steward_of(id),
             avoid: None,
             hops: 0,
-            deadline: self.cx.now + self.cx.config.call_timeout,
+            deadline: self.cx.now() + self.cx.config().call_timeout,
         };
         self.front
             .calls
@@ -228,23 +229,23 @@ impl Control {
     /// Picks the host that is most likely to be the steward, or to know who is.
     fn route(&self, call: &Pending) -> (HostId, Route) {
         let (cx, id) = (&self.cx, call.id);
-        let usable = |host| cx.placement.contains(host) && !cx.link.is_suspect(host);
+        let usable = |host| cx.placement().contains(host) && !cx.link().is_suspect(host);
         let promised = self.keeper.promised(id);
         let via = call.via.filter(|term| usable(term.host));
         let avoid = call.via.or(call.avoid);
-        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && !cx.draining;
+        let submits = matches!(call.op, Op::Submit { .. }) && call.hops == 0 && !cx.is_draining();
         if self.stewards.contains_key(&id) || self.keeper.last(id).is_some() {
-            (cx.host, Route::Steward)
+            (cx.host(), Route::Steward)
         } else if let Some(term) = via {
             (term.host, Route::Steward)
         } else if submits || promised.is_some() {
-            (cx.host, Route::Keeper { avoid })
+            (cx.host(), Route::Keeper { avoid })
         } else {
-            let keepers = cx.placement.keepers(id).hosts;
-            let leaving = |host| cx.draining && host == cx.host;
+            let keepers = cx.placement().keepers(id).hosts;
+            let leaving = |host| cx.is_draining() && host == cx.host();
             let keepers = keepers.into_iter().filter(|&h| usable(h) && !leaving(h));
-            let keeper = keepers.min_by_key(|&host| cx.link.is_doubtful(host));
-            (keeper.unwrap_or(cx.host), Route::Keeper { avoid })
+            let keeper = keepers.min_by_key(|&host| cx.link().is_doubtful(host));
+            (keeper.unwrap_or(cx.host()), Route::Keeper { avoid })
         }
     }
 
@@ -259,10 +260,10 @@ impl Control {
         self.cx
             .rewatch(call.target.replace(target), Some(target), Watch::Close);
         // Any keeper will do, so one that may be dead is not waited for.
-        let choice = route != Route::Steward && target != self.cx.host;
-        let review = choice.then(|| self.cx.now + self.cx.link.doubt_time());
+        let choice = route != Route::Steward && target != self.cx.host();
+        let review = choice.then(|| self.cx.now() + self.cx.link().doubt_time());
         let at = review.map_or(call.deadline, |at| at.min(call.deadline));
-        self.cx.timers.set(Timer::Call(number), at);
+        self.cx.set_timer(Timer::Call(number), at);
         call.hops += 1;
         let ask = Ask {
             call: number,
@@ -279,8 +280,7 @@ impl Control {
             return;
         };
         let cleans_up = matches!(call.op, Op::Cancel | Op::Release);
-        if matches!(call.origin, Origin::Client(id) if !cleans_up && !self.cx.requests.contains(&id))
-        {
+        if matches!(call.origin, Origin::Client(id) if !cleans_up && !self.cx.is_waiting(id)) {
             // Its client may be asking elsewhere, and must not be surprised by this call later.
             self.take_call(number);
             return;
@@ -289,9 +289,9 @@ impl Control {
         }
         let cx = &mut self.cx;
         cx.rewatch(call.target.take(), None, Watch::Close);
-        let most = (MILLISECOND << call.hops.min(20)).min(cx.link.patience());
-        let at = cx.now + cx.rng.u64(most / 4..most);
-        cx.timers.set(Timer::Call(number), at.min(call.deadline));
+        let most = (MILLISECOND << call.hops.min(20)).min(cx.link().patience());
+        let at = cx.now() + cx.rng().u64(most / 4..most);
+        cx.set_timer(Timer::Call(number), at.min(call.deadline));
     }
 
     /// Sends again the calls that are with these hosts.
@@ -305,17 +305,17 @@ impl Control {
 
     pub(super) fn on_call_timer(&mut self, net: &mut Transport, number: u64) {
         let call = self.front.calls.get(&number);
-        if let Some(call) = call.filter(|call| self.cx.now < call.deadline) {
-            let doubtful = |host| self.cx.link.is_doubtful(host);
+        if let Some(call) = call.filter(|call| self.cx.now() < call.deadline) {
+            let doubtful = |host| self.cx.link().is_doubtful(host);
             return match call.target {
                 None => self.send_call(number),
                 Some(host) if doubtful(host) && !doubtful(self.route(call).0) => {
                     self.retry_call(number)
                 }
-                Some(_) => self.cx.timers.set(Timer::Call(number), call.deadline),
+                Some(_) => self.cx.set_timer(Timer::Call(number), call.deadline),
             };
         }
-        let seconds = self.cx.config.call_timeout as f64 / SECOND as f64;
+        let seconds = self.cx.config().call_timeout as f64 / SECOND as f64;
         let message = format!("too few of the coflow's keepers answered in {seconds} s");
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
         self.end_call(net, number, Response::Error(error));
@@ -336,7 +336,7 @@ impl Control {
             Answer::Status(status) => self.end_call(net, number, Response::Status(status)),
             Answer::Error(error) if current => self.end_call(net, number, Response::Error(error)),
             Answer::Waiting if current => {
-                (call.hops, call.deadline) = (0, self.cx.now + self.cx.config.call_timeout);
+                (call.hops, call.deadline) = (0, self.cx.now() + self.cx.config().call_timeout);
                 self.retry_call(number);
             }
             Answer::Redirect(term) if current => {
@@ -354,7 +354,7 @@ impl Control {
     fn take_call(&mut self, number: u64) -> Option<Box<Pending>> {
         let call = self.front.calls.remove(&number)?;
         self.cx.rewatch(call.target, None, Watch::Close);
-        self.cx.timers.set(Timer::Call(number), None);
+        self.cx.set_timer(Timer::Call(number), None);
         Some(call)
     }
 

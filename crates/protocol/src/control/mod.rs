@@ -33,25 +33,20 @@ mod survey;
 mod tally;
 mod timers;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use self::clock::Clock;
 pub use self::config::{Config, MAX_BATCH_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, Quota, Stats};
-use self::context::Context;
+use self::context::{Clients, Context, Pump, Settings};
 use self::disk::Key;
 use self::front::Front;
 use self::keeper::Keeper;
-use self::link::Link;
 pub use self::member::Fingerprint;
 use self::member::Members;
-
 use self::placement::Placement;
 pub use self::roster::{Racks, Roster};
 use self::steward::{End, Steward};
-use self::stewarded::Stewarded;
-use self::timers::Timers;
-use crate::io::{Boot, ENVELOPE_BYTES, Output, SourceInfo};
+use crate::io::{Boot, Output, SourceInfo};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{Event, Transport};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -88,36 +83,13 @@ impl Control {
     pub fn new(config: crate::Config, boot: Boot) -> Self {
         let stored = stored::lists(&boot.records);
         let empty_disk = stored.is_none();
-        let hosts = Roster::new(config.hosts, &config.control.racks);
+        let hosts = Roster::new(config.hosts.clone(), &config.control.racks);
         let changed = stored.as_ref().is_some_and(|lists| lists.0 != hosts);
         let previous = stored.and_then(|(list, before)| if changed { Some(list) } else { before });
-        let mut rng = fastrand::Rng::with_seed(boot.seed);
-        let (net, timeout) = (&config.transport, config.control.host_timeout);
-        let mut cx = Context {
-            host: config.host,
-            now: boot.now,
-            placement: Placement::new(hosts, previous),
-            draining: false,
-            clock: Clock::new(boot.now, boot.unix_nanos),
-            link: Link::new(
-                boot.now,
-                rng.u32(..),
-                net.link_bytes_per_s,
-                net.datagram_bytes,
-                timeout,
-            ),
-            rng,
-            config: config.control,
-            timers: Timers::default(),
-            local: VecDeque::new(),
-            outputs: VecDeque::new(),
-            requests: BTreeSet::new(),
-            stewarded: Stewarded::default(),
-            stats: Stats::default(),
-        };
+        let mut cx = Context::new(config, Placement::new(hosts, previous), &boot);
 
         let records = stored::load(&mut cx, boot.records);
-        cx.draining = records.iter().any(|(key, _)| *key == Key::Draining);
+        cx.set_draining(records.iter().any(|(key, _)| *key == Key::Draining));
         let members = Members::boot(&mut cx, &records, boot.flows);
         let mut keeper = Keeper::boot(&mut cx, records);
         keeper.greet(&mut cx, empty_disk);
@@ -125,7 +97,7 @@ impl Control {
             keeper.hand_over(&mut cx);
         }
         Self {
-            front: Front::new(cx.rng.u32(..)),
+            front: Front::new(cx.rng().u32(..)),
             cx,
             stewards: BTreeMap::new(),
             keeper,
@@ -136,18 +108,12 @@ impl Control {
     /// Sets the time for the calls that follow.
     #[inline]
     pub fn at(&mut self, now: Nanos) -> &mut Self {
-        self.cx.now = self.cx.now.max(now);
+        self.cx.set_now(now);
         self
     }
 
     pub fn handle_datagram(&mut self, from: HostId, bytes: &[u8]) {
-        let cx = &mut self.cx;
-        cx.stats.bytes_received += (bytes.len() + ENVELOPE_BYTES) as u64;
-        if cx.placement.contains(from)
-            && let Some(reading) = cx.link.receive(cx.now, from, bytes)
-        {
-            cx.clock.observe(cx.now, reading);
-        }
+        self.cx.handle_datagram(from, bytes);
     }
 
     pub fn handle_event(&mut self, net: &mut Transport, event: Event) {
@@ -195,7 +161,7 @@ impl Control {
     }
 
     pub fn handle_wall_clock(&mut self, unix_nanos: u64) {
-        self.cx.clock.set_wall(self.cx.now, unix_nanos);
+        self.cx.set_wall_clock(unix_nanos);
     }
 
     pub fn handle_request(&mut self, net: &mut Transport, id: RequestId, request: Request) {
@@ -203,13 +169,13 @@ impl Control {
     }
 
     pub fn abandon_request(&mut self, id: RequestId) {
-        self.cx.requests.remove(&id);
+        self.cx.abandon_request(id);
         self.members.abandon(id);
     }
 
     pub fn handle_timeout(&mut self, net: &mut Transport) {
-        self.cx.link.handle_timeout(self.cx.now);
-        while let Some(timer) = self.cx.timers.pop_due(self.cx.now) {
+        self.cx.handle_link_timeout();
+        while let Some(timer) = self.cx.poll_timer() {
             self.on_timer(net, timer);
         }
     }
@@ -217,9 +183,9 @@ impl Control {
     /// Delivers every message that has come, and those that they cause within this host.
     pub fn settle(&mut self, net: &mut Transport) {
         loop {
-            if let Some(message) = self.cx.local.pop_front() {
-                self.on_message(net, self.cx.host, message);
-            } else if let Some(event) = self.cx.link.poll_event() {
+            if let Some(message) = self.cx.poll_local() {
+                self.on_message(net, self.cx.host(), message);
+            } else if let Some(event) = self.cx.poll_link_event() {
                 self.on_link_event(net, event);
             } else {
                 return;
@@ -229,48 +195,39 @@ impl Control {
 
     #[inline]
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.cx.outputs.pop_front()
+        self.cx.poll_output()
     }
 
     /// A time already past, if there are outputs to take.
     #[inline]
     pub fn outputs_since(&self) -> Option<Nanos> {
-        (!self.cx.outputs.is_empty()).then_some(self.cx.now)
+        self.cx.has_output().then_some(self.cx.now())
     }
 
     #[inline]
     pub fn poll_transmit(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
-        while self.cx.link.can_transmit(now) {
-            let cx = &mut self.at(now).cx;
-            let (to, bytes) = cx.link.poll_transmit(cx.now, &cx.clock)?;
-            // A host that has left the list is as good as dead.
-            if cx.placement.contains(to) {
-                cx.stats.bytes_sent += (bytes.len() + ENVELOPE_BYTES) as u64;
-                return Some((to, bytes));
-            }
-        }
-        None
+        self.cx.poll_transmit(now)
     }
 
     #[inline]
     pub fn next_deadline(&self) -> Option<Nanos> {
-        earlier(self.cx.timers.earliest(), self.cx.link.next_deadline())
+        self.cx.next_deadline()
     }
 
     pub fn set_hosts(&mut self, hosts: Arc<[HostId]>) -> Result<(), Error> {
-        self.reconfigure(hosts, self.cx.config.clone())
+        self.reconfigure(hosts, self.cx.config().clone())
     }
 
     pub fn reconfigure(&mut self, hosts: Arc<[HostId]>, config: Config) -> Result<(), Error> {
         let hosts = Roster::new(hosts, &config.racks);
-        self.cx.placement.roster().check_change(&hosts.hosts)?;
+        self.cx.placement().roster().check_change(&hosts.hosts)?;
         self.set_limits(config);
-        if hosts == *self.cx.placement.roster() {
+        if hosts == *self.cx.placement().roster() {
             return Ok(());
         }
         self.keeper.change_list(&mut self.cx, hosts);
         for id in self.stewards.keys().copied().collect::<Vec<_>>() {
-            if self.cx.placement.sets(id).len() > 1 {
+            if self.cx.placement().sets(id).len() > 1 {
                 let round = self.stewards[&id].ballot().round;
                 self.with_steward(id, |steward, _| steward.stop(End::Resigned));
                 self.take_over(id, round);
@@ -280,8 +237,7 @@ impl Control {
     }
 
     pub fn set_limits(&mut self, config: Config) {
-        self.cx.link.set_host_timeout(config.host_timeout);
-        self.cx.config = config;
+        self.cx.set_config(config);
     }
 
     pub fn set_draining(&mut self, draining: bool) {
@@ -302,13 +258,9 @@ impl Control {
             coflows_kept: self.keeper.kept() as u64,
             coflows_stewarded: self.stewards.len() as u64,
             handovers_left: self.keeper.handovers() as u64,
-            calls_in_progress: self.cx.requests.len() as u64,
             bytes_reserved: self.members.reserved(),
-            peers_silent: self.cx.link.suspects() as u64,
-            draining: self.cx.draining,
             settings_synced: self.keeper.settings_synced(),
-            retransmits: self.cx.link.retransmits,
-            ..self.cx.stats
+            ..self.cx.stats()
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::context::Context;
+use super::context::{Context, Stewardship};
 use crate::request::{Code, Error};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -35,8 +35,8 @@ pub fn check_quota(
     old: Holding,
     manifest_bytes: u64,
 ) -> Result<(), Error> {
-    let quota = cx.config.quota(tenant);
-    let sum = cx.stewarded.0.get(tenant).copied().unwrap_or_default();
+    let quota = cx.config().quota(tenant);
+    let sum = cx.stewarded().0.get(tenant).copied().unwrap_or_default();
     let others_bytes = sum.manifest_bytes - old.manifest_bytes;
     let (limit, could_fit) = match (quota.bytes, quota.coflows) {
         (Some(most), _) if others_bytes + manifest_bytes > most => {
@@ -47,8 +47,8 @@ pub fn check_quota(
         }
         _ => return Ok(()),
     };
-    let message = format!("host {} allows tenant {tenant:?} {limit}", cx.host);
-    let error = Error::new(Code::OverQuota, message).at(cx.host);
+    let message = format!("host {} allows tenant {tenant:?} {limit}", cx.host());
+    let error = Error::new(Code::OverQuota, message).at(cx.host());
     Err(if could_fit {
         error.retry_after(1_000)
     } else {

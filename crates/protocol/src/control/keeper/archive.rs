@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeBounds;
 
-use crate::control::context::{Context, Timer};
+use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
 use crate::control::message::{Final, Mark};
 use crate::{CoflowId, MILLISECOND, Nanos, SECOND};
@@ -42,7 +42,7 @@ impl Archive {
 
     pub fn restore(&mut self, cx: &mut Context, id: CoflowId, encoded: Vec<u8>) {
         self.records.insert(id, encoded.into());
-        self.queue.push_back((cx.now, id));
+        self.queue.push_back((cx.now(), id));
         self.schedule(cx);
     }
 
@@ -69,7 +69,7 @@ impl Archive {
     /// Lets go of an ID if it was made `age` ago, and raises the mark over it. Callers have held
     /// it that long by the monotonic clock too, so a jump of the wall clock expires nothing early.
     pub fn retire(&mut self, cx: &mut Context, id: CoflowId, floor: u32, age: Nanos) -> bool {
-        let old = id.created_ms() + age / MILLISECOND <= cx.clock.wall_ms(cx.now);
+        let old = id.created_ms() + age / MILLISECOND <= cx.wall_ms();
         if old {
             let before_ms = id.created_ms() + 1;
             self.raise_mark(cx, Mark { before_ms, floor });
@@ -80,14 +80,14 @@ impl Archive {
     pub fn expire(&mut self, cx: &mut Context) {
         loop {
             let age = self.retention(cx);
-            let Some((_, id)) = self.queue.pop_front_if(|(came, _)| *came + age <= cx.now) else {
+            let Some((_, id)) = self.queue.pop_front_if(|(came, _)| *came + age <= cx.now()) else {
                 break;
             };
             if self.retire(cx, id, self.get(id).map_or(0, |last| last.round), age) {
                 self.records.remove(&id);
                 cx.erase(Key::Final(id));
             } else {
-                self.queue.push_back((cx.now + 1, id));
+                self.queue.push_back((cx.now() + 1, id));
             }
         }
         if self.queue.len() < self.queue.capacity() / 4 {
@@ -97,21 +97,21 @@ impl Archive {
     }
 
     pub fn least_retention(cx: &Context) -> Nanos {
-        cx.config.retention.min(LEAST_RETENTION)
+        cx.config().retention.min(LEAST_RETENTION)
     }
 
     fn retention(&self, cx: &Context) -> Nanos {
-        if self.len() > cx.config.max_coflows {
+        if self.len() > cx.config().max_coflows {
             Self::least_retention(cx)
         } else {
-            cx.config.retention
+            cx.config().retention
         }
     }
 
     fn schedule(&self, cx: &mut Context) {
         if let Some((came, _)) = self.queue.front() {
-            let at = (came + self.retention(cx)).max(cx.now + SECOND);
-            cx.timers.hasten(Timer::Expiry, at);
+            let at = (came + self.retention(cx)).max(cx.now() + SECOND);
+            cx.hasten_timer(Timer::Expiry, at);
         }
     }
 }

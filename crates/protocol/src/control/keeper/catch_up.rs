@@ -6,10 +6,9 @@
 use std::collections::BTreeMap;
 
 use super::Keeper;
-use crate::control::context::Context;
+use crate::control::context::{Context, Settings};
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, ToKeeper, Want, Welcome};
-use crate::control::placement::Placement;
 use crate::control::register::Ballot;
 use crate::control::roster;
 use crate::{CoflowId, HostId};
@@ -49,7 +48,7 @@ impl CatchUp {
     /// counted long after, together with that of the next host to be replaced.
     pub fn is_under_way(&self, cx: &Context) -> bool {
         let mut asked = self.asked.range(..(Want::Trust, 0));
-        asked.any(|(&(_, host), _)| !cx.link.is_suspect(host))
+        asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
     }
 
     pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: ToKeeper) {
@@ -70,8 +69,8 @@ impl CatchUp {
 
     pub fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
         for &host in hosts {
-            if host != cx.host {
-                let (list, number) = (cx.placement.digests().0, self.defer(cx, want, host));
+            if host != cx.host() {
+                let (list, number) = (cx.placement().digests().0, self.defer(cx, want, host));
                 cx.send(host, Message::Hello(Hello { want, number, list }));
             }
         }
@@ -79,7 +78,7 @@ impl CatchUp {
 
     /// Opens a question that no answer so far can close, and returns its number.
     fn defer(&mut self, cx: &mut Context, want: Want, host: HostId) -> u32 {
-        let number = cx.rng.u32(..);
+        let number = cx.rng().u32(..);
         let new = self.asked.insert((want, host), number).is_none();
         cx.rewatch(None, new.then_some(host), Watch::Loose);
         number
@@ -101,8 +100,7 @@ impl CatchUp {
 
 impl Keeper {
     pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
-        let hosts = cx.placement.current().clone();
-        cx.link.set_hosts(cx.host, hosts.clone());
+        let hosts = cx.placement().current().clone();
         self.catch_up.restocked = !empty_disk;
         if empty_disk && hosts.len() <= FEW_HOSTS {
             self.catch_up.ask(cx, Want::Lists, &hosts);
@@ -110,13 +108,13 @@ impl Keeper {
             self.catch_up.restocked = true;
         } else if empty_disk {
             // Its whole rack may have been replaced along with it.
-            let list = cx.placement.roster();
+            let list = cx.placement().roster();
             let mut others = hosts.to_vec();
-            others.retain(|&host| list.rack_of(host) != list.rack_of(cx.host));
+            others.retain(|&host| list.rack_of(host) != list.rack_of(cx.host()));
             let hosts = if others.is_empty() { &*hosts } else { &others };
             let guide = |halvings: u32| {
                 let first = &hosts[..hosts.len().div_ceil(1 << halvings)];
-                roster::best(first, u64::from(cx.host) << 32, 1)
+                roster::best(first, u64::from(cx.host()) << 32, 1)
             };
             let mut guides: Vec<_> = (0..=GUIDES).flat_map(guide).collect();
             guides.dedup();
@@ -128,11 +126,11 @@ impl Keeper {
 
     /// One of three keepers needs the copies of both others before a pair is a quorum.
     pub(super) fn catch_up_if_three(&mut self, cx: &mut Context) {
-        let hosts = cx.placement.current().clone();
+        let hosts = cx.placement().current().clone();
         // Peers that still have the list of three count on a keeper that was sure to stay so.
         self.catch_up.three = hosts.len() == 3 || self.is_sure();
         self.catch_up.forget(cx, |cx, want, host| {
-            want == Want::Trust || !cx.placement.contains(host)
+            want == Want::Trust || !cx.placement().contains(host)
         });
         if hosts.len() == 3 {
             self.catch_up.ask(cx, Want::Trust, &hosts);
@@ -172,9 +170,9 @@ impl Keeper {
     pub(super) fn give_up_on_silent(&mut self, cx: &mut Context) {
         let was_empty = self.is_empty_disk();
         self.catch_up.forget(cx, |cx, want, host| match want {
-            Want::Lists => cx.link.is_suspect(host),
+            Want::Lists => cx.link().is_suspect(host),
             // In a larger cluster some other keeper has all that this peer has to give.
-            Want::Restock | Want::Receipt => cx.is_lost(host) && cx.placement.current().len() > 3,
+            Want::Restock | Want::Receipt => cx.is_lost(host) && cx.placement().current().len() > 3,
             Want::Trust => false,
         });
         if was_empty && !self.is_empty_disk() {
@@ -200,11 +198,11 @@ impl Keeper {
 
     pub(super) fn welcome(&self, cx: &mut Context, from: HostId, hello: Hello) {
         let Hello { want, number, list } = hello;
-        let same = list == cx.placement.digests().0;
+        let same = list == cx.placement().digests().0;
         let other = if same {
-            cx.placement.previous()
+            cx.placement().previous()
         } else {
-            Some(cx.placement.roster())
+            Some(cx.placement().roster())
         };
         let welcome = Welcome {
             want,
@@ -224,13 +222,13 @@ impl Keeper {
             cx.rewatch(Some(from), None, Watch::Loose);
         }
 
-        let hosts = cx.placement.current().clone();
+        let hosts = cx.placement().current().clone();
         if welcome.in_use && !std::mem::replace(&mut self.catch_up.restocked, true) {
             // Any host may keep a coflow together with this one.
             self.catch_up.ask(cx, Want::Restock, &hosts);
         }
-        if welcome.list.is_some() && cx.placement.previous().is_none() {
-            cx.placement = Placement::new(cx.placement.roster().clone(), welcome.list);
+        if welcome.list.is_some() && cx.placement().previous().is_none() {
+            cx.set_previous_list(welcome.list);
         }
         self.store_lists(cx);
         self.make_postponed_promises(cx);

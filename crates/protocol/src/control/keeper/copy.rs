@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use crate::CoflowId;
-use crate::control::context::Context;
+use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};

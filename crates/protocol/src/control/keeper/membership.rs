@@ -3,14 +3,12 @@
 use super::Keeper;
 use super::catch_up::FEW_HOSTS;
 use crate::control::Roster;
-use crate::control::context::{Context, Timer};
+use crate::control::context::{Context, Records, Settings, Timer};
 use crate::control::disk::{self, Key};
-use crate::control::placement::Placement;
 
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, list: Roster) {
-        cx.link.set_hosts(cx.host, list.hosts.clone());
-        cx.placement = Placement::new(list, Some(cx.placement.roster().clone()));
+        cx.change_list(list);
         self.catch_up_if_three(cx);
         self.store_lists(cx);
         self.hand_over(cx);
@@ -19,31 +17,31 @@ impl Keeper {
     /// Passes on released coflows. The others move when a new term writes to both the old keepers
     /// and the new.
     pub fn hand_over(&mut self, cx: &mut Context) {
-        let hosts = cx.placement.current();
+        let hosts = cx.placement().current();
         self.handed_to.retain(|host| hosts.contains(host));
         if hosts.len() <= FEW_HOSTS {
             self.handed_to.extend(hosts.iter());
         }
         self.supply(cx, None, None);
         for (&id, copy) in &mut self.copies {
-            if copy.watched.is_some() && cx.placement.sets(id).len() > 1 {
+            if copy.watched.is_some() && cx.placement().sets(id).len() > 1 {
                 // The steward starts a new term when it gets the list. Step in if it never does.
                 self.handovers.insert(id);
                 copy.vacant = true;
-                let at = cx.now + 4 * cx.link.patience() + super::turn(cx, id);
-                cx.timers.hasten(Timer::Keeper(id), at);
+                let at = cx.now() + 4 * cx.link().patience() + super::turn(cx, id);
+                cx.hasten_timer(Timer::Keeper(id), at);
             }
         }
     }
 
     /// Every register made under the previous list has moved or expired by now.
     pub fn forget_previous_list(&mut self, cx: &mut Context) {
-        cx.placement = Placement::new(cx.placement.roster().clone(), None);
+        cx.set_previous_list(None);
         self.store_lists(cx);
     }
 
     pub fn set_draining(&mut self, cx: &mut Context, draining: bool) {
-        cx.draining = draining;
+        cx.set_draining(draining);
         self.store_setting(cx, Key::Draining, draining.then(Vec::new));
     }
 
@@ -56,14 +54,13 @@ impl Keeper {
     /// without them is an empty one, so they wait for the end of its repair.
     pub(super) fn store_lists(&mut self, cx: &mut Context) {
         let lists = (
-            cx.placement.roster().clone(),
-            cx.placement.previous().cloned(),
+            cx.placement().roster().clone(),
+            cx.placement().previous().cloned(),
         );
         if !self.is_empty_disk() {
             self.store_setting(cx, Key::Hosts, Some(disk::encode(&lists)));
         }
-        let wait = cx.config.retention.max(10 * cx.config.host_timeout);
-        cx.timers
-            .set(Timer::PreviousList, lists.1.map(|_| cx.now + wait));
+        let wait = cx.config().retention.max(10 * cx.config().host_timeout);
+        cx.set_timer(Timer::PreviousList, lists.1.map(|_| cx.now() + wait));
     }
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use self::archive::Archive;
 use self::catch_up::CatchUp;
 use self::copy::{RegisterCopy, StoredBatches};
-use super::context::{Context, Timer};
+use super::context::{Context, Records, Timer};
 use super::disk::{self, Key};
 use super::link::Watch;
 use super::message::{Final, Message, Promise, ToKeeper, ToSteward};
@@ -142,9 +142,9 @@ impl Keeper {
                 copy.slot.merge(slot);
                 copy.bidders = None;
                 copy.store(cx, id, log, Some(self.next_token()));
-                if copy.slot.promised.host == cx.host {
+                if copy.slot.promised.host == cx.host() {
                     // The term may be one of an earlier boot, which ended without a word.
-                    cx.send(cx.host, Message::Check(id, copy.slot.promised));
+                    cx.send(cx.host(), Message::Check(id, copy.slot.promised));
                 }
                 None
             }
@@ -186,14 +186,14 @@ impl Keeper {
             (copy.log.len(), Vec::new()),
             Some(self.next_token()),
         );
-        let same_lists = lists == cx.placement.digests();
+        let same_lists = lists == cx.placement().digests();
         let promise = Promise {
             slot: copy.slot.clone(),
             entries: (copy.log.tip() != have).then(|| copy.log.since(0)),
             sets: if same_lists {
                 Vec::new()
             } else {
-                cx.placement.sets(id)
+                cx.placement().sets(id)
             },
             sure: self.is_sure(),
             full: self.is_full(cx, id),
@@ -205,8 +205,8 @@ impl Keeper {
     /// Registers that hold no live coflow only wait to expire, so they have room of their own. One
     /// whose ID is from the future may wait for a day, and such IDs get half of that room.
     fn is_full(&self, cx: &Context, id: CoflowId) -> bool {
-        let most = cx.config.max_coflows;
-        let soon_ms = cx.clock.wall_ms(cx.now) + Archive::least_retention(cx) / MILLISECOND;
+        let most = cx.config().max_coflows;
+        let soon_ms = cx.wall_ms() + Archive::least_retention(cx) / MILLISECOND;
         let room = most.saturating_mul(if id.created_ms() > soon_ms { 2 } else { 4 });
         self.admitted >= most || self.kept().saturating_sub(self.admitted) >= room
     }
@@ -284,7 +284,7 @@ impl Keeper {
             copy.erase(cx, id);
             self.admitted -= usize::from(copy.watched.is_some());
             cx.rewatch(copy.watched.map(|term| term.host), None, Watch::Close);
-            cx.timers.set(Timer::Keeper(id), None);
+            cx.set_timer(Timer::Keeper(id), None);
             self.handovers.remove(&id);
         }
     }
@@ -312,9 +312,8 @@ impl Keeper {
             copy.vacant = false;
             let wait = term.map_or(Archive::least_retention(cx), |_| check_interval(cx));
             // A steward on this host cannot end without a word.
-            let remote = term.is_none_or(|term| term.host != cx.host);
-            cx.timers
-                .set(Timer::Keeper(id), remote.then_some(cx.now + wait));
+            let remote = term.is_none_or(|term| term.host != cx.host());
+            cx.set_timer(Timer::Keeper(id), remote.then_some(cx.now() + wait));
             if let Some((ballot, promised)) = old.zip(term) {
                 cx.tell_steward(ballot.host, id, ToSteward::Refused { ballot, promised });
             }
@@ -335,8 +334,8 @@ impl Keeper {
             && copy.watched == Some(term)
         {
             copy.vacant = true;
-            let at = cx.now + turn(cx, id);
-            cx.timers.hasten(Timer::Keeper(id), at);
+            let at = cx.now() + turn(cx, id);
+            cx.hasten_timer(Timer::Keeper(id), at);
         }
     }
 
@@ -345,10 +344,10 @@ impl Keeper {
         for (&id, copy) in &self.copies {
             if copy
                 .watched
-                .is_some_and(|term| cx.link.is_suspect(term.host))
+                .is_some_and(|term| cx.link().is_suspect(term.host))
             {
-                let at = cx.now + cx.link.patience() / 2 + turn(cx, id);
-                cx.timers.hasten(Timer::Keeper(id), at);
+                let at = cx.now() + cx.link().patience() / 2 + turn(cx, id);
+                cx.hasten_timer(Timer::Keeper(id), at);
             }
         }
     }
@@ -358,19 +357,20 @@ impl Keeper {
         let Some(copy) = self.copies.get(&id) else {
             return false;
         };
-        let at = cx.now + check_interval(cx);
-        cx.timers.set(Timer::Keeper(id), at);
+        let at = cx.now() + check_interval(cx);
+        cx.set_timer(Timer::Keeper(id), at);
         match copy.watched {
-            Some(term) if copy.vacant || cx.link.is_suspect(term.host) => {
+            Some(term) if copy.vacant || cx.link().is_suspect(term.host) => {
                 // In case the attempt comes to nothing.
-                let again = cx.now + cx.rng.u64(2 * cx.link.patience()..6 * cx.link.patience());
-                cx.timers.set(Timer::Keeper(id), again);
+                let patience = cx.link().patience();
+                let again = cx.now() + cx.rng().u64(2 * patience..6 * patience);
+                cx.set_timer(Timer::Keeper(id), again);
                 return true;
             }
             Some(term) => cx.send(term.host, Message::Check(id, term)),
             None => {
-                let (floor, age) = (copy.slot.promised.round, cx.config.retention);
-                let crowded = self.copies.len() > cx.config.max_coflows / 2;
+                let (floor, age) = (copy.slot.promised.round, cx.config().retention);
+                let crowded = self.copies.len() > cx.config().max_coflows / 2;
                 let age = if crowded {
                     Archive::least_retention(cx)
                 } else {
@@ -391,13 +391,13 @@ impl Keeper {
 
 /// Restarts and silence are noticed per peer. This slow check catches whatever else ends a term.
 fn check_interval(cx: &Context) -> Nanos {
-    2 * cx.config.host_timeout
+    2 * cx.config().host_timeout
 }
 
 /// How long this keeper leaves to those before it, so that they do not all take over at once.
 fn turn(cx: &Context, id: CoflowId) -> Nanos {
-    let keepers = cx.placement.keepers(id).hosts;
-    let ahead = keepers.iter().take_while(|&&host| host != cx.host);
-    let live = ahead.filter(|&&host| !cx.link.is_suspect(host)).count();
-    (live + if cx.draining { keepers.len() } else { 0 }) as u64 * cx.link.patience()
+    let keepers = cx.placement().keepers(id).hosts;
+    let ahead = keepers.iter().take_while(|&&host| host != cx.host());
+    let live = ahead.filter(|&&host| !cx.link().is_suspect(host)).count();
+    (live + if cx.is_draining() { keepers.len() } else { 0 }) as u64 * cx.link().patience()
 }

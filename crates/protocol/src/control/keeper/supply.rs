@@ -50,7 +50,7 @@ impl Keeper {
                 return self.end_pass(cx, to, pass);
             };
             let peers = self.peers_for(cx, id, to);
-            if peers.iter().any(|&peer| cx.link.is_congested(peer)) {
+            if peers.iter().any(|&peer| cx.link().is_congested(peer)) {
                 pause *= 10;
                 break;
             }
@@ -61,7 +61,7 @@ impl Keeper {
             pass.after = Some(id);
         }
         self.passes.insert(to, pass);
-        cx.timers.hasten(Timer::Supply, cx.now + pause);
+        cx.hasten_timer(Timer::Supply, cx.now() + pause);
     }
 
     fn next_id(&self, after: Option<CoflowId>) -> Option<CoflowId> {
@@ -71,13 +71,13 @@ impl Keeper {
     }
 
     fn peers_for(&self, cx: &Context, id: CoflowId, to: Option<HostId>) -> Vec<HostId> {
-        let mut peers = match (to, &cx.placement.sets(id)[..]) {
+        let mut peers = match (to, &cx.placement().sets(id)[..]) {
             (Some(peer), sets) if sets.iter().any(|set| set.hosts.contains(&peer)) => vec![peer],
             // To all its keepers, since an old one may have missed the release.
             (None, [now, _]) if !self.copies.contains_key(&id) => now.hosts.clone(),
             _ => Vec::new(),
         };
-        peers.retain(|&peer| peer != cx.host);
+        peers.retain(|&peer| peer != cx.host());
         peers
     }
 

@@ -8,7 +8,7 @@ use super::lease::Lease;
 use super::room::Room;
 use super::source::too_short;
 use super::sources::Sources;
-use crate::control::context::{Context, Timer};
+use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::{Brief, Decision, Message, Order, Report, Share, ToSteward};
@@ -123,7 +123,7 @@ impl Member {
         let (fresh, restored) = (self.term.is_none(), self.room.restored);
         if fresh {
             self.tenant = brief.tenant;
-            net.open(cx.now, brief.profile);
+            net.open(cx.now(), brief.profile);
             all.stored
                 .remove(&self.ticket)
                 .into_iter()
@@ -142,7 +142,7 @@ impl Member {
         (self.rejoin_at, self.reported, self.upto) = (None, None, 0);
         self.serial = brief.serial;
         self.key = self.key.or(brief.key);
-        self.check_at = cx.now + check_interval(cx);
+        self.check_at = cx.now() + check_interval(cx);
         let undecided = brief.decision.is_none() && self.verdict.is_none();
         let restarted = all.rejoining.remove(&self.ticket);
         // Any other share has just been admitted, though against the known tenants' bytes only.
@@ -158,7 +158,7 @@ impl Member {
             self.learn(cx, all, net, decision);
         }
         // A new steward changes nothing between members, unless a request died with the old one.
-        self.unsure |= fresh && (brief.again || cx.link.is_young(cx.now));
+        self.unsure |= fresh && (brief.again || cx.link().is_young(cx.now()));
         if (self.unsure && (brief.again || brief.replayed)) || self.fetching {
             self.unsure = false;
             self.fetch_missing(cx);
@@ -175,8 +175,8 @@ impl Member {
         order: Order,
     ) {
         self.serial = serial;
-        let soon = cx.now + check_interval(cx);
-        self.check_at = if self.check_at <= cx.now {
+        let soon = cx.now() + check_interval(cx);
+        self.check_at = if self.check_at <= cx.now() {
             soon
         } else {
             self.check_at.min(soon)
@@ -201,7 +201,7 @@ impl Member {
             Order::Resend(_) => {}
             Order::Confirm(key) => self.key = Some(key),
             Order::Decided(decision) => self.learn(cx, all, net, decision),
-            Order::Poll => self.report_at = Some(cx.now),
+            Order::Poll => self.report_at = Some(cx.now()),
         }
     }
 
@@ -262,7 +262,7 @@ impl Member {
                 .filter_map(|index| self.incoming[&FlowId { batch, index }]);
             let bytes = saved.map(|meta| meta.length).sum();
             if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
-                let (host, first) = (cx.host, run.indexes().next().unwrap_or(0));
+                let (host, first) = (cx.host(), run.indexes().next().unwrap_or(0));
                 let what = format!("host {host}, the receiver of flow {first} in batch {batch},");
                 return self.fail(too_short(&what, bytes, declared).at(host));
             }
@@ -287,7 +287,7 @@ impl Member {
             self.sources.complete(decision.sources, decision.provable);
             self.content.recorded = decision.content;
             if self.lacks_flows() && self.fetch_at.is_none() {
-                self.fetch_at = Some(cx.now + refetch_interval(cx));
+                self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }
         }
         self.verdict = Some(Box::new(verdict));
@@ -325,7 +325,7 @@ impl Member {
         }
         self.judge_doubted(cx, all, net);
         if !self.lacks_flows() {
-            (self.report_at, self.fetching) = (Some(cx.now), false);
+            (self.report_at, self.fetching) = (Some(cx.now()), false);
             self.check_declared(cx);
         }
     }
@@ -343,7 +343,9 @@ impl Member {
             .sources
             .on_opened(cx, (net, &mut all.tokens), first, result)
         {
-            Ok(()) if waited_for && self.sources.has_opened_all() => self.report_at = Some(cx.now),
+            Ok(()) if waited_for && self.sources.has_opened_all() => {
+                self.report_at = Some(cx.now())
+            }
             Ok(()) => {}
             Err(error) => self.fail(error),
         }
@@ -360,7 +362,8 @@ impl Member {
         self.delivered = true;
         if !self.sources.is_busy() {
             // This only matters if the host dies, so it waits: most coflows are released first.
-            self.report_at.get_or_insert(cx.now + cx.link.patience());
+            self.report_at
+                .get_or_insert(cx.now() + cx.link().patience());
         }
     }
 
@@ -373,7 +376,7 @@ impl Member {
         flow: FlowId,
     ) {
         net.forget(self.key_of(flow));
-        cx.outputs.push_back(Output::DiscardFlow(self.key_of(flow)));
+        cx.output(Output::DiscardFlow(self.key_of(flow)));
         self.content.on_lost(flow);
         if let Some(meta) = self.incoming.get_mut(&flow).and_then(Option::take) {
             self.saved = self.saved.minus(Tally::of(flow, meta));
@@ -381,7 +384,7 @@ impl Member {
             self.recharge(cx, all, net);
         }
         // A lost segment takes many flows with it, and one request serves them all.
-        (self.fetch_at, self.report_at) = (Some(cx.now), Some(cx.now));
+        (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
     }
 
     fn fetch_missing(&mut self, cx: &mut Context) {
@@ -395,8 +398,8 @@ impl Member {
         if let Some(term) = self.term.filter(|_| self.failure().is_none()) {
             cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
             self.fetching = true;
-            self.fetch_at = self.is_complete().then(|| cx.now + refetch_interval(cx));
-            self.report_at = Some(cx.now);
+            self.fetch_at = self.is_complete().then(|| cx.now() + refetch_interval(cx));
+            self.report_at = Some(cx.now());
         }
     }
 
@@ -404,30 +407,30 @@ impl Member {
     pub fn hurry(&mut self, cx: &Context) {
         self.fetch_at = self
             .fetch_at
-            .map(|at| at.min(cx.now + cx.link.patience() / 10));
+            .map(|at| at.min(cx.now() + cx.link().patience() / 10));
     }
 
     /// The steward seems to be gone. A keeper that takes over will call; if none does, ask.
     pub fn lose_steward(&mut self, cx: &Context) {
         self.rejoin_at
-            .get_or_insert(cx.now + 3 * cx.link.patience());
+            .get_or_insert(cx.now() + 3 * cx.link().patience());
     }
 
     /// Returns whether it is time to ask for a steward.
     pub fn on_timer(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) -> bool {
-        if self.room.retry_at.is_some_and(|at| at <= cx.now) {
+        if self.room.retry_at.is_some_and(|at| at <= cx.now()) {
             self.recharge(cx, all, net);
         }
-        if self.fetch_at.take_if(|at| *at <= cx.now).is_some() {
+        if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
             self.fetch_missing(cx);
         }
-        if self.check_at <= cx.now {
-            self.check_at = cx.now + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
+        if self.check_at <= cx.now() {
+            self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
             self.check(cx, net);
         }
-        let rejoin = self.rejoin_at.is_some_and(|at| at <= cx.now);
+        let rejoin = self.rejoin_at.is_some_and(|at| at <= cx.now());
         if rejoin {
-            self.rejoin_at = Some(cx.now + cx.config.call_timeout + cx.link.patience());
+            self.rejoin_at = Some(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
         rejoin
     }
@@ -444,11 +447,11 @@ impl Member {
         }
         if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
             for receiver in self.sources.awaited() {
-                if cx.link.direct_silence(receiver) >= cx.config.host_timeout {
+                if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
                     self.fail(host_lost(cx, receiver));
-                } else if receiver != cx.host && net.suspects(receiver) {
+                } else if receiver != cx.host() && net.suspects(receiver) {
                     // Probing every receiver of every waiting coflow would grow with the backlog.
-                    cx.link.probe(cx.now, receiver);
+                    cx.probe(receiver);
                 }
             }
         }
@@ -491,7 +494,7 @@ impl Member {
 
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
         // With nothing to move and its steward on this host, a member has nothing to check.
-        let at_rest = self.is_idle() && self.term.is_some_and(|term| term.host == cx.host);
+        let at_rest = self.is_idle() && self.term.is_some_and(|term| term.host == cx.host());
         let check_at = self.term.filter(|_| !at_rest).and(Some(self.check_at));
         let times = [
             self.term.and(self.report_at),
@@ -514,7 +517,7 @@ impl Member {
         self.sources.erase(cx);
         all.stored.remove(&self.ticket);
         all.rejoining.remove(&self.ticket);
-        cx.outputs.push_back(Output::Discard(self.ticket));
+        cx.output(Output::Discard(self.ticket));
         cx.erase(Key::Member(self.ticket));
         cx.erase(Key::Charge(self.ticket));
         all.unowned.remove(&self.ticket);
@@ -527,8 +530,8 @@ impl Member {
                 .update(self.ticket, &self.tenant, Some(self.room.charge), None);
             cx.rewatch(Some(term.host), None, Watch::Loose);
         }
-        cx.timers.set(Timer::Member(self.ticket), None);
-        cx.timers.set(Timer::Renewal(self.ticket), None);
+        cx.set_timer(Timer::Member(self.ticket), None);
+        cx.set_timer(Timer::Renewal(self.ticket), None);
     }
 
     pub fn key_of(&self, flow: FlowId) -> FlowKey {
@@ -538,9 +541,9 @@ impl Member {
 }
 
 fn check_interval(cx: &Context) -> Nanos {
-    cx.config.host_timeout / 2
+    cx.config().host_timeout / 2
 }
 
 fn refetch_interval(cx: &Context) -> Nanos {
-    4 * cx.link.patience()
+    4 * cx.link().patience()
 }

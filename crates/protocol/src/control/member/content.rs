@@ -96,7 +96,7 @@ impl Member {
                 .for_each(|flow| self.discard(cx, all, net, flow));
         }
         if self.content.recorded.is_none() || self.content.recorded != self.content_sum() {
-            self.content.disproved_at.get_or_insert(cx.now);
+            self.content.disproved_at.get_or_insert(cx.now());
             return self.refuse_doubted(cx, all, &disproved(cx));
         }
         for flow in std::mem::take(&mut self.content.doubted) {
@@ -128,7 +128,7 @@ impl Member {
         else {
             return Ok(());
         };
-        if cx.now < at + cx.link.patience() {
+        if cx.now() < at + cx.link().patience() {
             return Err(disproved(cx));
         }
         for flow in std::mem::take(&mut self.content.doubted) {
@@ -139,7 +139,7 @@ impl Member {
 }
 
 fn disproved(cx: &Context) -> Error {
-    let host = cx.host;
+    let host = cx.host();
     let message = format!(
         "host {host} lost its copy of the flow, and one of the sources that it needs has changed"
     );

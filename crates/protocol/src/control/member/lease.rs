@@ -2,7 +2,7 @@
 
 use super::Members;
 use super::coflow::Member;
-use crate::control::context::{Context, Timer};
+use crate::control::context::{Clients, Context, Timer};
 use crate::control::record;
 use crate::request::{Caller, RequestId, Response};
 use crate::{CoflowId, FlowId, FlowKey, MILLISECOND, Nanos, Ticket};
@@ -24,7 +24,7 @@ impl Lease {
     /// A first share follows a call by the owner. Of a share sent `again`, nothing is known.
     pub fn new(cx: &Context, lease_ms: u64, again: bool) -> Self {
         let period = lease_ms.saturating_mul(MILLISECOND) / 8;
-        let due = Some(cx.now + if again { 0 } else { period });
+        let due = Some(cx.now() + if again { 0 } else { period });
         Self { period, due }
     }
 }
@@ -32,7 +32,7 @@ impl Lease {
 impl Member {
     pub fn note_reader(&self, cx: &mut Context) {
         if let Some(due) = self.lease.due {
-            cx.timers.hasten(Timer::Renewal(self.ticket), due);
+            cx.hasten_timer(Timer::Renewal(self.ticket), due);
         }
     }
 }
@@ -61,8 +61,8 @@ impl Members {
     pub fn end_renewal(&mut self, cx: &mut Context, ticket: Ticket, renewed: bool) {
         if let Some(member) = self.members.get_mut(&ticket) {
             let lease = &mut member.lease;
-            let retry = lease.period.min(cx.link.patience());
-            lease.due = Some(cx.now + if renewed { lease.period } else { retry });
+            let retry = lease.period.min(cx.link().patience());
+            lease.due = Some(cx.now() + if renewed { lease.period } else { retry });
             if self.all.readers.any_of(ticket) {
                 member.note_reader(cx);
             }

@@ -157,7 +157,7 @@ impl Ledger {
         (old, new): (Option<Charge>, Charge),
         receives: bool,
     ) -> Result<(), Error> {
-        let (config, quota) = (&cx.config, cx.config.quota(tenant));
+        let (config, quota) = (cx.config(), cx.config().quota(tenant));
         let usage = self.tenants.get(tenant);
         let (tenant_coflows, tenant_flows) = usage.map_or((0, 0), |u| (u.coflows, u.flows));
         let (was, is_new) = (old.unwrap_or_default(), old.is_none());
@@ -190,7 +190,7 @@ impl Ledger {
         if receives {
             self.check_size(cx, Some(tenant), new.bytes())?;
         }
-        if is_new && cx.draining {
+        if is_new && cx.is_draining() {
             return refuse(Code::Draining, "is draining".into(), true);
         }
         if is_new && self.coflows >= config.max_coflows {
@@ -216,7 +216,7 @@ impl Ledger {
     /// Refuses, for good, a coflow of more `bytes` than the tenant's whole quota or the whole disk.
     pub fn check_size(&self, cx: &Context, tenant: Option<&str>, bytes: u64) -> Result<(), Error> {
         let (code, limit) = if let Some(tenant) = tenant
-            && let Some(most) = cx.config.quota(tenant).bytes.filter(|&most| bytes > most)
+            && let Some(most) = cx.config().quota(tenant).bytes.filter(|&most| bytes > most)
         {
             (Code::OverQuota, format!("allows tenant {tenant:?} {most}"))
         } else if let Some(most) = self.disk.capacity.filter(|&most| bytes > most) {
@@ -245,7 +245,7 @@ impl Ledger {
             _ => None,
         };
         if let Some(tenant) = tenant
-            && let Some(most) = cx.config.quota(tenant).bytes
+            && let Some(most) = cx.config().quota(tenant).bytes
         {
             let usage = self.tenants.get(tenant);
             let room = u128::from(most).saturating_sub(usage.map_or(0, |usage| usage.bytes)) as u64;
@@ -269,7 +269,7 @@ impl Ledger {
     /// Refuses, for now, what the tenant has been charged, if it and `more` pass its quota.
     pub fn check_quota(&self, cx: &Context, tenant: &str, more: u64) -> Result<(), Error> {
         let bytes = self.tenants.get(tenant).map_or(0, |usage| usage.bytes) + u128::from(more);
-        match cx.config.quota(tenant).bytes {
+        match cx.config().quota(tenant).bytes {
             Some(most) if bytes > most.into() => {
                 let reason =
                     format!("allows tenant {tenant:?} {most} bytes, and its coflows need {bytes}");
@@ -292,7 +292,7 @@ impl Ledger {
 
 /// A refusal by this host, which is either `passing` or for good.
 fn refusal(cx: &Context, code: Code, reason: String, passing: bool) -> Error {
-    let error = Error::new(code, format!("host {} {reason}", cx.host)).at(cx.host);
+    let error = Error::new(code, format!("host {} {reason}", cx.host())).at(cx.host());
     match (passing, code) {
         (false, _) => error,
         (true, Code::NoSpace | Code::OverQuota) => error.retry_after(5_000),

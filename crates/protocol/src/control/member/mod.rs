@@ -26,7 +26,7 @@ pub use self::restart::Promise;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::source::{Tokens, source_changed};
-use super::context::{Context, Timer};
+use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key};
 use super::message::{Brief, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
@@ -64,12 +64,12 @@ pub struct Members {
 impl Members {
     pub fn boot(cx: &mut Context, records: &[(Key, Vec<u8>)], flows: Vec<StoredFlow>) -> Self {
         let mut this = Self::default();
-        this.all.booted_at = cx.now;
+        this.all.booted_at = cx.now();
         for (key, bytes) in records {
             if let (Key::Member(ticket), Some(id)) = (*key, disk::decode(bytes)) {
-                this.enrol(id, ticket).rejoin_at = Some(cx.now);
+                this.enrol(id, ticket).rejoin_at = Some(cx.now());
                 this.all.rejoining.insert(ticket);
-                cx.timers.set(Timer::Member(ticket), cx.now);
+                cx.set_timer(Timer::Member(ticket), cx.now());
             }
         }
         for (key, bytes) in records {
@@ -102,8 +102,7 @@ impl Members {
             .any(|ticket| !this.members.contains_key(ticket))
         {
             // A steward that still wants them notices the restart well before then.
-            cx.timers
-                .set(Timer::Orphans, cx.now + cx.config.host_timeout);
+            cx.set_timer(Timer::Orphans, cx.now() + cx.config().host_timeout);
         }
         this
     }
@@ -118,8 +117,9 @@ impl Members {
     pub fn discard_orphans(&mut self, cx: &mut Context) {
         self.all.stored.retain(|&ticket, _| {
             let claimed = self.members.contains_key(&ticket);
-            cx.outputs
-                .extend((!claimed).then_some(Output::Discard(ticket)));
+            if !claimed {
+                cx.output(Output::Discard(ticket));
+            }
             claimed
         });
         self.all.unowned.clear();
@@ -182,14 +182,14 @@ impl Members {
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
         let mut after = member.deadline(cx);
-        if member.is_report_due(cx.now) {
+        if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));
             let member = self.members.get_mut(&ticket)?;
             member.report(cx, net, ahead);
             after = member.deadline(cx);
         }
-        if after != before || before.is_some_and(|at| at <= cx.now) {
-            cx.timers.set(Timer::Member(ticket), after);
+        if after != before || before.is_some_and(|at| at <= cx.now()) {
+            cx.set_timer(Timer::Member(ticket), after);
         }
         Some(result)
     }
@@ -274,7 +274,7 @@ impl Members {
     /// Before the verdict the cause fails the coflow, and readers hear of it that way.
     fn on_lost(&mut self, cx: &mut Context, key: FlowKey, cause: &Error) {
         if let Some(member) = self.members.get(&key.ticket).filter(|m| m.is_complete()) {
-            let message = format!("host {} lost its copy of the flow, and {cause}", cx.host);
+            let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
             // A silent sender may yet come back with its source.
             let code = if cause.code == Code::HostLost {
                 Code::HostLost
@@ -300,7 +300,7 @@ impl Members {
         match event {
             // The coflow may have been discarded since, and nothing would delete this piece.
             Event::AppendEmpty(piece) if !self.members.contains_key(&piece.key.ticket) => {}
-            Event::AppendEmpty(piece) => cx.outputs.push_back(Output::AppendEmpty(piece)),
+            Event::AppendEmpty(piece) => cx.output(Output::AppendEmpty(piece)),
             Event::WantsRoom(ticket) => _ = self.with(cx, net, ticket, Member::recharge),
             Event::Saved { key, .. } => {
                 if let Some(meta) = net.saved_meta(key) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use crate::control::context::Context;
+use crate::control::context::{Clients, Context};
 use crate::request::{Error, RequestId, Response};
 use crate::{FlowId, FlowKey, Ticket};
 

@@ -134,13 +134,13 @@ impl Member {
             self.settle_doubt(cx, all);
         }
         if self.room.in_doubt && !self.is_doomed() {
-            (self.room.waiting_since, self.room.retry_at) = (cx.now, Some(cx.now + RETRY));
+            (self.room.waiting_since, self.room.retry_at) = (cx.now(), Some(cx.now() + RETRY));
         }
         let allowance = match all.ledger.free() == 0 || self.room.in_doubt {
             true => 0,
             false => self.room.charge.bytes(),
         };
-        net.allow(cx.now, self.ticket, allowance);
+        net.allow(cx.now(), self.ticket, allowance);
     }
 
     fn find_room(&mut self, cx: &Context, all: &mut Shared, offered: u64) -> Result<(), Error> {
@@ -150,7 +150,7 @@ impl Member {
         let more = offered.saturating_sub(charge.bytes());
         all.ledger.check_size(cx, tenant, offered)?;
         all.ledger.check_room(cx, tenant, more, Some(self.ticket))?;
-        if !all.rejoining.is_empty() && cx.now < all.booted_at + cx.link.patience() {
+        if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
             // The last reservations may not have been synced, and come back with their shares.
             return Err(all.ledger.no_space(cx, more));
         }
@@ -163,16 +163,16 @@ impl Member {
 
     fn wait_for_room(&mut self, cx: &mut Context, all: &mut Shared, error: Error) {
         if self.room.retry_at.is_none() {
-            self.room.waiting_since = cx.now;
+            self.room.waiting_since = cx.now();
         }
-        let in_time = cx.now < self.room.waiting_since + LONGEST_WAIT;
+        let in_time = cx.now() < self.room.waiting_since + LONGEST_WAIT;
         if in_time && error.retry_after_ms.is_some() {
-            self.room.retry_at = self.room.retry_at.filter(|&at| at > cx.now);
-            self.room.retry_at.get_or_insert(cx.now + RETRY);
+            self.room.retry_at = self.room.retry_at.filter(|&at| at > cx.now());
+            self.room.retry_at.get_or_insert(cx.now() + RETRY);
         } else if self.is_complete() {
             // The verdict stands, so the flows go on waiting, and their readers are told why.
             all.readers.refuse_all(cx, self.ticket, &error);
-            self.room.retry_at = Some(cx.now + SECOND);
+            self.room.retry_at = Some(cx.now() + SECOND);
         } else {
             self.fail(error);
             self.room.retry_at = None;
@@ -234,7 +234,7 @@ impl Members {
             (ledger.reserved()).saturating_sub(ledger.free().saturating_add(MOST_IN_FLIGHT));
         if shortfall == 0 {
             self.all.short_since = None;
-        } else if *self.all.short_since.get_or_insert(cx.now) + SHORTFALL_GRACE <= cx.now {
+        } else if *self.all.short_since.get_or_insert(cx.now()) + SHORTFALL_GRACE <= cx.now() {
             self.shed(cx, net, shortfall);
         }
     }

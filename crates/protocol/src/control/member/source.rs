@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::content::doubted;
-use crate::control::context::Context;
+use crate::control::context::{Context, Flows, Records};
 use crate::control::disk::Key;
 use crate::control::message::ToMember;
 use crate::control::shares::{Feed, Targets};
@@ -145,7 +145,7 @@ impl Source {
         tokens.last += 1;
         tokens.open.insert(tokens.last, self.first);
         self.token = Some(tokens.last);
-        cx.outputs.push_back(Output::OpenSource {
+        cx.output(Output::OpenSource {
             token: tokens.last,
             ticket: self.first.ticket,
             source: self.files.clone(),
@@ -165,7 +165,7 @@ impl Source {
         let found = Fingerprint::new(self.first.flow, &info).tally;
         let differs = self.fingerprint.is_some_and(|was| was != found);
         if info.lengths.len() != self.parts() || (differs && !provable) {
-            return Err(source_changed(self.first.flow, cx.host));
+            return Err(source_changed(self.first.flow, cx.host()));
         }
         let (bytes, declared) = (info.lengths.iter().copied(), self.declared_bytes);
         let bytes = bytes.fold(0, u64::saturating_add);
@@ -201,7 +201,7 @@ impl Source {
                 },
                 receiver_load: self.targets.loads.get(part).copied(),
             };
-            transport.send(cx.now, flow);
+            transport.send(cx.now(), flow);
         }
     }
 
@@ -230,7 +230,7 @@ impl Source {
             return false;
         };
         tokens.open.remove(&token);
-        cx.outputs.push_back(Output::CloseSource { token });
+        cx.output(Output::CloseSource { token });
         true
     }
 

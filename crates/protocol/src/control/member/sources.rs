@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::source::{Fingerprint, Source, Tokens};
-use crate::control::context::Context;
+use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
 use crate::control::shares::Part;
 use crate::control::tally::Tally;
@@ -165,7 +165,7 @@ impl Sources {
         }
         let new = source.fingerprint.is_none();
         if let Err(error) = result.and_then(|info| source.verify(cx, info, self.provable)) {
-            let error = error.at(cx.host);
+            let error = error.at(cx.host());
             source.refuse(cx, &error);
             self.busy -= usize::from(source.close(cx, tokens, net));
             if self.vetting && new {
@@ -206,7 +206,7 @@ impl Sources {
     }
 
     fn refuse_all(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
-        let error = unproven(cx.host);
+        let error = unproven(cx.host());
         self.sources
             .values()
             .for_each(|source| source.refuse(cx, &error));
@@ -244,7 +244,7 @@ impl Sources {
             let in_doubt = differs || (proof == Proof::Stored && source.fingerprint.is_none());
             source.in_doubt |= in_doubt;
             if in_doubt && !self.provable {
-                source.refuse(cx, &unproven(cx.host));
+                source.refuse(cx, &unproven(cx.host()));
                 self.busy -= usize::from(source.close(cx, tokens, net));
             } else if source.open(cx, tokens, proof == Proof::Undecided) {
                 self.busy += 1;

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use super::calls::Hold;
 use super::crew::Crew;
 use super::{Asked, Steward};
-use crate::control::context::Context;
+use crate::Nanos;
+use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Op};
 use crate::control::record::{Log, Record, Tip};
 use crate::control::shares;
 use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error};
-use crate::{Nanos, Ticket};
 
 /// A coflow whose bytes may be moving, but that no keeper has been told of.
 pub struct Draft {
@@ -37,11 +37,7 @@ impl Steward {
         let batch = whole.as_ref().and_then(|entry| entry.unpack());
         let log: Log = whole.iter().cloned().collect();
         let record = Record {
-            ticket: Ticket {
-                micros: cx.clock.issue(cx.now),
-                host: cx.host,
-                salt: cx.rng.u32(..),
-            },
+            ticket: cx.issue_ticket(),
             tenant: ask.caller.tenant.clone(),
             key: ask.caller.key,
             label: ask.caller.label.clone(),
@@ -65,7 +61,7 @@ impl Steward {
             (None, None) => {}
         }
         self.crew = Some(crew);
-        let until = cx.now + cx.link.patience();
+        let until = cx.now() + cx.link().patience();
         self.draft = Some(Box::new(Draft {
             asked,
             record,
@@ -109,12 +105,11 @@ impl Steward {
             if let Some(asked) = self.parked.pop_front_if(|asked| asked.early || written) {
                 self.deny(cx, &asked, error);
             }
-        } else if (draft.until <= cx.now || crew.checked(cx) == crew.shared)
+        } else if (draft.until <= cx.now() || crew.checked(cx) == crew.shared)
             && let Some(draft) = self.draft.take()
         {
             debug_assert_eq!(Tip::of(&self.term.value), Tip::default());
-            cx.stats.admitted += 1;
-
+            cx.count_admission();
             self.term.log = draft.log;
             self.term.value = Some(Arc::new(draft.record));
             self.take_charge(cx);

@@ -8,7 +8,7 @@ use super::admission::expired;
 use super::crew::Crew;
 use super::{Asked, Steward};
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES};
-use crate::control::context::Context;
+use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Op, Standing};
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
@@ -67,7 +67,7 @@ impl Steward {
             (None, Hold::Verdict { .. }) => Nanos::MAX,
             _ => 0,
         };
-        let trusted = cx.now - self.term.confirmed_at < trusted_for;
+        let trusted = cx.now() - self.term.confirmed_at < trusted_for;
         let write = if trusted {
             self.term.latest_write()
         } else {
@@ -102,22 +102,22 @@ impl Steward {
             _ => ask.caller.is_owner(&record.tenant, &record.key),
         };
         if renews {
-            self.renewed_at = cx.now;
+            self.renewed_at = cx.now();
         }
         match ask.op {
             Op::Add(entry) => {
                 let position = self.add(cx, record, entry)?;
-                let until = cx.now + cx.link.patience();
+                let until = cx.now() + cx.link().patience();
                 return Ok(Hold::Added { position, until });
             }
             Op::Wait => {
                 let lease = record.lease.ms * MILLISECOND;
-                let until = cx.now + lease.min(cx.config.call_timeout) / 2;
+                let until = cx.now() + lease.min(cx.config().call_timeout) / 2;
                 return Ok(Hold::Verdict { until });
             }
             Op::Status if record.verdict.is_none() => {
                 self.crew.iter_mut().for_each(|crew| crew.poll(cx));
-                let until = cx.now + cx.link.pace().timeout().max(50 * MILLISECOND);
+                let until = cx.now() + cx.link().pace().timeout().max(50 * MILLISECOND);
                 return Ok(Hold::Progress { until });
             }
             Op::Locate(flow, standing) => return Ok(Hold::Locate(flow, standing)),
@@ -186,13 +186,10 @@ impl Steward {
             .as_ref()
             .is_some_and(|r| r.verdict.is_none())
         {
-            match verdict {
-                Verdict::Complete => cx.stats.completed += 1,
-                Verdict::Failed(_) => cx.stats.failed += 1,
-            }
+            cx.count_verdict(&verdict);
             if verdict == Verdict::Complete {
                 // It may be a shorter lease that starts now.
-                self.renewed_at = self.renewed_at.max(cx.now);
+                self.renewed_at = self.renewed_at.max(cx.now());
             }
             let crew = self.crew.as_ref();
             let saved = crew.map_or((0, 0), Crew::saved);
@@ -264,14 +261,14 @@ impl Steward {
         let decided = record.verdict.is_some();
         let outcome = match (&held.hold, &mut self.crew) {
             (Hold::Verdict { until }, _) if !decided => {
-                return (*until <= cx.now).then_some(Answer::Waiting);
+                return (*until <= cx.now()).then_some(Answer::Waiting);
             }
             (Hold::Progress { until }, Some(crew)) if !decided => {
-                (*until <= cx.now || crew.has_answered(cx)).then_some(Ok(()))?
+                (*until <= cx.now() || crew.has_answered(cx)).then_some(Ok(()))?
             }
             (Hold::Added { position, until }, Some(crew)) if !decided => {
                 let checked = *checked.get_or_insert_with(|| crew.checked(cx));
-                let settled = *until <= cx.now || checked > *position;
+                let settled = *until <= cx.now() || checked > *position;
                 (settled && crew.fault.is_none()).then_some(Ok(()))?
             }
             (Hold::Added { .. }, _) => record.failure().cloned().map_or(Ok(()), Err),

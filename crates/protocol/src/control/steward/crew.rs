@@ -114,7 +114,7 @@ impl Crew {
             announced: false,
             confirm_at: None,
             polled_at: None,
-            gathered_at: cx.now,
+            gathered_at: cx.now(),
         }
     }
 
@@ -328,14 +328,14 @@ impl Crew {
     pub fn awaits_suspect(&self, cx: &Context) -> bool {
         self.seats
             .iter()
-            .any(|seat| !seat.is_done() && cx.link.is_suspect(seat.host))
+            .any(|seat| !seat.is_done() && cx.link().is_suspect(seat.host))
     }
 
     /// Fails the coflow if it is waiting for a host that has been silent too long.
     pub fn on_silence(&mut self, cx: &Context) {
         // The fault may be on this side. A live member that cannot reach its steward gets another
         // well within this time.
-        if cx.now < self.gathered_at + 8 * cx.link.patience() {
+        if cx.now() < self.gathered_at + 8 * cx.link().patience() {
             return;
         }
         if let Some(seat) = self
@@ -358,9 +358,9 @@ impl Crew {
                 .for_each(|seat| seat.tell_verdict(cx, record));
             // A confirmed receiver serves readers with no quorum. This waits so as not to hold up
             // the verdict, and by then many have asked, or been released.
-            self.confirm_at = Some(cx.now + cx.link.patience() / 10);
+            self.confirm_at = Some(cx.now() + cx.link().patience() / 10);
         }
-        if self.confirm_at.take_if(|at| *at <= cx.now).is_some() {
+        if self.confirm_at.take_if(|at| *at <= cx.now()).is_some() {
             let unaware = |seat: &&mut Seat| seat.receives > 0 && !seat.confirmed;
             for seat in self.seats.iter_mut().filter(unaware) {
                 seat.confirm(cx, record);
@@ -371,7 +371,7 @@ impl Crew {
     /// The verdict on the flows shared out so far, once every one is saved and its sender has said
     /// what it sent. A sender that has gone silent is not waited for.
     pub fn verdict(&self, cx: &Context) -> Option<Verdict> {
-        let heard = |seat: &Seat| seat.has_opened() || cx.link.is_suspect(seat.host);
+        let heard = |seat: &Seat| seat.has_opened() || cx.link().is_suspect(seat.host);
         if !self.seats.iter().all(|seat| seat.is_saved() && heard(seat)) {
             return None;
         }
@@ -422,7 +422,7 @@ impl Crew {
     pub fn checked(&self, cx: &Context) -> u32 {
         let lagging = self.seats.iter().filter(|seat| seat.checked < seat.shared);
         lagging.fold(self.shared, |least, seat| {
-            let lower = seat.checked < least && !cx.link.is_suspect(seat.host);
+            let lower = seat.checked < least && !cx.link().is_suspect(seat.host);
             if lower { seat.checked } else { least }
         })
     }
@@ -439,11 +439,11 @@ impl Crew {
     /// Asks the busy members how they stand, unless that would take 1% of the link.
     pub fn poll(&mut self, cx: &mut Context) {
         let (ticket, bytes) = (self.ticket(), 100 * self.seats.len() as u64);
-        let interval = cx.link.pace().time_of(200 * bytes).max(50 * MILLISECOND);
-        if self.polled_at.is_none_or(|at| at + interval <= cx.now) {
-            self.polled_at = Some(cx.now);
+        let interval = cx.link().pace().time_of(200 * bytes).max(50 * MILLISECOND);
+        if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
+            self.polled_at = Some(cx.now());
             for seat in self.seats.iter_mut().filter(|seat| !seat.is_done()) {
-                if !cx.link.is_suspect(seat.host) {
+                if !cx.link().is_suspect(seat.host) {
                     seat.order(cx, ticket, Order::Poll);
                 }
             }
@@ -452,13 +452,13 @@ impl Crew {
 
     pub fn has_answered(&self, cx: &Context) -> bool {
         self.seats.iter().all(|seat| {
-            seat.heard_serial >= seat.serial || seat.is_done() || cx.link.is_suspect(seat.host)
+            seat.heard_serial >= seat.serial || seat.is_done() || cx.link().is_suspect(seat.host)
         })
     }
 
     /// Whom the coflow is waiting for, with the more telling reasons first.
     pub fn holdups(&self, cx: &Context) -> Vec<(HostId, Holdup)> {
-        let reason = |seat: &Seat| match cx.link.is_suspect(seat.host) {
+        let reason = |seat: &Seat| match cx.link().is_suspect(seat.host) {
             true => (seat.host, Holdup::Silent),
             false => (seat.host, seat.holdup.unwrap_or(Holdup::Transferring)),
         };
@@ -489,10 +489,10 @@ impl Crew {
 }
 
 pub fn host_lost(cx: &Context, host: HostId) -> Error {
-    let seconds = cx.config.host_timeout as f64 / crate::SECOND as f64;
+    let seconds = cx.config().host_timeout as f64 / crate::SECOND as f64;
     let message = format!(
         "host {host} has not answered host {} for {seconds} s",
-        cx.host
+        cx.host()
     );
     Error::new(Code::HostLost, message).at(host)
 }

@@ -16,7 +16,7 @@ use self::calls::{Held, Hold};
 use self::crew::Crew;
 pub use self::crew::host_lost;
 use self::term::{Term, Turn};
-use super::context::{Context, Timer};
+use super::context::{Context, Stewardship, Timer};
 use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::record::{Log, Record};
@@ -174,7 +174,7 @@ impl Steward {
     /// The term has admitted or found a coflow. Its lease starts afresh.
     fn take_charge(&mut self, cx: &mut Context) {
         if let Some(record) = &self.term.value {
-            self.renewed_at = cx.now + lease_slack(record);
+            self.renewed_at = cx.now() + lease_slack(record);
         }
         self.charge_tenant(cx, true);
     }
@@ -187,7 +187,7 @@ impl Steward {
                 manifest_bytes: if holds { self.term.log.bytes() } else { 0 },
             };
             let old = std::mem::replace(&mut self.holding, holding);
-            cx.stewarded.update(&record.tenant, old, holding);
+            cx.stewarded_mut().update(&record.tenant, old, holding);
         }
     }
 
@@ -240,7 +240,7 @@ impl Steward {
             self.conclude(cx);
         }
         if self.end.is_none() {
-            cx.timers.set(Timer::Steward(self.id), self.deadline(cx));
+            cx.set_timer(Timer::Steward(self.id), self.deadline(cx));
         }
         self.end.as_deref().cloned()
     }
@@ -290,7 +290,7 @@ impl Steward {
         let Some(record) = self.term.value.as_ref().filter(|record| !record.released) else {
             return;
         };
-        if self.lease_ends().is_some_and(|at| at <= cx.now) {
+        if self.lease_ends().is_some_and(|at| at <= cx.now()) {
             let message = format!("its owner made no call for {} ms", record.lease.ms);
             self.release(cx, Error::new(Code::LeaseExpired, message));
         } else if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
@@ -350,13 +350,13 @@ impl Steward {
             .into_iter()
             .chain(held)
             .flatten()
-            .filter(|&at| at > cx.now);
+            .filter(|&at| at > cx.now());
         earlier(ahead.min(), self.term.deadline(cx))
     }
 
     /// Tells the keepers, the members and every caller that the stewardship is over.
     pub fn close(mut self, cx: &mut Context, end: &End) {
-        cx.timers.set(Timer::Steward(self.id), None);
+        cx.set_timer(Timer::Steward(self.id), None);
         self.charge_tenant(cx, false);
         self.scrap_draft(cx);
         if let Some(crew) = self.crew.take() {

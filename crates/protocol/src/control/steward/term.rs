@@ -52,8 +52,8 @@ impl Term {
     pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log) -> Self {
         let ballot = Ballot {
             round: above_round.saturating_add(1),
-            host: cx.host,
-            nonce: cx.rng.u32(..),
+            host: cx.host(),
+            nonce: cx.rng().u32(..),
         };
         let mut term = Self {
             id,
@@ -68,12 +68,12 @@ impl Term {
             sent: 0,
             unchosen: VecDeque::new(),
             chosen: (0, None),
-            confirmed_at: cx.now,
-            waiting: Some((cx.now, cx.now)),
+            confirmed_at: cx.now(),
+            waiting: Some((cx.now(), cx.now())),
             repaired: Vec::new(),
             behind: Vec::new(),
         };
-        for set in cx.placement.sets(id) {
+        for set in cx.placement().sets(id) {
             term.require(cx, set);
         }
         term
@@ -124,8 +124,8 @@ impl Term {
     fn write(&mut self, cx: &mut Context) {
         self.last_write += 1;
         self.unchosen
-            .push_back((self.last_write, self.value.clone(), cx.now));
-        self.waiting.get_or_insert((cx.now, cx.now));
+            .push_back((self.last_write, self.value.clone(), cx.now()));
+        self.waiting.get_or_insert((cx.now(), cx.now()));
         let from = std::mem::replace(&mut self.sent, self.log.len());
         for keeper in self.proposer.keepers() {
             self.send_write(cx, keeper, from);
@@ -159,7 +159,7 @@ impl Term {
             let prepare = ToKeeper::Prepare {
                 ballot: self.ballot(),
                 have: self.log.tip(),
-                lists: cx.placement.digests(),
+                lists: cx.placement().digests(),
             };
             cx.tell_keeper(keeper, self.id, prepare);
         } else if self.last_write > 0 {
@@ -181,7 +181,7 @@ impl Term {
                 let proposer = &self.proposer;
                 while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.0)) {
                     (self.chosen, self.confirmed_at) = ((write.0, write.1), write.2);
-                    self.waiting = self.unchosen.front().map(|_| (cx.now, cx.now));
+                    self.waiting = self.unchosen.front().map(|_| (cx.now(), cx.now()));
                 }
                 self.unchosen.shrink_to(2 * self.unchosen.len());
             }
@@ -203,7 +203,7 @@ impl Term {
     /// together those could overflow the link.
     fn repair(&mut self, cx: &mut Context) {
         for (keeper, have) in std::mem::take(&mut self.behind) {
-            if cx.link.is_congested(keeper) {
+            if cx.link().is_congested(keeper) {
                 self.behind.push((keeper, have));
                 continue;
             }
@@ -218,7 +218,7 @@ impl Term {
         self.crowded |= promise.full;
         self.alone &= promise.alone;
         for mut set in promise.sets {
-            set.hosts.retain(|&host| !cx.placement.has_left(host));
+            set.hosts.retain(|&host| !cx.placement().has_left(host));
             self.require(cx, set);
         }
         let Slot {
@@ -257,32 +257,32 @@ impl Term {
 
     /// When to call [`Self::keep_trying`] and [`Self::flush`].
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
-        let repair = (!self.behind.is_empty()).then(|| cx.now + cx.link.patience() / 10);
+        let repair = (!self.behind.is_empty()).then(|| cx.now() + cx.link().patience() / 10);
         earlier(self.repeat_at(cx), repair)
     }
 
     fn repeat_at(&self, cx: &Context) -> Option<Nanos> {
         self.waiting
-            .map(|(_, repeated)| repeated + 2 * cx.link.patience())
+            .map(|(_, repeated)| repeated + 2 * cx.link().patience())
     }
 
     /// Returns false once the keepers have had long enough.
     pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
-        let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now);
+        let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now());
         let Some((since, _)) = self.waiting.filter(|_| due) else {
             return true;
         };
         // A new term would not wait for the keepers of a host list that no longer counts.
-        if self.chosen.0 > 0 && self.proposer.set_count() > cx.placement.sets(self.id).len() {
+        if self.chosen.0 > 0 && self.proposer.set_count() > cx.placement().sets(self.id).len() {
             return false;
         }
-        self.waiting = Some((since, cx.now));
+        self.waiting = Some((since, cx.now()));
         for keeper in self.proposer.keepers().collect::<Vec<_>>() {
-            if !cx.link.is_suspect(keeper) {
+            if !cx.link().is_suspect(keeper) {
                 self.repeat_to(cx, keeper);
             }
         }
-        cx.now < since + cx.config.call_timeout + cx.link.patience()
+        cx.now() < since + cx.config().call_timeout + cx.link().patience()
     }
 
     /// Ends the term, perhaps with a last word to its keepers.

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 
 use super::Lists;
-use super::context::Context;
+use super::context::{Context, Records};
 use super::disk::{self, Key};
 use super::member::Promise;
 use super::message::{Final, Mark};

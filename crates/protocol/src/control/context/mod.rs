@@ -1,11 +1,15 @@
-//! What every role of the control plane shares: time, the host list, links, timers and the disk.
+//! What every role of the control plane can do: read the time, the settings and the links, send
+//! messages and set timers. Anything more takes one of the traits in [`powers`].
+
+mod powers;
+mod pump;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use serde::Serialize;
-
+pub use self::powers::{Clients, Flows, Records, Settings, Stewardship};
+pub use self::pump::Pump;
 use super::clock::Clock;
-use super::disk::{self, Key};
+use super::disk;
 use super::link::{Link, Watch};
 use super::message::{Answer, Message, ToKeeper, ToMember, ToSteward};
 use super::packed::Packed;
@@ -13,8 +17,8 @@ use super::placement::Placement;
 use super::stewarded::Stewarded;
 use super::timers::Timers;
 use super::{Config, Stats};
-use crate::io::Output;
-use crate::request::{RequestId, Response};
+use crate::io::{Boot, Output};
+use crate::request::RequestId;
 use crate::{CoflowId, HostId, Nanos, Ticket};
 
 /// A share that fits one datagram is not worth compressing.
@@ -40,25 +44,96 @@ pub enum Timer {
 }
 
 pub struct Context {
-    pub host: HostId,
-    pub now: Nanos,
-    pub config: Config,
-    pub placement: Placement,
-    pub draining: bool,
-    pub clock: Clock,
-    pub rng: fastrand::Rng,
-    pub link: Link,
-    pub timers: Timers<Timer>,
+    host: HostId,
+    now: Nanos,
+    config: Config,
+    placement: Placement,
+    draining: bool,
+    clock: Clock,
+    rng: fastrand::Rng,
+    link: Link,
+    timers: Timers<Timer>,
     /// Messages from one of this host's roles to another.
-    pub local: VecDeque<Message>,
-    pub outputs: VecDeque<Output>,
+    local: VecDeque<Message>,
+    outputs: VecDeque<Output>,
     /// Requests whose clients are still waiting.
-    pub requests: BTreeSet<RequestId>,
-    pub stewarded: Stewarded,
-    pub stats: Stats,
+    requests: BTreeSet<RequestId>,
+    stewarded: Stewarded,
+    stats: Stats,
 }
 
 impl Context {
+    pub fn new(config: crate::Config, placement: Placement, boot: &Boot) -> Self {
+        let mut rng = fastrand::Rng::with_seed(boot.seed);
+        let mut link = Link::new(
+            boot.now,
+            rng.u32(..),
+            config.transport.link_bytes_per_s,
+            config.transport.datagram_bytes,
+            config.control.host_timeout,
+        );
+        link.set_hosts(config.host, placement.current().clone());
+        Self {
+            host: config.host,
+            now: boot.now,
+            config: config.control,
+            placement,
+            draining: false,
+            clock: Clock::new(boot.now, boot.unix_nanos),
+            rng,
+            link,
+            timers: Timers::default(),
+            local: VecDeque::new(),
+            outputs: VecDeque::new(),
+            requests: BTreeSet::new(),
+            stewarded: Stewarded::default(),
+            stats: Stats::default(),
+        }
+    }
+
+    pub fn host(&self) -> HostId {
+        self.host
+    }
+
+    pub fn now(&self) -> Nanos {
+        self.now
+    }
+
+    pub fn wall_ms(&self) -> u64 {
+        self.clock.wall_ms(self.now)
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.config
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.draining
+    }
+
+    /// What is known of the peers: who answers, and how soon.
+    pub fn link(&self) -> &Link {
+        &self.link
+    }
+
+    pub fn rng(&mut self) -> &mut fastrand::Rng {
+        &mut self.rng
+    }
+
+    /// Sets the timer, or with `None` clears it.
+    pub fn set_timer(&mut self, timer: Timer, at: impl Into<Option<Nanos>>) {
+        self.timers.set(timer, at);
+    }
+
+    /// Sets the timer, unless it is due earlier.
+    pub fn hasten_timer(&mut self, timer: Timer, at: Nanos) {
+        self.timers.hasten(timer, at);
+    }
+
     pub fn send(&mut self, to: HostId, message: Message) {
         if to == self.host {
             self.local.push_back(message);
@@ -87,14 +162,6 @@ impl Context {
         self.send(to, Message::Answer(call, answer));
     }
 
-    pub fn reply(&mut self, id: RequestId, response: Response) {
-        if self.requests.remove(&id) {
-            let refusal = matches!(&response, Response::Error(e) if e.retry_after_ms.is_some());
-            self.stats.refused += u64::from(refusal);
-            self.outputs.push_back(Output::Reply { id, response });
-        }
-    }
-
     /// Moves a watch from one peer to another. Either may be none.
     pub fn rewatch(&mut self, old: Option<HostId>, new: Option<HostId>, watch: Watch) {
         if old == new {
@@ -111,20 +178,5 @@ impl Context {
     /// Whether the peer has been silent for long enough to fail the coflows that need it.
     pub fn is_lost(&self, host: HostId) -> bool {
         self.link.silence(host) >= self.config.host_timeout
-    }
-
-    /// Writes a record without waiting for it.
-    pub fn store(&mut self, key: Key, value: &impl Serialize) {
-        self.persist(key, Some(disk::encode(value)), None);
-    }
-
-    pub fn erase(&mut self, key: Key) {
-        self.persist(key, None, None);
-    }
-
-    pub fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>) {
-        let key = disk::encode(&key);
-        self.outputs
-            .push_back(Output::Persist { key, value, token });
     }
 }

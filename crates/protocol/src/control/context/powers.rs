@@ -1,0 +1,157 @@
+//! What only some roles may do. A role imports its own traits, and so sees no other's methods.
+//!
+//! | Role | Traits |
+//! |---|---|
+//! | front | [`Clients`] |
+//! | steward | [`Stewardship`] |
+//! | keeper | [`Records`], [`Settings`] |
+//! | member | [`Records`], [`Clients`], [`Flows`] |
+
+use serde::Serialize;
+
+use super::Context;
+use crate::control::disk::{self, Key};
+use crate::control::placement::Placement;
+use crate::control::roster::Roster;
+use crate::control::stewarded::Stewarded;
+use crate::io::Output;
+use crate::request::{RequestId, Response, Verdict};
+use crate::{HostId, Ticket};
+
+/// The requests whose clients are still waiting.
+pub trait Clients {
+    fn open_request(&mut self, id: RequestId);
+    fn abandon_request(&mut self, id: RequestId);
+    fn is_waiting(&self, id: RequestId) -> bool;
+    fn open_requests(&self) -> usize;
+    /// Does nothing if the request has been answered or abandoned.
+    fn reply(&mut self, id: RequestId, response: Response);
+}
+
+impl Clients for Context {
+    fn open_request(&mut self, id: RequestId) {
+        self.requests.insert(id);
+    }
+
+    fn abandon_request(&mut self, id: RequestId) {
+        self.requests.remove(&id);
+    }
+
+    fn is_waiting(&self, id: RequestId) -> bool {
+        self.requests.contains(&id)
+    }
+
+    fn open_requests(&self) -> usize {
+        self.requests.len()
+    }
+
+    fn reply(&mut self, id: RequestId, response: Response) {
+        if self.requests.remove(&id) {
+            let refusal = matches!(&response, Response::Error(e) if e.retry_after_ms.is_some());
+            self.stats.refused += u64::from(refusal);
+            self.outputs.push_back(Output::Reply { id, response });
+        }
+    }
+}
+
+/// Tickets, and the accounts that all of a host's stewards share.
+pub trait Stewardship {
+    fn issue_ticket(&mut self) -> Ticket;
+    fn count_admission(&mut self);
+    fn count_verdict(&mut self, verdict: &Verdict);
+    fn stewarded(&self) -> &Stewarded;
+    fn stewarded_mut(&mut self) -> &mut Stewarded;
+}
+
+impl Stewardship for Context {
+    fn issue_ticket(&mut self) -> Ticket {
+        Ticket {
+            micros: self.clock.issue(self.now),
+            host: self.host,
+            salt: self.rng.u32(..),
+        }
+    }
+
+    fn count_admission(&mut self) {
+        self.stats.admitted += 1;
+    }
+
+    fn count_verdict(&mut self, verdict: &Verdict) {
+        match verdict {
+            Verdict::Complete => self.stats.completed += 1,
+            Verdict::Failed(_) => self.stats.failed += 1,
+        }
+    }
+
+    fn stewarded(&self) -> &Stewarded {
+        &self.stewarded
+    }
+
+    fn stewarded_mut(&mut self) -> &mut Stewarded {
+        &mut self.stewarded
+    }
+}
+
+/// The records on this host's disk, which are written in order.
+pub trait Records {
+    /// Writes a record, or with `None` deletes it. The driver returns the `token` once it is synced.
+    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>);
+
+    /// Writes a record without waiting for it.
+    fn store(&mut self, key: Key, value: &impl Serialize) {
+        self.persist(key, Some(disk::encode(value)), None);
+    }
+
+    fn erase(&mut self, key: Key) {
+        self.persist(key, None, None);
+    }
+}
+
+impl Records for Context {
+    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>) {
+        let key = disk::encode(&key);
+        self.outputs
+            .push_back(Output::Persist { key, value, token });
+    }
+}
+
+/// The host lists and the drain. Only the keeper changes them, because it stores them.
+pub trait Settings {
+    /// Makes `list` the host list, and the current one the previous.
+    fn change_list(&mut self, list: Roster);
+    fn set_previous_list(&mut self, list: Option<Roster>);
+    fn set_draining(&mut self, draining: bool);
+}
+
+impl Settings for Context {
+    fn change_list(&mut self, list: Roster) {
+        self.link.set_hosts(self.host, list.hosts.clone());
+        self.placement = Placement::new(list, Some(self.placement.roster().clone()));
+    }
+
+    fn set_previous_list(&mut self, list: Option<Roster>) {
+        self.placement = Placement::new(self.placement.roster().clone(), list);
+    }
+
+    fn set_draining(&mut self, draining: bool) {
+        self.draining = draining;
+    }
+}
+
+/// What moving flows needs from outside the transport.
+pub trait Flows {
+    /// Has the driver open or close a source, or store or discard flows.
+    fn output(&mut self, output: Output);
+    /// Makes the link find out whether a receiver is alive.
+    fn probe(&mut self, host: HostId);
+}
+
+impl Flows for Context {
+    fn output(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    fn probe(&mut self, host: HostId) {
+        self.link.probe(self.now, host);
+    }
+}
