@@ -1,7 +1,6 @@
 //! Hands each message, timer and link event to the roles that it concerns.
 
 use super::context::{Context, Timer};
-
 use super::message::{Answer, Ask, Message, Op, Route, ToMember};
 use super::steward::{End, Steward};
 use super::{Control, disk, link};
@@ -92,7 +91,7 @@ impl Control {
     pub(super) fn take_over(&mut self, id: CoflowId, round: u32) {
         if !self.stewards.contains_key(&id) {
             let (known, log) = self.keeper.known(id);
-            let steward = Steward::start(&mut self.cx, id, (known.max(round), log));
+            let steward = Steward::start(&mut self.cx, id, known.max(round), log);
             self.stewards.insert(id, Box::new(steward));
             self.with_steward(id, |_, _| {});
         }
@@ -140,7 +139,11 @@ impl Control {
     /// Restarts and silences are rare, so they scan every coflow instead of keeping indexes.
     pub(super) fn on_link_event(&mut self, net: &mut Transport, event: link::Event) {
         match event {
-            link::Event::Message(from, bytes, replayed) => {
+            link::Event::Message {
+                from,
+                bytes,
+                replayed,
+            } => {
                 let message = match disk::decode(&bytes) {
                     Some(Message::Packed(packed)) => packed.unpack(),
                     plain => plain,

@@ -49,7 +49,13 @@ pub struct Front {
     calls: BTreeMap<u64, Box<Pending>>,
     pub last_call: u64,
     /// Readers of a coflow that another reader is already asking the steward about.
-    parked: BTreeMap<CoflowId, Vec<(RequestId, Caller, FlowId)>>,
+    parked: BTreeMap<CoflowId, Vec<Reader>>,
+}
+
+struct Reader {
+    request: RequestId,
+    caller: Caller,
+    flow: FlowId,
 }
 
 impl Front {
@@ -169,9 +175,13 @@ impl Control {
         if let Some(parked) = self.front.parked.get_mut(&id) {
             if parked.len() == parked.capacity() {
                 // Readers that have gone must not pile up behind a slow call.
-                parked.retain(|reader| self.cx.is_waiting(reader.0));
+                parked.retain(|reader| self.cx.is_waiting(reader.request));
             }
-            parked.push((request, caller, flow));
+            parked.push(Reader {
+                request,
+                caller,
+                flow,
+            });
         } else {
             self.front.parked.insert(id, Vec::new());
             self.start_call(
@@ -401,11 +411,11 @@ impl Control {
             self.front.calls.insert(number, call);
             return self.retry_call(number);
         }
-        for (request, caller, flow) in self.front.parked.remove(&id).unwrap_or_default() {
+        for reader in self.front.parked.remove(&id).unwrap_or_default() {
             if unavailable {
-                self.cx.reply(request, response.clone());
+                self.cx.reply(reader.request, response.clone());
             } else {
-                self.read(net, request, id, caller, flow);
+                self.read(net, reader.request, id, reader.caller, reader.flow);
             }
         }
     }

@@ -7,7 +7,8 @@ use super::clock::Clock;
 use super::link::Link;
 use super::message::*;
 use super::packed::Packed;
-use super::register::Keepers;
+use super::placement::Digests;
+use super::register::{Keepers, Memory};
 use super::shares;
 use super::stored::golden::*;
 use super::survey::Survey;
@@ -81,7 +82,10 @@ fn calls() -> [(&'static str, String); 4] {
 
 fn votes() -> [(&'static str, String); 2] {
     let (ballot, version, have) = (BALLOT, VERSION, TIP);
-    let lists = (53, 54);
+    let lists = Digests {
+        current: 53,
+        previous: 54,
+    };
     let to_keeper = [
         ToKeeper::Prepare {
             ballot,
@@ -104,7 +108,7 @@ fn votes() -> [(&'static str, String); 2] {
             hosts: vec![55],
             size: 2,
         }],
-        sure: flag == 0,
+        memory: Memory::sure_if(flag == 0),
         full: flag == 1,
         alone: flag == 2,
     };
@@ -119,11 +123,11 @@ fn votes() -> [(&'static str, String); 2] {
         holdup: Some(Holdup::Silent),
         fault: Some(error().into()),
     };
-    let (sure, promised) = (true, Default::default());
+    let (memory, promised) = (Memory::Sure, Default::default());
     let to_steward = [
         ToSteward::Promise(ballot, promise(0)),
         ToSteward::Promise(ballot, promise(1)),
-        ToSteward::Accepted { version, sure },
+        ToSteward::Accepted { version, memory },
         ToSteward::Behind { version, have },
         ToSteward::Refused { ballot, promised },
         ToSteward::Report(TICKET, report),

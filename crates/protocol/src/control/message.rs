@@ -8,8 +8,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::packed::Packed;
+use super::placement::Digests;
 use super::record::{Entry, Leases, Record, Tip, Value};
-use super::register::{Ballot, Keepers, Slot, Version};
+use super::register::{Ballot, Keepers, Memory, Slot, Version};
 use super::roster::Roster;
 use super::shares::Part;
 use super::tally::Tally;
@@ -152,8 +153,8 @@ pub enum ToKeeper {
         ballot: Ballot,
         /// The log that the steward already has.
         have: Tip,
-        /// Digests of the steward's host lists.
-        lists: (u32, u32),
+        /// The steward's host lists.
+        lists: Digests,
     },
     /// A write. Its log is the one that ends at `base`, followed by `entries`.
     Accept {
@@ -173,7 +174,7 @@ pub enum ToSteward {
     Promise(Ballot, Promise),
     Accepted {
         version: Version,
-        sure: bool,
+        memory: Memory,
     },
     /// The keeper's log ends at `have`, which is not the write's base.
     Behind {
@@ -196,7 +197,7 @@ pub struct Promise {
     pub entries: Option<Vec<Entry>>,
     /// The coflow's keepers as this one sees them, if its host lists are not the steward's.
     pub sets: Vec<Keepers>,
-    pub sure: bool,
+    pub memory: Memory,
     /// The keeper has no room for another coflow.
     pub full: bool,
     /// It holds no other term's promise or write.

@@ -43,7 +43,7 @@ use self::front::Front;
 use self::keeper::Keeper;
 pub use self::member::Fingerprint;
 use self::member::Members;
-use self::placement::Placement;
+use self::placement::{Lists, Placement};
 pub use self::roster::{Racks, Roster};
 use self::steward::{End, Steward};
 use crate::io::{Boot, Output, SourceInfo};
@@ -51,20 +51,20 @@ use crate::request::{Error, Request, RequestId};
 use crate::transport::{Event, Transport};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
 
-/// The host list on disk, and the one before it.
-type Lists = (Roster, Option<Roster>);
-
 /// Refuses records that this version cannot read, and holds a restart to the same limit as a
 /// reload. Call it before booting from these records.
 pub fn check_boot(records: &[(Vec<u8>, Vec<u8>)], hosts: &[HostId]) -> Result<(), Error> {
     stored::check(records)?;
-    stored::lists(records).map_or(Ok(()), |lists| lists.0.check_change(hosts))
+    stored::lists(records).map_or(Ok(()), |lists| lists.current.check_change(hosts))
 }
 
 #[cfg(test)]
 #[test]
 fn a_restart_may_remove_no_more_hosts_than_a_reload() {
-    let lists: Lists = (Roster::new((0..9).collect(), &Racks::default()), None);
+    let lists = Lists {
+        current: Roster::new((0..9).collect(), &Racks::default()),
+        previous: None,
+    };
     let records = [(disk::encode(&Key::Hosts), disk::encode(&lists))];
     let boot_with = |hosts| check_boot(&records, &(0..hosts).collect::<Vec<_>>()).is_ok();
     assert_eq!([12, 9, 7, 6].map(boot_with), [true, true, true, false]);
@@ -84,8 +84,9 @@ impl Control {
         let stored = stored::lists(&boot.records);
         let empty_disk = stored.is_none();
         let hosts = Roster::new(config.hosts.clone(), &config.control.racks);
-        let changed = stored.as_ref().is_some_and(|lists| lists.0 != hosts);
-        let previous = stored.and_then(|(list, before)| if changed { Some(list) } else { before });
+        let changed = stored.as_ref().is_some_and(|lists| lists.current != hosts);
+        let previous = stored
+            .and_then(|Lists { current, previous }| if changed { Some(current) } else { previous });
         let mut cx = Context::new(config, Placement::new(hosts, previous), &boot);
 
         let records = stored::load(&mut cx, boot.records);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::register::Keepers;
@@ -9,58 +10,77 @@ use super::roster::Roster;
 use crate::{CoflowId, HostId};
 
 /// The host list, and the one before it for as long as registers made under that may exist.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lists {
+    pub current: Roster,
+    pub previous: Option<Roster>,
+}
+
+/// Hashes of the two lists, so that hosts can compare them in a few bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digests {
+    pub current: u32,
+    /// Zero if there is none.
+    pub previous: u32,
+}
+
 pub struct Placement {
-    current: Roster,
-    previous: Option<Roster>,
-    /// Hashes of the two lists, so that hosts can compare them in a few bytes.
-    digests: (u32, u32),
+    lists: Lists,
+    digests: Digests,
 }
 
 impl Placement {
     pub fn new(current: Roster, previous: Option<Roster>) -> Self {
-        let digests = (digest(&current), previous.as_ref().map_or(0, digest));
+        let digests = Digests {
+            current: digest(&current),
+            previous: previous.as_ref().map_or(0, digest),
+        };
         Self {
-            current,
-            previous,
+            lists: Lists { current, previous },
             digests,
         }
     }
 
+    pub fn lists(&self) -> &Lists {
+        &self.lists
+    }
+
     pub fn current(&self) -> &Arc<[HostId]> {
-        &self.current.hosts
+        &self.lists.current.hosts
     }
 
     pub fn roster(&self) -> &Roster {
-        &self.current
+        &self.lists.current
     }
 
     pub fn previous(&self) -> Option<&Roster> {
-        self.previous.as_ref()
+        self.lists.previous.as_ref()
     }
 
-    pub fn digests(&self) -> (u32, u32) {
+    pub fn digests(&self) -> Digests {
         self.digests
     }
 
     pub fn contains(&self, host: HostId) -> bool {
-        self.current.contains(host)
+        self.lists.current.contains(host)
     }
 
     pub fn has_left(&self, host: HostId) -> bool {
         !self.contains(host)
             && self
+                .lists
                 .previous
                 .as_ref()
                 .is_some_and(|list| list.contains(host))
     }
 
     pub fn keepers(&self, id: CoflowId) -> Keepers {
-        self.keepers_among(&self.current, id)
+        self.keepers_among(&self.lists.current, id)
     }
 
     /// The keepers under the previous list, if they were other hosts.
     pub fn former_keepers(&self, id: CoflowId, now: &Keepers) -> Option<Keepers> {
-        let former = self.keepers_among(self.previous.as_ref()?, id);
+        let former = self.keepers_among(self.lists.previous.as_ref()?, id);
         (former != *now).then_some(former)
     }
 

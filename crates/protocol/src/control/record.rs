@@ -33,8 +33,8 @@ pub struct Record {
     pub bytes: Option<u64>,
     pub sealed: bool,
     pub verdict: Option<Verdict>,
-    /// Flows and bytes known to be saved when the verdict was reached.
-    pub saved: (u64, u64),
+    /// What was known to be saved when the verdict was reached.
+    pub saved: Saved,
     /// What each sending host's sources summed to when the coflow completed, in order of host. A
     /// sender that lost its disk proves against this that its files are still the same.
     pub sources: Vec<(HostId, u32)>,
@@ -42,6 +42,13 @@ pub struct Record {
     /// against this that it has been sent the same bytes again.
     pub contents: Vec<(HostId, u32)>,
     pub released: bool,
+}
+
+/// How much of a coflow its receivers have made durable: whole flows, and bytes of any flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub flows: u64,
+    pub bytes: u64,
 }
 
 /// How long a coflow outlives its owner's last call.
@@ -109,9 +116,9 @@ impl Record {
             verdict: self.verdict.clone(),
             released: self.released,
             flows: self.flows,
-            flows_saved: self.saved.0,
+            flows_saved: self.saved.flows,
             bytes: self.bytes,
-            bytes_saved: self.saved.1,
+            bytes_saved: self.saved.bytes,
             holdups: Vec::new(),
         }
     }

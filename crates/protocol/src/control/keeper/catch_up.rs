@@ -9,7 +9,7 @@ use super::Keeper;
 use crate::control::context::{Context, Settings};
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, ToKeeper, Want, Welcome};
-use crate::control::register::Ballot;
+use crate::control::register::{Ballot, Memory};
 use crate::control::roster;
 use crate::{CoflowId, HostId};
 
@@ -33,7 +33,13 @@ pub struct CatchUp {
     /// Whether it started with its registers, or has asked for them.
     restocked: bool,
     /// Requests for a promise that came during the repair.
-    postponed: Vec<(HostId, CoflowId, ToKeeper)>,
+    postponed: Vec<Postponed>,
+}
+
+struct Postponed {
+    from: HostId,
+    id: CoflowId,
+    prepare: ToKeeper,
 }
 
 impl CatchUp {
@@ -53,13 +59,14 @@ impl CatchUp {
 
     pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: ToKeeper) {
         if self.postponed.len() < MAX_POSTPONED {
-            self.postponed.push((from, id, prepare));
+            self.postponed.push(Postponed { from, id, prepare });
         }
     }
 
     pub fn withdraw(&mut self, id: CoflowId, term: Ballot) {
-        self.postponed.retain(|(_, of, message)| {
-            !matches!(message, ToKeeper::Prepare { ballot, .. } if (*of, *ballot) == (id, term))
+        self.postponed.retain(|held| {
+            held.id != id
+                || !matches!(held.prepare, ToKeeper::Prepare { ballot, .. } if ballot == term)
         });
     }
 
@@ -70,7 +77,7 @@ impl CatchUp {
     pub fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
         for &host in hosts {
             if host != cx.host() {
-                let (list, number) = (cx.placement().digests().0, self.defer(cx, want, host));
+                let (list, number) = (cx.placement().digests().current, self.defer(cx, want, host));
                 cx.send(host, Message::Hello(Hello { want, number, list }));
             }
         }
@@ -128,7 +135,7 @@ impl Keeper {
     pub(super) fn catch_up_if_three(&mut self, cx: &mut Context) {
         let hosts = cx.placement().current().clone();
         // Peers that still have the list of three count on a keeper that was sure to stay so.
-        self.catch_up.three = hosts.len() == 3 || self.is_sure();
+        self.catch_up.three = hosts.len() == 3 || self.memory() == Memory::Sure;
         self.catch_up.forget(cx, |cx, want, host| {
             want == Want::Trust || !cx.placement().contains(host)
         });
@@ -138,8 +145,8 @@ impl Keeper {
     }
 
     /// Whether this keeper has caught up, and so is known to remember all its votes.
-    pub(super) fn is_sure(&self) -> bool {
-        self.catch_up.three && !self.catch_up.awaits(Want::Trust)
+    pub(super) fn memory(&self) -> Memory {
+        Memory::sure_if(self.catch_up.three && !self.catch_up.awaits(Want::Trust))
     }
 
     /// A host with an empty disk may have been added to a cluster whose registers are still with
@@ -183,7 +190,7 @@ impl Keeper {
 
     fn make_postponed_promises(&mut self, cx: &mut Context) {
         if !self.catch_up.is_under_way(cx) {
-            for (from, id, prepare) in std::mem::take(&mut self.catch_up.postponed) {
+            for Postponed { from, id, prepare } in std::mem::take(&mut self.catch_up.postponed) {
                 self.handle(cx, from, id, prepare);
             }
         }
@@ -198,7 +205,7 @@ impl Keeper {
 
     pub(super) fn welcome(&self, cx: &mut Context, from: HostId, hello: Hello) {
         let Hello { want, number, list } = hello;
-        let same = list == cx.placement().digests().0;
+        let same = list == cx.placement().digests().current;
         let other = if same {
             cx.placement().previous()
         } else {

@@ -19,6 +19,12 @@ const MAX_BIDDERS: usize = 16;
 /// Stored batches by ID and hash, each with the hash before it.
 pub type StoredBatches = BTreeMap<(CoflowId, u64), (u64, Entry)>;
 
+/// What a log is to become: its first `keep` entries, and then `entries`.
+pub struct LogChange {
+    pub keep: u32,
+    pub entries: Vec<Entry>,
+}
+
 pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
@@ -78,14 +84,12 @@ impl RegisterCopy {
         self.slot.accepted.as_ref().and_then(|held| held.1.clone())
     }
 
-    /// Makes the log its first `keep` entries and then `entries`, and stores it with the slot.
-    pub fn store(
-        &mut self,
-        cx: &mut Context,
-        id: CoflowId,
-        (keep, entries): (u32, Vec<Entry>),
-        token: Option<u64>,
-    ) {
+    /// Stores the slot, with its log changed or as it is. The driver returns `token` after the sync.
+    pub fn store(&mut self, cx: &mut Context, id: CoflowId, change: Option<LogChange>, token: u64) {
+        let LogChange { keep, entries } = change.unwrap_or(LogChange {
+            keep: self.log.len(),
+            entries: Vec::new(),
+        });
         let mut stale = Vec::new();
         let mut tip = self.log.tip_at(keep);
         for entry in entries {
@@ -98,7 +102,7 @@ impl RegisterCopy {
             }
         }
         self.cut_to(tip.len, &mut stale);
-        cx.persist(Key::Slot(id), Some(disk::encode(&self.slot)), token);
+        cx.persist(Key::Slot(id), Some(disk::encode(&self.slot)), Some(token));
         for tip in stale {
             cx.erase(Key::Batch(id, tip.chain));
         }

@@ -28,7 +28,7 @@ impl Keeper {
                 // The steward starts a new term when it gets the list. Step in if it never does.
                 self.handovers.insert(id);
                 copy.vacant = true;
-                let at = cx.now() + 4 * cx.link().patience() + super::turn(cx, id);
+                let at = cx.now() + 4 * cx.link().patience() + super::takeover_delay(cx, id);
                 cx.hasten_timer(Timer::Keeper(id), at);
             }
         }
@@ -53,14 +53,11 @@ impl Keeper {
     /// Stores the host lists, and starts the time for which the previous one counts. A disk
     /// without them is an empty one, so they wait for the end of its repair.
     pub(super) fn store_lists(&mut self, cx: &mut Context) {
-        let lists = (
-            cx.placement().roster().clone(),
-            cx.placement().previous().cloned(),
-        );
+        let lists = cx.placement().lists().clone();
         if !self.is_empty_disk() {
             self.store_setting(cx, Key::Hosts, Some(disk::encode(&lists)));
         }
         let wait = cx.config().retention.max(10 * cx.config().host_timeout);
-        cx.set_timer(Timer::PreviousList, lists.1.map(|_| cx.now() + wait));
+        cx.set_timer(Timer::PreviousList, lists.previous.map(|_| cx.now() + wait));
     }
 }

@@ -10,14 +10,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::archive::Archive;
 use self::catch_up::CatchUp;
-use self::copy::{RegisterCopy, StoredBatches};
+use self::copy::{LogChange, RegisterCopy, StoredBatches};
 use super::context::{Context, Records, Timer};
 use super::disk::{self, Key};
 use super::link::Watch;
 use super::message::{Final, Message, Promise, ToKeeper, ToSteward};
+use super::placement::Digests;
 use super::record::{Entry, Log, Tip, Value};
 use super::register::{Ballot, Version};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+
+/// A vote that waits for a sync.
+struct HeldVote {
+    /// That of the last write before it.
+    token: u64,
+    to: HostId,
+    vote: Message,
+}
 
 #[derive(Default)]
 pub struct Keeper {
@@ -25,8 +34,7 @@ pub struct Keeper {
     /// How many of them hold an admitted coflow.
     admitted: usize,
     archive: Archive,
-    /// Votes that wait for a sync, each with the token of the last write before it.
-    unsynced: VecDeque<(u64, HostId, Message)>,
+    unsynced: VecDeque<HeldVote>,
     last_token: u64,
     synced_token: u64,
     /// The latest write of the drain or the host lists, which follows those of any repair.
@@ -122,7 +130,7 @@ impl Keeper {
                 ballot,
                 have,
                 lists,
-            } => Some(self.prepare(cx, id, &mut copy, ballot, (have, lists))),
+            } => Some(self.prepare(cx, id, &mut copy, ballot, have, lists)),
             ToKeeper::Accept {
                 version,
                 value,
@@ -134,14 +142,10 @@ impl Keeper {
                     .accepted
                     .as_ref()
                     .is_some_and(|held| copy.slot.is_behind(held.0));
-                let log = if newer {
-                    (0, entries)
-                } else {
-                    (copy.log.len(), Vec::new())
-                };
+                let log = newer.then_some(LogChange { keep: 0, entries });
                 copy.slot.merge(slot);
                 copy.bidders = None;
-                copy.store(cx, id, log, Some(self.next_token()));
+                copy.store(cx, id, log, self.next_token());
                 if copy.slot.promised.host == cx.host() {
                     // The term may be one of an earlier boot, which ended without a word.
                     cx.send(cx.host(), Message::Check(id, copy.slot.promised));
@@ -157,7 +161,11 @@ impl Keeper {
         // Even a vote that wrote nothing may speak of an earlier write that is not yet synced.
         match vote.map(|vote| Message::Steward(id, vote)) {
             Some(vote) if self.synced_token == self.last_token => cx.send(from, vote),
-            Some(vote) => self.unsynced.push_back((self.last_token, from, vote)),
+            Some(vote) => self.unsynced.push_back(HeldVote {
+                token: self.last_token,
+                to: from,
+                vote,
+            }),
             None => {}
         }
     }
@@ -168,7 +176,8 @@ impl Keeper {
         id: CoflowId,
         copy: &mut RegisterCopy,
         ballot: Ballot,
-        (have, lists): (Tip, (u32, u32)),
+        have: Tip,
+        lists: Digests,
     ) -> ToSteward {
         // A first round comes from a host that knows nothing of the ID, such as one where a client
         // repeats its submission. It is sent to the steward that there is, and deposes no one.
@@ -180,12 +189,7 @@ impl Keeper {
             return ToSteward::Refused { ballot, promised };
         }
         copy.add_bidder(ballot);
-        copy.store(
-            cx,
-            id,
-            (copy.log.len(), Vec::new()),
-            Some(self.next_token()),
-        );
+        copy.store(cx, id, None, self.next_token());
         let same_lists = lists == cx.placement().digests();
         let promise = Promise {
             slot: copy.slot.clone(),
@@ -195,7 +199,7 @@ impl Keeper {
             } else {
                 cx.placement().sets(id)
             },
-            sure: self.is_sure(),
+            memory: self.memory(),
             full: self.is_full(cx, id),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
@@ -250,15 +254,12 @@ impl Keeper {
             self.handovers.remove(&id);
         }
         if !repeat {
-            let log = if newer {
-                (base.len, entries)
-            } else {
-                (copy.log.len(), Vec::new())
-            };
-            copy.store(cx, id, log, Some(self.next_token()));
+            let keep = base.len;
+            let log = newer.then_some(LogChange { keep, entries });
+            copy.store(cx, id, log, self.next_token());
         }
-        let sure = self.is_sure();
-        ToSteward::Accepted { version, sure }
+        let memory = self.memory();
+        ToSteward::Accepted { version, memory }
     }
 
     fn next_token(&mut self) -> u64 {
@@ -268,8 +269,8 @@ impl Keeper {
 
     pub fn on_persisted(&mut self, cx: &mut Context, token: u64) {
         self.synced_token = self.synced_token.max(token);
-        while let Some((_, to, vote)) = self.unsynced.pop_front_if(|held| held.0 <= token) {
-            cx.send(to, vote);
+        while let Some(held) = self.unsynced.pop_front_if(|held| held.token <= token) {
+            cx.send(held.to, held.vote);
         }
     }
 
@@ -334,7 +335,7 @@ impl Keeper {
             && copy.watched == Some(term)
         {
             copy.vacant = true;
-            let at = cx.now() + turn(cx, id);
+            let at = cx.now() + takeover_delay(cx, id);
             cx.hasten_timer(Timer::Keeper(id), at);
         }
     }
@@ -346,7 +347,7 @@ impl Keeper {
                 .watched
                 .is_some_and(|term| cx.link().is_suspect(term.host))
             {
-                let at = cx.now() + cx.link().patience() / 2 + turn(cx, id);
+                let at = cx.now() + cx.link().patience() / 2 + takeover_delay(cx, id);
                 cx.hasten_timer(Timer::Keeper(id), at);
             }
         }
@@ -395,7 +396,7 @@ fn check_interval(cx: &Context) -> Nanos {
 }
 
 /// How long this keeper leaves to those before it, so that they do not all take over at once.
-fn turn(cx: &Context, id: CoflowId) -> Nanos {
+fn takeover_delay(cx: &Context, id: CoflowId) -> Nanos {
     let keepers = cx.placement().keepers(id).hosts;
     let ahead = keepers.iter().take_while(|&&host| host != cx.host());
     let live = ahead.filter(|&&host| !cx.link().is_suspect(host)).count();

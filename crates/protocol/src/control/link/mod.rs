@@ -39,8 +39,12 @@ const REPEAT_COST: usize = 10;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
-    /// With `true`, an earlier boot of this host may have had it too.
-    Message(HostId, Vec<u8>, bool),
+    Message {
+        from: HostId,
+        bytes: Vec<u8>,
+        /// An earlier boot of this host may have had it too.
+        replayed: bool,
+    },
     /// The peer restarted, or messages to or from it were dropped.
     Reset(HostId),
     /// A tick has passed, and some peer is suspect.
@@ -111,7 +115,7 @@ impl Peer {
 pub struct Link {
     boot: [u8; 4],
     peers: FxHashMap<HostId, Peer>,
-    /// Peers with something to send, served in turn.
+    /// Peers with something to send, served round robin.
     ready: VecDeque<HostId>,
     timers: Timers<HostId>,
     events: VecDeque<Event>,
@@ -304,9 +308,11 @@ impl Link {
                 .receive(base, offset, bytes, |frame| match frame {
                     PROBE => {}
                     GAP => self.events.push_back(Event::Reset(from)),
-                    _ => self
-                        .events
-                        .push_back(Event::Message(from, frame.to_vec(), replayed)),
+                    _ => self.events.push_back(Event::Message {
+                        from,
+                        bytes: frame.to_vec(),
+                        replayed,
+                    }),
                 });
             peer.owed += bytes.len() as u64;
             peer.got_repeat = header.repeat;

@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::Shared;
+use super::Resources;
 use super::content::Content;
 use super::lease::Lease;
 use super::room::Room;
@@ -115,7 +115,7 @@ impl Member {
     pub fn join(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         brief: Brief,
         share: Share,
@@ -169,7 +169,7 @@ impl Member {
     pub fn obey(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         serial: u32,
         order: Order,
@@ -184,11 +184,10 @@ impl Member {
         match order {
             Order::Add(share) => {
                 let more = share.parts.iter().filter(|part| !self.has(part));
-                let (charge, receives) = self.room.with(more);
-                let change = (Some(self.room.charge), charge);
-                match all.ledger.admit(cx, &self.tenant, change, receives) {
+                let (had, demand) = (self.room.charge, self.room.with(more));
+                match all.ledger.admit(cx, &self.tenant, Some(had), demand) {
                     Ok(()) => {
-                        let grows = charge.bytes() > self.room.charge.bytes();
+                        let grows = demand.charge.bytes() > had.bytes();
                         self.room.in_doubt |= grows && !all.unowned.is_empty();
                         self.take_on(cx, all, net, share, self.verdict.is_none());
                     }
@@ -214,7 +213,7 @@ impl Member {
     fn take_on(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         share: Share,
         send: bool,
@@ -272,7 +271,7 @@ impl Member {
     fn learn(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         decision: Decision,
     ) {
@@ -306,7 +305,7 @@ impl Member {
     pub fn on_saved(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         flow: FlowId,
         meta: FlowMeta,
@@ -333,7 +332,7 @@ impl Member {
     pub fn on_opened(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         first: FlowId,
         result: Result<SourceInfo, Error>,
@@ -354,7 +353,7 @@ impl Member {
     pub fn on_delivered(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         flow: FlowId,
     ) {
@@ -371,7 +370,7 @@ impl Member {
     pub fn discard(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         flow: FlowId,
     ) {
@@ -417,7 +416,7 @@ impl Member {
     }
 
     /// Returns whether it is time to ask for a steward.
-    pub fn on_timer(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) -> bool {
+    pub fn on_timer(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) -> bool {
         if self.room.retry_at.is_some_and(|at| at <= cx.now()) {
             self.recharge(cx, all, net);
         }
@@ -511,7 +510,7 @@ impl Member {
     }
 
     /// Frees everything that the coflow has on this host.
-    pub fn leave(mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) {
+    pub fn leave(mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) {
         net.close(self.ticket);
         self.sources.close_all(cx, (net, &mut all.tokens));
         self.sources.erase(cx);

@@ -8,7 +8,7 @@
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Shared;
+use super::Resources;
 use super::coflow::Member;
 use crate::control::context::Context;
 use crate::control::tally::Tally;
@@ -78,7 +78,7 @@ impl Member {
     pub(super) fn judge_doubted(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
     ) {
         if self.content.doubted.is_empty() || self.lacks_flows() || !self.is_complete() {
@@ -106,7 +106,7 @@ impl Member {
         }
     }
 
-    pub(super) fn refuse_doubted(&self, cx: &mut Context, all: &mut Shared, error: &Error) {
+    pub(super) fn refuse_doubted(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
         for &flow in &self.content.doubted {
             all.readers.refuse(cx, self.key_of(flow), error);
         }
@@ -117,7 +117,7 @@ impl Member {
     pub(super) fn check_disproved(
         &mut self,
         cx: &mut Context,
-        all: &mut Shared,
+        all: &mut Resources,
         net: &mut Transport,
         flow: FlowId,
     ) -> Result<(), Error> {

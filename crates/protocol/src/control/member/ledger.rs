@@ -44,6 +44,28 @@ impl Charge {
     }
 }
 
+/// What a coflow would be charged with more parts.
+#[derive(Clone, Copy)]
+pub struct Demand {
+    pub charge: Charge,
+    /// This host receives in some of those parts, and so needs room on its disk.
+    pub receives: bool,
+}
+
+/// How long a refusal holds.
+#[derive(Clone, Copy)]
+enum Lasts {
+    /// Until other coflows are released, or the drain ends. The client is told to retry.
+    ForNow,
+    ForGood,
+}
+
+impl Lasts {
+    fn if_fits_alone(fits: bool) -> Self {
+        if fits { Self::ForNow } else { Self::ForGood }
+    }
+}
+
 /// The room that coflows of unknown size expect to ask for, which younger ones must leave them.
 /// If all took room as it came, each would get a part and none could finish.
 #[derive(Default)]
@@ -148,35 +170,35 @@ impl Ledger {
         }
     }
 
-    /// Refuses to let a coflow's charge grow, with flows that this host `receives` or not. `old`
-    /// is `None` for a new coflow. Only a refusal that others' releases could end says to retry.
+    /// Refuses to let a coflow's charge grow. `old` is `None` for a new coflow.
     pub fn admit(
         &self,
         cx: &Context,
         tenant: &str,
-        (old, new): (Option<Charge>, Charge),
-        receives: bool,
+        old: Option<Charge>,
+        demand: Demand,
     ) -> Result<(), Error> {
+        let new = demand.charge;
         let (config, quota) = (cx.config(), cx.config().quota(tenant));
         let usage = self.tenants.get(tenant);
         let (tenant_coflows, tenant_flows) = usage.map_or((0, 0), |u| (u.coflows, u.flows));
         let (was, is_new) = (old.unwrap_or_default(), old.is_none());
         let more_flows = new.flows - was.flows;
-        let refuse = |code, reason: String, passing| Err(refusal(cx, code, reason, passing));
+        let refuse = |code, reason: String, lasts| Err(refusal(cx, code, reason, lasts));
 
         let most_flows = config.max_host_flows;
         if new.flows > most_flows {
             let flows = new.flows;
             let reason =
                 format!("would have {flows} flows of this coflow, and may have {most_flows}");
-            return refuse(Code::TooLarge, reason, false);
+            return refuse(Code::TooLarge, reason, Lasts::ForGood);
         }
         let more_names = new.source_bytes - was.source_bytes;
         if more_names > 0 && self.source_bytes + more_names > MAX_SOURCE_BYTES {
             let reason = format!("would have sources that expand to over {MAX_SOURCE_BYTES} bytes");
             return match new.source_bytes > MAX_SOURCE_BYTES {
-                true => refuse(Code::TooLarge, reason, false),
-                false => refuse(Code::Overloaded, reason, true),
+                true => refuse(Code::TooLarge, reason, Lasts::ForGood),
+                false => refuse(Code::Overloaded, reason, Lasts::ForNow),
             };
         }
         if let Some(most) = quota.bytes.map(|bytes| bytes / BYTES_PER_FLOW)
@@ -185,27 +207,31 @@ impl Ledger {
             let reason = format!(
                 "allows tenant {tenant:?} {most} flows, one for each {BYTES_PER_FLOW} bytes of its quota"
             );
-            return refuse(Code::OverQuota, reason, new.flows <= most);
+            return refuse(
+                Code::OverQuota,
+                reason,
+                Lasts::if_fits_alone(new.flows <= most),
+            );
         }
-        if receives {
+        if demand.receives {
             self.check_size(cx, Some(tenant), new.bytes())?;
         }
         if is_new && cx.is_draining() {
-            return refuse(Code::Draining, "is draining".into(), true);
+            return refuse(Code::Draining, "is draining".into(), Lasts::ForNow);
         }
         if is_new && self.coflows >= config.max_coflows {
             let reason = format!("has {} unreleased coflows, its limit", config.max_coflows);
-            return refuse(Code::Overloaded, reason, true);
+            return refuse(Code::Overloaded, reason, Lasts::ForNow);
         }
         if self.flows + more_flows > most_flows {
             let reason = format!("would have over {most_flows} flows of unreleased coflows");
-            return refuse(Code::Overloaded, reason, true);
+            return refuse(Code::Overloaded, reason, Lasts::ForNow);
         }
         if let Some(most) = quota.coflows.filter(|&n| is_new && tenant_coflows >= n) {
             let reason = format!("allows tenant {tenant:?} {most} unreleased coflows");
-            return refuse(Code::OverQuota, reason, most > 0);
+            return refuse(Code::OverQuota, reason, Lasts::if_fits_alone(most > 0));
         }
-        if !receives {
+        if !demand.receives {
             return Ok(());
         }
         // A new coflow of unknown size needs room for something.
@@ -225,7 +251,7 @@ impl Ledger {
             return Ok(());
         };
         let reason = format!("{limit} bytes, and this coflow alone needs {bytes}");
-        Err(refusal(cx, code, reason, false))
+        Err(refusal(cx, code, reason, Lasts::ForGood))
     }
 
     /// Refuses `more` bytes, for now, if they do not fit the tenant's quota or the disk. An
@@ -252,7 +278,7 @@ impl Ledger {
             if let Some(lack) = lack(room, usage.map(|usage| &usage.claims)) {
                 let reason =
                     format!("allows tenant {tenant:?} {most} bytes; {room} are left, and {lack}");
-                return Err(refusal(cx, Code::OverQuota, reason, true));
+                return Err(refusal(cx, Code::OverQuota, reason, Lasts::ForNow));
             }
         }
         let room = self.free().saturating_sub(self.reserved());
@@ -260,7 +286,7 @@ impl Ledger {
             Err(self.no_space(cx, 0))
         } else if let Some(lack) = lack(room, Some(&self.claims)) {
             let reason = format!("has room on its disk for {room} bytes, and {lack}");
-            Err(refusal(cx, Code::NoSpace, reason, true))
+            Err(refusal(cx, Code::NoSpace, reason, Lasts::ForNow))
         } else {
             Ok(())
         }
@@ -273,7 +299,7 @@ impl Ledger {
             Some(most) if bytes > most.into() => {
                 let reason =
                     format!("allows tenant {tenant:?} {most} bytes, and its coflows need {bytes}");
-                Err(refusal(cx, Code::OverQuota, reason, true))
+                Err(refusal(cx, Code::OverQuota, reason, Lasts::ForNow))
             }
             _ => Ok(()),
         }
@@ -286,16 +312,15 @@ impl Ledger {
             (None, 0) => "has a full disk".into(),
             (None, _) => format!("no longer has room on its disk for {needed} more bytes"),
         };
-        refusal(cx, Code::NoSpace, reason, true)
+        refusal(cx, Code::NoSpace, reason, Lasts::ForNow)
     }
 }
 
-/// A refusal by this host, which is either `passing` or for good.
-fn refusal(cx: &Context, code: Code, reason: String, passing: bool) -> Error {
+fn refusal(cx: &Context, code: Code, reason: String, lasts: Lasts) -> Error {
     let error = Error::new(code, format!("host {} {reason}", cx.host())).at(cx.host());
-    match (passing, code) {
-        (false, _) => error,
-        (true, Code::NoSpace | Code::OverQuota) => error.retry_after(5_000),
-        (true, _) => error.retry_after(1_000),
+    match (lasts, code) {
+        (Lasts::ForGood, _) => error,
+        (Lasts::ForNow, Code::NoSpace | Code::OverQuota) => error.retry_after(5_000),
+        (Lasts::ForNow, _) => error.retry_after(1_000),
     }
 }

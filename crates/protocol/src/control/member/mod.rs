@@ -38,7 +38,7 @@ use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What all of a host's coflows draw on.
 #[derive(Default)]
-struct Shared {
+struct Resources {
     ledger: Ledger,
     tokens: Tokens,
     readers: Readers,
@@ -58,7 +58,7 @@ pub struct Members {
     members: BTreeMap<Ticket, Box<Member>>,
     /// An ID has several tickets while admissions race.
     tickets: BTreeMap<CoflowId, SmallVec<[Ticket; 1]>>,
-    all: Shared,
+    all: Resources,
 }
 
 impl Members {
@@ -176,7 +176,7 @@ impl Members {
         cx: &mut Context,
         net: &mut Transport,
         ticket: Ticket,
-        event: impl FnOnce(&mut Member, &mut Context, &mut Shared, &mut Transport) -> T,
+        event: impl FnOnce(&mut Member, &mut Context, &mut Resources, &mut Transport) -> T,
     ) -> Option<T> {
         let member = self.members.get_mut(&ticket)?;
         let before = member.deadline(cx);
@@ -234,10 +234,12 @@ impl Members {
             }
             Some(_) => {}
             None => {
-                let (charge, receives) = Room::default().with(share.parts.iter());
+                let demand = Room::default().with(share.parts.iter());
                 let ledger = &self.all.ledger;
-                let admitted = ledger.admit(cx, &brief.tenant, (None, charge), receives);
-                if let (Err(error), false) = (admitted, brief.again) {
+                let admitted = ledger.admit(cx, &brief.tenant, None, demand);
+                if let Err(error) = admitted
+                    && !brief.again
+                {
                     let fault = Some(Box::new(error));
                     let refusal = ToSteward::Report(
                         ticket,

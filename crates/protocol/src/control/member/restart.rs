@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::coflow::Member;
 use super::ledger::Charge;
-use super::{Members, Shared};
+use super::{Members, Resources};
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
 use crate::{Nanos, SECOND};
@@ -67,7 +67,7 @@ impl Member {
     }
 
     /// Settles room that is in doubt, once that can be done: it fits the quota, or the coflow fails.
-    pub(super) fn settle_doubt(&mut self, cx: &Context, all: &Shared) {
+    pub(super) fn settle_doubt(&mut self, cx: &Context, all: &Resources) {
         let more_to_hear = cx.now() < all.booted_at + LONGEST_DOUBT
             && !(all.rejoining.is_empty() && all.unowned.is_empty());
         let unowned = all.unowned.values().sum();

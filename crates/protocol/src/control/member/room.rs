@@ -4,9 +4,9 @@
 //! Declared bytes get theirs at admission, and the rest when their flows are offered.
 
 use super::coflow::Member;
-use super::ledger::{Charge, Disk};
+use super::ledger::{Charge, Demand, Disk};
 use super::restart::Promise;
-use super::{Members, Shared};
+use super::{Members, Resources};
 use crate::control::context::Context;
 use crate::control::message::Share;
 use crate::control::shares::Part;
@@ -44,8 +44,8 @@ pub struct Room {
 }
 
 impl Room {
-    /// The charge with these parts added, and whether this host receives in any.
-    pub fn with<'a>(&self, parts: impl Iterator<Item = &'a Part>) -> (Charge, bool) {
+    /// What the coflow would need with these parts added.
+    pub fn with<'a>(&self, parts: impl Iterator<Item = &'a Part>) -> Demand {
         let (mut charge, mut receives) = (self.charge, false);
         // Otherwise what was allowed is for flows of these very parts, whose offers came first.
         if self.partly_undeclared {
@@ -57,14 +57,14 @@ impl Room {
             charge.declared = charge.declared.saturating_add(part.reserve);
             receives |= !part.receives.is_empty();
         }
-        (charge, receives)
+        Demand { charge, receives }
     }
 }
 
 impl Member {
     /// Charges for a part that this host has taken on.
-    pub(super) fn reserve(&mut self, all: &mut Shared, part: &Part) {
-        self.set_charge(all, self.room.with([part].into_iter()).0);
+    pub(super) fn reserve(&mut self, all: &mut Resources, part: &Part) {
+        self.set_charge(all, self.room.with([part].into_iter()).charge);
         self.room.partly_undeclared |= part.reserve == 0 && !part.receives.is_empty();
     }
 
@@ -73,12 +73,12 @@ impl Member {
     pub(super) fn vet(
         &mut self,
         cx: &Context,
-        all: &Shared,
+        all: &Resources,
         share: &Share,
         restored: Option<Charge>,
     ) -> Option<Error> {
         let new = share.parts.iter().filter(|part| !self.has(part));
-        let (had, needs) = (self.room.charge.bytes(), self.room.with(new).0.bytes());
+        let (had, needs) = (self.room.charge.bytes(), self.room.with(new).charge.bytes());
         if needs <= had.max(restored.map_or(0, Charge::bytes)) {
             return None;
         }
@@ -87,7 +87,7 @@ impl Member {
     }
 
     /// Charges for the flows that were found on disk, which have had their room before.
-    pub(super) fn keep_room(&mut self, all: &mut Shared, net: &Transport) {
+    pub(super) fn keep_room(&mut self, all: &mut Resources, net: &Transport) {
         self.room.charge.allowed = net.offered(self.ticket).1;
         self.room.charge.written = net.saved(self.ticket).1;
         let charge = Some(self.room.charge);
@@ -98,7 +98,7 @@ impl Member {
     }
 
     /// Brings the charge up to date, and finds room for the flows that are offered past it.
-    pub(super) fn recharge(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) {
+    pub(super) fn recharge(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) {
         let mut charge = self.room.charge;
         let (flows, offered) = net.offered(self.ticket);
         if self.failure().is_some() {
@@ -143,7 +143,7 @@ impl Member {
         net.allow(cx.now(), self.ticket, allowance);
     }
 
-    fn find_room(&mut self, cx: &Context, all: &mut Shared, offered: u64) -> Result<(), Error> {
+    fn find_room(&mut self, cx: &Context, all: &mut Resources, offered: u64) -> Result<(), Error> {
         let charge = self.room.charge;
         // A complete coflow that is fetched again has been within its quota already.
         let tenant = Some(&*self.tenant).filter(|_| !self.is_complete());
@@ -161,7 +161,7 @@ impl Member {
         Ok(())
     }
 
-    fn wait_for_room(&mut self, cx: &mut Context, all: &mut Shared, error: Error) {
+    fn wait_for_room(&mut self, cx: &mut Context, all: &mut Resources, error: Error) {
         if self.room.retry_at.is_none() {
             self.room.waiting_since = cx.now();
         }
@@ -181,7 +181,12 @@ impl Member {
 
     /// Fails the coflow if the disk could not finish it even with no other. That can be so of a
     /// share that may not be refused, or after another program has taken the space.
-    pub(super) fn check_room(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) {
+    pub(super) fn check_room(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Transport,
+    ) {
         self.recharge(cx, all, net);
         let (needed, free) = (self.room.charge.reserved(), all.ledger.free());
         if free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT) {
@@ -189,14 +194,14 @@ impl Member {
         }
     }
 
-    fn give_up_room(&mut self, cx: &mut Context, all: &mut Shared, net: &mut Transport) {
+    fn give_up_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) {
         if self.verdict.is_none() && self.lacks_flows() {
             self.fail(all.ledger.no_space(cx, self.room.charge.reserved()));
             self.recharge(cx, all, net);
         }
     }
 
-    fn set_charge(&mut self, all: &mut Shared, charge: Charge) {
+    fn set_charge(&mut self, all: &mut Resources, charge: Charge) {
         let old = std::mem::replace(&mut self.room.charge, charge);
         if old != charge {
             all.ledger

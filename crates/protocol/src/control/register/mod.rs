@@ -99,6 +99,20 @@ impl<V> Slot<V> {
     }
 }
 
+/// Whether a voting keeper is known to remember all its earlier votes. It matters only among three
+/// keepers, where one becomes sure by catching up with both others after it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Memory {
+    Unsure,
+    Sure,
+}
+
+impl Memory {
+    pub fn sure_if(sure: bool) -> Self {
+        if sure { Self::Sure } else { Self::Unsure }
+    }
+}
+
 /// A coflow's keepers under one host list.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Keepers {
@@ -115,11 +129,11 @@ impl Keepers {
     }
 
     /// Whether enough of them `voted`. Two quorums of three keepers overlap in only one, so there
-    /// a pair counts only if both are `sure`: they have caught up since they last started.
-    fn has_quorum(&self, voted: impl Fn(HostId) -> Option<bool>) -> bool {
+    /// a pair counts only if both are sure.
+    fn has_quorum(&self, voted: impl Fn(HostId) -> Option<Memory>) -> bool {
         let votes = self.hosts.iter().filter_map(|&host| voted(host));
-        let (all, sure) = votes.fold((0, 0), |(all, sure), is_sure| {
-            (all + 1, sure + usize::from(is_sure))
+        let (all, sure) = votes.fold((0, 0), |(all, sure), memory| {
+            (all + 1, sure + usize::from(memory == Memory::Sure))
         });
         all >= self.quorum() || (self.size == 3 && sure >= 2)
     }
@@ -132,8 +146,8 @@ impl Keepers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Vote {
     host: HostId,
-    /// `Some(sure)` once the keeper has promised with a slot that is not blank.
-    promised: Option<bool>,
+    /// Set once the keeper has promised with a slot that is not blank.
+    promised: Option<Memory>,
     blank: bool,
     /// The latest write that it accepted, and the latest that it accepted while sure.
     accepted: u32,
@@ -192,12 +206,12 @@ impl<V> Proposer<V> {
         self.votes.iter().map(|vote| vote.host)
     }
 
-    pub fn on_promise(&mut self, from: HostId, slot: Slot<V>, sure: bool) {
+    pub fn on_promise(&mut self, from: HostId, slot: Slot<V>, memory: Memory) {
         let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == from) else {
             return;
         };
         vote.blank = slot.blank;
-        vote.promised = (!slot.blank).then_some(sure);
+        vote.promised = (!slot.blank).then_some(memory);
         if let Some((version, value)) = slot.accepted
             && self.latest.as_ref().is_none_or(|held| held.0 < version)
         {
@@ -221,13 +235,13 @@ impl<V> Proposer<V> {
 
     /// Whether so many slots are blank that the term can never be prepared.
     pub fn is_expired(&self) -> bool {
-        !self.has_quorum(|vote| (!vote.blank).then_some(true))
+        !self.has_quorum(|vote| (!vote.blank).then_some(Memory::Sure))
     }
 
-    pub fn on_accepted(&mut self, from: HostId, write: u32, sure: bool) {
+    pub fn on_accepted(&mut self, from: HostId, write: u32, memory: Memory) {
         if let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == from) {
             vote.accepted = vote.accepted.max(write);
-            if sure {
+            if memory == Memory::Sure {
                 vote.accepted_sure = vote.accepted_sure.max(write);
             }
         }
@@ -243,10 +257,12 @@ impl<V> Proposer<V> {
 
     /// Whether every later term will build on this write.
     pub fn is_chosen(&self, write: u32) -> bool {
-        self.has_quorum(|vote| (vote.accepted >= write).then_some(vote.accepted_sure >= write))
+        self.has_quorum(|vote| {
+            (vote.accepted >= write).then(|| Memory::sure_if(vote.accepted_sure >= write))
+        })
     }
 
-    fn has_quorum(&self, voted: impl Fn(&Vote) -> Option<bool>) -> bool {
+    fn has_quorum(&self, voted: impl Fn(&Vote) -> Option<Memory>) -> bool {
         let of = |host| self.votes.iter().find(|v| v.host == host).and_then(&voted);
         self.sets.iter().all(|set| set.has_quorum(of))
     }

@@ -121,8 +121,11 @@ impl Rules {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let promised = node.slot.promise(term.proposer.ballot).is_ok();
         if promised && heard && !term.dead && term.writes.is_empty() {
-            term.proposer
-                .on_promise(k as HostId, node.slot.clone(), node.behind == 0);
+            term.proposer.on_promise(
+                k as HostId,
+                node.slot.clone(),
+                Memory::sure_if(node.behind == 0),
+            );
         }
         promised
     }
@@ -155,7 +158,7 @@ impl Rules {
             return true;
         }
         term.proposer
-            .on_accepted(k as HostId, write, node.behind == 0);
+            .on_accepted(k as HostId, write, Memory::sure_if(node.behind == 0));
         for (write, &value) in (1..).zip(&term.writes) {
             if term.proposer.is_chosen(write) {
                 let (short, long) = (value.min(state.chosen), value.max(state.chosen));

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use super::calls::Hold;
-use super::crew::Crew;
+use super::crew::{Crew, Farewell, Phase};
 use super::{Asked, Steward};
 use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Op};
-use crate::control::record::{Log, Record, Tip};
+use crate::control::record::{Log, Record, Saved, Tip};
 use crate::control::shares;
 use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error};
@@ -49,14 +49,14 @@ impl Steward {
             bytes: batch.as_ref().map_or(Some(0), shares::bytes),
             sealed: whole.is_some(),
             verdict: None,
-            saved: (0, 0),
+            saved: Saved::default(),
             sources: Vec::new(),
             contents: Vec::new(),
             released: false,
         };
         let mut crew = Crew::new(cx, self.id, self.term.ballot(), &record, batch.as_ref());
         match (batch, whole) {
-            (Some(batch), _) => crew.share(cx, &record, false, (0, batch)),
+            (Some(batch), _) => crew.share(cx, &record, Phase::Draft, 0, batch),
             (None, Some(entry)) => _ = crew.unpack(entry),
             (None, None) => {}
         }
@@ -75,7 +75,7 @@ impl Steward {
         if let Some(draft) = self.draft.take() {
             self.parked.push_front(draft.asked);
             if let Some(crew) = self.crew.take() {
-                crew.dismiss(cx, true);
+                crew.dismiss(cx, Farewell::Leave);
             }
         }
     }

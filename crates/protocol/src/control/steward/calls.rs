@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::admission::expired;
-use super::crew::Crew;
+use super::crew::{Crew, Phase};
 use super::{Asked, Steward};
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::{Context, Stewardship};
@@ -59,7 +59,7 @@ impl Steward {
     /// Holds a call, behind a new write if one is needed to show that this term still leads. A
     /// verdict cannot change, but an answer also tells the owner that its lease is renewed.
     pub(super) fn hold(&mut self, cx: &Context, from: HostId, call: u64, hold: Hold) {
-        let trusted_for = match (&self.term.chosen.1, &hold) {
+        let trusted_for = match (&self.term.chosen.value, &hold) {
             // That the ticket was admitted stays true, whoever leads.
             (Some(_), Hold::Locate(_, Standing::Receives)) => Nanos::MAX,
             (Some(record), _) if record.verdict.is_some() => super::lease_slack(record),
@@ -67,7 +67,7 @@ impl Steward {
             (None, Hold::Verdict { .. }) => Nanos::MAX,
             _ => 0,
         };
-        let trusted = cx.now() - self.term.confirmed_at < trusted_for;
+        let trusted = cx.now() - self.term.chosen.sent_at < trusted_for;
         let write = if trusted {
             self.term.latest_write()
         } else {
@@ -161,7 +161,7 @@ impl Steward {
         }
         check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
         self.term.log.push(entry);
-        self.charge_tenant(cx, true);
+        self.charge_tenant(cx);
         let tip = self.term.log.tip();
         let bytes = record.bytes.zip(shares::bytes(&batch));
         self.change(|record| {
@@ -192,7 +192,7 @@ impl Steward {
                 self.renewed_at = self.renewed_at.max(cx.now());
             }
             let crew = self.crew.as_ref();
-            let saved = crew.map_or((0, 0), Crew::saved);
+            let saved = crew.map(Crew::saved).unwrap_or_default();
             let sums = crew
                 .filter(|_| verdict == Verdict::Complete)
                 .map(|crew| (crew.sources(), crew.contents()));
@@ -223,7 +223,7 @@ impl Steward {
         let mut checked = None;
         let mut calls = std::mem::take(&mut self.held);
         calls.retain(|held| {
-            let chosen = held.write <= self.term.chosen.0;
+            let chosen = held.write <= self.term.chosen.number;
             let answer = chosen
                 .then(|| self.answer(cx, held, &mut checked))
                 .flatten();
@@ -238,11 +238,13 @@ impl Steward {
 
     /// After a power cut every member asks at once, and one pass over the log serves them all.
     fn share_with_rejoiners(&mut self, cx: &mut Context) {
-        let (write, record) = &self.term.chosen;
-        let due = |held: &&Held| matches!(held.hold, Hold::Rejoin) && held.write <= *write;
+        let chosen = &self.term.chosen;
+        let due = |held: &&Held| matches!(held.hold, Hold::Rejoin) && held.write <= chosen.number;
         let hosts: BTreeSet<_> = self.held.iter().filter(due).map(|held| held.from).collect();
-        if let (Some(crew), Some(record), false) = (&mut self.crew, record, hosts.is_empty()) {
-            crew.share_again(cx, &self.term.log, record, true, |host| {
+        if !hosts.is_empty()
+            && let (Some(crew), Some(record)) = (&mut self.crew, &chosen.value)
+        {
+            crew.share_again(cx, &self.term.log, record, Phase::Admitted, |host| {
                 hosts.contains(&host)
             });
         }
@@ -257,7 +259,7 @@ impl Steward {
         if let Hold::Error(error) = &held.hold {
             return Some(Answer::Error(error.clone()));
         }
-        let record = self.term.chosen.1.clone()?;
+        let record = self.term.chosen.value.clone()?;
         let decided = record.verdict.is_some();
         let outcome = match (&held.hold, &mut self.crew) {
             (Hold::Verdict { until }, _) if !decided => {
@@ -278,7 +280,7 @@ impl Steward {
                 Ok(())
             }
             (Hold::Locate(flow, standing), _) => {
-                self.locate(cx, &record, held.from, *flow, *standing == Standing::Joined)
+                self.locate(cx, &record, held.from, *flow, *standing)
             }
             _ => Ok(()),
         };
@@ -288,7 +290,8 @@ impl Steward {
     fn status(&self, cx: &Context, record: &Record) -> Status {
         let mut status = record.status();
         if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
-            (status.flows_saved, status.bytes_saved) = crew.saved();
+            let saved = crew.saved();
+            (status.flows_saved, status.bytes_saved) = (saved.flows, saved.bytes);
             status.holdups = crew.holdups(cx);
         }
         status
@@ -300,7 +303,7 @@ impl Steward {
         record: &Record,
         reader: HostId,
         flow: FlowId,
-        joined: bool,
+        standing: Standing,
     ) -> Result<(), Error> {
         let (log, FlowId { batch, index }) = (&self.term.log, flow);
         let position = log.position_of(batch).filter(|&at| at < record.tip.len);
@@ -311,8 +314,12 @@ impl Steward {
                 let message = format!("flow {index} of batch {batch} goes to host {receiver}");
                 return Err(Error::new(Code::WrongHost, message).at(receiver));
             }
-            (Some(_), Some(crew)) if joined => crew.confirm(cx, record, reader),
-            (Some(_), Some(crew)) => crew.share_again(cx, log, record, true, |host| host == reader),
+            (Some(_), Some(crew)) if standing == Standing::Joined => {
+                crew.confirm(cx, record, reader)
+            }
+            (Some(_), Some(crew)) => {
+                crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader)
+            }
             _ => {
                 let message = format!("the coflow has no flow {index} in batch {batch}");
                 return Err(Error::new(Code::NotFound, message));

@@ -6,7 +6,7 @@ use super::term::Term;
 use crate::control::context::Context;
 use crate::control::link::Watch;
 use crate::control::message::{Brief, Message, Order, Report, Share, ToMember};
-use crate::control::record::{Entry, Log, Record};
+use crate::control::record::{Entry, Log, Record, Saved};
 use crate::control::register::Ballot;
 use crate::control::shares::{self, Part};
 use crate::control::survey::Survey;
@@ -17,8 +17,32 @@ use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
 
 const MAX_HOLDUPS: usize = 16;
 
+/// How far the ticket has come. Members serve no reader of a draft.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Draft,
+    Admitted,
+}
+
+/// Whether a member may have had its share before. If so, it may not refuse it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sending {
+    First,
+    Again,
+}
+
+/// What the members are told when the steward lets them go.
+#[derive(Clone, Copy)]
+pub enum Farewell {
+    /// The ticket is dead, so they delete all that they have of it.
+    Leave,
+    /// They look for the next steward.
+    Vacant,
+}
+
+/// What the steward knows of one member.
 #[derive(Default)]
-struct Seat {
+struct MemberView {
     host: HostId,
     /// Serials: of the last order sent, the last that gave it work, and the last it reported on.
     serial: u32,
@@ -35,13 +59,13 @@ struct Seat {
     saved: Tally,
     opened: Tally,
     content: Option<u32>,
-    /// Flows and bytes for a status. Unlike `saved`, they stand until the next report.
-    progress: (u32, u64),
+    /// For a status. Unlike `saved`, it stands until the next report.
+    progress: Saved,
     sending: bool,
     holdup: Option<Holdup>,
 }
 
-impl Seat {
+impl MemberView {
     fn is_saved(&self) -> bool {
         self.saved.flows == self.receives
     }
@@ -84,7 +108,7 @@ pub struct Crew {
     ballot: Ballot,
     survey: Survey,
     /// In order of host.
-    seats: Vec<Seat>,
+    members: Vec<MemberView>,
     /// How much of the log has been shared out.
     pub shared: u32,
     /// The first reason that a member gave why the coflow cannot complete.
@@ -108,7 +132,7 @@ impl Crew {
             id,
             ballot,
             survey: Survey::new(record.ticket, whole, record.estimate),
-            seats: Vec::new(),
+            members: Vec::new(),
             shared: 0,
             fault: None,
             announced: false,
@@ -125,7 +149,7 @@ impl Crew {
         let mut crew = Self::new(cx, id, term.ballot(), record, whole.as_ref());
         crew.shared = record.tip.len;
         crew.announced = record.verdict.is_some();
-        crew.share_again(cx, &term.log, record, true, |_| true);
+        crew.share_again(cx, &term.log, record, Phase::Admitted, |_| true);
         crew
     }
 
@@ -134,8 +158,8 @@ impl Crew {
     }
 
     fn find(&self, host: HostId) -> Option<usize> {
-        self.seats
-            .binary_search_by_key(&host, |seat| seat.host)
+        self.members
+            .binary_search_by_key(&host, |member| member.host)
             .ok()
     }
 
@@ -143,31 +167,32 @@ impl Crew {
         self.find(host).is_some()
     }
 
-    /// Shares out the log's next batch. Until the ticket is `admitted`, members serve no reader.
+    /// Shares out the log's next batch.
     pub fn share(
         &mut self,
         cx: &mut Context,
         record: &Record,
-        admitted: bool,
-        (number, batch): (u32, Batch),
+        phase: Phase,
+        number: u32,
+        batch: Batch,
     ) {
         let (position, ticket) = (self.shared, self.ticket());
         self.shared += 1;
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
-        self.seats
-            .reserve_exact(parts.len().saturating_sub(self.seats.len()));
+        self.members
+            .reserve_exact(parts.len().saturating_sub(self.members.len()));
         for (host, part) in parts {
             let Some(at) = self.find(host) else {
-                self.join(cx, record, (admitted, false), host, vec![part]);
+                self.join(cx, record, phase, Sending::First, host, vec![part]);
                 continue;
             };
-            let (seat, parts) = (&mut self.seats[at], vec![part]);
-            if seat.checked >= seat.shared {
-                seat.checked = position;
+            let (member, parts) = (&mut self.members[at], vec![part]);
+            if member.checked >= member.shared {
+                member.checked = position;
             }
-            seat.take_on(&parts, self.shared);
+            member.take_on(&parts, self.shared);
             let upto = self.shared;
-            seat.order(cx, ticket, Order::Add(Share { upto, parts }));
+            member.order(cx, ticket, Order::Add(Share { upto, parts }));
         }
     }
 
@@ -177,7 +202,7 @@ impl Crew {
         cx: &mut Context,
         log: &Log,
         record: &Record,
-        admitted: bool,
+        phase: Phase,
         wanted: impl Fn(HostId) -> bool,
     ) {
         self.survey.rewind();
@@ -191,7 +216,7 @@ impl Crew {
             }
         }
         for (host, parts) in shares {
-            self.join(cx, record, (admitted, true), host, parts);
+            self.join(cx, record, phase, Sending::Again, host, parts);
         }
     }
 
@@ -209,30 +234,33 @@ impl Crew {
         &mut self,
         cx: &mut Context,
         record: &Record,
-        (admitted, again): (bool, bool),
+        phase: Phase,
+        sending: Sending,
         host: HostId,
         parts: Vec<Part>,
     ) {
-        let at = self.seats.partition_point(|seat| seat.host < host);
+        let admitted = phase == Phase::Admitted;
+        let again = sending == Sending::Again;
+        let at = self.members.partition_point(|member| member.host < host);
         if !self.has(host) {
             cx.rewatch(None, Some(host), Watch::Loose);
-            self.seats.insert(at, Seat::default());
+            self.members.insert(at, MemberView::default());
         }
-        let seat = &mut self.seats[at];
-        *seat = Seat {
+        let member = &mut self.members[at];
+        *member = MemberView {
             host,
-            serial: seat.serial,
-            progress: seat.progress,
+            serial: member.serial,
+            progress: member.progress,
             confirmed: admitted,
             checked: if again { 0 } else { self.shared - 1 },
-            ..Seat::default()
+            ..MemberView::default()
         };
-        seat.take_on(&parts, self.shared);
-        seat.serial += 1;
+        member.take_on(&parts, self.shared);
+        member.serial += 1;
         let brief = Brief {
             id: self.id,
             ballot: self.ballot,
-            serial: seat.serial,
+            serial: member.serial,
             profile: self.survey.profile,
             tenant: record.tenant.clone(),
             key: admitted.then_some(record.key),
@@ -253,13 +281,13 @@ impl Crew {
     /// The host restarted, and may no longer have what it reported.
     pub fn forget_reports(&mut self, host: HostId) {
         if let Some(at) = self.find(host) {
-            self.seats[at].saved = Tally::default();
+            self.members[at].saved = Tally::default();
         }
     }
 
     pub fn confirm(&mut self, cx: &mut Context, record: &Record, host: HostId) {
         if let Some(at) = self.find(host) {
-            self.seats[at].confirm(cx, record);
+            self.members[at].confirm(cx, record);
         }
     }
 
@@ -267,14 +295,17 @@ impl Crew {
         let Some(at) = self.find(from).filter(|_| ticket == self.ticket()) else {
             return;
         };
-        let seat = &mut self.seats[at];
-        seat.heard_serial = report.serial;
-        seat.checked = seat.checked.max(report.checked);
-        (seat.saved, seat.opened) = (report.saved, report.opened);
-        seat.progress = (report.saved.flows, report.bytes_saved);
-        (seat.holdup, seat.content) = (report.holdup, report.content);
-        if report.serial >= seat.busy_serial {
-            seat.sending = report.sending;
+        let member = &mut self.members[at];
+        member.heard_serial = report.serial;
+        member.checked = member.checked.max(report.checked);
+        (member.saved, member.opened) = (report.saved, report.opened);
+        member.progress = Saved {
+            flows: report.saved.flows.into(),
+            bytes: report.bytes_saved,
+        };
+        (member.holdup, member.content) = (report.holdup, report.content);
+        if report.serial >= member.busy_serial {
+            member.sending = report.sending;
         }
         self.fault = self.fault.take().or(report.fault);
     }
@@ -283,14 +314,16 @@ impl Crew {
     pub fn on_fetch(
         &mut self,
         cx: &mut Context,
-        (log, chosen): (&Log, Option<&Record>),
+        log: &Log,
+        chosen: Option<&Record>,
         receiver: HostId,
-        (ticket, mut flows): (Ticket, Vec<FlowId>),
+        ticket: Ticket,
+        mut flows: Vec<FlowId>,
     ) {
         let Some(at) = self.find(receiver).filter(|_| ticket == self.ticket()) else {
             return;
         };
-        chosen.inspect(|record| self.seats[at].tell_verdict(cx, record));
+        chosen.inspect(|record| self.members[at].tell_verdict(cx, record));
         flows.sort_unstable();
         let mut by_sender: BTreeMap<HostId, Vec<FlowId>> = BTreeMap::new();
         for run in flows.chunk_by(|a, b| a.batch == b.batch) {
@@ -307,10 +340,10 @@ impl Crew {
             }
         }
         for (sender, flows) in by_sender {
-            let Some(seat) = self.find(sender).map(|at| &mut self.seats[at]) else {
+            let Some(member) = self.find(sender).map(|at| &mut self.members[at]) else {
                 continue;
             };
-            seat.sending = true;
+            member.sending = true;
             if cx.is_lost(sender) {
                 cx.tell_member(
                     receiver,
@@ -319,16 +352,16 @@ impl Crew {
                 );
                 continue;
             }
-            chosen.inspect(|record| seat.tell_verdict(cx, record));
-            seat.order(cx, ticket, Order::Resend(flows));
-            seat.busy_serial = seat.serial;
+            chosen.inspect(|record| member.tell_verdict(cx, record));
+            member.order(cx, ticket, Order::Resend(flows));
+            member.busy_serial = member.serial;
         }
     }
 
     pub fn awaits_suspect(&self, cx: &Context) -> bool {
-        self.seats
+        self.members
             .iter()
-            .any(|seat| !seat.is_done() && cx.link().is_suspect(seat.host))
+            .any(|member| !member.is_done() && cx.link().is_suspect(member.host))
     }
 
     /// Fails the coflow if it is waiting for a host that has been silent too long.
@@ -338,32 +371,33 @@ impl Crew {
         if cx.now() < self.gathered_at + 8 * cx.link().patience() {
             return;
         }
-        if let Some(seat) = self
-            .seats
+        if let Some(member) = self
+            .members
             .iter()
-            .find(|s| !s.is_done() && cx.is_lost(s.host))
+            .find(|m| !m.is_done() && cx.is_lost(m.host))
         {
             self.fault
-                .get_or_insert_with(|| Box::new(host_lost(cx, seat.host)));
+                .get_or_insert_with(|| Box::new(host_lost(cx, member.host)));
         }
     }
 
     /// Tells the verdict to the members that must act on it. Most of a complete coflow's need not.
     pub fn announce(&mut self, cx: &mut Context, record: &Record) {
         if record.verdict.is_some() && !std::mem::replace(&mut self.announced, true) {
-            let concerned = |seat: &&mut Seat| record.failure().is_some() || !seat.is_saved();
-            self.seats
+            let concerned =
+                |member: &&mut MemberView| record.failure().is_some() || !member.is_saved();
+            self.members
                 .iter_mut()
                 .filter(concerned)
-                .for_each(|seat| seat.tell_verdict(cx, record));
+                .for_each(|member| member.tell_verdict(cx, record));
             // A confirmed receiver serves readers with no quorum. This waits so as not to hold up
             // the verdict, and by then many have asked, or been released.
             self.confirm_at = Some(cx.now() + cx.link().patience() / 10);
         }
         if self.confirm_at.take_if(|at| *at <= cx.now()).is_some() {
-            let unaware = |seat: &&mut Seat| seat.receives > 0 && !seat.confirmed;
-            for seat in self.seats.iter_mut().filter(unaware) {
-                seat.confirm(cx, record);
+            let unaware = |member: &&mut MemberView| member.receives > 0 && !member.confirmed;
+            for member in self.members.iter_mut().filter(unaware) {
+                member.confirm(cx, record);
             }
         }
     }
@@ -371,12 +405,16 @@ impl Crew {
     /// The verdict on the flows shared out so far, once every one is saved and its sender has said
     /// what it sent. A sender that has gone silent is not waited for.
     pub fn verdict(&self, cx: &Context) -> Option<Verdict> {
-        let heard = |seat: &Seat| seat.has_opened() || cx.link().is_suspect(seat.host);
-        if !self.seats.iter().all(|seat| seat.is_saved() && heard(seat)) {
+        let heard = |member: &MemberView| member.has_opened() || cx.link().is_suspect(member.host);
+        if !self
+            .members
+            .iter()
+            .all(|member| member.is_saved() && heard(member))
+        {
             return None;
         }
-        let sum = |side: fn(&Seat) -> Tally| self.seats.iter().map(side).sum::<Tally>();
-        let (opened, saved) = (sum(|seat| seat.opened), sum(|seat| seat.saved));
+        let sum = |side: fn(&MemberView) -> Tally| self.members.iter().map(side).sum::<Tally>();
+        let (opened, saved) = (sum(|member| member.opened), sum(|member| member.saved));
         if opened.flows == saved.flows && opened != saved {
             let message = "a source changed after its flows were saved, while its host restarted";
             return Some(Verdict::Failed(Error::new(Code::SourceChanged, message)));
@@ -385,84 +423,92 @@ impl Crew {
     }
 
     pub fn senders(&self) -> usize {
-        self.seats.iter().filter(|seat| seat.sends > 0).count()
+        self.members
+            .iter()
+            .filter(|member| member.sends > 0)
+            .count()
     }
 
     /// What each sender sent. For one silent sender, that is what the others leave unexplained.
     pub fn sources(&self) -> Vec<(HostId, u32)> {
         let heard = self
-            .seats
+            .members
             .iter()
-            .filter(|seat| seat.has_opened())
-            .map(|seat| seat.opened);
+            .filter(|member| member.has_opened())
+            .map(|member| member.opened);
         let rest = self
-            .seats
+            .members
             .iter()
-            .map(|seat| seat.saved)
+            .map(|member| member.saved)
             .sum::<Tally>()
             .minus(heard.sum());
-        let sum = |seat: &Seat| match seat.has_opened() {
-            true => Some((seat.host, seat.opened.sum)),
-            false => (seat.sends == rest.flows).then_some((seat.host, rest.sum)),
+        let sum = |member: &MemberView| match member.has_opened() {
+            true => Some((member.host, member.opened.sum)),
+            false => (member.sends == rest.flows).then_some((member.host, rest.sum)),
         };
-        self.seats
+        self.members
             .iter()
-            .filter(|seat| seat.sends > 0)
+            .filter(|member| member.sends > 0)
             .filter_map(sum)
             .collect()
     }
 
     /// What each receiver's checksums sum to.
     pub fn contents(&self) -> Vec<(HostId, u32)> {
-        let sum = |seat: &Seat| Some((seat.host, seat.content?));
-        self.seats.iter().filter_map(sum).collect()
+        let sum = |member: &MemberView| Some((member.host, member.content?));
+        self.members.iter().filter_map(sum).collect()
     }
 
     /// How many of the log's batches every member that answers has checked.
     pub fn checked(&self, cx: &Context) -> u32 {
-        let lagging = self.seats.iter().filter(|seat| seat.checked < seat.shared);
-        lagging.fold(self.shared, |least, seat| {
-            let lower = seat.checked < least && !cx.link().is_suspect(seat.host);
-            if lower { seat.checked } else { least }
+        let lagging = self
+            .members
+            .iter()
+            .filter(|member| member.checked < member.shared);
+        lagging.fold(self.shared, |least, member| {
+            let lower = member.checked < least && !cx.link().is_suspect(member.host);
+            if lower { member.checked } else { least }
         })
     }
 
-    pub fn saved(&self) -> (u64, u64) {
-        self.seats.iter().fold((0, 0), |sum: (u64, u64), seat| {
-            (
-                sum.0 + u64::from(seat.progress.0),
-                sum.1.saturating_add(seat.progress.1),
-            )
-        })
+    pub fn saved(&self) -> Saved {
+        self.members
+            .iter()
+            .fold(Saved::default(), |sum, member| Saved {
+                flows: sum.flows + member.progress.flows,
+                bytes: sum.bytes.saturating_add(member.progress.bytes),
+            })
     }
 
     /// Asks the busy members how they stand, unless that would take 1% of the link.
     pub fn poll(&mut self, cx: &mut Context) {
-        let (ticket, bytes) = (self.ticket(), 100 * self.seats.len() as u64);
+        let (ticket, bytes) = (self.ticket(), 100 * self.members.len() as u64);
         let interval = cx.link().pace().time_of(200 * bytes).max(50 * MILLISECOND);
         if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
             self.polled_at = Some(cx.now());
-            for seat in self.seats.iter_mut().filter(|seat| !seat.is_done()) {
-                if !cx.link().is_suspect(seat.host) {
-                    seat.order(cx, ticket, Order::Poll);
+            for member in self.members.iter_mut().filter(|member| !member.is_done()) {
+                if !cx.link().is_suspect(member.host) {
+                    member.order(cx, ticket, Order::Poll);
                 }
             }
         }
     }
 
     pub fn has_answered(&self, cx: &Context) -> bool {
-        self.seats.iter().all(|seat| {
-            seat.heard_serial >= seat.serial || seat.is_done() || cx.link().is_suspect(seat.host)
+        self.members.iter().all(|member| {
+            member.heard_serial >= member.serial
+                || member.is_done()
+                || cx.link().is_suspect(member.host)
         })
     }
 
     /// Whom the coflow is waiting for, with the more telling reasons first.
     pub fn holdups(&self, cx: &Context) -> Vec<(HostId, Holdup)> {
-        let reason = |seat: &Seat| match cx.link().is_suspect(seat.host) {
-            true => (seat.host, Holdup::Silent),
-            false => (seat.host, seat.holdup.unwrap_or(Holdup::Transferring)),
+        let reason = |member: &MemberView| match cx.link().is_suspect(member.host) {
+            true => (member.host, Holdup::Silent),
+            false => (member.host, member.holdup.unwrap_or(Holdup::Transferring)),
         };
-        let busy = self.seats.iter().filter(|seat| !seat.is_done());
+        let busy = self.members.iter().filter(|member| !member.is_done());
         let mut holdups: Vec<_> = busy.map(reason).collect();
         holdups.sort_by_key(|(_, holdup)| match holdup {
             Holdup::Silent => 0,
@@ -475,15 +521,14 @@ impl Crew {
         holdups
     }
 
-    /// Lets the crew go: for good if the ticket is `dead`, or else to find the next steward.
-    pub fn dismiss(self, cx: &mut Context, dead: bool) {
-        let farewell = match dead {
-            true => Message::Member(self.ticket(), ToMember::Leave),
-            false => Message::Vacant(self.id, self.ballot),
+    pub fn dismiss(self, cx: &mut Context, farewell: Farewell) {
+        let farewell = match farewell {
+            Farewell::Leave => Message::Member(self.ticket(), ToMember::Leave),
+            Farewell::Vacant => Message::Vacant(self.id, self.ballot),
         };
-        for seat in self.seats {
-            cx.send(seat.host, farewell.clone());
-            cx.rewatch(Some(seat.host), None, Watch::Loose);
+        for member in self.members {
+            cx.send(member.host, farewell.clone());
+            cx.rewatch(Some(member.host), None, Watch::Loose);
         }
     }
 }

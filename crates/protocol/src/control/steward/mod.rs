@@ -13,9 +13,9 @@ use std::collections::VecDeque;
 
 use self::admission::Draft;
 use self::calls::{Held, Hold};
-use self::crew::Crew;
 pub use self::crew::host_lost;
-use self::term::{Term, Turn};
+use self::crew::{Crew, Farewell, Phase};
+use self::term::{Outcome, Term};
 use super::context::{Context, Stewardship, Timer};
 use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
@@ -70,7 +70,7 @@ pub struct Steward {
 
 impl Steward {
     /// Starts a term above `round`. `log` is a copy at hand, which may save fetching one.
-    pub fn start(cx: &mut Context, id: CoflowId, (round, log): (u32, Log)) -> Self {
+    pub fn start(cx: &mut Context, id: CoflowId, round: u32, log: Log) -> Self {
         Self {
             id,
             term: Term::start(cx, id, round, log),
@@ -90,7 +90,7 @@ impl Steward {
     }
 
     pub fn describe(&self) -> Option<Listed> {
-        let record = self.term.chosen.1.as_ref()?;
+        let record = self.term.chosen.value.as_ref()?;
         Some(Listed {
             id: self.id,
             ticket: record.ticket,
@@ -102,7 +102,7 @@ impl Steward {
 
     /// Whether this term has written to the keepers, and `host` is not one of them.
     pub fn has_passed_over(&self, host: HostId) -> bool {
-        self.term.chosen.0 > 0 && !self.term.has_keeper(host)
+        self.term.chosen.number > 0 && !self.term.has_keeper(host)
     }
 
     /// `early` is for the call that this steward was started for.
@@ -126,34 +126,36 @@ impl Steward {
                     .map_or(&self.term.log, |draft| &draft.log);
                 crew.on_fetch(
                     cx,
-                    (log, self.term.chosen.1.as_deref()),
+                    log,
+                    self.term.chosen.value.as_deref(),
                     from,
-                    (ticket, flows),
+                    ticket,
+                    flows,
                 );
             }
             (vote, _) => {
-                if let Some(turn) = self.term.on_vote(cx, from, vote) {
-                    self.on_turn(cx, turn);
+                if let Some(outcome) = self.term.on_vote(cx, from, vote) {
+                    self.on_outcome(cx, outcome);
                 }
             }
         }
     }
 
-    fn on_turn(&mut self, cx: &mut Context, turn: Turn) {
-        match turn {
+    fn on_outcome(&mut self, cx: &mut Context, outcome: Outcome) {
+        match outcome {
             // An earlier term may have told the draft's members that its ticket was dead.
-            Turn::Prepared { used: true } => {
+            Outcome::Prepared { used: true } => {
                 self.scrap_draft(cx);
                 self.take_charge(cx);
             }
-            Turn::Prepared { used: false } => {}
-            Turn::Deposed(by) if self.may_outbid(by) => {
+            Outcome::Prepared { used: false } => {}
+            Outcome::Deposed(by) if self.may_outbid(by) => {
                 self.raised = true;
                 self.scrap_draft(cx);
                 self.start_again(cx, by.round);
             }
-            Turn::Deposed(by) => self.stop(End::Deposed(by)),
-            Turn::Expired => self.stop(End::Expired),
+            Outcome::Deposed(by) => self.stop(End::Deposed(by)),
+            Outcome::Expired => self.stop(End::Expired),
         }
     }
 
@@ -176,16 +178,20 @@ impl Steward {
         if let Some(record) = &self.term.value {
             self.renewed_at = cx.now() + lease_slack(record);
         }
-        self.charge_tenant(cx, true);
+        self.charge_tenant(cx);
     }
 
-    /// Counts the coflow against its tenant's quota, for as long as this steward `holds` it.
-    fn charge_tenant(&mut self, cx: &mut Context, holds: bool) {
+    /// Counts the coflow against its tenant's quota, until the stewardship ends.
+    fn charge_tenant(&mut self, cx: &mut Context) {
+        let holding = Holding {
+            coflows: 1,
+            manifest_bytes: self.term.log.bytes(),
+        };
+        self.set_holding(cx, holding);
+    }
+
+    fn set_holding(&mut self, cx: &mut Context, holding: Holding) {
         if let Some(record) = &self.term.value {
-            let holding = Holding {
-                coflows: holds.into(),
-                manifest_bytes: if holds { self.term.log.bytes() } else { 0 },
-            };
             let old = std::mem::replace(&mut self.holding, holding);
             cx.stewarded_mut().update(&record.tenant, old, holding);
         }
@@ -199,7 +205,9 @@ impl Steward {
         };
         crew.forget_reports(peer);
         match &self.draft {
-            Some(draft) => crew.share_again(cx, &draft.log, &draft.record, false, |h| h == peer),
+            Some(draft) => {
+                crew.share_again(cx, &draft.log, &draft.record, Phase::Draft, |h| h == peer)
+            }
             // The peer may have lost its disk, so it must not be told anything stale.
             None => self.hold(cx, peer, NO_CALL, Hold::Rejoin),
         }
@@ -267,7 +275,7 @@ impl Steward {
         let Some(record) = self
             .term
             .chosen
-            .1
+            .value
             .as_ref()
             .filter(|record| !record.released)
         else {
@@ -279,7 +287,7 @@ impl Steward {
         while crew.shared < record.tip.len {
             let entry = self.term.log.get(crew.shared);
             match crew.unpack(entry) {
-                Some(batch) => crew.share(cx, record, true, (entry.number, batch)),
+                Some(batch) => crew.share(cx, record, Phase::Admitted, entry.number, batch),
                 None => crew.shared += 1,
             }
         }
@@ -316,17 +324,22 @@ impl Steward {
     }
 
     fn conclude(&mut self, cx: &mut Context) {
-        if let Some(record) = self.term.chosen.1.clone().filter(|record| record.released) {
+        if let Some(record) = self
+            .term
+            .chosen
+            .value
+            .clone()
+            .filter(|record| record.released)
+        {
             let round = self.ballot().round;
             self.stop(End::Released(Final { record, round }));
             // Members hear first, so that a reader is likely to be refused once this is answered.
-            self.crew
-                .take()
-                .into_iter()
-                .for_each(|crew| crew.dismiss(cx, true));
+            if let Some(crew) = self.crew.take() {
+                crew.dismiss(cx, Farewell::Leave);
+            }
         }
         self.answer_held(cx);
-        let written = self.term.chosen.0 == self.term.latest_write();
+        let written = self.term.chosen.number == self.term.latest_write();
         if self.term.value.is_none() && self.draft.is_none() && written {
             self.stop(End::Resigned);
         }
@@ -345,7 +358,7 @@ impl Steward {
         let held = self
             .held
             .iter()
-            .map(|held| held.deadline(self.term.chosen.0));
+            .map(|held| held.deadline(self.term.chosen.number));
         let ahead = own
             .into_iter()
             .chain(held)
@@ -357,10 +370,14 @@ impl Steward {
     /// Tells the keepers, the members and every caller that the stewardship is over.
     pub fn close(mut self, cx: &mut Context, end: &End) {
         cx.set_timer(Timer::Steward(self.id), None);
-        self.charge_tenant(cx, false);
+        self.set_holding(cx, Holding::default());
         self.scrap_draft(cx);
         if let Some(crew) = self.crew.take() {
-            crew.dismiss(cx, matches!(end, End::Released(_) | End::Expired));
+            let farewell = match end {
+                End::Released(_) | End::Expired => Farewell::Leave,
+                End::Resigned | End::Deposed(_) => Farewell::Vacant,
+            };
+            crew.dismiss(cx, farewell);
         }
         let farewell = match end {
             End::Released(last) => Message::Final(self.id, last.clone()),

@@ -10,8 +10,39 @@ use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
 use crate::{CoflowId, HostId, Nanos};
 
-/// News from the keepers.
-pub enum Turn {
+/// A value as one of the term's writes had it.
+pub struct Write {
+    /// From 1. Write 0 stands for none.
+    pub number: u32,
+    pub value: Value,
+    /// If the write is chosen, the term still led then.
+    pub sent_at: Nanos,
+}
+
+/// The term is waiting for its keepers.
+#[derive(Clone, Copy)]
+struct Wait {
+    since: Nanos,
+    repeated_at: Nanos,
+}
+
+impl Wait {
+    fn starting(now: Nanos) -> Self {
+        Self {
+            since: now,
+            repeated_at: now,
+        }
+    }
+}
+
+/// A value that a keeper holds, with its log unless the term has that.
+struct Found {
+    value: Value,
+    entries: Option<Vec<Entry>>,
+}
+
+/// What the keepers' votes have come to.
+pub enum Outcome {
     /// The term may write. `used` is whether any earlier term wrote.
     Prepared {
         used: bool,
@@ -22,7 +53,7 @@ pub enum Turn {
 
 pub struct Term {
     id: CoflowId,
-    proposer: Proposer<(Value, Option<Vec<Entry>>)>,
+    proposer: Proposer<Found>,
     prepared: bool,
     /// A keeper has no room for another coflow.
     pub crowded: bool,
@@ -35,13 +66,10 @@ pub struct Term {
     last_write: u32,
     /// How much of the log was sent with it.
     sent: u32,
-    unchosen: VecDeque<(u32, Value, Nanos)>,
-    /// The latest write that is chosen, and its value.
-    pub chosen: (u32, Value),
-    /// When that was sent. The term still led then.
-    pub confirmed_at: Nanos,
-    /// Since when the term has waited for its keepers, and when it last repeated itself.
-    waiting: Option<(Nanos, Nanos)>,
+    unchosen: VecDeque<Write>,
+    /// The latest write that is chosen.
+    pub chosen: Write,
+    waiting: Option<Wait>,
     /// Keepers that were sent the log again, and with which write.
     repaired: Vec<(HostId, u32)>,
     /// Keepers that lack the log and whose links are busy, with how much of it they have.
@@ -67,9 +95,12 @@ impl Term {
             last_write: 0,
             sent: 0,
             unchosen: VecDeque::new(),
-            chosen: (0, None),
-            confirmed_at: cx.now(),
-            waiting: Some((cx.now(), cx.now())),
+            chosen: Write {
+                number: 0,
+                value: None,
+                sent_at: cx.now(),
+            },
+            waiting: Some(Wait::starting(cx.now())),
             repaired: Vec::new(),
             behind: Vec::new(),
         };
@@ -123,9 +154,12 @@ impl Term {
 
     fn write(&mut self, cx: &mut Context) {
         self.last_write += 1;
-        self.unchosen
-            .push_back((self.last_write, self.value.clone(), cx.now()));
-        self.waiting.get_or_insert((cx.now(), cx.now()));
+        self.unchosen.push_back(Write {
+            number: self.last_write,
+            value: self.value.clone(),
+            sent_at: cx.now(),
+        });
+        self.waiting.get_or_insert(Wait::starting(cx.now()));
         let from = std::mem::replace(&mut self.sent, self.log.len());
         for keeper in self.proposer.keepers() {
             self.send_write(cx, keeper, from);
@@ -167,21 +201,22 @@ impl Term {
         }
     }
 
-    pub fn on_vote(&mut self, cx: &mut Context, from: HostId, vote: ToSteward) -> Option<Turn> {
+    pub fn on_vote(&mut self, cx: &mut Context, from: HostId, vote: ToSteward) -> Option<Outcome> {
         let ours = self.ballot();
         match vote {
             ToSteward::Promise(ballot, promise) if ballot == ours && !self.prepared => {
                 return self.on_promise(cx, from, promise);
             }
             ToSteward::Refused { ballot, promised } if ballot == ours => {
-                return Some(Turn::Deposed(promised));
+                return Some(Outcome::Deposed(promised));
             }
-            ToSteward::Accepted { version, sure } if version.ballot == ours => {
-                self.proposer.on_accepted(from, version.write, sure);
+            ToSteward::Accepted { version, memory } if version.ballot == ours => {
+                self.proposer.on_accepted(from, version.write, memory);
                 let proposer = &self.proposer;
-                while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.0)) {
-                    (self.chosen, self.confirmed_at) = ((write.0, write.1), write.2);
-                    self.waiting = self.unchosen.front().map(|_| (cx.now(), cx.now()));
+                while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.number))
+                {
+                    self.chosen = write;
+                    self.waiting = self.unchosen.front().map(|_| Wait::starting(cx.now()));
                 }
                 self.unchosen.shrink_to(2 * self.unchosen.len());
             }
@@ -214,7 +249,7 @@ impl Term {
         }
     }
 
-    fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Turn> {
+    fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
         self.crowded |= promise.full;
         self.alone &= promise.alone;
         for mut set in promise.sets {
@@ -226,33 +261,39 @@ impl Term {
             accepted,
             blank,
         } = promise.slot;
-        let accepted = accepted.map(|(version, value)| (version, (value, promise.entries)));
+        let entries = promise.entries;
+        let accepted = accepted.map(|(version, value)| (version, Found { value, entries }));
         let slot = Slot {
             promised,
             accepted,
             blank,
         };
-        self.proposer.on_promise(from, slot, promise.sure);
+        self.proposer.on_promise(from, slot, promise.memory);
         if self.proposer.is_expired() {
-            return Some(Turn::Expired);
+            return Some(Outcome::Expired);
         } else if !self.proposer.is_prepared() {
             return None;
         }
         let latest = self.proposer.take_latest();
         let used = latest.is_some();
-        let (value, entries) = latest.unwrap_or((None, Some(Vec::new())));
+        let Found { value, entries } = latest.unwrap_or(Found {
+            value: None,
+            entries: Some(Vec::new()),
+        });
         if let Some(entries) = entries {
             self.log = entries.into_iter().collect();
         }
         if self.log.tip() != Tip::of(&value) {
-            return Some(Turn::Deposed(self.ballot()));
+            return Some(Outcome::Deposed(self.ballot()));
         }
-        (self.prepared, self.waiting, self.sent) = (true, None, self.log.len());
+        self.prepared = true;
+        self.waiting = None;
+        self.sent = self.log.len();
         // What was found may not be chosen yet, so it is written again before anyone hears of it.
         // Even nothing is written again, or a keeper with an older value would keep taking over.
         self.dirty = used;
         self.value = value;
-        Some(Turn::Prepared { used })
+        Some(Outcome::Prepared { used })
     }
 
     /// When to call [`Self::keep_trying`] and [`Self::flush`].
@@ -263,20 +304,24 @@ impl Term {
 
     fn repeat_at(&self, cx: &Context) -> Option<Nanos> {
         self.waiting
-            .map(|(_, repeated)| repeated + 2 * cx.link().patience())
+            .map(|wait| wait.repeated_at + 2 * cx.link().patience())
     }
 
     /// Returns false once the keepers have had long enough.
     pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
         let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now());
-        let Some((since, _)) = self.waiting.filter(|_| due) else {
+        let Some(Wait { since, .. }) = self.waiting.filter(|_| due) else {
             return true;
         };
         // A new term would not wait for the keepers of a host list that no longer counts.
-        if self.chosen.0 > 0 && self.proposer.set_count() > cx.placement().sets(self.id).len() {
+        if self.chosen.number > 0 && self.proposer.set_count() > cx.placement().sets(self.id).len()
+        {
             return false;
         }
-        self.waiting = Some((since, cx.now()));
+        self.waiting = Some(Wait {
+            since,
+            repeated_at: cx.now(),
+        });
         for keeper in self.proposer.keepers().collect::<Vec<_>>() {
             if !cx.link().is_suspect(keeper) {
                 self.repeat_to(cx, keeper);

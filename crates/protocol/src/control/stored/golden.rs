@@ -7,7 +7,7 @@ use serde::Serialize;
 
 use super::*;
 use crate::control::Roster;
-use crate::control::record::{Leases, Record, Tip};
+use crate::control::record::{Leases, Record, Saved, Tip};
 use crate::control::register::{Ballot, Version};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
@@ -62,7 +62,10 @@ pub fn record() -> Arc<Record> {
         bytes: Some(23),
         sealed: true,
         verdict: Some(Verdict::Failed(error())),
-        saved: (24, 25),
+        saved: Saved {
+            flows: 24,
+            bytes: 25,
+        },
         sources: vec![(26, 27)],
         contents: vec![(126, 127)],
         released: false,
@@ -161,7 +164,10 @@ pub fn assert_golden(found: &[(&str, String)], file: &str) {
 #[test]
 fn records_keep_their_bytes() {
     let stored = |key: Key, value: String| format!("{}={value}", hex(&key));
-    let lists: Lists = (roster(&[0, 1, 300]), Some(roster(&[0, 1])));
+    let lists = Lists {
+        current: roster(&[0, 1, 300]),
+        previous: Some(roster(&[0, 1])),
+    };
     let digest = Entry::pack(0, &batch()).unwrap().digest;
     let mut limited = batch();
     limited.limit_to(41);

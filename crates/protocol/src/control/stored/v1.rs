@@ -6,7 +6,7 @@ use serde::Deserialize;
 
 use crate::control::disk::{self, Key};
 use crate::control::message::Final;
-use crate::control::record::{self, Leases, Tip};
+use crate::control::record::{self, Leases, Saved, Tip};
 use crate::control::register::Slot;
 use crate::control::{Lists, Racks, Roster};
 use crate::request::{Estimate, Verdict};
@@ -51,7 +51,10 @@ impl From<Record> for record::Record {
             bytes: old.bytes,
             sealed: old.sealed,
             verdict: old.verdict,
-            saved: old.saved,
+            saved: Saved {
+                flows: old.saved.0,
+                bytes: old.saved.1,
+            },
             sources: old.sources,
             contents: Vec::new(),
             released: old.released,
@@ -66,7 +69,10 @@ pub fn upgrade(key: Key, value: &[u8]) -> Option<(Key, Vec<u8>)> {
         Key::HostsV1 => {
             let (current, previous): (_, Option<_>) = disk::decode(value)?;
             let unracked = |hosts| Roster::new(hosts, &Racks::default());
-            let lists: Lists = (unracked(current), previous.map(unracked));
+            let lists = Lists {
+                current: unracked(current),
+                previous: previous.map(unracked),
+            };
             Some((Key::Hosts, disk::encode(&lists)))
         }
         Key::SlotV1(id) => {
