@@ -4,6 +4,7 @@ use std::net::{IpAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use clap::value_parser;
 use tagflow_fabric::model::{Faults, HostId, Racks};
 use tagflow_lab::cluster::{Options, Span};
 
@@ -15,17 +16,8 @@ pub struct ClusterArgs {
     /// Let hosts send straight to each other, with nothing to enforce the link rate
     #[arg(long)]
     no_fabric: bool,
-    /// Put this many hosts in each rack
-    #[arg(long, alias = "rack-size", value_name = "HOSTS")]
-    rack_hosts: Option<u16>,
-    /// The summed rate of a rack's hosts over that of its link to the core
-    #[arg(
-        long,
-        value_name = "RATIO",
-        default_value_t = 4.0,
-        requires = "rack_hosts"
-    )]
-    oversubscription: f64,
+    #[command(flatten)]
+    racks: RackArgs,
     /// The size of each fabric queue [default: 1.3 ms of the link, and at least 256 KiB]
     #[arg(long, value_name = "BYTES")]
     queue_bytes: Option<u64>,
@@ -78,6 +70,31 @@ pub struct FaultArgs {
     delay_ms: Option<u64>,
 }
 
+/// Racks, for real and simulated clusters alike.
+#[derive(clap::Args)]
+pub struct RackArgs {
+    /// Put this many hosts in each rack
+    #[arg(long, alias = "rack-size", value_name = "HOSTS", value_parser = value_parser!(u16).range(1..))]
+    rack_hosts: Option<u16>,
+    /// The summed rate of a rack's hosts over that of its link to the core
+    #[arg(
+        long,
+        value_name = "RATIO",
+        default_value_t = 4.0,
+        requires = "rack_hosts"
+    )]
+    oversubscription: f64,
+}
+
+impl RackArgs {
+    pub fn racks(&self) -> Option<Racks> {
+        self.rack_hosts.map(|hosts_per_rack| Racks {
+            hosts_per_rack,
+            oversubscription: self.oversubscription,
+        })
+    }
+}
+
 impl ClusterArgs {
     pub fn options(&self, hosts: HostId, link_gbps: f64) -> Options {
         let defaults = Options::new(hosts);
@@ -85,10 +102,7 @@ impl ClusterArgs {
         Options {
             link_gbps,
             fabric: !self.no_fabric,
-            racks: self.rack_hosts.map(|hosts_per_rack| Racks {
-                hosts_per_rack,
-                oversubscription: self.oversubscription,
-            }),
+            racks: self.racks.racks(),
             queue_bytes: self.queue_bytes,
             fabric_threads: self.fabric_threads,
             faults: self.faults.applied_to(Faults::default()),

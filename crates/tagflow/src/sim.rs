@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use clap::value_parser;
-use tagflow_fabric::model::Racks;
 use tagflow_measure::report::{self, Conditions, Report, STANDARD_DATAGRAM_BYTES};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::transport::Policy;
 use tagflow_sim::stages::{self, Progress};
 use tagflow_sim::{Grain, Options, Outage, chaos};
 
+use crate::cluster_args::RackArgs;
 use crate::run_args::{OutputArgs, WorkloadArgs, positive, share};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -62,17 +62,8 @@ struct ConditionArgs {
     /// How long a sync takes
     #[arg(long, value_name = "MS", default_value_t = 1.0, value_parser = positive)]
     sync_ms: f64,
-    /// Put this many hosts in each rack
-    #[arg(long, alias = "rack-size", value_name = "HOSTS", value_parser = value_parser!(u16).range(1..))]
-    rack_hosts: Option<u16>,
-    /// The summed rate of a rack's hosts over the rate of its link
-    #[arg(
-        long,
-        value_name = "RATIO",
-        default_value_t = 4.0,
-        requires = "rack_hosts"
-    )]
-    oversubscription: f64,
+    #[command(flatten)]
+    racks: RackArgs,
     /// The round trip between any two hosts. A longer one lets more threads work at once
     #[arg(long, value_name = "US", default_value_t = 100, value_parser = value_parser!(u32).range(2..=1_000_000))]
     round_trip_us: u32,
@@ -197,10 +188,7 @@ impl Args {
                 at_ms: self.outage.outage_at_ms,
                 for_ms: self.outage.outage_ms,
             },
-            racks: conditions.rack_hosts.map(|hosts_per_rack| Racks {
-                hosts_per_rack,
-                oversubscription: conditions.oversubscription,
-            }),
+            racks: conditions.racks.racks(),
         }
     }
 }

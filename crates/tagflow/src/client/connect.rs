@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use tagflow_api::{Client, DEFAULT_SOCKET, Endpoint, HostId};
 use tagflow_lab::cluster::{Cluster, State};
 use tokio::time::timeout;
@@ -92,7 +92,6 @@ impl Connect {
 
     /// The host that was asked for, or else the first that is running.
     fn pick(&self, cluster: &Cluster) -> Result<HostId> {
-        let hosts = cluster.options().local_hosts();
         let Some(host) = self.host else {
             let states = cluster.states()?.hosts.into_iter();
             let mut running = states.filter(|(_, state)| matches!(state, State::Running { .. }));
@@ -101,11 +100,7 @@ impl Connect {
                 .context("no host of the local cluster is running")?
                 .0);
         };
-        let (first, last) = (hosts.start, hosts.end - 1);
-        ensure!(
-            hosts.contains(&host),
-            "the local cluster has no host {host}, only {first} to {last}"
-        );
+        cluster.options().check_local(host)?;
         Ok(host)
     }
 
