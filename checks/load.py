@@ -42,10 +42,10 @@ class Load:
             list(pool.map(lambda story: story.ask_around(2), self.stories))
 
     def work(self, number: int, end: float) -> None:
-        turn = 0
+        count = 0
         while time.time() < end:
-            turn += 1
-            story = Story(self.client, self.root, f"{self.seed}/{number}/{turn}")
+            count += 1
+            story = Story(self.client, self.root, f"{self.seed}/{number}/{count}")
             self.stories.append(story)
             story.run(self.bulk)
             forever = story.rng.random() < HELD_TO_THE_END

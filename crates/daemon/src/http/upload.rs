@@ -14,7 +14,7 @@ use hyper::body::Body as _;
 use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use tagflow_api::{Code, limits};
-use tokio::sync::{Mutex as Turn, MutexGuard, Semaphore};
+use tokio::sync::{Mutex as FairMutex, MutexGuard, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Refusal;
@@ -46,9 +46,9 @@ impl<S: Sync + Send> FromRequest<S> for Upload {
 
 pub struct Uploads {
     budget: Budget,
-    spare: Turn<()>,
+    spare: FairMutex<()>,
     /// Each group has one upload at a time in the queue of the group around it.
-    queues: Mutex<FxHashMap<Group, Weak<Turn<()>>>>,
+    queues: Mutex<FxHashMap<Group, Weak<FairMutex<()>>>>,
     waiting: AtomicUsize,
     /// Bytes being parsed, which take several times their size.
     parsing: Arc<Semaphore>,
@@ -58,7 +58,7 @@ impl Default for Uploads {
     fn default() -> Self {
         Self {
             budget: Budget::new(limits::BODY_BYTES),
-            spare: Turn::default(),
+            spare: FairMutex::default(),
             queues: Mutex::default(),
             waiting: AtomicUsize::new(0),
             parsing: Arc::new(Semaphore::new(limits::BODY_BYTES)),
@@ -179,14 +179,14 @@ impl Uploads {
 
     async fn take_spare(&self, client: Client) -> MutexGuard<'_, ()> {
         let _waiting = Counted::new(&self.waiting);
-        let mut turns = Vec::new();
+        let mut places = Vec::new();
         for group in client.0.into_iter().rev() {
-            turns.push(self.queue(group).lock_owned().await);
+            places.push(self.queue(group).lock_owned().await);
         }
         self.spare.lock().await
     }
 
-    fn queue(&self, group: Group) -> Arc<Turn<()>> {
+    fn queue(&self, group: Group) -> Arc<FairMutex<()>> {
         let mut queues = self.queues.lock().unwrap();
         queues.retain(|_, queue| queue.strong_count() > 0);
         let queue = queues

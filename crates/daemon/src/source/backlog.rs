@@ -11,7 +11,7 @@ use tagflow_protocol::Nanos;
 use tagflow_protocol::request::Error;
 
 use super::late::Late;
-use super::measure::{Measure, Pins, TURN};
+use super::measure::{Measure, Pins, STINT};
 use super::{Fault, Opened, Roots, Wanted};
 use crate::engine::clock;
 
@@ -48,7 +48,7 @@ struct Job {
 #[derive(Default)]
 pub(super) struct Backlog {
     jobs: FxHashMap<u64, Job>,
-    /// The jobs to work on, in turn. The others are late.
+    /// The jobs to work on, round robin. The others are late.
     queue: VecDeque<(u64, Pins)>,
     late: Late,
     /// A round was asked for, and follows the work in hand.
@@ -97,9 +97,9 @@ impl Backlog {
         (!self.jobs.is_empty()).then(|| if busy { 0 } else { self.late.next_round() })
     }
 
-    pub fn take_turn(&mut self, report: &Report) {
+    pub fn run_stint(&mut self, report: &Report) {
         let started = Instant::now();
-        while !self.jobs.is_empty() && started.elapsed() < TURN {
+        while !self.jobs.is_empty() && started.elapsed() < STINT {
             // A round waits for the tries of the one before, but not for a long checksum.
             let idle = self.queue.is_empty();
             let tried = self

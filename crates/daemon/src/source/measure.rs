@@ -22,7 +22,7 @@ use super::run::{MOST_BLOCK_BYTES, Run, block_bytes};
 use super::{Fault, Opened, Roots, Wait, unusable};
 
 /// How long one source, and one coflow, keeps a thread while others may be waiting.
-pub(super) const TURN: Duration = Duration::from_millis(1);
+pub(super) const STINT: Duration = Duration::from_millis(1);
 /// The size of an index file's entries.
 const ENTRY_BYTES: u64 = 8;
 const MAX_ENTRIES: u32 = 1 << 24;
@@ -276,7 +276,7 @@ impl Measure {
     }
 
     async fn pause_if_due(&mut self) {
-        let mut due = self.resumed.elapsed() > TURN;
+        let mut due = self.resumed.elapsed() > STINT;
         if due {
             poll_fn(|_| match std::mem::take(&mut due) {
                 true => Poll::Pending,

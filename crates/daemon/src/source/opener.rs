@@ -1,4 +1,4 @@
-//! The threads that open sources. Coflows take turns, and each has one thread at most, so neither
+//! The threads that open sources. Coflows get short stints, each on one thread at most, so neither
 //! a long checksum nor a stalled file system holds up the others.
 
 use std::collections::BTreeSet;
@@ -109,7 +109,7 @@ struct State {
     coflows: FxHashMap<Ticket, Coflow>,
     schedule: BTreeSet<(Nanos, Ticket)>,
     threads: usize,
-    /// Threads that are in a turn.
+    /// Threads that are in a stint.
     busy: usize,
     tidy_at: Option<Nanos>,
     stopped: bool,
@@ -126,7 +126,7 @@ impl State {
         }
     }
 
-    fn begin_turn(&mut self, now: Nanos) -> Option<(Ticket, Backlog, Orders)> {
+    fn begin_stint(&mut self, now: Nanos) -> Option<(Ticket, Backlog, Orders)> {
         self.schedule.first().filter(|first| first.0 <= now)?;
         let ticket = self.schedule.pop_first()?.1;
         let coflow = self.coflows.get_mut(&ticket)?;
@@ -135,7 +135,7 @@ impl State {
         Some((ticket, take(&mut coflow.backlog), take(&mut coflow.orders)))
     }
 
-    fn end_turn(&mut self, now: Nanos, ticket: Ticket, backlog: Backlog) {
+    fn end_stint(&mut self, now: Nanos, ticket: Ticket, backlog: Backlog) {
         let coflow = self.coflows.entry(ticket).or_default();
         let due = (!coflow.orders.is_empty()).then_some(now).or(backlog.due());
         (coflow.backlog, coflow.served) = (backlog, false);
@@ -181,11 +181,11 @@ impl Pool {
                     self.wake.notify_one();
                     break;
                 }
-            } else if let Some((ticket, backlog, orders)) = state.begin_turn(now) {
+            } else if let Some((ticket, backlog, orders)) = state.begin_stint(now) {
                 self.keep_a_thread_free(state);
-                let backlog = self.take_turn(backlog, orders);
+                let backlog = self.run_stint(backlog, orders);
                 state = self.state.lock().unwrap();
-                state.end_turn(clock::now(), ticket, backlog);
+                state.end_stint(clock::now(), ticket, backlog);
             } else {
                 let next = state.schedule.first().map(|first| first.0);
                 let pause = next.into_iter().chain(state.tidy_at).min();
@@ -196,19 +196,19 @@ impl Pool {
         state.threads -= 1;
     }
 
-    /// The turn that is about to start may never end.
+    /// The stint that is about to start may never end.
     fn keep_a_thread_free(self: &Arc<Self>, state: MutexGuard<State>) {
         if state.busy == state.threads && state.threads < MAX_THREADS {
-            // Without it, coflows only wait longer for their turns.
+            // Without it, coflows only wait longer for their stints.
             let _ = self.spawn(state);
         } else if !state.schedule.is_empty() {
             self.wake.notify_one();
         }
     }
 
-    fn take_turn(&self, mut backlog: Backlog, orders: Orders) -> Backlog {
+    fn run_stint(&self, mut backlog: Backlog, orders: Orders) -> Backlog {
         backlog.obey(orders);
-        backlog.take_turn(&*self.report);
+        backlog.run_stint(&*self.report);
         // A large one is freed here, and not under the lock that the engine takes.
         backlog.due().map(|_| backlog).unwrap_or_default()
     }

@@ -16,11 +16,11 @@ const POOL_BYTES: usize = 400_000;
 const KEEP_EVERY: usize = 4;
 
 pub struct Load {
-    shared: Arc<Shared>,
+    job: Arc<Job>,
     workers: Vec<JoinHandle<()>>,
 }
 
-struct Shared {
+struct Job {
     sockets: BTreeMap<HostId, PathBuf>,
     pool: (String, Vec<u8>),
     book: Mutex<Book>,
@@ -44,7 +44,7 @@ struct Stage {
 
 impl Load {
     pub fn start(site: &Site) -> Self {
-        let shared = Arc::new(Shared {
+        let job = Arc::new(Job {
             sockets: (0..16).map(|host| (host, site.socket(host))).collect(),
             pool: site.source("pool", POOL_BYTES),
             book: Mutex::new(Book {
@@ -53,12 +53,12 @@ impl Load {
             }),
         });
         let workers = (0..WORKERS).map(|seed| {
-            let shared = shared.clone();
-            std::thread::spawn(move || block_on(shared.work(fastrand::Rng::with_seed(seed))))
+            let job = job.clone();
+            std::thread::spawn(move || block_on(job.work(fastrand::Rng::with_seed(seed))))
         });
         let load = Self {
             workers: workers.collect(),
-            shared,
+            job,
         };
         load.advance();
         load
@@ -66,12 +66,12 @@ impl Load {
 
     /// Waits until a few more stages have completed.
     pub fn advance(&self) {
-        let goal = self.shared.book().done.len() + 2 * KEEP_EVERY;
+        let goal = self.job.book().done.len() + 2 * KEEP_EVERY;
         self.until("more stages complete", |book| book.done.len() >= goal);
     }
 
     pub fn use_hosts(&self, hosts: Vec<HostId>) {
-        self.shared.book().hosts = hosts;
+        self.job.book().hosts = hosts;
     }
 
     pub fn await_draining_refusal(&self) {
@@ -84,22 +84,22 @@ impl Load {
                 !self.workers.iter().any(JoinHandle::is_finished),
                 "a stage went wrong"
             );
-            condition(&self.shared.book())
+            condition(&self.job.book())
         });
     }
 
     /// Reads the kept stages that `host` has a part in once more, and releases them.
     pub fn release_kept_on(&self, host: HostId) {
         let stages: Vec<_> = self
-            .shared
+            .job
             .book()
             .kept
             .extract_if(.., |stage| stage.hosts.contains(&host))
             .collect();
         block_on(async {
             for stage in stages {
-                self.shared.verify(&stage).await;
-                self.shared.client(host).release(stage.id).await.unwrap();
+                self.job.verify(&stage).await;
+                self.job.client(host).release(stage.id).await.unwrap();
             }
         });
     }
@@ -111,15 +111,15 @@ impl Load {
         self.workers
             .drain(..)
             .for_each(|worker| worker.join().unwrap());
-        let Book { done, kept, .. } = std::mem::take(&mut *self.shared.book());
+        let Book { done, kept, .. } = std::mem::take(&mut *self.job.book());
         assert!(!kept.is_empty());
         block_on(async {
             for (stage, host) in done.iter().zip(site.live().into_iter().cycle()) {
-                let status = self.shared.client(host).status(stage.id).await;
+                let status = self.job.client(host).status(stage.id).await;
                 assert_eq!(status.unwrap().state, State::Complete, "at host {host}");
             }
             for stage in kept {
-                self.shared.verify(&stage).await;
+                self.job.verify(&stage).await;
             }
         });
     }
@@ -131,7 +131,7 @@ impl Drop for Load {
     }
 }
 
-impl Shared {
+impl Job {
     fn book(&self) -> std::sync::MutexGuard<'_, Book> {
         self.book.lock().unwrap()
     }

@@ -80,11 +80,11 @@ pub struct Counters {
 
 /// A running relay, which stops when dropped.
 pub struct Relay {
-    shared: Arc<Shared>,
+    crossbar: Arc<Crossbar>,
     threads: Vec<JoinHandle<()>>,
 }
 
-struct Shared {
+struct Crossbar {
     config: Config,
     started: Instant,
     stopping: AtomicBool,
@@ -100,7 +100,7 @@ impl Relay {
         // Every thread needs a port to send from.
         config.threads = config.threads.min(config.local.len());
         let threads = 0..config.threads;
-        let shared = Arc::new(Shared {
+        let crossbar = Arc::new(Crossbar {
             started: Instant::now(),
             stopping: AtomicBool::new(false),
             inboxes: (threads.clone().map(|_| Inbox::new())).collect::<io::Result<_>>()?,
@@ -110,11 +110,11 @@ impl Relay {
             config,
         });
         let mut relay = Self {
-            shared,
+            crossbar,
             threads: Vec::new(),
         };
         for thread in threads {
-            let worker = Worker::new(Arc::clone(&relay.shared), thread)?;
+            let worker = Worker::new(Arc::clone(&relay.crossbar), thread)?;
             let builder = std::thread::Builder::new().name(format!("relay-{thread}"));
             relay.threads.push(builder.spawn(|| {
                 // Without the privilege the relay still works, and is late more often.
@@ -128,7 +128,7 @@ impl Relay {
     pub fn set_faults(&self, faults: Faults) -> Result<(), &'static str> {
         faults.check()?;
         for thread in 0..self.threads.len() {
-            self.shared.switch(thread).faults = faults.clone();
+            self.crossbar.switch(thread).faults = faults.clone();
         }
         Ok(())
     }
@@ -136,24 +136,24 @@ impl Relay {
     pub fn status(&self) -> Status {
         let mut counters = Counters::default();
         for thread in 0..self.threads.len() {
-            self.shared.switch(thread).add_counters(&mut counters);
+            self.crossbar.switch(thread).add_counters(&mut counters);
         }
-        let faults = self.shared.switch(0).faults.clone();
+        let faults = self.crossbar.switch(0).faults.clone();
         Status { faults, counters }
     }
 }
 
 impl Drop for Relay {
     fn drop(&mut self) {
-        self.shared.stopping.store(true, Ordering::SeqCst);
-        self.shared.inboxes.iter().for_each(Inbox::ring);
+        self.crossbar.stopping.store(true, Ordering::SeqCst);
+        self.crossbar.inboxes.iter().for_each(Inbox::ring);
         for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
     }
 }
 
-impl Shared {
+impl Crossbar {
     fn now(&self) -> Nanos {
         self.started.elapsed().as_nanos() as Nanos
     }

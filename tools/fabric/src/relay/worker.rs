@@ -11,7 +11,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::io::Errno;
 
-use super::Shared;
+use super::Crossbar;
 use super::port::{Buffers, Port};
 use super::switch::{Packet, Switch};
 use crate::model::{HostId, Nanos};
@@ -22,8 +22,8 @@ const TIMER_SLACK_NANOS: u64 = 20_000;
 /// A thread runs at most once in the time that a link takes for these bytes, half a jumbo datagram.
 /// Waking for every datagram costs more than moving it, and since datagrams carry their own times,
 /// a rest adds a little delay but changes no rate.
-const TURN_BYTES: f64 = 4_500.0;
-const LONGEST_TURN: Duration = Duration::from_millis(1);
+const PASS_BYTES: f64 = 4_500.0;
+const LONGEST_PASS: Duration = Duration::from_millis(1);
 
 /// An older receive time means that the wall clock was set, and is not believed.
 const MAX_AGE: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ const MAX_AGE: Duration = Duration::from_secs(1);
 const BELL: u64 = u64::MAX;
 
 pub(super) struct Worker {
-    shared: Arc<Shared>,
+    crossbar: Arc<Crossbar>,
     thread: usize,
     epoll: OwnedFd,
     /// The ports of every `threads`-th local host.
@@ -43,11 +43,16 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub fn new(shared: Arc<Shared>, thread: usize) -> io::Result<Self> {
+    pub fn new(crossbar: Arc<Crossbar>, thread: usize) -> io::Result<Self> {
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         let (data, readable) = (epoll::EventData::new_u64, epoll::EventFlags::IN);
-        epoll::add(&epoll, shared.inboxes[thread].bell(), data(BELL), readable)?;
-        let config = &shared.config;
+        epoll::add(
+            &epoll,
+            crossbar.inboxes[thread].bell(),
+            data(BELL),
+            readable,
+        )?;
+        let config = &crossbar.config;
         let mut ports = Vec::new();
         for host in config.local.clone().skip(thread).step_by(config.threads) {
             let port = Port::bind(config.hosts[usize::from(host)].port)?;
@@ -55,7 +60,7 @@ impl Worker {
             ports.push(port);
         }
         Ok(Self {
-            shared,
+            crossbar,
             thread,
             epoll,
             latest: vec![0; ports.len()],
@@ -68,31 +73,31 @@ impl Worker {
     pub fn run(mut self) {
         // Failing only leaves the default slack of 50 us.
         let _ = rustix::thread::set_current_timer_slack(NonZeroU64::new(TIMER_SLACK_NANOS));
-        let shared = Arc::clone(&self.shared);
-        let inbox = &shared.inboxes[self.thread];
+        let crossbar = Arc::clone(&self.crossbar);
+        let inbox = &crossbar.inboxes[self.thread];
         let mut events = Vec::with_capacity(self.ports.len() + 1);
-        let turn_s = TURN_BYTES * 8.0 / shared.config.topology.bits_per_second;
-        let turn = Duration::from_secs_f64(turn_s).min(LONGEST_TURN);
+        let pass_s = PASS_BYTES * 8.0 / crossbar.config.topology.bits_per_second;
+        let pass = Duration::from_secs_f64(pass_s).min(LONGEST_PASS);
         let mut deadline = None;
-        while !shared.stopping.load(Ordering::SeqCst) {
+        while !crossbar.stopping.load(Ordering::SeqCst) {
             match self.sleep(inbox.plan_sleep(deadline), &mut events) {
                 Ok(()) | Err(Errno::INTR) => {}
                 Err(error) => panic!("the relay cannot wait for its sockets: {error}"),
             }
             let woke = Instant::now();
-            let mut switch = shared.switch(self.thread);
+            let mut switch = crossbar.switch(self.thread);
             self.read_ports(&events, &mut switch);
             for packet in inbox.take() {
                 switch.hold(packet);
             }
-            switch.advance(&shared.config, shared.now(), &mut self.leaving);
-            for (thread, inbox) in shared.inboxes.iter().enumerate() {
+            switch.advance(&crossbar.config, crossbar.now(), &mut self.leaving);
+            for (thread, inbox) in crossbar.inboxes.iter().enumerate() {
                 switch.counters.overruns += inbox.post(&mut switch.handovers[thread]);
             }
             self.send_leaving(&mut switch);
             deadline = switch.next_deadline();
             drop(switch);
-            std::thread::sleep(turn.saturating_sub(woke.elapsed()));
+            std::thread::sleep(pass.saturating_sub(woke.elapsed()));
         }
     }
 
@@ -100,7 +105,7 @@ impl Worker {
     /// waiting is left to `ppoll`.
     fn sleep(&self, deadline: Option<Nanos>, events: &mut Vec<epoll::Event>) -> Result<(), Errno> {
         events.clear();
-        let left = deadline.map(|at| at.saturating_sub(self.shared.now()));
+        let left = deadline.map(|at| at.saturating_sub(self.crossbar.now()));
         let timeout = left.map(|nanos| Timespec {
             tv_sec: (nanos / 1_000_000_000) as _,
             tv_nsec: (nanos % 1_000_000_000) as _,
@@ -116,28 +121,29 @@ impl Worker {
     /// Datagrams are dated by the kernel. Dated by this thread, all that came while it was off
     /// the CPU would look like one burst, and overflow their queues.
     fn read_ports(&mut self, events: &[epoll::Event], switch: &mut Switch) {
-        let shared = &*self.shared;
+        let crossbar = &*self.crossbar;
         for event in events {
             let Ok(host) = HostId::try_from(event.data.u64()) else {
-                shared.inboxes[self.thread].silence();
+                crossbar.inboxes[self.thread].silence();
                 continue;
             };
             let mut clocks = None;
             let index = self.port_index(host);
             let (port, latest) = (&self.ports[index], &mut self.latest[index]);
             port.read(&mut self.buffers, |stamp, datagram| {
-                let (wall, now) = *clocks.get_or_insert_with(|| (SystemTime::now(), shared.now()));
+                let (wall, now) =
+                    *clocks.get_or_insert_with(|| (SystemTime::now(), crossbar.now()));
                 let age = stamp.and_then(|stamp| wall.duration_since(stamp).ok());
                 let age = age.filter(|age| *age < MAX_AGE).unwrap_or_default();
                 // A batch has one stamp, and its datagrams must stay in order.
                 *latest = now.saturating_sub(age.as_nanos() as Nanos).max(*latest + 1);
-                switch.receive(&shared.config, host, *latest, datagram);
+                switch.receive(&crossbar.config, host, *latest, datagram);
             });
         }
     }
 
     fn send_leaving(&mut self, switch: &mut Switch) {
-        let config = &self.shared.config;
+        let config = &self.crossbar.config;
         // The sort is stable, so each host's datagrams stay in order.
         self.leaving.sort_by_key(|packet| packet.to);
         for run in self.leaving.chunk_by(|a, b| a.to == b.to) {
@@ -146,7 +152,7 @@ impl Worker {
                 None => (self.port_index(run[0].to), attachment.host),
                 Some(_) => (0, attachment.port),
             };
-            let now = self.shared.now();
+            let now = self.crossbar.now();
             let counters = &mut switch.counters;
             counters.sent += run.len() as u64;
             counters.late_nanos += run.iter().map(|packet| now - packet.at).sum::<Nanos>();
@@ -158,7 +164,7 @@ impl Worker {
     }
 
     fn port_index(&self, host: HostId) -> usize {
-        let config = &self.shared.config;
+        let config = &self.crossbar.config;
         usize::from(host - config.local.start) / config.threads
     }
 }

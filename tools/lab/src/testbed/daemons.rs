@@ -158,14 +158,14 @@ impl Daemons {
     async fn read_back(&self, stages: Vec<(CoflowId, Vec<Flow>)>) -> Result<()> {
         // A connection belongs to the runtime that opened it.
         let clients: Vec<_> = self.sockets.iter().map(Client::unix).collect();
-        let (mut reads, seats) = (JoinSet::new(), Arc::new(Semaphore::new(CHECKS_AT_ONCE)));
+        let (mut reads, permits) = (JoinSet::new(), Arc::new(Semaphore::new(CHECKS_AT_ONCE)));
         for (id, flows) in &stages {
             for (index, &flow) in (0..).zip(flows) {
                 let client = clients[usize::from(flow.to)].clone();
                 let read = check_flow(client, *id, index, flow, self.pool);
-                let seat = Arc::clone(&seats).acquire_owned().await?;
+                let permit = Arc::clone(&permits).acquire_owned().await?;
                 reads.spawn(async move {
-                    let _seat = seat;
+                    let _permit = permit;
                     let checked = timeout(PATIENCE, read).await;
                     checked.context("a read never ended")?
                 });
