@@ -73,7 +73,7 @@ impl Host {
         }
     }
 
-    /// Saves flows from `first` on, of which `senders` at a time take turns piece by piece.
+    /// Saves flows from `first` on, of which `senders` at a time alternate piece by piece.
     fn save(&mut self, first: u64, flows: u64, length: u64, senders: u64) {
         let meta = FlowMeta { length, stamp: 0 };
         for group in (first..first + flows).step_by(senders as usize) {

@@ -7,7 +7,7 @@ use parking_lot::{ArcRwLockReadGuard, RawRwLock};
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
-use crate::shared::Shared;
+use crate::storage::Storage;
 use crate::worker;
 
 /// A part of a batch's buffer that is its holder's alone. The batch is not written while it lives.
@@ -42,16 +42,16 @@ impl Gap {
 
 /// A piece whose place in the log is fixed. Dropping this copies its bytes there.
 pub struct Fill<'a> {
-    shared: Arc<Shared>,
+    storage: Arc<Storage>,
     gaps: Gaps,
     bytes: &'a [u8],
 }
 
 impl<'a> Fill<'a> {
-    pub(crate) fn new(shared: Arc<Shared>, gaps: Gaps, bytes: &'a [u8]) -> Self {
+    pub(crate) fn new(storage: Arc<Storage>, gaps: Gaps, bytes: &'a [u8]) -> Self {
         assert_eq!(gaps.iter().map(Gap::bytes).sum::<usize>(), bytes.len());
         Self {
-            shared,
+            storage,
             gaps,
             bytes,
         }
@@ -65,7 +65,7 @@ impl Drop for Fill<'_> {
             gap.fill(now);
             self.bytes = later;
         }
-        worker::schedule(&self.shared, &mut self.shared.queue.lock());
+        worker::schedule(&self.storage, &mut self.storage.queue.lock());
     }
 }
 

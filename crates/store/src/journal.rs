@@ -1,4 +1,4 @@
-//! The journal: two files that take turns. The current one starts with a snapshot, and gains a
+//! The journal: two files that alternate. The current one starts with a snapshot, and gains a
 //! frame of changes at each sync. When it is full, a new snapshot starts the other.
 //!
 //! Both files are allocated ahead and overwritten in place. So a sync changes no metadata, and

@@ -22,8 +22,9 @@ mod read;
 mod records;
 mod recover;
 mod segment;
-mod shared;
+
 mod space;
+mod storage;
 mod store;
 mod worker;
 

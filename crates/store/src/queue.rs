@@ -16,7 +16,7 @@ use crate::segment::Writer;
 use crate::space::Reclaim;
 
 /// Segments written at once.
-pub const LANES: usize = 4;
+pub const WRITERS: usize = 4;
 
 /// With a backlog, this many frames share a sync.
 const FRAMES_PER_SYNC: usize = 4;
@@ -35,7 +35,7 @@ const RECORD_LINGER: Duration = Duration::from_millis(100);
 pub const TIDY_PERIOD: Duration = Duration::from_secs(1);
 
 /// One writer's place: its current segment, if it has begun one.
-pub type Lane = Option<Writer>;
+pub type Slot = Option<Writer>;
 
 /// Records and discards, to be synced together.
 #[derive(Default)]
@@ -46,11 +46,11 @@ pub struct Changes {
 }
 
 pub enum Job {
-    Write(Lane, Vec<Batch>),
+    Write(Slot, Vec<Batch>),
     Commit(Journal, Changes),
     Reclaim(Vec<Reclaim>),
-    /// With the lanes that are not in use.
-    Tidy(Vec<Lane>),
+    /// With the slots that are not in use.
+    Tidy(Vec<Slot>),
 }
 
 pub struct Queue {
@@ -72,7 +72,7 @@ pub struct Queue {
     pub reclaims: Vec<Reclaim>,
 
     /// What jobs need, while none has it.
-    pub lanes: Vec<Lane>,
+    pub slots: Vec<Slot>,
     pub journal: Option<Journal>,
     pub reclaiming: bool,
     /// A batch that was not full is being written.
@@ -99,7 +99,7 @@ impl Queue {
             commit_due: None,
             tidy_due: None,
             reclaims: Vec::new(),
-            lanes: (0..LANES).map(|_| None).collect(),
+            slots: (0..WRITERS).map(|_| None).collect(),
             journal: Some(journal),
             reclaiming: false,
             writing_part: false,
@@ -179,12 +179,12 @@ impl Queue {
     pub fn abandon(&mut self) {
         (self.open, self.journal) = (None, None);
         self.full.clear();
-        self.lanes.clear();
+        self.slots.clear();
     }
 
     /// A batch that is not full waits for the last such, which is what groups commits.
     fn write_due(&self, now: Instant) -> Option<Instant> {
-        match self.lanes.len() {
+        match self.slots.len() {
             0 => None,
             _ if !self.full.is_empty() => Some(now),
             _ if self.writing_part => None,
@@ -220,14 +220,14 @@ impl Queue {
             self.commit_due = None;
             Some(Job::Commit(self.journal.take()?, take(&mut self.changes)))
         } else if reached(self.write_due(now)) {
-            Some(Job::Write(self.lanes.pop()?, self.take_batches()))
+            Some(Job::Write(self.slots.pop()?, self.take_batches()))
         } else if self.can_reclaim() {
             self.reclaiming = true;
             Some(Job::Reclaim(take(&mut self.reclaims)))
         } else if reached(self.tidy_due) {
             self.tidy_due = None;
             Some(Job::Tidy(
-                self.lanes.extract_if(.., |lane| lane.is_some()).collect(),
+                self.slots.extract_if(.., |slot| slot.is_some()).collect(),
             ))
         } else {
             None
@@ -239,7 +239,7 @@ impl Queue {
             (self.streaming, self.writing_part) = (false, true);
             self.open.take().into_iter().collect()
         } else {
-            let share = self.full.len().div_ceil(self.lanes.len() + 1);
+            let share = self.full.len().div_ceil(self.slots.len() + 1);
             self.full.drain(..share.min(FRAMES_PER_SYNC)).collect()
         };
         let changes_taken = self.changes_queued - self.changes.list.len() as u64;

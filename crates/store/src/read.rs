@@ -11,7 +11,7 @@ use tagflow_protocol::FlowKey;
 use crate::buffer::{BUFFER_BYTES, Buffer, Pool};
 use crate::disk::{BLOCK, File};
 use crate::index::{Extent, Index, SegmentId};
-use crate::shared::Shared;
+use crate::storage::Storage;
 use crate::{crc, frame, segment, worker};
 
 /// Reading through a gap of this size is quicker than a second read.
@@ -57,7 +57,7 @@ pub enum ReadError {
 /// Reads saved bytes on any thread. It does not keep the directory locked.
 #[derive(Clone)]
 pub struct Reader {
-    shared: Arc<Shared>,
+    storage: Arc<Storage>,
 }
 
 /// An extent that must be read and checked whole, for the part of it that is wanted.
@@ -107,15 +107,15 @@ impl Reader {
     /// A good total for one call of [`Reader::read`], and a good multiple to start spans at.
     pub const BATCH_BYTES: u64 = 2 << 20;
 
-    pub(crate) fn new(shared: Arc<Shared>) -> Self {
-        Self { shared }
+    pub(crate) fn new(storage: Arc<Storage>) -> Self {
+        Self { storage }
     }
 
     /// Returns exactly the bytes of `spans`, checked and in order, cut into chunks at arbitrary
     /// places. It blocks. For the disk's full rate keep about four calls in flight, and put many
     /// small flows in one.
     pub fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
-        let needs = plan(&self.shared.ledger.lock().catalog.index, spans);
+        let needs = plan(&self.storage.ledger.lock().catalog.index, spans);
         self.finish(needs.and_then(|needs| self.fetch(&needs)))
     }
 
@@ -123,7 +123,7 @@ impl Reader {
     /// that is fetched again between two calls may come back as another version.
     pub fn read_whole(&self, spans: &[Span]) -> Result<(Vec<Bytes>, Vec<Content>), ReadError> {
         let planned = loop {
-            let ledger = self.shared.ledger.lock();
+            let ledger = self.storage.ledger.lock();
             let index = &ledger.catalog.index;
             let contents = spans
                 .iter()
@@ -142,7 +142,7 @@ impl Reader {
 
     /// Finds the checksum of a flow whose extents overlap, by reading those that count in part.
     fn sum_overlaps(&self, key: FlowKey) -> Result<(), ReadError> {
-        let ledger = self.shared.ledger.lock();
+        let ledger = self.storage.ledger.lock();
         let index = &ledger.catalog.index;
         let (length, extents) = (index.get(key))
             .map(|flow| (flow.meta.length, flow.extents.clone()))
@@ -166,7 +166,7 @@ impl Reader {
             };
             sum = crc::join(sum, part, bytes);
         }
-        let mut ledger = self.shared.ledger.lock();
+        let mut ledger = self.storage.ledger.lock();
         let flow = ledger.catalog.index.get_mut(key);
         if let Some(flow) = flow.filter(|flow| flow.extents == extents) {
             flow.checksum = Some(sum);
@@ -175,13 +175,13 @@ impl Reader {
     }
 
     fn finish<T>(&self, outcome: Result<T, ReadError>) -> Result<T, ReadError> {
-        if outcome.is_err() && self.shared.stopped.load(Relaxed) {
+        if outcome.is_err() && self.storage.stopped.load(Relaxed) {
             // This index is out of date, so it cannot tell what is damaged.
             return Err(ReadError::Busy(io::Error::other("the store is restarting")));
         }
-        let mut queue = self.shared.queue.lock();
+        let mut queue = self.storage.queue.lock();
         queue.tidy_soon();
-        worker::schedule(&self.shared, &mut queue);
+        worker::schedule(&self.storage, &mut queue);
         outcome
     }
 
@@ -192,9 +192,9 @@ impl Reader {
         let bytes: usize = runs.iter().map(|run| run.blocks.len()).sum();
         let scattered =
             runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
-        let mut answer = Answer::new(&self.shared.pool, needs);
+        let mut answer = Answer::new(&self.storage.pool, needs);
         for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
-            let (disk, name) = (&self.shared.disk, segment::name(runs[0].segment));
+            let (disk, name) = (&self.storage.disk, segment::name(runs[0].segment));
             let file = if scattered {
                 disk.open_cached(&name)
             } else {
@@ -207,7 +207,7 @@ impl Reader {
             runs.iter()
                 .try_for_each(|run| self.read_run(&*file, run, needs, &mut answer))?;
         }
-        self.shared
+        self.storage
             .meters
             .bytes_read
             .fetch_add(bytes as u64, Relaxed);
@@ -223,7 +223,7 @@ impl Reader {
     ) -> Result<(), ReadError> {
         let wanted: usize = run.needs.iter().map(|&i| needs[i].wanted.len()).sum();
         let dense = wanted >= LEAST_UNCOPIED;
-        let mut buffer = self.shared.pool.take(BUFFER_BYTES, dense);
+        let mut buffer = self.storage.pool.take(BUFFER_BYTES, dense);
         let filled = file.read_at(&mut buffer[..run.blocks.len()], run.blocks.start as u64);
         if run.needs.len() > 1 && filled.as_ref().is_err_and(frame::is_bad_sector) {
             // Only the flows that lie on the sector are damaged.

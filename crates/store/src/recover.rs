@@ -11,7 +11,7 @@ use crate::error::{Context, Error};
 use crate::index::SegmentId;
 use crate::journal::Journal;
 use crate::segment;
-use crate::shared::Ledger;
+use crate::storage::Ledger;
 
 /// What was found on disk. All of it is synced.
 #[derive(Debug, Default)]

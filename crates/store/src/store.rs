@@ -17,7 +17,7 @@ use crate::disk::{Directory, Disk, Lock};
 use crate::fill::Fill;
 use crate::index::Target;
 use crate::queue::Queue;
-use crate::shared::{Meters, Shared};
+use crate::storage::{Meters, Storage};
 use crate::{Error, Reader, Recovered, faults, recover, worker};
 
 /// How a store may use its disk and memory.
@@ -96,7 +96,7 @@ pub struct Stats {
 /// Records and discards reach the disk in order, and before any later piece is reported saved.
 /// They do not wait for earlier pieces. Dropping a store is the same as a crash.
 pub struct Store {
-    shared: Arc<Shared>,
+    storage: Arc<Storage>,
     _lock: Option<Lock>,
 }
 
@@ -134,7 +134,7 @@ impl Store {
         let mut queue = Queue::new(journal, ledger.catalog.next_piece, options.batch_bytes);
         // This journals what recovery found, and resumes any reclaiming that a crash cut short.
         queue.commit_within(Duration::ZERO);
-        let shared = Arc::new(Shared {
+        let storage = Arc::new(Storage {
             total_bytes: disk.total_bytes().unwrap_or(0).into(),
             options,
             disk,
@@ -148,11 +148,11 @@ impl Store {
             stopped: AtomicBool::new(false),
             meters,
         });
-        let found = shared.ledger.lock().take_completed();
-        shared.outbox.lock().free_bytes = shared.free_bytes();
-        shared.report(found.collect());
+        let found = storage.ledger.lock().take_completed();
+        storage.outbox.lock().free_bytes = storage.free_bytes();
+        storage.report(found.collect());
         let store = Self {
-            shared,
+            storage,
             _lock: None,
         };
         store.commit();
@@ -161,14 +161,14 @@ impl Store {
 
     /// Whether the buffers can take more. If not, drop data before the protocol sees it.
     pub fn has_room(&self) -> bool {
-        self.shared.queue.lock().buffered_bytes < self.shared.options.buffer_bytes
+        self.storage.queue.lock().buffered_bytes < self.storage.options.buffer_bytes
     }
 
     /// Gives a piece its place in the log. Its bytes are copied there when the result is dropped,
     /// which a caller may put off until it has let go of its own locks.
     pub fn append<'a>(&self, piece: Piece, bytes: &'a [u8]) -> Fill<'a> {
-        let gaps = self.shared.queue.lock().append(&self.shared.pool, piece);
-        Fill::new(self.shared.clone(), gaps, bytes)
+        let gaps = self.storage.queue.lock().append(&self.storage.pool, piece);
+        Fill::new(self.storage.clone(), gaps, bytes)
     }
 
     /// Sets or deletes a record.
@@ -178,7 +178,7 @@ impl Store {
             key: key.into(),
             value: value.map(Into::into),
         };
-        self.shared.queue.lock().change(change, bytes, token);
+        self.storage.queue.lock().change(change, bytes, token);
     }
 
     /// Deletes all that has been appended for a coflow.
@@ -192,36 +192,36 @@ impl Store {
     }
 
     fn queue_discard(&self, target: Target) {
-        let mut queue = self.shared.queue.lock();
+        let mut queue = self.storage.queue.lock();
         let before = queue.cut();
         queue.change(Change::Discard { target, before }, 0, None);
     }
 
-    /// Starts on what the calls above queued. Call it at the end of each turn of the event loop.
+    /// Starts on what the calls above queued. Call it at the end of each pass of the event loop.
     pub fn commit(&self) {
-        worker::schedule(&self.shared, &mut self.shared.queue.lock());
+        worker::schedule(&self.storage, &mut self.storage.queue.lock());
     }
 
     /// Moves waiting events to the end of `events`.
     pub fn poll(&self, events: &mut Vec<Event>) {
-        events.extend(std::mem::take(&mut self.shared.outbox.lock().events));
+        events.extend(std::mem::take(&mut self.storage.outbox.lock().events));
     }
 
     /// Bytes of flow data that the disk can still take. It asks the file system afresh.
     pub fn free_bytes(&self) -> u64 {
-        self.shared.free_bytes()
+        self.storage.free_bytes()
     }
 
     /// Bytes of flow data that the disk could take if it were empty.
     pub fn capacity_bytes(&self) -> u64 {
-        self.shared.capacity_bytes()
+        self.storage.capacity_bytes()
     }
 
     pub fn stats(&self) -> Stats {
-        let meters = &self.shared.meters;
-        let buffered_bytes = self.shared.queue.lock().buffered_bytes as u64;
+        let meters = &self.storage.meters;
+        let buffered_bytes = self.storage.queue.lock().buffered_bytes as u64;
         Stats {
-            direct_io: self.shared.disk.is_direct(),
+            direct_io: self.storage.disk.is_direct(),
             full: meters.stalled_writes.load(Relaxed) > 0,
             disk_bytes: meters.disk_bytes.load(Relaxed),
             free_bytes: self.free_bytes(),
@@ -236,17 +236,17 @@ impl Store {
     }
 
     pub fn reader(&self) -> Reader {
-        Reader::new(self.shared.clone())
+        Reader::new(self.storage.clone())
     }
 }
 
 impl Drop for Store {
     /// Waits for the writes under way, since the directory may be opened again at once.
     fn drop(&mut self) {
-        self.shared.stopped.store(true, Relaxed);
-        let mut queue = self.shared.queue.lock();
-        self.shared.wake.notify_all();
-        self.shared
+        self.storage.stopped.store(true, Relaxed);
+        let mut queue = self.storage.queue.lock();
+        self.storage.wake.notify_all();
+        self.storage
             .wake
             .wait_while(&mut queue, |queue| queue.workers > 0);
         queue.abandon();

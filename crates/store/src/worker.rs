@@ -13,14 +13,14 @@ use crate::batch::Batch;
 use crate::catalog::Frame;
 use crate::error::Context;
 use crate::journal::{Journal, Update};
-use crate::queue::{Changes, Job, LANES, Lane, Queue, TIDY_PERIOD};
+use crate::queue::{Changes, Job, Queue, Slot, TIDY_PERIOD, WRITERS};
 use crate::segment::{self, Writer};
-use crate::shared::{Ledger, Shared, Written};
 use crate::space::Reclaim;
+use crate::storage::{Ledger, Storage, Written};
 use crate::{Error, Event};
 
-/// One for each lane, one for the journal and one to reclaim, so that none waits for another.
-const MOST_WORKERS: usize = LANES + 2;
+/// One for each writer, one for the journal and one to reclaim, so that none waits for another.
+const MOST_WORKERS: usize = WRITERS + 2;
 
 /// The index goes to the journal at the latest after this long, or this much flow data. Recovery
 /// reads whatever it lacks.
@@ -39,12 +39,12 @@ const FULL_RETRY: Duration = Duration::from_millis(20);
 const LOW_SPACE: u64 = 64 << 20;
 
 /// Makes sure that a worker looks at the queue when its next job is due.
-pub fn schedule(shared: &Arc<Shared>, queue: &mut MutexGuard<Queue>) {
+pub fn schedule(storage: &Arc<Storage>, queue: &mut MutexGuard<Queue>) {
     let now = Instant::now();
     let Some(due) = queue.next_due(now) else {
         return;
     };
-    if queue.alarm.is_some_and(|alarm| alarm <= due.max(now)) || shared.stopped.load(Relaxed) {
+    if queue.alarm.is_some_and(|alarm| alarm <= due.max(now)) || storage.stopped.load(Relaxed) {
         return;
     }
     // Waking a thread only to set its timer would double the wake-ups. A busy one soon looks.
@@ -53,37 +53,37 @@ pub fn schedule(shared: &Arc<Shared>, queue: &mut MutexGuard<Queue>) {
     }
     if queue.sleepers > 0 {
         queue.alarm = Some(now);
-        shared.wake.notify_one();
+        storage.wake.notify_one();
     } else if queue.workers < MOST_WORKERS {
         queue.alarm = Some(now);
         queue.workers += 1;
-        let worker = Worker(shared.clone());
+        let worker = Worker(storage.clone());
         let builder = thread::Builder::new().name("store".into());
         let spawned = MutexGuard::unlocked(queue, || builder.spawn(move || worker.run()));
         if let Err(error) = spawned.to("start", "a disk thread") {
             queue.alarm = None;
             queue.workers -= 1;
             if queue.workers == 0 {
-                MutexGuard::unlocked(queue, || shared.fail(error));
+                MutexGuard::unlocked(queue, || storage.fail(error));
             }
         }
     }
 }
 
-struct Worker(Arc<Shared>);
+struct Worker(Arc<Storage>);
 
 impl Worker {
     fn run(self) {
-        let shared = &self.0;
-        let mut queue = shared.queue.lock();
+        let storage = &self.0;
+        let mut queue = storage.queue.lock();
         queue.alarm = None;
         let mut last_job = Instant::now();
-        while !shared.stopped.load(Relaxed) {
+        while !storage.stopped.load(Relaxed) {
             let now = Instant::now();
             if let Some(job) = queue.take_job(now) {
-                schedule(shared, &mut queue);
+                schedule(storage, &mut queue);
                 if let Err(error) = MutexGuard::unlocked(&mut queue, || self.work(job)) {
-                    MutexGuard::unlocked(&mut queue, || shared.fail(error));
+                    MutexGuard::unlocked(&mut queue, || storage.fail(error));
                 }
                 last_job = Instant::now();
                 continue;
@@ -96,38 +96,38 @@ impl Worker {
             }
             queue.alarm = watch.or(queue.alarm);
             queue.sleepers += 1;
-            let woken = !shared.wake.wait_until(&mut queue, until).timed_out();
+            let woken = !storage.wake.wait_until(&mut queue, until).timed_out();
             queue.sleepers -= 1;
             if woken || queue.alarm.is_some_and(|alarm| alarm <= Instant::now()) {
                 queue.alarm = None;
             }
         }
         queue.workers -= 1;
-        if shared.stopped.load(Relaxed) {
-            shared.wake.notify_all();
+        if storage.stopped.load(Relaxed) {
+            storage.wake.notify_all();
         }
     }
 
     fn work(&self, job: Job) -> Result<(), Error> {
         match job {
-            Job::Write(lane, batches) => self.write(lane, batches)?,
+            Job::Write(slot, batches) => self.write(slot, batches)?,
             Job::Commit(journal, changes) => self.commit(journal, changes)?,
             Job::Reclaim(reclaims) => self.reclaim(&reclaims),
-            Job::Tidy(lanes) => self.tidy(lanes),
+            Job::Tidy(slots) => self.tidy(slots),
         }
         Ok(())
     }
 
-    fn write(&self, mut lane: Lane, batches: Vec<Batch>) -> Result<(), Error> {
-        let shared = &self.0;
+    fn write(&self, mut slot: Slot, batches: Vec<Batch>) -> Result<(), Error> {
+        let storage = &self.0;
         let buffered_bytes: usize = batches.iter().map(Batch::bytes).sum();
         let part = batches.iter().any(|batch| batch.room() > 0);
         let mut written = Vec::new();
         for batch in batches {
-            let Some(frame) = self.append_when_room(&mut lane, &batch)? else {
+            let Some(frame) = self.append_when_room(&mut slot, &batch)? else {
                 return Ok(());
             };
-            shared
+            storage
                 .meters
                 .bytes_written
                 .fetch_add((frame.end - frame.start).into(), Relaxed);
@@ -143,36 +143,38 @@ impl Worker {
                 ends_segment: false,
             });
         }
-        self.timed(|| lane.iter_mut().try_for_each(|w| w.sync(&*shared.disk)))?;
-        if lane
-            .take_if(|writer| writer.end >= shared.options.segment_bytes)
+        self.timed(|| slot.iter_mut().try_for_each(|w| w.sync(&*storage.disk)))?;
+        if slot
+            .take_if(|writer| writer.end >= storage.options.segment_bytes)
             .is_some()
             && let Some(last) = written.last_mut()
         {
             last.ends_segment = true;
         }
 
-        let mut ledger = shared.ledger.lock();
+        let mut ledger = storage.ledger.lock();
         ledger
             .written
             .extend(written.into_iter().map(|w| (w.frame.first_piece, w)));
         let mut queue = self.publish(ledger, Vec::new());
-        queue.lanes.push(lane);
+        queue.slots.push(slot);
         queue.writing_part &= !part;
         queue.buffered_bytes -= buffered_bytes;
         Ok(())
     }
 
     /// On a full disk, waits while records and discards go on. Gives `None` if the store stops.
-    fn append_when_room(&self, lane: &mut Lane, batch: &Batch) -> Result<Option<Frame>, Error> {
-        let shared = &self.0;
+    fn append_when_room(&self, slot: &mut Slot, batch: &Batch) -> Result<Option<Frame>, Error> {
+        let storage = &self.0;
         let mut attempt = || {
-            if shared.room() == 0 {
+            if storage.room() == 0 {
                 return Ok(None);
             }
-            let writer = match lane {
+            let writer = match slot {
                 Some(writer) => Ok(writer),
-                None => Writer::create(&*shared.disk, &shared.next_segment).map(|w| lane.insert(w)),
+                None => {
+                    Writer::create(&*storage.disk, &storage.next_segment).map(|w| slot.insert(w))
+                }
             };
             match writer.and_then(|writer| writer.append(batch)) {
                 Err(error) if error.is_full() => Ok(None),
@@ -181,21 +183,21 @@ impl Worker {
         };
         let mut outcome = attempt();
         if matches!(outcome, Ok(None)) {
-            shared.meters.stalled_writes.fetch_add(1, Relaxed);
-            while matches!(outcome, Ok(None)) && !shared.stopped.load(Relaxed) {
+            storage.meters.stalled_writes.fetch_add(1, Relaxed);
+            while matches!(outcome, Ok(None)) && !storage.stopped.load(Relaxed) {
                 self.look_up();
                 thread::sleep(FULL_RETRY);
                 outcome = attempt();
             }
-            shared.meters.stalled_writes.fetch_sub(1, Relaxed);
+            storage.meters.stalled_writes.fetch_sub(1, Relaxed);
         }
         outcome
     }
 
     fn commit(&self, mut journal: Journal, changes: Changes) -> Result<(), Error> {
-        let shared = &self.0;
-        let (count, free_bytes) = (changes.list.len() as u64, shared.free_bytes());
-        let mut ledger = shared.ledger.lock();
+        let storage = &self.0;
+        let (count, free_bytes) = (changes.list.len() as u64, storage.free_bytes());
+        let mut ledger = storage.ledger.lock();
         changes
             .list
             .into_iter()
@@ -203,13 +205,13 @@ impl Worker {
         let encoded = take(&mut ledger.unjournaled);
         ledger.unjournaled_data_bytes = 0;
         let update = if journal.is_oversized(&ledger.catalog) && count == 0 {
-            Some(Update::snapshot(&shared.pool, &ledger.catalog))
+            Some(Update::snapshot(&storage.pool, &ledger.catalog))
         } else if encoded.is_empty() {
             None
         } else if journal.has_room(encoded.len()) {
-            Some(Update::changes(&shared.pool, &encoded))
+            Some(Update::changes(&storage.pool, &encoded))
         } else {
-            Some(Update::snapshot(&shared.pool, &ledger.catalog))
+            Some(Update::snapshot(&storage.pool, &ledger.catalog))
         };
         // Taken now, because only what is unused in the state being synced may go.
         let punch = ledger.holes_age >= HOLE_TIDYINGS
@@ -223,7 +225,7 @@ impl Worker {
         if let Some(mut update) = update {
             self.timed(|| self.write_journal(&mut journal, &mut update, &reclaims))?;
         }
-        let mut ledger = shared.ledger.lock();
+        let mut ledger = storage.ledger.lock();
         ledger.changes_synced += count;
         let oversized = journal.is_oversized(&ledger.catalog);
         let events = changes.tokens.into_iter().map(Event::Persisted).collect();
@@ -262,15 +264,15 @@ impl Worker {
         mut ledger: MutexGuard<Ledger>,
         mut events: Vec<Event>,
     ) -> MutexGuard<'_, Queue> {
-        let shared = &self.0;
+        let storage = &self.0;
         ledger.publish(&mut events);
-        shared.meters.update(&ledger.catalog);
+        storage.meters.update(&ledger.catalog);
         let urgent = ledger.unjournaled_data_bytes > MOST_UNJOURNALED_BYTES
             || ledger.catalog.space.has_changed();
         let behind = !ledger.unjournaled.is_empty();
         drop(ledger);
-        shared.report(events);
-        let mut queue = shared.queue.lock();
+        storage.report(events);
+        let mut queue = storage.queue.lock();
         if urgent || behind {
             queue.commit_within(if urgent { Duration::ZERO } else { INDEX_LINGER });
         }
@@ -297,47 +299,47 @@ impl Worker {
     }
 
     fn reclaim(&self, reclaims: &[Reclaim]) {
-        let shared = &self.0;
+        let storage = &self.0;
         for reclaim in reclaims
             .iter()
-            .take_while(|_| !shared.stopped.load(Relaxed))
+            .take_while(|_| !storage.stopped.load(Relaxed))
         {
             // A file system without holes frees a segment only when all of it is unused.
-            let _ = segment::reclaim(&*shared.disk, reclaim);
+            let _ = segment::reclaim(&*storage.disk, reclaim);
             self.look_up();
         }
-        shared.queue.lock().reclaiming = false;
+        storage.queue.lock().reclaiming = false;
     }
 
     /// Lets go of spare memory and unused space, and looks at the free space.
-    fn tidy(&self, mut lanes: Vec<Lane>) {
-        let shared = &self.0;
-        let mut ledger = shared.ledger.lock();
+    fn tidy(&self, mut slots: Vec<Slot>) {
+        let storage = &self.0;
+        let mut ledger = storage.ledger.lock();
         let holes = ledger.catalog.space.may_have_holes();
         ledger.holes_age += u32::from(holes);
         let punching = ledger.holes_age >= HOLE_TIDYINGS;
         let mut retired = false;
-        for lane in &mut lanes {
-            retired |= lane
+        for slot in &mut slots {
+            retired |= slot
                 .take_if(|w| ledger.catalog.space.retire(w.id, w.end, punching))
                 .is_some();
         }
         drop(ledger);
         {
-            let mut queue = shared.queue.lock();
-            queue.lanes.extend(lanes);
+            let mut queue = storage.queue.lock();
+            queue.slots.extend(slots);
             if retired || punching {
                 queue.commit_within(Duration::ZERO);
             }
-            schedule(shared, &mut queue);
+            schedule(storage, &mut queue);
         }
-        shared.report(Vec::new());
-        let low = shared
+        storage.report(Vec::new());
+        let low = storage
             .disk
             .available_bytes()
             .is_ok_and(|bytes| bytes < LOW_SPACE);
-        if shared.pool.trim() || holes || low {
-            shared.queue.lock().tidy_soon();
+        if storage.pool.trim() || holes || low {
+            storage.queue.lock().tidy_soon();
         }
     }
 }

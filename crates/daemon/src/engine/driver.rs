@@ -19,7 +19,7 @@ use super::limits::Limits;
 use super::node::Node;
 use super::rota::Rota;
 use super::tuning::{self, Trimmer};
-use super::{Mail, QueueEntry, Shared, Snapshot, random};
+use super::{Environment, Mail, QueueEntry, Snapshot, random};
 use crate::config::{Config, HostList, Link, PrivateKey};
 use crate::net::{Reader, Shipper, Sockets};
 use crate::seal::{Peers, Settings};
@@ -31,19 +31,19 @@ const GBPS_PER_LANE: f64 = 9.0;
 const ORDINARY_LANES: usize = 6;
 /// Up to this rate the engine receives the data too.
 const ENGINE_GBPS: f64 = 1.5;
-/// The most that the engine sends itself in one turn.
+/// The most that the engine sends itself in one pass of its loop.
 const ENGINE_BYTES: u32 = 64 << 10;
 const GRANTS_PER_BUFFER: usize = 3;
-/// The most work of each kind in one turn, so that no kind starves the others.
-const MAIL_PER_TURN: usize = 256;
-const BATCHES_PER_TURN: usize = 16;
+/// The most work of each kind in one pass of its loop, so that no kind starves the others.
+const MAIL_PER_PASS: usize = 256;
+const BATCHES_PER_PASS: usize = 16;
 /// While more is waiting, the grants of several batches share a datagram.
 const BATCHES_PER_FLUSH: usize = 3;
 /// How often mail is refused while the disk is being recovered.
 const MAIL_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Driver {
-    shared: Arc<Shared>,
+    environment: Arc<Environment>,
     host: HostId,
     transport: transport::Config,
     wall: WallClock,
@@ -95,28 +95,28 @@ fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transpo
 
 impl Drop for Driver {
     fn drop(&mut self) {
-        self.shared.mailer.close();
+        self.environment.mailer.close();
     }
 }
 
 impl Driver {
     /// Call it on the engine's thread, whose priority the others inherit, and then call its result.
     pub fn start(
-        shared: Arc<Shared>,
+        environment: Arc<Environment>,
         key: PrivateKey,
         address: SocketAddr,
         roots: Arc<Roots>,
     ) -> Result<impl FnOnce()> {
-        let (config, hosts) = shared.settings.read().unwrap().clone();
+        let (config, hosts) = environment.settings.read().unwrap().clone();
         let (link, rate) = (&config.link, config.link.bytes_per_s());
         let realtime = tuning::be_prompt(link.realtime);
         let (sending, receiving) = lanes_for(link, realtime);
         let sockets = Arc::new(Sockets::bind(address, link, receiving, &hosts)?);
         let transport = transport_for(link, &sockets, address);
-        let mut wall = WallClock::new(&config.storage.dir, shared.fault_switches);
+        let mut wall = WallClock::new(&config.storage.dir, environment.fault_switches);
         let disk = DiskHealth::default();
         let node = loop {
-            match Node::boot(&shared, &transport, &mut wall, &disk) {
+            match Node::boot(&environment, &transport, &mut wall, &disk) {
                 Err(error)
                     if error
                         .downcast_ref()
@@ -133,7 +133,7 @@ impl Driver {
         let peers = Peers::new(settings, key, hosts, random() as u32);
         let reader = Reader::new(&sockets, 0, peers.unsealer());
         let shipper = Shipper::new(&sockets, &roots, Wait::Never);
-        let (mailer, limits) = (shared.mailer.clone(), Limits::new(&config, realtime));
+        let (mailer, limits) = (environment.mailer.clone(), Limits::new(&config, realtime));
         let rota = Rota::new(transport.time_of(transport.burst_bytes.into()));
         let hub = Arc::new(Hub::new(
             (config.host, link.relay),
@@ -147,7 +147,7 @@ impl Driver {
             lanes: Lanes::start(&hub, &roots, sending, receiving)?,
             host: config.host,
             disk,
-            shared,
+            environment,
             transport,
             wall,
             hub,
@@ -174,7 +174,7 @@ impl Driver {
                     self.disk.on_failure(now, &node, &error, timeout);
                 }
             }
-            self.shared.reader.write().unwrap().take();
+            self.environment.reader.write().unwrap().take();
             drop(node);
             match self.reboot() {
                 Some(booted) => node = booted,
@@ -191,14 +191,19 @@ impl Driver {
         loop {
             let until = Instant::now() + self.disk.pause(attempts, self.host_timeout());
             while Instant::now() < until {
-                match self.shared.mailer.take() {
+                match self.environment.mailer.take() {
                     Some(Mail::Stop) => return None,
                     Some(Mail::Drain(wanted)) => draining = Some(wanted),
                     Some(_) => {}
                     None => std::thread::sleep(MAIL_PAUSE),
                 }
             }
-            match Node::boot(&self.shared, &self.transport, &mut self.wall, &self.disk) {
+            match Node::boot(
+                &self.environment,
+                &self.transport,
+                &mut self.wall,
+                &self.disk,
+            ) {
                 Ok(mut node) => {
                     draining.inspect(|&wanted| node.host.set_draining(wanted));
                     return Some(node);
@@ -210,7 +215,7 @@ impl Driver {
     }
 
     fn host_timeout(&self) -> Nanos {
-        let settings = self.shared.settings.read().unwrap();
+        let settings = self.environment.settings.read().unwrap();
         settings.0.limits.host_timeout_ms * MILLISECOND
     }
 
@@ -219,7 +224,7 @@ impl Driver {
         let (hub, mut jobs) = (self.hub.clone(), Vec::new());
         loop {
             // What has arrived is taken before timers fire, or a late wake-up would look like loss.
-            for batch in 1..=BATCHES_PER_TURN {
+            for batch in 1..=BATCHES_PER_PASS {
                 if !readable {
                     break;
                 }
@@ -255,7 +260,7 @@ impl Driver {
             let deadlines = [
                 self.lanes.deadline(&state),
                 state.engine_deadline(),
-                trimmer.turn(now),
+                trimmer.pass(now),
                 self.disk.deadline(),
             ];
             let deadline = deadlines.into_iter().flatten().min();
@@ -266,7 +271,12 @@ impl Driver {
             }
             let timeout = deadline.map(|due| due.saturating_sub(clock::now()));
             let busy = readable || more_mail || timeout == Some(0);
-            readable = busy || self.shared.mailer.waker.sleep(self.reader.as_fd(), timeout);
+            readable = busy
+                || self
+                    .environment
+                    .mailer
+                    .waker
+                    .sleep(self.reader.as_fd(), timeout);
         }
     }
 
@@ -279,8 +289,8 @@ impl Driver {
             return Err(End::DiskMended);
         }
         let mut mail = 0;
-        while mail < MAIL_PER_TURN
-            && let Some(next) = self.shared.mailer.take()
+        while mail < MAIL_PER_PASS
+            && let Some(next) = self.environment.mailer.take()
         {
             mail += 1;
             if let Mail::Stop = next {
@@ -294,7 +304,7 @@ impl Driver {
         if node.host.next_deadline().is_some_and(|due| due <= now) {
             node.host.handle_timeout(now);
         }
-        Ok(mail == MAIL_PER_TURN)
+        Ok(mail == MAIL_PER_PASS)
     }
 
     fn handle_mail(&mut self, now: Nanos, state: &mut State, mail: Mail) {
@@ -352,8 +362,8 @@ impl Driver {
         peers.set_hosts(hosts.clone());
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
         // A new tenant is confined before its token is accepted.
-        *self.shared.confined.write().unwrap() = confined;
-        *self.shared.settings.write().unwrap() = (config, hosts);
+        *self.environment.confined.write().unwrap() = confined;
+        *self.environment.settings.write().unwrap() = (config, hosts);
         Ok(())
     }
 
@@ -365,7 +375,7 @@ impl Driver {
         met.extend(self.disk.fault().map(|cause| {
             format!("the disk cannot be written, so this host receives nothing: {cause}")
         }));
-        met.extend(self.shared.fault_switches.then(|| {
+        met.extend(self.environment.fault_switches.then(|| {
             "--fault-switches is on: files in the data directory can now destroy saved bytes".into()
         }));
         met

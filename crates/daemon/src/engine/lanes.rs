@@ -16,7 +16,7 @@ use super::{Waker, clock};
 use crate::net::{Reader, Shipper};
 use crate::source::{Roots, Wait};
 
-/// A lane takes small bursts until it has this much, so that they share one turn at the lock.
+/// A lane takes small bursts until it has this much, so that they share one hold of the lock.
 const TAKE_BYTES: u32 = 32 << 10;
 /// The most sending threads, those stuck in a read included.
 const MOST_SENDING: usize = 64;

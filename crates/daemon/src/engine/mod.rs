@@ -46,11 +46,11 @@ const RETRY_MS: u64 = 100;
 /// A handle on a running host. Cheap to clone, and usable from any thread or async runtime.
 #[derive(Clone)]
 pub struct Engine {
-    shared: Arc<Shared>,
+    environment: Arc<Environment>,
 }
 
-/// What the handles and the engine's thread have in common.
-struct Shared {
+/// What outlasts a boot: the settings, and the ways in which handles reach the engine.
+struct Environment {
     config_path: PathBuf,
     fault_switches: bool,
     settings: RwLock<(Arc<Config>, HostList)>,
@@ -82,7 +82,7 @@ impl Engine {
         let confined = Confined::new(&roots, &config.tenants)?;
         let roots = Arc::new(roots);
 
-        let shared = Arc::new(Shared {
+        let environment = Arc::new(Environment {
             config_path: config_path.to_owned(),
             fault_switches,
             settings: RwLock::new((Arc::new(config), hosts)),
@@ -94,7 +94,7 @@ impl Engine {
             thread: Mutex::default(),
         });
         let (report, started) = mpsc::channel();
-        let engine = shared.clone();
+        let engine = environment.clone();
         let run = move || match Driver::start(engine, key, address, roots) {
             Ok(serve) => {
                 let _ = report.send(Ok(()));
@@ -104,25 +104,30 @@ impl Engine {
         };
         let thread = thread::Builder::new().name("engine".into()).spawn(run)?;
         started.recv()??;
-        *shared.thread.lock().unwrap() = Some(thread);
-        Ok(Self { shared })
+        *environment.thread.lock().unwrap() = Some(thread);
+        Ok(Self { environment })
     }
 
     /// The configuration in force, which [`Engine::reload`] may replace.
     pub fn config(&self) -> Arc<Config> {
-        self.shared.settings.read().unwrap().0.clone()
+        self.environment.settings.read().unwrap().0.clone()
     }
 
     pub fn hosts(&self) -> HostList {
-        self.shared.settings.read().unwrap().1.clone()
+        self.environment.settings.read().unwrap().1.clone()
     }
 
     /// Starts a call at once. Dropping the future abandons it. While the host is stopping or
     /// recovering its disk, the answer is `Unavailable`.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Send + use<> {
-        let id = self.shared.next_request.fetch_add(1, Ordering::Relaxed);
+        let id = self
+            .environment
+            .next_request
+            .fetch_add(1, Ordering::Relaxed);
         let (caller, answer) = oneshot::channel();
-        self.shared.mailer.send(Mail::Request(id, request, caller));
+        self.environment
+            .mailer
+            .send(Mail::Request(id, request, caller));
         let call = Call(self.clone(), Some(id));
         async move {
             let answer = answer.await;
@@ -136,7 +141,7 @@ impl Engine {
     /// If they are damaged or gone, the answer is `Unavailable` and a refetch starts: call `Locate`
     /// again, then repeat the read.
     pub fn read(&self, spans: &[Span]) -> Result<(Vec<Bytes>, Vec<Content>), Error> {
-        let reader = self.shared.reader.read().unwrap().clone();
+        let reader = self.environment.reader.read().unwrap().clone();
         let reader = reader.ok_or_else(|| self.resting())?;
         reader.read_whole(spans).map_err(|error| {
             if let ReadError::Damaged { key: first, .. } = error {
@@ -147,7 +152,7 @@ impl Engine {
                 };
                 let keys = spans.iter().filter(is_damaged).map(|span| span.key);
                 let damage = Mail::Damage(keys.collect(), error.to_string());
-                self.shared.mailer.send(damage);
+                self.environment.mailer.send(damage);
             }
             self.unavailable(error.to_string())
         })
@@ -155,20 +160,20 @@ impl Engine {
 
     /// Looks now for the late sources of a coflow.
     pub fn look_for_sources(&self, coflow: CoflowId) {
-        self.shared.mailer.look_for_sources(coflow);
+        self.environment.mailer.look_for_sources(coflow);
     }
 
     /// Counters, and up to `limit` coflows of each queue. Fails while the disk is being recovered.
     pub async fn snapshot(&self, limit: usize) -> Result<Snapshot, Error> {
         let (caller, answer) = oneshot::channel();
-        self.shared.mailer.send(Mail::Snapshot(limit, caller));
+        self.environment.mailer.send(Mail::Snapshot(limit, caller));
         answer.await.map_err(|_| self.resting())
     }
 
     /// Reads the configuration and host list again, and applies the hosts, limits and tenants. An
     /// error changes nothing. It blocks on the disk.
     pub fn reload(&self) -> Result<()> {
-        let (new, hosts, _) = load(&self.shared.config_path)?;
+        let (new, hosts, _) = load(&self.environment.config_path)?;
         let (old, old_hosts) = (self.config(), self.hosts());
         let own_entry = hosts.get(old.host).zip(old_hosts.get(old.host));
         for (name, same) in [
@@ -185,9 +190,9 @@ impl Engine {
         ] {
             ensure!(same, "a change to {name} needs a restart");
         }
-        let confined = Confined::new(&self.shared.roots, &new.tenants)?;
+        let confined = Confined::new(&self.environment.roots, &new.tenants)?;
         let (caller, answer) = mpsc::channel();
-        self.shared
+        self.environment
             .mailer
             .send(Mail::Reload(Arc::new(new), hosts, confined, caller));
         answer.recv().map_err(|_| self.resting())??;
@@ -196,15 +201,15 @@ impl Engine {
     }
 
     pub fn set_draining(&self, draining: bool) {
-        self.shared.mailer.send(Mail::Drain(draining));
+        self.environment.mailer.send(Mail::Drain(draining));
     }
 
     /// Stops the host, and blocks until its disk and socket are free.
     pub fn shutdown(&self) {
-        self.shared.mailer.send(Mail::Stop);
-        let thread = self.shared.thread.lock().unwrap().take();
+        self.environment.mailer.send(Mail::Stop);
+        let thread = self.environment.thread.lock().unwrap().take();
         thread.map(JoinHandle::join);
-        self.shared.reader.write().unwrap().take();
+        self.environment.reader.write().unwrap().take();
     }
 
     fn resting(&self) -> Error {
@@ -234,7 +239,7 @@ impl Call {
 impl Drop for Call {
     fn drop(&mut self) {
         if let Some(id) = self.1 {
-            self.0.shared.mailer.send(Mail::Abandon(id));
+            self.0.environment.mailer.send(Mail::Abandon(id));
         }
     }
 }

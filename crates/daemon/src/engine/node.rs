@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
 use super::sources::Sources;
-use super::{Mail, Shared, random};
+use super::{Environment, Mail, random};
 use crate::source::{Confined, Opener, Wanted};
 
 pub struct Node {
@@ -36,12 +36,12 @@ pub struct Node {
 impl Node {
     /// Recovers the disk and starts the protocol from what it holds.
     pub fn boot(
-        shared: &Shared,
+        environment: &Environment,
         transport: &transport::Config,
         wall: &mut WallClock,
         disk: &DiskHealth,
     ) -> Result<Self> {
-        let (config, hosts) = shared.settings.read().unwrap().clone();
+        let (config, hosts) = environment.settings.read().unwrap().clone();
         let mut options = tagflow_store::Options {
             // 16 ms of the link, which is a third of what the transport lets be unsynced.
             batch_bytes: (config.link.gbps * 2e6) as usize,
@@ -49,14 +49,14 @@ impl Node {
             keep_free_bytes: config.storage.keep_free_bytes,
             direct_io: config.storage.direct_io,
             host: config.host,
-            fault_switches: shared.fault_switches,
+            fault_switches: environment.fault_switches,
             ..Default::default()
         };
         if disk.is_broken() {
             // The store then never has room, so whatever data arrives is dropped.
             options.buffer_bytes = 0;
         }
-        let waker = shared.mailer.waker.clone();
+        let waker = environment.mailer.waker.clone();
         let (store, found) = Store::open(&config.storage.dir, options, move || waker.wake())?;
         if disk.doubts_journal() {
             store.try_journal()?;
@@ -67,7 +67,7 @@ impl Node {
         let (records, flows) = (found.records.len(), found.flows.len());
         tracing::info!(records, flows, "recovered the disk");
 
-        let (boot, mailer) = (random(), shared.mailer.clone());
+        let (boot, mailer) = (random(), environment.mailer.clone());
         let opener = Opener::start(move |token, result| {
             mailer.send(Mail::Source {
                 boot,
@@ -95,14 +95,14 @@ impl Node {
         host.handle_disk_capacity(now, store.capacity_bytes());
         host.handle_free_space(now, store.free_bytes());
         host.handle_disk_fault(now, disk.fault().cloned());
-        *shared.reader.write().unwrap() = Some(store.reader());
+        *environment.reader.write().unwrap() = Some(store.reader());
         Ok(Self {
             boot,
             host,
             store,
             sources: Sources::new(opener),
             calls: FxHashMap::default(),
-            confined: shared.confined.clone(),
+            confined: environment.confined.clone(),
             uncommitted: false,
             events: Vec::new(),
             broken_disk: disk.is_broken(),

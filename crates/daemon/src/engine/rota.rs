@@ -2,7 +2,7 @@
 //!
 //! Lanes that have credit to spend sleep until staggered times, and each takes whatever burst is then
 //! best. So a burst costs one wake-up at most, no thread uses enough of a core to lose its place to
-//! other programs, and one that is held up leaves its turn to the next.
+//! other programs, and one that is held up leaves its burst to the next.
 
 use std::collections::VecDeque;
 
@@ -106,7 +106,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lanes_wake_in_turn_and_are_called_only_when_none_will_be_in_time() {
+    fn lanes_wake_one_by_one_and_are_called_only_when_none_will_be_in_time() {
         let mut rota = Rota::new(100);
         (0..4).for_each(|lane| rota.wake(lane));
         rota.excuse(3);

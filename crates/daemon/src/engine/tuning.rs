@@ -7,9 +7,9 @@ use tagflow_protocol::{MICROSECOND, Nanos, SECOND};
 
 /// The shortest time slice that Linux grants. A thread with a short one gets a core sooner.
 const SLICE: Nanos = 100 * MICROSECOND;
-/// Memory is returned after a quiet second, if at least this many turns came before it.
+/// Memory is returned after a quiet second, if at least this many passes came before it.
 const QUIET: Nanos = SECOND;
-const TURNS_BEFORE_TRIM: u32 = 64;
+const PASSES_BEFORE_TRIM: u32 = 64;
 
 /// Makes the calling thread, and those that it starts, wake on time. Credit covers about a
 /// millisecond, so a thread that waits out another program's time slice leaves the link idle.
@@ -46,26 +46,26 @@ fn schedule(policy: libc::c_int, priority: u32, slice: Nanos) -> io::Result<()> 
 /// Returns freed memory to the system once a busy spell has ended. glibc keeps it otherwise.
 #[derive(Default)]
 pub struct Trimmer {
-    turns: u32,
-    /// The start of the current second, and the count of turns then.
+    passes: u32,
+    /// The start of the current second, and the count of passes then.
     mark: (Nanos, u32),
 }
 
 impl Trimmer {
-    /// Counts a turn of the engine's loop. Returns when to call again at the latest.
-    pub fn turn(&mut self, now: Nanos) -> Option<Nanos> {
-        self.turns = self.turns.saturating_add(1);
+    /// Counts a pass of the engine's loop. Returns when to call again at the latest.
+    pub fn pass(&mut self, now: Nanos) -> Option<Nanos> {
+        self.passes = self.passes.saturating_add(1);
         if now >= self.mark.0 + QUIET {
-            let calm = self.turns - self.mark.1 < TURNS_BEFORE_TRIM;
-            if calm && self.mark.1 >= TURNS_BEFORE_TRIM {
+            let calm = self.passes - self.mark.1 < PASSES_BEFORE_TRIM;
+            if calm && self.mark.1 >= PASSES_BEFORE_TRIM {
                 // SAFETY: the call has no preconditions.
                 #[cfg(target_env = "gnu")]
                 let _ = unsafe { libc::malloc_trim(0) };
-                self.turns = 0;
+                self.passes = 0;
             }
-            self.turns = self.turns.min(TURNS_BEFORE_TRIM);
-            self.mark = (now, self.turns);
+            self.passes = self.passes.min(PASSES_BEFORE_TRIM);
+            self.mark = (now, self.passes);
         }
-        (self.turns >= TURNS_BEFORE_TRIM).then_some(self.mark.0 + QUIET)
+        (self.passes >= PASSES_BEFORE_TRIM).then_some(self.mark.0 + QUIET)
     }
 }

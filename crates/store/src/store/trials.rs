@@ -32,9 +32,9 @@ impl Store {
 
     /// A job for another thread, which does to a new file what is done to a segment.
     pub fn segment_trial(&self) -> impl FnOnce() -> Result<(), Error> + Send + use<> {
-        let shared = self.shared.clone();
+        let storage = self.storage.clone();
         move || {
-            let (disk, mut zeros) = (&shared.disk, shared.pool.take(BUFFER_BYTES, false));
+            let (disk, mut zeros) = (&storage.disk, storage.pool.take(BUFFER_BYTES, false));
             zeros.fill(0);
             let file = disk.open(TRIAL_FILE, true).to("create", TRIAL_FILE)?;
             let written = file.write_at(&zeros, 0).and_then(|()| file.sync());

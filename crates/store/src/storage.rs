@@ -47,7 +47,7 @@ pub struct Ledger {
     pub changes_synced: u64,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
-    /// By first piece. Frames are indexed in that order, whichever lane finishes first.
+    /// By first piece. Frames are indexed in that order, whichever writer finishes first.
     pub written: BTreeMap<u64, Written>,
 }
 
@@ -125,8 +125,8 @@ pub struct Outbox {
     pub free_bytes: u64,
 }
 
-/// No two of the locks are ever held together.
-pub struct Shared {
+/// The disk, with all that is known of it or waits for it. No two locks are ever held together.
+pub struct Storage {
     pub options: Options,
     pub disk: Box<dyn Disk>,
     pub pool: Pool,
@@ -144,7 +144,7 @@ pub struct Shared {
     pub meters: Meters,
 }
 
-impl Shared {
+impl Storage {
     /// The bytes that segments may still grow by. Writes that were promised room may go on into
     /// the space that is kept free, since to stop them would free nothing.
     pub fn room(&self) -> u64 {
