@@ -66,6 +66,21 @@ impl Front {
             ..Self::default()
         }
     }
+
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        let reads = self
+            .calls
+            .values()
+            .filter(|call| matches!(call.origin, Origin::Reader(_)));
+        let mut ids: Vec<_> = reads.map(|call| call.id).collect();
+        ids.sort_unstable();
+        assert!(
+            self.parked.keys().eq(&ids),
+            "readers are parked behind one call for each coflow"
+        );
+        self.calls.len()
+    }
 }
 
 impl Control {

@@ -7,6 +7,7 @@
 //! - a *keeper* holds a copy of the register that makes those decisions stick;
 //! - a *member* sends or receives its share through the transport.
 
+mod audit;
 mod clock;
 mod config;
 mod context;
@@ -77,6 +78,8 @@ pub(crate) struct Control {
     stewards: BTreeMap<CoflowId, Box<Steward>>,
     keeper: Keeper,
     members: Members,
+    /// Events until the next audit.
+    audit_in: usize,
 }
 
 impl Control {
@@ -103,6 +106,7 @@ impl Control {
             stewards: BTreeMap::new(),
             keeper,
             members,
+            audit_in: 0,
         }
     }
 
@@ -189,8 +193,11 @@ impl Control {
             } else if let Some(event) = self.cx.poll_link_event() {
                 self.on_link_event(net, event);
             } else {
-                return;
+                break;
             }
+        }
+        if cfg!(debug_assertions) {
+            self.audit_if_due();
         }
     }
 

@@ -75,6 +75,15 @@ impl Record {
         }
     }
 
+    /// Whether it takes back nothing that a client may have been told of `earlier`.
+    pub fn builds_on(&self, earlier: &Self) -> bool {
+        self.ticket == earlier.ticket
+            && self.tip.len >= earlier.tip.len
+            && (!earlier.sealed || (self.sealed && self.tip == earlier.tip))
+            && (earlier.verdict.is_none() || self.verdict == earlier.verdict)
+            && (!earlier.released || self.released)
+    }
+
     /// Refuses a call that can never succeed on this coflow.
     pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
         permit_owner(caller, &self.tenant, &self.key)?;

@@ -2,21 +2,35 @@
 //! one may have no members, and none of them holds the whole manifest.
 
 use std::collections::BTreeMap;
+use std::iter::Sum;
 
 use super::context::{Context, Stewardship};
 use crate::request::{Code, Error};
 
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Holding {
     pub coflows: u64,
     /// Compressed, as the steward and each keeper hold them.
     pub manifest_bytes: u64,
 }
 
+impl Sum for Holding {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, one| Self {
+            coflows: sum.coflows + one.coflows,
+            manifest_bytes: sum.manifest_bytes + one.manifest_bytes,
+        })
+    }
+}
+
 #[derive(Default)]
 pub struct Stewarded(BTreeMap<String, Holding>);
 
 impl Stewarded {
+    pub fn total(&self) -> Holding {
+        self.0.values().copied().sum()
+    }
+
     /// Replaces what one coflow holds.
     pub fn update(&mut self, tenant: &str, old: Holding, new: Holding) {
         let sum = self.0.entry(tenant.into()).or_default();

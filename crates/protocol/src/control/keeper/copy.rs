@@ -102,6 +102,7 @@ impl RegisterCopy {
             }
         }
         self.cut_to(tip.len, &mut stale);
+        assert_eq!(self.log.tip(), tip, "the log is as the change has it");
         cx.persist(Key::Slot(id), Some(disk::encode(&self.slot)), Some(token));
         for tip in stale {
             cx.erase(Key::Batch(id, tip.chain));

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use super::Resources;
 use super::content::Content;
 use super::lease::Lease;
+use super::ledger::Charge;
 use super::room::Room;
 use super::source::too_short;
 use super::sources::Sources;
@@ -90,6 +91,29 @@ impl Member {
             delivered: false,
             stored_bytes: 0,
         }
+    }
+
+    /// What the ledger holds for it, if anything.
+    pub fn charge(&self) -> Option<Charge> {
+        self.term.map(|_| self.room.charge).or(self.room.restored)
+    }
+
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        let saved = || {
+            self.incoming
+                .iter()
+                .filter_map(|(&flow, &meta)| Some((flow, meta?)))
+        };
+        assert_eq!(
+            self.saved,
+            saved().map(|(flow, meta)| Tally::of(flow, meta)).sum()
+        );
+        assert_eq!(
+            self.room.saved,
+            saved().map(|(_, meta)| meta.length).sum::<u64>()
+        );
+        1 + self.incoming.len() + self.sources.audit()
     }
 
     pub fn failure(&self) -> Option<&Error> {
@@ -234,6 +258,9 @@ impl Member {
                     batch: part.batch,
                     index,
                 };
+                if self.incoming.contains_key(&flow) {
+                    continue;
+                }
                 let meta = net.saved_meta(self.key_of(flow));
                 if let Some(meta) = meta {
                     self.content.on_saved(flow, meta);
@@ -520,13 +547,10 @@ impl Member {
         cx.erase(Key::Member(self.ticket));
         cx.erase(Key::Charge(self.ticket));
         all.unowned.remove(&self.ticket);
-        if self.room.restored.is_some() {
-            all.ledger
-                .update(self.ticket, &self.tenant, self.room.restored, None);
+        if let charge @ Some(_) = self.charge() {
+            all.ledger.update(self.ticket, &self.tenant, charge, None);
         }
         if let Some(term) = self.term {
-            all.ledger
-                .update(self.ticket, &self.tenant, Some(self.room.charge), None);
             cx.rewatch(Some(term.host), None, Watch::Loose);
         }
         cx.set_timer(Timer::Member(self.ticket), None);

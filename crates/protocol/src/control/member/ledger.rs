@@ -135,6 +135,24 @@ impl Ledger {
         }
     }
 
+    /// Checks the totals against every coflow's charge.
+    pub fn audit(&self, charges: &BTreeMap<Ticket, Charge>) {
+        let sum =
+            |of: fn(Charge) -> u64| charges.values().map(|&c| u128::from(of(c))).sum::<u128>();
+        assert_eq!(self.coflows, charges.len());
+        assert_eq!(self.reserved, sum(Charge::reserved));
+        assert_eq!(self.claims.total, sum(Charge::claim));
+        assert_eq!(u128::from(self.flows), sum(|charge| charge.flows));
+        assert_eq!(
+            u128::from(self.source_bytes),
+            sum(|charge| charge.source_bytes)
+        );
+        let tenants = self.tenants.values().map(|usage| usage.bytes);
+        assert_eq!(tenants.sum::<u128>(), sum(Charge::bytes));
+        let reserving = charges.iter().filter(|(_, charge)| charge.reserved() > 0);
+        assert!(reserving.map(|(ticket, _)| ticket).eq(&self.reserving));
+    }
+
     /// Replaces a coflow's charge. `None` is a coflow that is not on this host.
     pub fn update(
         &mut self,

@@ -125,6 +125,22 @@ impl Members {
         self.all.unowned.clear();
     }
 
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        let members = || self.members.values();
+        let listed = |member: &Member| self.tickets[&member.id].contains(&member.ticket);
+        assert!(members().all(|member| listed(member)));
+        assert_eq!(
+            self.tickets.values().map(SmallVec::len).sum::<usize>(),
+            self.len()
+        );
+        let open = members().map(|member| member.sources.open_count());
+        assert_eq!(self.all.tokens.len(), open.sum::<usize>());
+        let charges = members().filter_map(|member| Some((member.ticket, member.charge()?)));
+        self.all.ledger.audit(&charges.collect());
+        members().map(|member| member.audit()).sum()
+    }
+
     pub fn len(&self) -> usize {
         self.members.len()
     }

@@ -22,6 +22,10 @@ pub struct Tokens {
 }
 
 impl Tokens {
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
     /// The first flow of the source that has this token.
     pub fn get(&self, token: u64) -> Option<FlowKey> {
         self.open.get(&token).copied()
@@ -100,6 +104,17 @@ impl Source {
     pub fn earlier(&self) -> Option<Fingerprint> {
         let (first, tally) = (self.first.flow, self.fingerprint?);
         Some(Fingerprint { first, tally })
+    }
+
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        assert_eq!(self.left, self.wanted_parts().count());
+        self.parts()
+    }
+
+    /// Whether the driver has it, or is looking for it.
+    pub fn is_open(&self) -> bool {
+        self.token.is_some()
     }
 
     /// Whether the driver has been asked for it, and has yet to answer.

@@ -96,6 +96,24 @@ impl Sources {
         self.opened.flows == self.flows
     }
 
+    pub fn open_count(&self) -> usize {
+        self.busy
+    }
+
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        let sources = || self.sources.values();
+        assert_eq!(
+            self.busy,
+            sources().filter(|source| source.is_open()).count()
+        );
+        assert_eq!(
+            self.opened,
+            sources().filter_map(|source| source.fingerprint).sum()
+        );
+        sources().map(|source| source.audit()).sum()
+    }
+
     pub fn is_busy(&self) -> bool {
         self.busy > 0
     }
@@ -124,6 +142,9 @@ impl Sources {
                     batch: part.batch,
                     index: feed.first,
                 };
+                if self.sources.contains_key(&flow) {
+                    continue;
+                }
                 let first = FlowKey {
                     ticket: self.ticket,
                     flow,

@@ -226,6 +226,7 @@ impl<V> Proposer<V> {
 
     /// The latest value that an earlier term may have had chosen.
     pub fn take_latest(&mut self) -> Option<V> {
+        assert!(self.is_prepared(), "only a quorum shows the latest value");
         self.latest.take().map(|latest| latest.1)
     }
 
@@ -263,6 +264,10 @@ impl<V> Proposer<V> {
     }
 
     fn has_quorum(&self, voted: impl Fn(&Vote) -> Option<Memory>) -> bool {
+        assert!(
+            !self.sets.is_empty(),
+            "a term with no keepers would choose anything"
+        );
         let of = |host| self.votes.iter().find(|v| v.host == host).and_then(&voted);
         self.sets.iter().all(|set| set.has_quorum(of))
     }

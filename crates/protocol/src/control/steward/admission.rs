@@ -9,7 +9,7 @@ use super::{Asked, Steward};
 use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Op};
-use crate::control::record::{Log, Record, Saved, Tip};
+use crate::control::record::{Log, Record, Saved};
 use crate::control::shares;
 use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error};
@@ -108,7 +108,7 @@ impl Steward {
         } else if (draft.until <= cx.now() || crew.checked(cx) == crew.shared)
             && let Some(draft) = self.draft.take()
         {
-            debug_assert_eq!(Tip::of(&self.term.value), Tip::default());
+            assert!(self.term.value.is_none(), "an ID is admitted once");
             cx.count_admission();
             self.term.log = draft.log;
             self.term.value = Some(Arc::new(draft.record));

@@ -173,7 +173,9 @@ impl Steward {
 
     pub(super) fn change(&mut self, change: impl FnOnce(&mut Record)) {
         if let Some(record) = &mut self.term.value {
+            let earlier = Arc::clone(record);
             change(Arc::make_mut(record));
+            assert!(record.builds_on(&earlier), "a change takes nothing back");
             self.term.touch();
         }
     }
@@ -197,6 +199,10 @@ impl Steward {
                 .filter(|_| verdict == Verdict::Complete)
                 .map(|crew| (crew.sources(), crew.contents()));
             self.change(|record| {
+                assert!(
+                    record.sealed || verdict != Verdict::Complete,
+                    "an open coflow cannot complete"
+                );
                 (record.verdict, record.saved) = (Some(verdict), saved);
                 (record.sources, record.contents) = sums.unwrap_or_default();
             });

@@ -153,8 +153,19 @@ impl Crew {
         crew
     }
 
-    fn ticket(&self) -> Ticket {
+    pub fn ticket(&self) -> Ticket {
         self.survey.profile.ticket
+    }
+
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        assert!(self.members.is_sorted_by(|a, b| a.host < b.host));
+        assert!(
+            self.members
+                .iter()
+                .all(|member| member.shared <= self.shared)
+        );
+        self.members.len()
     }
 
     fn find(&self, host: HostId) -> Option<usize> {

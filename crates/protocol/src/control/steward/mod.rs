@@ -100,6 +100,23 @@ impl Steward {
         })
     }
 
+    pub fn holding(&self) -> Holding {
+        self.holding
+    }
+
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        let admitted = self.term.value.is_some();
+        assert_eq!(self.holding.coflows, u64::from(admitted));
+        if self.draft.is_some() {
+            assert!(
+                !admitted && self.crew.is_some(),
+                "a draft has a crew and no record"
+            );
+        }
+        1 + self.crew.as_ref().map_or(0, Crew::audit)
+    }
+
     /// Whether this term has written to the keepers, and `host` is not one of them.
     pub fn has_passed_over(&self, host: HostId) -> bool {
         self.term.chosen.number > 0 && !self.term.has_keeper(host)
@@ -283,6 +300,15 @@ impl Steward {
         };
         let resume = || Crew::resume(cx, self.id, &self.term, record);
         let crew = self.crew.get_or_insert_with(resume);
+        assert_eq!(
+            crew.ticket(),
+            record.ticket,
+            "the crew works for the chosen ticket"
+        );
+        assert!(
+            self.term.log.starts_with(record.tip),
+            "chosen batches stay in the log"
+        );
         // Two clients may race for one batch number, so a batch moves only once it is chosen.
         while crew.shared < record.tip.len {
             let entry = self.term.log.get(crew.shared);

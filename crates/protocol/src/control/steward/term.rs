@@ -153,6 +153,12 @@ impl Term {
     }
 
     fn write(&mut self, cx: &mut Context) {
+        assert!(self.prepared, "a term writes only on a quorum's promises");
+        assert_eq!(
+            self.log.tip(),
+            Tip::of(&self.value),
+            "a record names its log"
+        );
         self.last_write += 1;
         self.unchosen.push_back(Write {
             number: self.last_write,
@@ -215,6 +221,11 @@ impl Term {
                 let proposer = &self.proposer;
                 while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.number))
                 {
+                    assert_eq!(
+                        write.number,
+                        self.chosen.number + 1,
+                        "writes are chosen in order"
+                    );
                     self.chosen = write;
                     self.waiting = self.unchosen.front().map(|_| Wait::starting(cx.now()));
                 }
