@@ -65,6 +65,29 @@ pub fn await_handovers(cluster: &mut Cluster) {
 }
 
 #[test]
+fn a_handover_ends_though_a_peers_copy_outruns_the_new_terms_write() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[0], &[1]));
+    cluster.ok(0, id, Call::Wait);
+    cluster.kill(2);
+    cluster.kill(5);
+    cluster.list = (0..5).collect();
+    for host in [0, 1, 3, 4] {
+        let list = cluster.list.clone();
+        cluster
+            .on(host, |host, now| host.set_hosts(now, list))
+            .unwrap();
+    }
+    cluster.sleep(10 * SYNC);
+    // The late host hears from every keeper before it hears from the steward.
+    cluster.cuts.insert((0, 2));
+    cluster.boot(2);
+    cluster.sleep(SECOND / 10);
+    cluster.cuts.clear();
+    await_handovers(&mut cluster);
+}
+
+#[test]
 fn a_cluster_can_grow_many_times_over() {
     for size in [2, 3, 6] {
         let mut cluster = Cluster::new(size);

@@ -26,7 +26,8 @@ impl Keeper {
         for (&id, copy) in &mut self.copies {
             if copy.watched.is_some() && cx.placement().sets(id).len() > 1 {
                 // The steward starts a new term when it gets the list. Step in if it never does.
-                self.handovers.insert(id);
+                let term = copy.slot.accepted.as_ref().map(|held| held.0.ballot);
+                self.handovers.insert(id, term);
                 copy.vacant = true;
                 let at = cx.now() + 4 * cx.link().patience() + super::takeover_delay(cx, id);
                 cx.hasten_timer(Timer::Keeper(id), at);

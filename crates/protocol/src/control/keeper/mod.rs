@@ -40,8 +40,9 @@ pub struct Keeper {
     /// The latest write of the drain or the host lists, which follows those of any repair.
     settings_token: u64,
     catch_up: CatchUp,
-    /// Unreleased coflows whose keepers have changed, and that no term has written since.
-    handovers: BTreeSet<CoflowId>,
+    /// Unreleased coflows whose keepers have changed, and that no new term has written here
+    /// since. Each has the term of the value that it held then.
+    handovers: BTreeMap<CoflowId, Option<Ballot>>,
     passes: supply::Passes,
     /// The peers that will be asked for a receipt when the handover's pass ends.
     handed_to: BTreeSet<HostId>,
@@ -250,7 +251,12 @@ impl Keeper {
             return ToSteward::Refused { ballot, promised };
         }
         copy.bidders = None;
-        if !same_term {
+        // A peer's copy of this term's write may have come first, so `same_term` does not tell.
+        if self
+            .handovers
+            .get(&id)
+            .is_some_and(|&old| old != Some(ballot))
+        {
             self.handovers.remove(&id);
         }
         if !repeat {
@@ -360,8 +366,9 @@ impl Keeper {
         };
         let at = cx.now() + check_interval(cx);
         cx.set_timer(Timer::Keeper(id), at);
+        let wanted = copy.vacant || self.handovers.contains_key(&id);
         match copy.watched {
-            Some(term) if copy.vacant || cx.link().is_suspect(term.host) => {
+            Some(term) if wanted || cx.link().is_suspect(term.host) => {
                 // In case the attempt comes to nothing.
                 let patience = cx.link().patience();
                 let again = cx.now() + cx.rng().u64(2 * patience..6 * patience);
