@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use procfs::process::Process;
 use tagflow_api::{Counters, HostId, HostInfo, limits};
+use tagflow_measure::history::Outages;
 use tagflow_measure::report::Report;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -29,6 +30,8 @@ pub struct Census<'a> {
     /// The last that was heard from each process, since a restart clears a host's counters.
     boots: BTreeMap<(HostId, u32), Boot>,
     waits: Waits<'a>,
+    outages: Outages,
+    events_read: usize,
 }
 
 struct Boot {
@@ -56,17 +59,14 @@ impl<'a> Census<'a> {
     pub fn new(context: &'a Context, clients: &'a Clients, cores: usize) -> Self {
         let seconds = context.local.len() as f64 / (CALLS_PER_CORE_SECOND * cores as f64);
         let stages = context.workload.stages.iter().enumerate();
-        let spared = stages.filter(|(_, stage)| {
-            let senders = stage.senders.iter().map(|sender| sender.host);
-            let mut hosts = senders.chain(stage.receivers.iter().map(|receiver| receiver.host));
-            !hosts.any(|host| context.victims.contains(&host))
-        });
         Self {
             context,
             clients,
             period: Duration::from_secs_f64(seconds).max(SHORTEST_ROUND),
             boots: BTreeMap::new(),
-            waits: Waits::new(spared.map(|(number, stage)| (context.id(number), stage))),
+            waits: Waits::new(stages.map(|(number, stage)| (context.id(number), stage))),
+            outages: Outages::default(),
+            events_read: 0,
         }
     }
 
@@ -74,13 +74,24 @@ impl<'a> Census<'a> {
     pub async fn watch(&mut self) {
         loop {
             let next = Instant::now() + self.period;
+            // A paused host would hold up the round, and so blur every other stage's wait.
+            self.follow_faults();
+            let mut up = Vec::from_iter(self.context.local.clone());
+            up.retain(|&host| !self.outages.is_out(host));
             // Reading /proc is needed as the run goes only if processes may vanish.
-            let hosts = self
-                .ask(self.context.local.clone(), self.context.faulty)
-                .await;
-            self.waits.observe(self.context.now_ms(), &hosts);
+            let hosts = self.ask(up.into_iter(), self.context.faulty).await;
+            self.follow_faults();
+            (self.waits).observe(self.context.now_ms(), &hosts, &self.outages);
             sleep_until(next).await;
         }
+    }
+
+    fn follow_faults(&mut self) {
+        let history = self.context.history.lock().expect("no task panics");
+        for entry in &history.entries[self.events_read..] {
+            self.outages.note(entry.at_ms, &entry.event);
+        }
+        self.events_read = history.entries.len();
     }
 
     /// Asks once more, and fills in the report. Its stages must be there already.
@@ -101,11 +112,11 @@ impl<'a> Census<'a> {
 
         self.add_shares(report);
         let queue_wait_ms = self.most(|boot| boot.counters.longest_wait_ms);
-        report.longest_wait_ms = match report.conditions.chaos_seed {
-            // As in the simulator: under such faults no stage has only live, connected hosts.
-            Some(_) => queue_wait_ms,
-            None => self.waits.longest_ms,
-        };
+        // Seeded faults spare no stage, so there only the time of each outage is left out.
+        let is_seeded = report.conditions.chaos_seed.is_some();
+        let victims = &self.context.victims;
+        report.longest_wait_ms = (self.waits)
+            .longest_ms(|stage| is_seeded || !victims.iter().any(|&host| stage.involves(host)));
         let mb = |bytes: fn(&Counters) -> u64| self.sum(|boot| bytes(&boot.counters) as f64) / 1e6;
         let figures = [
             ("queue_wait_max_ms", queue_wait_ms),

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 
 use tagflow_api::{CoflowId, HostId, HostInfo};
+use tagflow_measure::history::Outages;
 use tagflow_measure::workload::Stage;
 
 pub struct Waits<'a> {
@@ -15,7 +16,8 @@ pub struct Waits<'a> {
     /// The stages that were in some queue then.
     queued: HashMap<CoflowId, Queued>,
     last_round_ms: Option<f64>,
-    pub longest_ms: f64,
+    /// Each stage's longest gap while its hosts were live and connected.
+    longest_ms: HashMap<CoflowId, f64>,
     /// The longest time between two rounds, which is how far off a gap may be.
     pub step_ms: f64,
 }
@@ -29,20 +31,24 @@ struct Queued {
 }
 
 impl<'a> Waits<'a> {
-    /// Watches only the given stages.
     pub fn new(stages: impl Iterator<Item = (CoflowId, &'a Stage)>) -> Self {
         Self {
             stages: stages.collect(),
             synced: HashMap::new(),
             queued: HashMap::new(),
             last_round_ms: None,
-            longest_ms: 0.0,
+            longest_ms: HashMap::new(),
             step_ms: 0.0,
         }
     }
 
+    pub fn longest_ms(&self, counts: impl Fn(&Stage) -> bool) -> f64 {
+        let counted = (self.longest_ms.iter()).filter(|(id, _)| counts(self.stages[id]));
+        counted.map(|(_, &ms)| ms).fold(0.0, f64::max)
+    }
+
     /// Takes one round of answers.
-    pub fn observe(&mut self, now_ms: f64, hosts: &[HostInfo]) {
+    pub fn observe(&mut self, now_ms: f64, hosts: &[HostInfo], outages: &Outages) {
         let last_ms = self.last_round_ms.replace(now_ms).unwrap_or(now_ms);
         self.step_ms = self.step_ms.max(now_ms - last_ms);
         let mut round = HashMap::<CoflowId, Queued>::new();
@@ -69,7 +75,10 @@ impl<'a> Waits<'a> {
                 continue;
             };
             // Whether the gap has ended in this round or is still open, it is this long.
-            self.longest_ms = self.longest_ms.max(now_ms - since_ms);
+            let stage = self.stages[&id];
+            let gap_ms = outages.longest_calm_ms(since_ms..now_ms, |host| stage.involves(host));
+            let longest_ms = self.longest_ms.entry(id).or_default();
+            *longest_ms = longest_ms.max(gap_ms);
             let Some(now) = round.get_mut(&id) else {
                 continue;
             };
@@ -129,9 +138,13 @@ mod tests {
                     }));
                 info
             };
-            waits.observe(now_ms, &Vec::from_iter((2..).zip(hosts).map(info)));
+            waits.observe(
+                now_ms,
+                &Vec::from_iter((2..).zip(hosts).map(info)),
+                &Outages::default(),
+            );
         }
-        waits.longest_ms
+        waits.longest_ms(|_| true)
     }
 
     #[test]

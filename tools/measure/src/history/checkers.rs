@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::quota::within_quota;
-use super::{Cause, Coflow, Content, Disk, Event, Fault, Flow, History, Host, Outcome};
+use super::{Cause, Coflow, Content, Disk, Event, Fault, Flow, History, Host, Outages, Outcome};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
@@ -228,7 +228,7 @@ fn resumes(history: &History) -> Breaches {
             } if complete.contains(&flow.coflow) && !excuses.left.contains(&flow.coflow) => {
                 let excused = receivers.get(flow).is_some_and(|&(from, to)| {
                     let no_source = excuses.spoiled.contains(&flow.coflow)
-                        || excuses.out_of_reach(at, Some(from));
+                        || excuses.out_of_reach(at, flow.coflow, Some(from));
                     let no_room = *cause == Cause::NoSpace && excuses.short_of_room;
                     excuses.forgetful.contains(&to) && (no_source || no_room)
                 });
@@ -333,13 +333,15 @@ struct Excuses {
     patience_ms: f64,
     cancelled: BTreeSet<Coflow>,
     left: BTreeSet<Coflow>,
+    lapsed: BTreeSet<Coflow>,
     spoiled: BTreeSet<Coflow>,
     limited: BTreeSet<Coflow>,
     impossible: BTreeSet<Coflow>,
     forgetful: BTreeSet<Host>,
     short_of_room: bool,
-    /// Spans in which a host, or with `None` the network, was disturbed.
-    outages: Vec<(Option<Host>, f64, Option<f64>)>,
+    /// The sender and receiver of each flow.
+    pairs: BTreeSet<(Coflow, Host, Host)>,
+    outages: Outages,
 }
 
 impl Excuses {
@@ -352,7 +354,12 @@ impl Excuses {
     }
 
     fn note(&mut self, at: f64, event: &Event) {
+        self.outages.note(at, event);
         match event {
+            Event::Written { flow, from, to, .. } => {
+                _ = self.pairs.insert((flow.coflow, *from, *to))
+            }
+            Event::Lapsing { coflow } => _ = self.lapsed.insert(*coflow),
             Event::Cancelling { coflow } => _ = self.cancelled.insert(*coflow),
             Event::Leaving { coflow } => _ = self.left.insert(*coflow),
             Event::SourceSpoiled { coflow } => _ = self.spoiled.insert(*coflow),
@@ -360,61 +367,32 @@ impl Excuses {
             Event::Impossible { coflow } => _ = self.impossible.insert(*coflow),
             Event::Rationed => self.short_of_room = true,
             Event::Fault(fault) => match *fault {
-                Fault::Crash(host) | Fault::Pause(host) => {
-                    self.outages.push((Some(host), at, None))
+                Fault::FillDisk(_) => self.short_of_room = true,
+                Fault::Restart(host, disk) if disk != Disk::Intact => {
+                    self.forgetful.insert(host);
                 }
-                Fault::FillDisk(host) => {
-                    self.short_of_room = true;
-                    self.outages.push((Some(host), at, None));
-                }
-                Fault::Partition { .. } => self.outages.push((None, at, None)),
-                Fault::Restart(host, disk) => {
-                    self.forgetful
-                        .extend((disk != Disk::Intact).then_some(host));
-                    self.mend(Some(host), at);
-                }
-                Fault::Resume(host) | Fault::FreeDisk(host) => self.mend(Some(host), at),
-                Fault::Reconnect => self.mend(None, at),
                 _ => {}
             },
             _ => {}
         }
     }
 
-    fn mend(&mut self, host: Option<Host>, at: f64) {
-        let open = self
-            .outages
-            .iter_mut()
-            .find(|o| o.0 == host && o.2.is_none());
-        if let Some(outage) = open {
-            outage.2 = Some(at);
-        }
-    }
-
-    /// Whether the host, or with `None` anything, has been out of reach for long in all.
-    fn out_of_reach(&self, now: f64, host: Option<Host>) -> bool {
-        let outages = self.outages.iter();
-        let felt = outages.filter(|o| host.is_none() || o.0.is_none() || o.0 == host);
-        let total: f64 = felt.map(|o| o.2.unwrap_or(now) - o.1).sum();
-        total > self.patience_ms
+    /// Whether the host, or with `None` anything, has been out of the coflow's reach for long in all.
+    fn out_of_reach(&self, now: f64, coflow: Coflow, host: Option<Host>) -> bool {
+        let crosses = |from, to| self.pairs.contains(&(coflow, from, to));
+        self.outages.out_of_reach_ms(now, host, crosses) > self.patience_ms
     }
 
     /// Whether an outage of the host ended so recently that its verdict may still be on the way.
     /// Only time with no outage anywhere counts, since any can hold a verdict up. A real client
     /// waits all the while, but a simulated one may first look much later.
     fn was_lately_out(&self, now: f64, host: Option<Host>) -> bool {
-        let felt = self.outages.iter().filter(|o| o.0.is_none() || o.0 == host);
-        let mut disturbed_until = felt.map(|o| o.2.unwrap_or(now)).fold(0.0, f64::max);
-        let mut calm = 0.0;
-        for &(_, start, end) in &self.outages {
-            calm += (start - disturbed_until).max(0.0);
-            disturbed_until = disturbed_until.max(end.unwrap_or(now));
-        }
-        self.inside || host.is_none() || calm + (now - disturbed_until) <= 2.0 * self.patience_ms
+        let lately = |host| self.outages.calm_since_ms(now, host) <= 2.0 * self.patience_ms;
+        self.inside || host.is_none_or(lately)
     }
 
     fn may_end(&self, coflow: Coflow) -> bool {
-        [&self.left, &self.cancelled, &self.spoiled]
+        [&self.left, &self.lapsed, &self.cancelled, &self.spoiled]
             .iter()
             .any(|set| set.contains(&coflow))
     }
@@ -422,14 +400,16 @@ impl Excuses {
     fn explain(&self, now: f64, coflow: Coflow, cause: &Cause) -> bool {
         let left = self.left.contains(&coflow);
         match *cause {
-            Cause::HostLost(host) => self.out_of_reach(now, host) && self.was_lately_out(now, host),
+            Cause::HostLost(host) => {
+                self.out_of_reach(now, coflow, host) && self.was_lately_out(now, host)
+            }
             Cause::Source | Cause::NoSpace if self.impossible.contains(&coflow) => true,
             Cause::OverQuota => self.limited.contains(&coflow),
             Cause::Source => self.spoiled.contains(&coflow),
             Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
             Cause::NoSpace => self.short_of_room,
             Cause::Withdrawn => left || self.cancelled.contains(&coflow),
-            Cause::LeaseExpired => left,
+            Cause::LeaseExpired => left || self.lapsed.contains(&coflow),
             Cause::Other(_) => false,
         }
     }
@@ -464,5 +444,43 @@ mod tests {
             check(&history).len()
         };
         assert_eq!([blamed_at(10_400.0), blamed_at(10_600.0)], [0, 1]);
+    }
+
+    #[test]
+    fn a_cut_link_excuses_only_a_flow_across_it_or_a_host_with_no_way_round() {
+        let is_excused = |links: &[(Host, Host)], blamed| {
+            let mut history = History {
+                patience_ms: 1000.0,
+                ..History::default()
+            };
+            let written = Event::Written {
+                flow: Flow {
+                    coflow: 0,
+                    batch: 0,
+                    index: 0,
+                },
+                from: 0,
+                to: 1,
+                content: Content {
+                    length: 1,
+                    digest: 0,
+                },
+            };
+            history.record(0.0, written);
+            let (links, relays) = (links.to_vec(), 4);
+            history.record(0.0, Event::LinksCut { links, relays });
+            let verdict = Event::Verdict {
+                coflow: 0,
+                host: 0,
+                outcome: Outcome::Failed(Cause::HostLost(Some(blamed))),
+            };
+            history.record(2000.0, verdict);
+            check(&history).is_empty()
+        };
+        assert!(is_excused(&[(1, 0)], 0) && is_excused(&[(1, 0)], 1));
+        assert!(!is_excused(&[(1, 0)], 2));
+        assert!(!is_excused(&[(1, 2)], 1));
+        assert!(!is_excused(&[(1, 2), (1, 3)], 1));
+        assert!(is_excused(&[(1, 2), (1, 3), (0, 2)], 1));
     }
 }

@@ -4,12 +4,14 @@
 //! records what its clients saw. The simulator also records what the disks did.
 
 mod checkers;
+mod outages;
 mod plan;
 mod quota;
 
 use serde::{Deserialize, Serialize};
 
 pub use checkers::{Promise, Violation, check};
+pub use outages::Outages;
 pub use plan::{Budget, Disk, Fault, FaultKind, Plan, Step};
 
 /// A host's number in the host list.
@@ -129,8 +131,12 @@ pub enum Event {
     Cancelling {
         coflow: Coflow,
     },
-    /// The client is about to release the coflow, or to stop renewing its lease.
+    /// The client is about to release the coflow, or to stop renewing a lease that would free it.
     Leaving {
+        coflow: Coflow,
+    },
+    /// The client is about to stop renewing, and the coflow has no lease once it is complete.
+    Lapsing {
         coflow: Coflow,
     },
     /// A read's final answer. Leave out errors that only ask the client to try again.
@@ -139,6 +145,12 @@ pub enum Event {
         result: Result<Content, Cause>,
     },
     Fault(Fault),
+    /// From now on these single links lose everything, each from its first host to its second. The
+    /// hosts below `relays` stay in the host list throughout.
+    LinksCut {
+        links: Vec<(Host, Host)>,
+        relays: Host,
+    },
     /// Hosts have tight limits or are being drained, so they may turn work away.
     Rationed,
     /// Something that a host still holds after every coflow has gone.

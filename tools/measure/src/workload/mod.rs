@@ -182,6 +182,11 @@ impl Workload {
 }
 
 impl Stage {
+    pub fn involves(&self, host: u16) -> bool {
+        self.senders.iter().any(|sender| sender.host == host)
+            || self.receivers.iter().any(|receiver| receiver.host == host)
+    }
+
     pub fn flows(&self) -> u64 {
         let absent = self.percents.iter().filter(|&&percent| percent == 0);
         self.senders.len() as u64 * self.receivers.len() as u64 - absent.count() as u64

@@ -51,59 +51,85 @@ impl Chaos<'_> {
         self.advance(world, number);
     }
 
+    fn pauses(&self, now: Nanos) -> Pauses {
+        let limits = &self.limits;
+        let away = 2 * (limits.lease + limits.retention);
+        Pauses {
+            short: self.short,
+            until_healed: self.healed.saturating_sub(now),
+            retention: limits.retention,
+            away: limits.complete_lease.is_none().then_some(away),
+        }
+    }
+
     /// Starts the job's next phase that has any calls.
     fn advance(&mut self, world: &mut World, number: usize) {
-        let pauses = Pauses {
-            short: self.short,
-            until_healed: self.healed.saturating_sub(world.now),
-            retention: self.limits.retention,
-        };
+        let pauses = self.pauses(world.now);
         while self.jobs[number].unanswered == 0 && self.jobs[number].phase != Phase::Gone {
-            for (pause, ask) in self.jobs[number].next_phase(&mut self.rng, pauses) {
-                let phase = self.jobs[number].phase;
-                self.later(world, pause, Alarm::Ask(number, phase, ask));
-            }
-        }
-        let job = &self.jobs[number];
-        match &job.refusal {
-            Some(reason) if !job.admitted && job.phase == Phase::Gone => {
+            let phase = self.jobs[number].next_phase(&mut self.rng, pauses);
+            let job = &self.jobs[number];
+            if let (Phase::Submitting, false, Some(reason)) =
+                (job.phase, job.admitted, &job.refusal)
+            {
                 let (coflow, reason) = (number as Coflow, reason.clone());
                 self.recorder
                     .record(world.now, Event::Refused { coflow, reason });
             }
-            _ if job.phase >= Phase::Releasing => self.leave(world.now, number),
-            _ => {}
+            self.enter(world, number, phase);
         }
+    }
+
+    pub(super) fn enter(&mut self, world: &mut World, number: usize, phase: Phase) {
+        let pauses = self.pauses(world.now);
+        for (pause, ask) in self.jobs[number].enter(phase, &mut self.rng, pauses) {
+            self.ask_later(world, pause, number, ask);
+            if matches!(phase, Phase::Away | Phase::Sweeping) {
+                self.latest_progress = self.latest_progress.max(world.now + pause);
+            }
+        }
+        if phase == Phase::Away {
+            self.lapse(world.now, number);
+        } else if phase >= Phase::Releasing {
+            self.leave(world.now, number);
+        }
+    }
+
+    fn ask_later(&mut self, world: &mut World, pause: Nanos, number: usize, ask: Ask) {
+        let alarm = Alarm::Ask(number, self.jobs[number].phases_entered, ask);
+        self.later(world, pause, alarm);
     }
 
     fn leave(&mut self, now: Nanos, number: usize) {
         if !std::mem::replace(&mut self.jobs[number].left, true) {
-            self.recorder.record(
-                now,
-                Event::Leaving {
-                    coflow: number as Coflow,
-                },
-            );
+            let coflow = number as Coflow;
+            self.recorder.record(now, Event::Leaving { coflow });
         }
     }
 
-    /// The client drops all that it was doing. It may release the coflow, or just vanish.
+    fn lapse(&mut self, now: Nanos, number: usize) {
+        if self.limits.complete_lease.is_some() {
+            self.leave(now, number);
+        } else if !std::mem::replace(&mut self.jobs[number].lapsed, true) {
+            let coflow = number as Coflow;
+            self.recorder.record(now, Event::Lapsing { coflow });
+        }
+    }
+
+    /// The client drops all that it was doing. It may release the coflow, or just vanish. If no
+    /// lease would free a complete coflow, it comes back for it.
     pub(super) fn quit(&mut self, world: &mut World, number: usize) {
-        if self.jobs[number].phase >= Phase::Releasing {
+        if self.jobs[number].phase >= Phase::Away {
             return;
         }
-        self.leave(world.now, number);
         for (id, call) in self.calls.extract_if(.., |_, call| call.job == number) {
             world.input(call.host, Input::Abandon(id));
         }
-        let job = &mut self.jobs[number];
-        job.unanswered = 0;
-        job.phase = if job.admitted && self.rng.bool() {
-            Phase::Rereading
-        } else {
-            Phase::Gone
+        let phase = match self.jobs[number].admitted {
+            true if self.rng.bool() => Phase::Releasing,
+            true if self.limits.complete_lease.is_none() => Phase::Away,
+            _ => Phase::Gone,
         };
-        self.advance(world, number);
+        self.enter(world, number, phase);
     }
 
     pub(super) fn renew(&mut self, world: &mut World, number: usize) {
@@ -111,11 +137,12 @@ impl Chaos<'_> {
         if job.phase >= Phase::Releasing {
             return;
         }
-        let (admitted, interval) = (job.admitted, self.limits.lease / 8);
+        let renews = job.admitted && job.phase != Phase::Away;
+        let interval = self.limits.lease / 8;
         if world.now + interval >= job.renewed + self.limits.lease {
-            self.leave(world.now, number);
+            self.lapse(world.now, number);
         }
-        if admitted {
+        if renews {
             self.ask(world, number, Ask::Renew);
         }
         self.later(world, interval, Alarm::Renew(number));
@@ -178,11 +205,7 @@ impl Chaos<'_> {
     fn retry(&mut self, world: &mut World, call: &Pending) {
         if call.ask != Ask::Renew {
             let pause = self.rng.u64(..LONGEST_RETRY_PAUSE);
-            self.later(
-                world,
-                pause,
-                Alarm::Ask(call.job, self.jobs[call.job].phase, call.ask),
-            );
+            self.ask_later(world, pause, call.job, call.ask);
         }
     }
 
@@ -191,6 +214,7 @@ impl Chaos<'_> {
             return;
         };
         let answered = match (response, call.ask) {
+            (response, Ask::Sweep) => self.swept(world.now, &call, response),
             (Response::Status(status), _) => self.status(world.now, &call, status),
             (Response::Located { key, length }, Ask::Read(id)) => {
                 self.read(world, &call, id, key, length)
@@ -206,6 +230,20 @@ impl Chaos<'_> {
         }
     }
 
+    /// Every lease has run out long ago, so only a complete coflow may be left.
+    fn swept(&mut self, now: Nanos, call: &Pending, response: Response) -> bool {
+        match response {
+            Response::Status(status) if status.verdict == Some(Verdict::Complete) => true,
+            Response::Error(error) if matches!(error.code, Code::NotFound | Code::Expired) => true,
+            Response::Error(error)
+                if matches!(error.code, Code::Unavailable | Code::Overloaded) =>
+            {
+                false
+            }
+            other => self.wrong(now, call, format!("{other:?}")),
+        }
+    }
+
     fn status(&mut self, now: Nanos, call: &Pending, status: Status) -> bool {
         let (coflow, host) = (call.job as Coflow, call.host);
 
@@ -214,6 +252,10 @@ impl Chaos<'_> {
             .is_some_and(|rival| self.jobs[rival].admitted)
         {
             return self.wrong(now, call, "a status, though a rival has the ID".into());
+        }
+        let is_complete = status.verdict == Some(Verdict::Complete);
+        if status.released && is_complete && !self.jobs[call.job].left {
+            return self.wrong(now, call, "a release that no one asked for".into());
         }
         let job = &mut self.jobs[call.job];
         self.recorder.admitted(now, coflow, host, status.ticket);
@@ -233,6 +275,10 @@ impl Chaos<'_> {
                     batch: part.number,
                 },
             );
+            for entry in part.entries.clone() {
+                let first = job.first_flow(entry);
+                job.waits.admit(now, job.stage, entry, first);
+            }
         }
         let Some(verdict) = status.verdict else {
             let due = matches!(call.ask, Ask::Wait | Ask::Cancel | Ask::Release);
@@ -325,7 +371,9 @@ impl Chaos<'_> {
                 flow: flow(call.job, id),
                 result: Err(cause(&error)),
             },
-            (Code::Expired | Code::Released, _) if job.left => return true,
+            (Code::Expired | Code::Released, _) if job.left || job.lapsed && !job.is_complete() => {
+                return true;
+            }
             // The batch came too late, or the coflow has failed.
             (Code::Sealed, Ask::Add(part)) if !job.batches[part].added => return true,
             (code, Ask::Add(_) | Ask::Seal)

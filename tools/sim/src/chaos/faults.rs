@@ -50,7 +50,7 @@ impl Chaos<'_> {
         }
     }
 
-    /// Some runs also lose a few single links for a while, which leaves ways around.
+    /// Some runs also lose a few single links, often for longer than a host may be silent.
     pub(super) fn plan_link_cuts(&mut self, world: &mut World, rng: &mut Rng) {
         let hosts = world.nodes.len() as HostId;
         if hosts < 3 || rng.u32(..4) > 0 {
@@ -59,33 +59,30 @@ impl Chaos<'_> {
         let (start, count) = (rng.u64(..=self.healed), rng.u16(1..=hosts));
         let link = |_| {
             let from = rng.u16(..hosts);
-            let to = vec![(from + rng.u16(1..hosts)) % hosts];
-            let from = vec![from];
-            Cut { from, to }
+            (from, (from + rng.u16(1..hosts)) % hosts)
         };
-        self.later(
-            world,
-            start,
-            Alarm::CutLinks((0..count).map(link).collect()),
-        );
-        let end = rng.u64(start..=self.healed);
+        let links = (0..count).map(link).collect();
+        let (start, end) = match rng.bool() {
+            true => (start, rng.u64(start..=self.healed)),
+            false => (start / 8, start + rng.u64(..4 * self.limits.host_timeout)),
+        };
+        self.later(world, start, Alarm::CutLinks(links));
         self.later(world, end + 1, Alarm::CutLinks(Vec::new()));
+        self.healed = self.healed.max(end);
     }
 
-    pub(super) fn cut_links(&mut self, world: &mut World, cuts: Vec<Cut>) {
-        let side = cuts.iter().map(|cut| cut.from[0]).collect();
-        let fault = match cuts.is_empty() {
-            true => Fault::Reconnect,
-            false => Fault::Partition {
-                side,
-                one_way: true,
-            },
+    pub(super) fn cut_links(&mut self, world: &mut World, links: Vec<(HostId, HostId)>) {
+        let cut = |&(from, to): &_| Cut {
+            from: vec![from],
+            to: vec![to],
         };
-        self.recorder.record(world.now, Event::Fault(fault));
         let all = &mut world.faults.cuts;
         all.truncate(all.len() - self.cut_links.len());
-        all.extend(cuts.clone());
-        self.cut_links = cuts;
+        self.cut_links = links.iter().map(cut).collect();
+        all.extend(self.cut_links.clone());
+        let relays = self.operator.first_spare;
+        self.recorder
+            .record(world.now, Event::LinksCut { links, relays });
     }
 
     fn spoil_disk(&mut self, host: HostId, image: &mut Image, disk: Disk) {

@@ -7,6 +7,7 @@ use tagflow_measure::workload::Stage;
 use tagflow_protocol::request::{Call, Estimate, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos};
 
+use super::waits::Waits;
 use crate::shuffle;
 use crate::world::nanos;
 
@@ -27,6 +28,8 @@ pub enum Ask {
     Cancel,
     Release,
     Read(FlowId),
+    /// A release of an ID that no client knows to be admitted.
+    Sweep,
 }
 
 /// Each phase ends when all its calls are answered.
@@ -39,9 +42,13 @@ pub enum Phase {
     Reading,
     /// Reads again once the faults have done their worst.
     Rereading,
+    /// Makes no call for long, then asks what became of the coflow.
+    Away,
     Releasing,
     /// Repeats old calls, before and after the record expires.
     Haunting,
+    /// An operator looks for what a call without an answer has admitted.
+    Sweeping,
     Gone,
 }
 
@@ -69,6 +76,8 @@ pub struct Job<'a> {
     pub batches: Vec<Part>,
     pub files: Vec<File>,
     pub phase: Phase,
+    /// Tells the calls of this phase from those of earlier ones.
+    pub phases_entered: u32,
     pub unanswered: usize,
     /// It began in a sound cluster with room to spare, which has no reason to refuse it.
     pub welcome: bool,
@@ -79,7 +88,10 @@ pub struct Job<'a> {
     pub renewed: Nanos,
     /// When a piece was last saved, or the last source is ready if that is later.
     pub advanced: Nanos,
-    /// The client has done, or failed to do, something that lets the coflow be deleted.
+    pub waits: Waits,
+    /// The client has failed to renew the lease.
+    pub lapsed: bool,
+    /// The client has done, or failed to do, something that lets even a complete coflow be deleted.
     pub left: bool,
 }
 
@@ -90,6 +102,8 @@ pub struct Pauses {
     pub short: Nanos,
     pub until_healed: Nanos,
     pub retention: Nanos,
+    /// Longer than a lease and the retention time, if complete coflows have no lease.
+    pub away: Option<Nanos>,
 }
 
 impl<'a> Job<'a> {
@@ -117,6 +131,7 @@ impl<'a> Job<'a> {
             batches: (0..entries).step_by(size).map(part).collect(),
             files: vec![File::default(); entries],
             phase: Phase::Unborn,
+            phases_entered: 0,
             unanswered: 0,
             welcome: false,
             admitted: false,
@@ -129,6 +144,8 @@ impl<'a> Job<'a> {
                 .map(|sender| nanos(stage.arrival_ms + sender.ready_ms))
                 .max()
                 .unwrap_or(0),
+            waits: Waits::default(),
+            lapsed: false,
             left: false,
         }
     }
@@ -178,25 +195,34 @@ impl<'a> Job<'a> {
             Ask::Status | Ask::Renew => Call::Status,
             Ask::Wait => Call::Wait,
             Ask::Cancel => Call::Cancel,
-            Ask::Release => Call::Release,
+            Ask::Release | Ask::Sweep => Call::Release,
             Ask::Read(flow) => Call::Locate { flow },
         }
     }
 
-    /// Enters the next phase, and returns its calls, each with the pause before it.
-    pub fn next_phase(&mut self, rng: &mut Rng, pauses: Pauses) -> Vec<(Nanos, Ask)> {
-        let complete = matches!(self.verdict, Some((_, Verdict::Complete)));
-        self.phase = match self.phase {
+    pub fn is_complete(&self) -> bool {
+        matches!(self.verdict, Some((_, Verdict::Complete)))
+    }
+
+    pub fn next_phase(&self, rng: &mut Rng, pauses: Pauses) -> Phase {
+        match self.phase {
             Phase::Unborn => Phase::Submitting,
             Phase::Submitting if !self.admitted => Phase::Gone,
             Phase::Submitting if !self.whole => Phase::Adding,
             Phase::Submitting | Phase::Adding => Phase::Waiting,
-            Phase::Waiting if complete => Phase::Reading,
+            Phase::Waiting | Phase::Away if self.is_complete() => Phase::Reading,
             Phase::Reading if rng.bool() => Phase::Rereading,
-            Phase::Waiting | Phase::Reading | Phase::Rereading => Phase::Releasing,
+            Phase::Reading if pauses.away.is_some() && !self.lapsed && rng.bool() => Phase::Away,
+            Phase::Waiting | Phase::Reading | Phase::Rereading | Phase::Away => Phase::Releasing,
             Phase::Releasing => Phase::Haunting,
-            Phase::Haunting | Phase::Gone => Phase::Gone,
-        };
+            Phase::Haunting | Phase::Sweeping | Phase::Gone => Phase::Gone,
+        }
+    }
+
+    /// Returns the phase's calls, each with the pause before it.
+    pub fn enter(&mut self, phase: Phase, rng: &mut Rng, pauses: Pauses) -> Vec<(Nanos, Ask)> {
+        self.phase = phase;
+        self.phases_entered += 1;
         let soon = |rng: &mut Rng| spread(rng, pauses.short);
         let mut asks = Vec::new();
         let mut maybe = |rng: &mut Rng, one_in: u32, pause: Nanos, ask| {
@@ -228,6 +254,8 @@ impl<'a> Job<'a> {
                 let pause = rng.u64(..=2 * pauses.until_healed).min(pauses.until_healed);
                 asks.extend(self.reads(rng, MOST_READS).map(|read| (pause, read)));
             }
+            Phase::Away => asks.push((rng.u64(..=pauses.away.unwrap_or(0)), Ask::Status)),
+            Phase::Sweeping => asks.push((0, Ask::Sweep)),
             Phase::Releasing => asks.push((0, Ask::Release)),
             Phase::Haunting => {
                 for ask in [Ask::Status, Ask::Submit, Ask::Release] {

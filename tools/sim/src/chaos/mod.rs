@@ -9,6 +9,7 @@ mod job;
 mod operator;
 mod recorder;
 mod soak;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -43,20 +44,22 @@ pub struct Run {
     pub trace: Vec<(f64, String)>,
     stages: Vec<StageResult>,
     shares: (f64, f64),
-    longest_wait: Nanos,
+    longest_wait_ms: f64,
+    queue_wait: Nanos,
 }
 
 enum Alarm {
     Start(usize),
-    Ask(usize, Phase, Ask),
+    Ask(usize, u32, Ask),
     GiveUp(RequestId),
     Renew(usize),
     Quit(usize),
     Source(HostId, Box<SourceRequest>),
     Fault(Fault),
-    CutLinks(Vec<Cut>),
+    CutLinks(Vec<(HostId, HostId)>),
     Operator(Task),
     Audit,
+    Sweep,
     End,
 }
 
@@ -77,6 +80,7 @@ struct Chaos<'a> {
     recorder: Recorder,
     trace: Option<Vec<(f64, String)>>,
     latest_progress: Nanos,
+    unswept: bool,
     ended: bool,
 }
 
@@ -112,9 +116,11 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         recorder: Recorder::default(),
         trace: trace.then(Vec::new),
         latest_progress: 0,
+        unswept: setup.control.complete_lease.is_none(),
         ended: false,
     };
     let mut world = options.world(setup, 0);
+    chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
     chaos.hire(&mut world, workload);
     chaos.start_operator(&mut world, nanos(workload.span_ms()) + chaos.short);
     for step in plan.steps {
@@ -124,7 +130,6 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
             Alarm::Fault(step.fault),
         );
     }
-    chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
     let first_audit = chaos.healed.max(nanos(workload.span_ms())) + SECOND;
     chaos.latest_progress = first_audit;
     chaos.later(&mut world, first_audit, Alarm::Audit);
@@ -209,7 +214,7 @@ impl<'a> Chaos<'a> {
     fn alarm(&mut self, world: &mut World, alarm: Alarm) {
         match alarm {
             Alarm::Start(job) => self.start_job(world, job),
-            Alarm::Ask(job, phase, ask) if self.jobs[job].phase == phase => {
+            Alarm::Ask(job, phase, ask) if self.jobs[job].phases_entered == phase => {
                 self.ask(world, job, ask)
             }
             Alarm::Ask(..) => {}
@@ -221,6 +226,7 @@ impl<'a> Chaos<'a> {
             Alarm::CutLinks(cuts) => self.cut_links(world, cuts),
             Alarm::Operator(task) => self.operate(world, task),
             Alarm::Audit => self.audit(world),
+            Alarm::Sweep => self.sweep(world),
             Alarm::End => {
                 for node in &world.nodes[..self.operator.list.len()] {
                     for what in faults::leftovers(node) {
@@ -255,13 +261,34 @@ impl<'a> Chaos<'a> {
                 .unwrap_or(0)
                 .saturating_sub(world.node(0).unix_nanos(world.now));
             let expiry = youngest + 4 * (limits.lease + limits.retention);
-            self.later(world, expiry, Alarm::End);
+            let next = if self.unswept && !self.unclaimed().is_empty() {
+                Alarm::Sweep
+            } else {
+                Alarm::End
+            };
+            self.later(world, expiry, next);
         } else if world.now > self.latest_progress + STALL_TIMEOUTS * limits.host_timeout {
             self.record_stuck(world.now);
             self.ended = true;
         } else {
             self.later(world, SECOND, Alarm::Audit);
         }
+    }
+
+    /// The jobs whose ID no client knows to be admitted.
+    fn unclaimed(&self) -> Vec<usize> {
+        let admitted = |number: usize| self.jobs[number].admitted;
+        let claimed = |number| admitted(number) || self.jobs[number].rival.is_some_and(admitted);
+        (0..self.jobs.len()).filter(|&job| !claimed(job)).collect()
+    }
+
+    /// A call that got no answer may have admitted a coflow, which stays if it has completed.
+    fn sweep(&mut self, world: &mut World) {
+        self.unswept = false;
+        for number in self.unclaimed() {
+            self.enter(world, number, Phase::Sweeping);
+        }
+        self.later(world, SECOND, Alarm::Audit);
     }
 
     fn record_file(&mut self, now: Nanos, number: usize, entry: usize) {
@@ -330,6 +357,11 @@ impl<'a> Chaos<'a> {
             }
         };
         let hosts = world.nodes.iter().filter_map(|node| node.running());
+        let wait_ms = |job: &Job| {
+            let stuck_at = (job.verdict.is_none() && !job.left).then_some(world.now);
+            (job.waits).longest_ms(stuck_at, job.stage, &self.recorder.outages)
+        };
+        let longest_wait_ms = self.jobs.iter().map(wait_ms).fold(0.0, f64::max);
         // A host may be blamed once it has been away for most of its timeout.
         let history = self.recorder.finish(self.limits.host_timeout * 3 / 4);
         Run {
@@ -341,7 +373,8 @@ impl<'a> Chaos<'a> {
                 .map(result)
                 .collect(),
             shares: crate::world::worst_shares(&world.nodes, world.now, link),
-            longest_wait: hosts
+            longest_wait_ms,
+            queue_wait: hosts
                 .map(|host| host.transport().counters().longest_wait)
                 .max()
                 .unwrap_or(0),
@@ -369,6 +402,8 @@ impl Scenario for Chaos<'_> {
                 if let Some(origin) = written.append.origin {
                     let job = &mut self.jobs[origin.coflow as usize];
                     job.advanced = job.advanced.max(world.now);
+                    let ended = written.whole.then_some(origin.flow);
+                    (job.waits).advance(world.now, ended, job.stage, &self.recorder.outages);
                 }
                 self.recorder.written(world.now, host, written);
             }
@@ -399,7 +434,8 @@ impl Run {
             verified: self.violations.is_empty(),
             control_share_max: self.shares.0,
             overhead_share_max: self.shares.1,
-            longest_wait_ms: millis(self.longest_wait),
+            longest_wait_ms: self.longest_wait_ms,
+            figures: [("queue_wait_max_ms".into(), millis(self.queue_wait))].into(),
             violations: self
                 .violations
                 .iter()
@@ -430,6 +466,28 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_disk_is_a_wait_though_no_link_is_busy() {
+        let text = r#"{"hosts": 6, "link_gbps": 0.1}
+            {"id": "s", "arrival_ms": 0, "senders": [[0, 1, 0], [1, 1, 3000]], "receivers": [[2, 2000]]}"#;
+        let workload = Workload::parse(text).unwrap();
+        let waits_ms = |sync_ms| {
+            let of_seed = |seed| {
+                let options = Options {
+                    seed,
+                    sync_ms,
+                    ..Options::default()
+                };
+                run(&workload, &options, false).longest_wait_ms
+            };
+            let mut waits = Vec::from_iter((0..21).map(of_seed));
+            waits.sort_by(f64::total_cmp);
+            waits[10]
+        };
+        let (quick, slow) = (waits_ms(1.0), waits_ms(200.0));
+        assert!(quick < 100.0 && slow >= 200.0, "{quick} ms and {slow} ms");
+    }
+
+    #[test]
     fn one_seed_gives_one_history() {
         let (workload, options) = small_case(7);
         let history = || run(&workload, &options, false).history.entries;
@@ -442,6 +500,7 @@ mod tests {
             (Bug::ReadsWrongOffset, Promise::P1),
             (Bug::AcknowledgesBeforeSync, Promise::P2),
             (Bug::ForgetsStoredFlows, Promise::P3),
+            (Bug::LeasesCompleteCoflows, Promise::P3),
             (Bug::SleepsAfterRestart, Promise::P4),
             (Bug::NeverSyncsRecords, Promise::P5),
             (Bug::NeverDeletes, Promise::Baseline),

@@ -29,7 +29,7 @@ pub struct Operator {
     /// The list that every host has, or is about to get.
     pub list: Arc<[HostId]>,
     /// Hosts from this number on are spares.
-    first_spare: HostId,
+    pub first_spare: HostId,
     untold: usize,
     /// When the last change was last seen to be under way.
     unsettled_at: Option<Nanos>,
@@ -51,11 +51,12 @@ impl Operator {
             0 => control::Config::default().host_timeout,
             _ => rng.u64(2..=4) * SECOND,
         };
+        let mut habits = Rng::with_seed(setup.seed.rotate_left(32));
         setup.control = control::Config {
             host_timeout,
             call_timeout: host_timeout / 2,
             lease: 4 * host_timeout,
-            complete_lease: Some(4 * host_timeout),
+            complete_lease: habits.bool().then_some(4 * host_timeout),
             retention: rng.u64(4..=10) * host_timeout,
             ..control::Config::default()
         };
@@ -76,7 +77,6 @@ impl Operator {
         if rng.bool() {
             setup.listed = setup.hosts.clone();
         }
-        let mut habits = Rng::with_seed(setup.seed.rotate_left(32));
         let racked = first_spare >= 6 && habits.bool();
         if racked {
             let rack = |host| if host < first_spare { host % 3 } else { 3 };

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tagflow_measure::history::{Coflow, Event, Flow, History};
+use tagflow_measure::history::{Coflow, Event, Flow, History, Outages};
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
@@ -27,6 +27,7 @@ enum Note {
 
 #[derive(Default)]
 pub struct Recorder {
+    pub outages: Outages,
     notes: Vec<(Nanos, Note)>,
     winners: BTreeMap<Ticket, Coflow>,
     /// The flows on each disk, with the note that a next piece in order may extend.
@@ -44,6 +45,7 @@ pub fn flow(coflow: usize, FlowId { batch, index }: FlowId) -> Flow {
 
 impl Recorder {
     pub fn record(&mut self, now: Nanos, event: Event) {
+        self.outages.note(millis(now), &event);
         self.notes.push((now, Note::Client(event)));
     }
 

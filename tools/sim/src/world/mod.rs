@@ -58,6 +58,7 @@ pub enum Bug {
     SleepsAfterRestart,
     NeverSyncsRecords,
     NeverDeletes,
+    LeasesCompleteCoflows,
 }
 
 impl Setup {

@@ -147,12 +147,15 @@ impl World {
         let mut transport = setup.transport.clone();
         transport.progress_delay =
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
-        let config = Config {
+        let mut config = Config {
             host: id,
             hosts: node.list.clone(),
             transport,
             control: setup.control.clone(),
         };
+        if setup.has_bug(Bug::LeasesCompleteCoflows) {
+            config.control.complete_lease = Some(config.control.lease);
+        }
         if setup.has_bug(Bug::NeverSyncsRecords) {
             node.disk.image.records.clear();
         }
