@@ -65,6 +65,9 @@ pub struct Holdup {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<uuid::Uuid>)]
     pub coflow: Option<CoflowId>,
+    /// With the cause `transferring`, what keeps the host from doing so at full speed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub obstacle: Option<Obstacle>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -81,4 +84,19 @@ pub enum Cause {
     /// The host is serving a better-ranked coflow.
     Behind,
     Transferring,
+}
+
+/// These are not causes, because a client of 0.1.0 refuses a status whose cause it does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// A source on the host has yet to open, or a read of it hangs.
+    BlockedSource,
+    /// The host did not answer in time for this status. It is busy, or has just stopped.
+    NoAnswer,
+    /// Much or all of what is sent to or from the host is lost.
+    LossyLink,
+    /// One that a later version of the daemon names.
+    #[serde(other)]
+    Other,
 }

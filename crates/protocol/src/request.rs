@@ -126,6 +126,12 @@ pub enum Holdup {
     /// The host is serving a better-ranked coflow.
     Behind(CoflowId),
     Transferring,
+    /// The host left a poll unanswered, but not yet for long enough to be silent.
+    NoAnswer,
+    /// A source has yet to open, or a read of it hangs.
+    BlockedSource,
+    /// Much or all of what is sent to or from the host is lost.
+    LossyLink,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

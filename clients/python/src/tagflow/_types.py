@@ -103,6 +103,7 @@ class Holdup:
         "silent", "late_source", "slow_disk", "no_room", "behind", "transferring"
     ]
     coflow: str | None = None
+    obstacle: Literal["blocked_source", "no_answer", "lossy_link"] | None = None
 
 
 @dataclass(frozen=True)

@@ -196,12 +196,21 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
             Holdup::NoRoom => (api::Cause::NoRoom, None),
             Holdup::SlowDisk => (api::Cause::SlowDisk, None),
             Holdup::Behind(other) => (api::Cause::Behind, Some(coflow_id(other))),
-            Holdup::Transferring => (api::Cause::Transferring, None),
+            Holdup::Transferring | Holdup::BlockedSource | Holdup::NoAnswer | Holdup::LossyLink => {
+                (api::Cause::Transferring, None)
+            }
+        };
+        let obstacle = match holdup {
+            Holdup::BlockedSource => Some(api::Obstacle::BlockedSource),
+            Holdup::NoAnswer => Some(api::Obstacle::NoAnswer),
+            Holdup::LossyLink => Some(api::Obstacle::LossyLink),
+            _ => None,
         };
         api::Holdup {
             host,
             cause,
             coflow,
+            obstacle,
         }
     };
     api::Status {

@@ -71,6 +71,9 @@ fn calls() -> [(&'static str, String); 4] {
         Holdup::NoRoom,
         Holdup::Behind(ID),
         Holdup::Transferring,
+        Holdup::NoAnswer,
+        Holdup::BlockedSource,
+        Holdup::LossyLink,
     ];
     [
         ("ops", all(ops)),

@@ -175,3 +175,23 @@ fn status_says_what_a_coflow_is_waiting_for() {
     );
     assert_eq!((status.flows, status.flows_saved), (3, 1));
 }
+
+#[test]
+fn status_names_a_cut_link_and_a_host_that_has_just_died() {
+    let mut cluster = Cluster::new(8);
+    cluster.cuts.insert((1, 2));
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.sleep(5 * SECOND);
+    assert_eq!(
+        cluster.ok(5, id, Call::Status).holdups,
+        [(1, Holdup::LossyLink), (2, Holdup::Transferring)]
+    );
+
+    // With its peer dead, the sender's link is no longer blamed.
+    cluster.sleep(SECOND);
+    cluster.kill(2);
+    assert_eq!(
+        cluster.ok(5, id, Call::Status).holdups,
+        [(2, Holdup::NoAnswer), (1, Holdup::Transferring)]
+    );
+}

@@ -1,6 +1,6 @@
 //! A coflow's status, in words.
 
-use tagflow_api::{Cause, Holdup, State, Status};
+use tagflow_api::{Cause, Holdup, Obstacle, State, Status};
 use tagflow_measure::report::bytes;
 
 use crate::plain;
@@ -42,6 +42,11 @@ pub fn holdup(holdup: &Holdup) -> String {
         (Cause::SlowDisk, _) => "held back by a slow disk".into(),
         (Cause::Behind, Some(other)) => format!("serving coflow {other} first"),
         (Cause::Behind, None) => "serving another coflow first".into(),
-        (Cause::Transferring, _) => "transferring".into(),
+        (Cause::Transferring, _) => match holdup.obstacle {
+            Some(Obstacle::BlockedSource) => "waiting for a source file to open or be read".into(),
+            Some(Obstacle::NoAnswer) => "slow to answer".into(),
+            Some(Obstacle::LossyLink) => "held back by a link that loses its data".into(),
+            Some(Obstacle::Other) | None => "transferring".into(),
+        },
     }
 }

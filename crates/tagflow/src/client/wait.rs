@@ -71,8 +71,9 @@ fn draw(bar: &ProgressBar, status: &Status) {
     };
     bar.set_length(total.max(1));
     bar.set_position(done);
-    let worst = status.holdups.iter().min_by_key(|holdup| holdup.cause);
-    let note = match worst.filter(|holdup| holdup.cause != Cause::Transferring) {
+    // The daemon puts the most telling first.
+    let worst = status.holdups.first();
+    let note = match worst.filter(|h| h.cause != Cause::Transferring || h.obstacle.is_some()) {
         Some(holdup) => format!("host {} is {}", holdup.host, describe::holdup(holdup)),
         None if status.state == State::Open => "not sealed yet".into(),
         None => String::new(),

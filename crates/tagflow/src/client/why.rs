@@ -1,10 +1,9 @@
 //! `tagflow why`: says what a coflow is waiting behind.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use tagflow_api::{Cause, Client, CoflowId, Holdup, State};
+use tagflow_api::{Cause, Client, CoflowId, Holdup, Obstacle, State};
 
 use super::connect::{Connect, prompt};
 use super::describe;
@@ -25,14 +24,7 @@ pub fn run(args: Args) -> Result<()> {
         if status.state == State::Open {
             println!("It cannot complete until it is sealed.");
         }
-        let mut alike = BTreeMap::<_, Vec<&Holdup>>::new();
-        for holdup in &status.holdups {
-            alike
-                .entry((holdup.cause, holdup.coflow))
-                .or_default()
-                .push(holdup);
-        }
-        for holdups in alike.into_values() {
+        for holdups in alike(&status.holdups) {
             let hosts: Vec<_> = holdups
                 .iter()
                 .map(|holdup| holdup.host.to_string())
@@ -50,6 +42,22 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
+/// Groups the hosts that have the same reason, and keeps the daemon's order: the most telling first.
+fn alike(holdups: &[Holdup]) -> Vec<Vec<&Holdup>> {
+    let reason = |holdup: &Holdup| (holdup.cause, holdup.coflow, holdup.obstacle);
+    let mut groups: Vec<Vec<&Holdup>> = Vec::new();
+    for holdup in holdups {
+        match groups
+            .iter_mut()
+            .find(|group| reason(group[0]) == reason(holdup))
+        {
+            Some(group) => group.push(holdup),
+            None => groups.push(vec![holdup]),
+        }
+    }
+    groups
+}
+
 async fn detail(client: &Client, holdup: &Holdup) -> Option<String> {
     match holdup.cause {
         // Another application's coflow is closed to all but operators.
@@ -59,6 +67,9 @@ async fn detail(client: &Client, holdup: &Holdup) -> Option<String> {
         }
         Cause::Silent => {
             Some("The coflow resumes if the host returns within limits.host_timeout_ms.".into())
+        }
+        Cause::Transferring if holdup.obstacle == Some(Obstacle::NoAnswer) => {
+            Some("It is very busy, or has just stopped. Ask again in a few seconds.".into())
         }
         Cause::LateSource | Cause::NoRoom | Cause::SlowDisk | Cause::Transferring => None,
     }

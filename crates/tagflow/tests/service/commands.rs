@@ -153,6 +153,9 @@ fn why_names_a_coflow_a_late_sender_and_a_dead_host() {
     why(&site, &late, "Host 2 is waiting for a late source");
 
     site.stop(1, Signal::KILL);
+    let at_once = site.run(0, &format!("why {first}")).unwrap();
+    let named = ["Host 1 is slow to answer", "Host 1 is not answering"];
+    assert!(named.iter().any(|line| at_once.contains(line)), "{at_once}");
     why(&site, &first, "Host 1 is not answering");
 }
 

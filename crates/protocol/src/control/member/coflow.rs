@@ -18,7 +18,7 @@ use crate::control::shares::{Part, Receives};
 use crate::control::steward::host_lost;
 use crate::control::tally::Tally;
 use crate::io::{Output, SourceInfo};
-use crate::request::{Error, Holdup, Verdict};
+use crate::request::{Error, Verdict};
 use crate::transport::Transport;
 use crate::{CoflowId, FlowId, FlowKey, FlowMeta, Nanos, Ticket};
 
@@ -50,6 +50,8 @@ pub struct Member {
     /// What the last report said of `checked`, unless one is owed.
     reported: Option<u32>,
     report_at: Option<Nanos>,
+    /// A client wants the next report, so it is worth looking at every flow for a holdup.
+    pub polled: bool,
     fetch_at: Option<Nanos>,
     /// It has asked for flows again, and does not have them all yet.
     fetching: bool,
@@ -84,6 +86,7 @@ impl Member {
             upto: 0,
             reported: None,
             report_at: None,
+            polled: false,
             fetch_at: None,
             fetching: false,
             unsure: false,
@@ -224,7 +227,10 @@ impl Member {
             Order::Resend(_) => {}
             Order::Confirm(key) => self.key = Some(key),
             Order::Decided(decision) => self.learn(cx, all, net, decision),
-            Order::Poll => self.report_at = Some(cx.now()),
+            Order::Poll => {
+                self.polled = true;
+                self.report_at = Some(cx.now());
+            }
         }
     }
 
@@ -492,15 +498,6 @@ impl Member {
     }
 
     pub fn report(&mut self, cx: &mut Context, net: &Transport, ahead: Option<CoflowId>) {
-        let holdup = if self.sources.awaits_late() {
-            Some(Holdup::LateSource)
-        } else if self.room.retry_at.is_some() {
-            Some(Holdup::NoRoom)
-        } else if self.lacks_flows() && net.disk_bound() {
-            Some(Holdup::SlowDisk)
-        } else {
-            ahead.map(Holdup::Behind)
-        };
         let report = Report {
             serial: self.serial,
             checked: self.sources.checked(self.upto),
@@ -509,10 +506,11 @@ impl Member {
             content: self.content_sum(),
             bytes_saved: self.room.saved.max(net.saved(self.ticket).1),
             sending: self.sources.is_busy(),
-            holdup,
+            holdup: self.holdup(net, ahead),
             fault: self.fault.clone(),
         };
         (self.reported, self.report_at) = (Some(report.checked), None);
+        self.polled = false;
         if let Some(term) = self.term {
             cx.tell_steward(term.host, self.id, ToSteward::Report(self.ticket, report));
         }

@@ -6,6 +6,7 @@
 
 mod coflow;
 mod content;
+mod holdup;
 mod lease;
 mod ledger;
 mod readers;

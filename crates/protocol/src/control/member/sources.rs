@@ -122,6 +122,14 @@ impl Sources {
         !self.has_opened_all() && !self.absent.is_empty()
     }
 
+    pub fn is_blocked(&self) -> bool {
+        let mut present = self
+            .sources
+            .iter()
+            .filter(|(first, _)| !self.absent.contains(first));
+        present.any(|(_, source)| source.is_opening())
+    }
+
     /// How much of a log of length `upto` has had its sources checked.
     pub fn checked(&self, upto: u32) -> u32 {
         self.checking.first().map_or(upto, |first| first.0)

@@ -116,8 +116,8 @@ impl Steward {
                 return Ok(Hold::Verdict { until });
             }
             Op::Status if record.verdict.is_none() => {
-                self.crew.iter_mut().for_each(|crew| crew.poll(cx));
                 let until = cx.now() + cx.link().pace().timeout().max(50 * MILLISECOND);
+                self.crew.iter_mut().for_each(|crew| crew.poll(cx, until));
                 return Ok(Hold::Progress { until });
             }
             Op::Locate(flow, standing) => return Ok(Hold::Locate(flow, standing)),

@@ -63,6 +63,8 @@ struct MemberView {
     progress: Saved,
     sending: bool,
     holdup: Option<Holdup>,
+    /// When its answer to a poll was due, if it has not reported since.
+    answer_by: Option<Nanos>,
 }
 
 impl MemberView {
@@ -76,6 +78,16 @@ impl MemberView {
 
     fn is_done(&self) -> bool {
         self.is_saved() && !self.sending
+    }
+
+    fn holdup(&self, cx: &Context) -> Holdup {
+        if cx.link().is_suspect(self.host) {
+            Holdup::Silent
+        } else if self.answer_by.is_some_and(|at| at <= cx.now()) {
+            Holdup::NoAnswer
+        } else {
+            self.holdup.unwrap_or(Holdup::Transferring)
+        }
     }
 
     fn order(&mut self, cx: &mut Context, ticket: Ticket, order: Order) {
@@ -308,6 +320,7 @@ impl Crew {
         };
         let member = &mut self.members[at];
         member.heard_serial = report.serial;
+        member.answer_by = None;
         member.checked = member.checked.max(report.checked);
         (member.saved, member.opened) = (report.saved, report.opened);
         member.progress = Saved {
@@ -492,7 +505,7 @@ impl Crew {
     }
 
     /// Asks the busy members how they stand, unless that would take 1% of the link.
-    pub fn poll(&mut self, cx: &mut Context) {
+    pub fn poll(&mut self, cx: &mut Context, answer_by: Nanos) {
         let (ticket, bytes) = (self.ticket(), 100 * self.members.len() as u64);
         let interval = cx.link().pace().time_of(200 * bytes).max(50 * MILLISECOND);
         if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
@@ -500,6 +513,7 @@ impl Crew {
             for member in self.members.iter_mut().filter(|member| !member.is_done()) {
                 if !cx.link().is_suspect(member.host) {
                     member.order(cx, ticket, Order::Poll);
+                    member.answer_by.get_or_insert(answer_by);
                 }
             }
         }
@@ -515,18 +529,27 @@ impl Crew {
 
     /// Whom the coflow is waiting for, with the more telling reasons first.
     pub fn holdups(&self, cx: &Context) -> Vec<(HostId, Holdup)> {
-        let reason = |member: &MemberView| match cx.link().is_suspect(member.host) {
-            true => (member.host, Holdup::Silent),
-            false => (member.host, member.holdup.unwrap_or(Holdup::Transferring)),
-        };
         let busy = self.members.iter().filter(|member| !member.is_done());
-        let mut holdups: Vec<_> = busy.map(reason).collect();
+        let mut holdups: Vec<_> = busy
+            .map(|member| (member.host, member.holdup(cx)))
+            .collect();
+        // To its peers, a dead host looks like a link that loses everything.
+        if holdups
+            .iter()
+            .any(|(_, holdup)| matches!(holdup, Holdup::Silent | Holdup::NoAnswer))
+        {
+            for (_, holdup) in holdups.iter_mut().filter(|(_, h)| *h == Holdup::LossyLink) {
+                *holdup = Holdup::Transferring;
+            }
+        }
         holdups.sort_by_key(|(_, holdup)| match holdup {
             Holdup::Silent => 0,
             Holdup::LateSource => 1,
-            Holdup::NoRoom | Holdup::SlowDisk => 2,
-            Holdup::Behind(_) => 3,
-            Holdup::Transferring => 4,
+            Holdup::NoRoom | Holdup::SlowDisk | Holdup::BlockedSource => 2,
+            Holdup::NoAnswer => 3,
+            Holdup::Behind(_) => 4,
+            Holdup::LossyLink => 5,
+            Holdup::Transferring => 6,
         });
         holdups.truncate(MAX_HOLDUPS);
         holdups
