@@ -61,7 +61,10 @@ impl Wire {
     ) -> Self {
         let real_quantum_bytes = config.quantum_bytes;
         let real_queue = standard_queue_bytes(topology.bits_per_second);
-        let queue = chunk_bytes.map_or(real_queue, |chunk| QUEUE_CHUNKS * u64::from(chunk));
+        // Chunks within a real quantum put no more in flight than a daemon does, so a real queue
+        // must hold them.
+        let coarse = chunk_bytes.filter(|&chunk| chunk > real_quantum_bytes);
+        let queue = coarse.map_or(real_queue, |chunk| QUEUE_CHUNKS * u64::from(chunk));
         if let Some(chunk) = chunk_bytes {
             topology.queue_bytes = Some(queue);
             (config.quantum_bytes, config.burst_bytes) = (chunk, chunk);
