@@ -13,20 +13,19 @@ fn failure(cluster: &mut Cluster, host: HostId, id: CoflowId) -> (Code, Option<H
     }
 }
 
+/// An open coflow that host 0 admitted, with one flow from host 1 to host 2.
+fn open_with_flow(cluster: &mut Cluster) -> CoflowId {
+    let (id, batch) = (cluster.id(), shuffle(&[1], &[2]));
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    id
+}
+
 #[test]
 fn a_coflow_outlives_its_admitting_host() {
     for size in [3, 4, 6, 20] {
         let mut cluster = Cluster::new(size);
-        let id = cluster.id();
-        cluster.ok(0, id, open());
-        cluster.ok(
-            0,
-            id,
-            Call::Add {
-                number: 0,
-                batch: shuffle(&[1], &[2]),
-            },
-        );
+        let id = open_with_flow(&mut cluster);
         cluster.kill(0);
         let start = cluster.now;
         cluster.ok(1, id, Call::Seal);
@@ -97,16 +96,7 @@ fn a_dead_host_is_named_at_the_deadline_and_not_before() {
 #[test]
 fn a_sender_that_has_delivered_may_die() {
     let mut cluster = Cluster::new(8);
-    let id = cluster.id();
-    cluster.ok(0, id, open());
-    cluster.ok(
-        0,
-        id,
-        Call::Add {
-            number: 0,
-            batch: shuffle(&[1], &[2]),
-        },
-    );
+    let id = open_with_flow(&mut cluster);
     cluster.sleep(2 * SECOND);
     cluster.kill(1);
     cluster.sleep(200 * SECOND);
@@ -115,6 +105,107 @@ fn a_sender_that_has_delivered_may_die() {
         cluster.ok(0, id, Call::Wait).verdict,
         Some(Verdict::Complete)
     );
+}
+
+#[test]
+fn a_sender_that_has_delivered_and_died_is_not_blamed_for_anothers_short_outage() {
+    let mut cluster = Cluster::new(8);
+    let id = open_with_flow(&mut cluster);
+    cluster.sleep(2 * SECOND);
+    cluster.kill(1);
+    cluster.sleep(200 * SECOND);
+    cluster.kill(3);
+    let batch = shuffle(&[3], &[2]);
+    cluster.ok(0, id, Call::Add { number: 1, batch });
+    cluster.sleep(20 * SECOND);
+    cluster.boot(3);
+    cluster.ok(0, id, Call::Seal);
+    assert_eq!(
+        cluster.ok(0, id, Call::Wait).verdict,
+        Some(Verdict::Complete)
+    );
+}
+
+#[test]
+fn a_new_coflow_waits_a_little_for_a_host_that_has_long_been_silent() {
+    let mut cluster = Cluster::new(6);
+    open_with_flow(&mut cluster);
+    cluster.kill(2);
+    cluster.sleep(200 * SECOND);
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.sleep(3 * SECOND);
+    cluster.boot(2);
+    assert_eq!(
+        cluster.ok(0, id, Call::Wait).verdict,
+        Some(Verdict::Complete)
+    );
+}
+
+#[test]
+fn a_source_that_changed_while_its_host_lost_its_disk_fails_the_coflow() {
+    let mut cluster = Cluster::new(6);
+    let id = open_with_flow(&mut cluster);
+    cluster.sleep(SECOND);
+    cluster.files.insert("data-1".into(), Some(1));
+    cluster.replace(1);
+    cluster.sleep(10 * SECOND);
+    cluster.ok(0, id, Call::Seal);
+    assert_eq!(failure(&mut cluster, 0, id).0, Code::SourceChanged);
+}
+
+#[test]
+fn what_a_receiver_reported_before_it_restarted_completes_nothing() {
+    let mut cluster = Cluster::new(6);
+    let id = open_with_flow(&mut cluster);
+    cluster.sleep(SECOND);
+    // With no quorum, the seal comes before the receiver can be given its share again.
+    (3..6).for_each(|host| cluster.kill(host));
+    cluster.cuts.insert((1, 2));
+    cluster.replace(2);
+    cluster.sleep(SECOND);
+    let seal = cluster.start(0, id, Call::Seal);
+    (3..6).for_each(|host| cluster.boot(host));
+    cluster.finish(seal);
+    let status = cluster.ok(0, id, Call::Status);
+    assert_eq!((status.sealed, status.verdict), (true, None));
+    cluster.cuts.clear();
+    assert_eq!(
+        cluster.ok(0, id, Call::Wait).verdict,
+        Some(Verdict::Complete)
+    );
+}
+
+#[test]
+fn a_refusal_shuts_out_an_admission_that_a_dead_steward_had_begun_to_write() {
+    let mut cluster = Cluster::new(6);
+    let (id, submit) = (cluster.id(), || whole(shuffle(&[1], &[2])));
+    cluster.start(0, id, submit());
+    // Every keeper promises, and only the steward's own gets the write.
+    cluster.cuts.extend((1..6).map(|host| (0, host)));
+    cluster.sleep(10 * MILLISECOND);
+    cluster.kill(0);
+    cluster.cuts.clear();
+    cluster.files.insert("data-1".into(), None);
+    assert_eq!(cluster.refusal(3, id, submit()).code, Code::SourceMissing);
+    cluster.boot(0);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.refusal(0, id, Call::Status).code, Code::NotFound);
+}
+
+#[test]
+fn a_keeper_with_an_empty_disk_promises_nothing_until_its_live_peers_have_answered() {
+    for replaced in [false, true] {
+        let mut cluster = Cluster::new(6);
+        cluster.kill(3);
+        cluster.kill(4);
+        match replaced {
+            true => cluster.replace(5),
+            false => cluster.boot(5),
+        }
+        let start = cluster.now;
+        cluster.submit(0, shuffle(&[1], &[2]));
+        assert_eq!(cluster.now - start > SECOND / 2, replaced);
+    }
 }
 
 #[test]

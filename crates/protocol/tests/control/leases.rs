@@ -91,6 +91,19 @@ fn no_one_else_can_keep_a_lease() {
 }
 
 #[test]
+fn an_operator_who_looks_on_keeps_no_lease() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, leased(2_000));
+    (cluster.caller.operator, cluster.caller.key[0]) = (true, 1);
+    let released = [(); 3].map(|()| {
+        cluster.sleep(SECOND * 9 / 10);
+        cluster.ok(3, id, Call::Status).released
+    });
+    assert_eq!(released, [false, false, true]);
+}
+
+#[test]
 fn a_complete_coflow_is_read_with_no_steward_and_no_quorum() {
     let mut cluster = Cluster::new(6);
     let id = cluster.submit(0, shuffle(&[1], &[2]));

@@ -4,6 +4,7 @@ use std::num::NonZeroU16;
 
 use tagflow_measure::report::{Conditions, Report};
 use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
+use tagflow_protocol::transport::Policy;
 
 use super::simulate;
 use crate::Options;
@@ -137,12 +138,9 @@ fn pilots_tell_two_undeclared_stages_apart_early() {
     assert!(smaller < 1450.0, "{smaller} ms");
 }
 
-/// Any change to the protocol's timing moves these a little. If one is meant to move them more,
-/// pin the figures that the failure prints.
-#[test]
-fn a_seeded_workload_keeps_its_means() {
-    const PINNED_MS: [f64; 5] = [351.0, 400.0, 486.0, 505.0, 580.0];
-    let shape = Shape {
+/// Stages of very uneven sizes, which take far longer than their admission.
+fn busy_rack() -> Shape {
+    Shape {
         hosts: 12,
         link_gbps: 0.1,
         stages: 150,
@@ -150,7 +148,40 @@ fn a_seeded_workload_keeps_its_means() {
         load: 0.6,
         width: 12,
         undeclared: 0.0,
-    };
+    }
+}
+
+#[test]
+fn on_busy_links_each_policy_clearly_beats_the_one_before() {
+    for seed in [2, 3] {
+        let workload = Shape {
+            load: 1.0,
+            stages: 300,
+            seconds: 4.0,
+            ..busy_rack()
+        }
+        .generate(seed);
+        let [fair, limited, tiers] =
+            [Policy::Fair, Policy::FifoLm, Policy::FifoTiers].map(|policy| {
+                let options = Options {
+                    policy,
+                    ..Options::default()
+                };
+                run(&workload, &options).summary().mean_ms
+            });
+        assert!(
+            limited < 0.92 * fair && tiers < 0.75 * limited,
+            "{fair:.0}, {limited:.0} and {tiers:.0} ms"
+        );
+    }
+}
+
+/// Any change to the protocol's timing moves these a little. If one is meant to move them more,
+/// pin the figures that the failure prints.
+#[test]
+fn a_seeded_workload_keeps_its_means() {
+    const PINNED_MS: [f64; 5] = [351.0, 400.0, 486.0, 505.0, 580.0];
+    let shape = busy_rack();
     let (even, ragged) = (shape.generate(1), shape.generate(1).ragged(1));
     let workloads = [
         even.clone(),
