@@ -9,6 +9,7 @@ mod host;
 mod ids;
 pub mod io;
 pub mod manifest;
+pub mod meter;
 pub mod request;
 pub mod transport;
 

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use quinn_udp::RecvMeta;
 
 use super::Sockets;
-use super::meter::Tally;
+use super::tally::Tally;
 use crate::seal::{Inbound, Unsealer};
 
 /// Room for the datagrams that the kernel joins into one.

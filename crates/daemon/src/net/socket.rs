@@ -12,7 +12,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 
-use super::meter::{Meter, Tally};
+use super::tally::{Tallies, Tally};
 use super::{Route, steering};
 use crate::config::{HostList, Link};
 use crate::engine::{Traffic, clock};
@@ -89,8 +89,8 @@ pub struct Sockets {
     /// The most datagrams in one send.
     segments: AtomicUsize,
     receive_buffer_bytes: usize,
-    sent: Mutex<Meter>,
-    received: Mutex<Meter>,
+    sent: Mutex<Tallies>,
+    received: Mutex<Tallies>,
 }
 
 impl Sockets {
@@ -128,8 +128,8 @@ impl Sockets {
             listening,
             sending,
             segments: AtomicUsize::new(segments),
-            sent: Mutex::new(Meter::new(link.bytes_per_s())),
-            received: Mutex::new(Meter::new(link.bytes_per_s())),
+            sent: Mutex::new(Tallies::new(link.bytes_per_s())),
+            received: Mutex::new(Tallies::new(link.bytes_per_s())),
         })
     }
 
@@ -160,7 +160,7 @@ impl Sockets {
 
     /// What was sent, and what was received.
     pub fn traffic(&self) -> (Traffic, Traffic) {
-        let read = |meter: &Mutex<Meter>| meter.lock().unwrap().read();
+        let read = |tallies: &Mutex<Tallies>| tallies.lock().unwrap().read();
         (read(&self.sent), read(&self.received))
     }
 

@@ -8,6 +8,7 @@ use procfs::process::Process;
 use tagflow_api::{Counters, HostId, HostInfo, limits};
 use tagflow_measure::history::Outages;
 use tagflow_measure::report::Report;
+use tagflow_protocol::{SECOND, meter};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::context::{Clients, Context};
@@ -20,8 +21,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How long the last round goes on asking a host that does not answer.
 const LAST_ROUND_PATIENCE: Duration = Duration::from_secs(30);
 const HOSTS_AT_ONCE: usize = 8;
-/// A link's share is that of its worst span of this length, or of the whole run if that is shorter.
-const SHARE_SPAN_SECONDS: f64 = 10.0;
 
 pub struct Census<'a> {
     context: &'a Context,
@@ -138,7 +137,7 @@ impl<'a> Census<'a> {
         let seconds = ends.fold(1.0, f64::max) / 1e3;
         let capacity = seconds * self.context.workload.link_bytes_per_s() as f64;
         let shares = |counters: &Counters| {
-            if seconds >= SHARE_SPAN_SECONDS {
+            if seconds >= (meter::SPAN / SECOND) as f64 {
                 return [counters.control_share_max, counters.overhead_share_max];
             }
             let control = (counters.control_bytes_sent).max(counters.control_bytes_received);

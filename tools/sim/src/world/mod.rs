@@ -2,7 +2,6 @@
 
 mod calendar;
 mod disk;
-mod meter;
 mod network;
 mod node;
 mod ranges;

@@ -7,10 +7,10 @@
 
 use tagflow_fabric::model::{Hop, Link, Topology, standard_queue_bytes};
 use tagflow_protocol::io::{Burst, ENVELOPE_BYTES, kind};
+use tagflow_protocol::meter::{Meter, Spent};
 use tagflow_protocol::transport::{self, DataHeader, News};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos};
 
-use super::meter::{Meter, Spent};
 use super::{Action, Bug, Input, Origin, World};
 
 /// How long a host takes to hand a packet to itself.

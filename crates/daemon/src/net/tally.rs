@@ -1,0 +1,73 @@
+//! Counts one direction's datagrams, and sorts their bytes into flow data, control and overhead.
+
+use tagflow_protocol::Nanos;
+use tagflow_protocol::meter::{Meter, SPAN, Spent};
+use tagflow_protocol::transport::DataHeader;
+
+use crate::engine::Traffic;
+use crate::seal::DATA_OVERHEAD;
+
+/// Datagrams that were sent or received together.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    datagrams: u64,
+    bytes: u64,
+    spent: Spent,
+}
+
+impl Tally {
+    /// Adds a datagram without flow bytes.
+    pub fn message(&mut self, bytes: usize) {
+        self.datagrams += 1;
+        self.bytes += bytes as u64;
+        self.spent.control += bytes as u64;
+        self.spent.overhead += bytes as u64;
+    }
+
+    /// Adds data datagrams of `bytes` in all, of which `flow_bytes` are the client's.
+    pub fn data(&mut self, datagrams: usize, bytes: usize, flow_bytes: usize) {
+        let news = bytes - flow_bytes - datagrams * DATA_OVERHEAD;
+        self.datagrams += datagrams as u64;
+        self.bytes += bytes as u64;
+        self.spent.control += (news + datagrams * DataHeader::CONTROL_BYTES) as u64;
+        self.spent.overhead += (bytes - flow_bytes) as u64;
+    }
+}
+
+/// All the tallies of one direction.
+pub struct Tallies {
+    link_bytes_per_s: u64,
+    datagrams: u64,
+    bytes: u64,
+    meter: Meter,
+}
+
+impl Tallies {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        Self {
+            link_bytes_per_s,
+            datagrams: 0,
+            bytes: 0,
+            meter: Meter::default(),
+        }
+    }
+
+    pub fn add(&mut self, now: Nanos, tally: Tally) {
+        self.datagrams += tally.datagrams;
+        self.bytes += tally.bytes;
+        self.meter.add(now, tally.spent);
+    }
+
+    pub fn read(&self) -> Traffic {
+        let (control_share_max, overhead_share_max) =
+            self.meter.shares(SPAN, self.link_bytes_per_s);
+        Traffic {
+            datagrams: self.datagrams,
+            bytes: self.bytes,
+            control_bytes: self.meter.total().control,
+            overhead_bytes: self.meter.total().overhead,
+            control_share_max,
+            overhead_share_max,
+        }
+    }
+}
