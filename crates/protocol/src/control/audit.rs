@@ -14,7 +14,12 @@ impl Control {
     pub(super) fn audit_if_due(&mut self) {
         self.audit_in = match self.audit_in.checked_sub(1) {
             Some(events) => events,
-            None => self.front.audit() + self.audit_stewards() + self.members.audit(),
+            None => {
+                self.front.audit()
+                    + self.audit_stewards()
+                    + self.keeper.audit()
+                    + self.members.audit()
+            }
         };
     }
 

@@ -80,6 +80,26 @@ impl Keeper {
         keeper
     }
 
+    /// Returns how many things it looked at.
+    pub fn audit(&self) -> usize {
+        for (&id, copy) in &self.copies {
+            assert!(
+                self.archive.first_in(id..=id).is_none(),
+                "a released coflow has no register"
+            );
+            assert_eq!(copy.watched, copy.value().map(|_| copy.slot.promised));
+        }
+        let watched = self.copies.values().filter(|copy| copy.watched.is_some());
+        assert_eq!(self.admitted, watched.count());
+        assert!(self.handovers.keys().all(|id| self.copies.contains_key(id)));
+        assert!(
+            self.unsynced
+                .iter()
+                .all(|held| held.token > self.synced_token)
+        );
+        self.copies.len() + self.unsynced.len()
+    }
+
     pub fn kept(&self) -> usize {
         self.copies.len() + self.archive.len()
     }
@@ -126,6 +146,7 @@ impl Keeper {
         let floor = (id.created_ms() < mark.before_ms).then_some(mark.floor);
         let fresh = || Box::new(RegisterCopy::fresh(floor));
         let mut copy = self.copies.remove(&id).unwrap_or_else(fresh);
+        let (promised, version) = (copy.slot.promised, copy.slot.version());
         let vote = match message {
             ToKeeper::Prepare {
                 ballot,
@@ -155,6 +176,10 @@ impl Keeper {
             }
             ToKeeper::Withdraw(_) => None,
         };
+        assert!(
+            copy.slot.promised >= promised && copy.slot.version() >= version,
+            "a keeper takes back no vote"
+        );
         if !copy.is_unused() {
             self.copies.insert(id, copy);
             self.follow(cx, id);
@@ -264,6 +289,10 @@ impl Keeper {
             let log = newer.then_some(LogChange { keep, entries });
             copy.store(cx, id, log, self.next_token());
         }
+        assert!(
+            !copy.slot.is_behind(version),
+            "a keeper holds what it votes for, or later"
+        );
         let memory = self.memory();
         ToSteward::Accepted { version, memory }
     }

@@ -87,8 +87,12 @@ impl<V> Slot<V> {
         }
     }
 
+    pub fn version(&self) -> Option<Version> {
+        self.accepted.as_ref().map(|held| held.0)
+    }
+
     pub fn is_behind(&self, version: Version) -> bool {
-        self.accepted.as_ref().is_none_or(|held| held.0 < version)
+        self.version() < Some(version)
     }
 
     fn adopt(&mut self, version: Version, value: V) {
