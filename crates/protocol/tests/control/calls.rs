@@ -195,3 +195,15 @@ fn status_names_a_cut_link_and_a_host_that_has_just_died() {
         [(2, Holdup::NoAnswer), (1, Holdup::Transferring)]
     );
 }
+
+#[test]
+fn a_keeper_that_takes_over_names_a_dead_member_in_its_first_status() {
+    let mut cluster = Cluster::new(20);
+    cluster.cuts.insert((1, 2));
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.kill(0);
+    cluster.kill(2);
+    let holdups = cluster.ok(5, id, Call::Status).holdups;
+    let named = matches!(holdups[0], (2, Holdup::NoAnswer | Holdup::Silent));
+    assert!(named, "{holdups:?}");
+}

@@ -44,6 +44,13 @@ pub enum Hold {
 }
 
 impl Held {
+    /// Polls a crew that has just been gathered, if this call wanted its word before there was one.
+    pub fn poll_new_crew(&mut self, cx: &mut Context, crew: &mut Crew) {
+        if let Hold::Progress { until } = &mut self.hold {
+            *until = crew.poll(cx);
+        }
+    }
+
     /// When it is answered with what is known, once its write is chosen.
     pub fn deadline(&self, chosen: u32) -> Option<Nanos> {
         match self.hold {
@@ -116,8 +123,7 @@ impl Steward {
                 return Ok(Hold::Verdict { until });
             }
             Op::Status if record.verdict.is_none() => {
-                let until = cx.now() + cx.link().pace().timeout().max(50 * MILLISECOND);
-                self.crew.iter_mut().for_each(|crew| crew.poll(cx, until));
+                let until = self.crew.as_mut().map_or(cx.now(), |crew| crew.poll(cx));
                 return Ok(Hold::Progress { until });
             }
             Op::Locate(flow, standing) => return Ok(Hold::Locate(flow, standing)),

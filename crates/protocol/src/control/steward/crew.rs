@@ -504,8 +504,10 @@ impl Crew {
             })
     }
 
-    /// Asks the busy members how they stand, unless that would take 1% of the link.
-    pub fn poll(&mut self, cx: &mut Context, answer_by: Nanos) {
+    /// Asks the busy members how they stand, unless that would take 1% of the link. Returns when
+    /// their answers are due.
+    pub fn poll(&mut self, cx: &mut Context) -> Nanos {
+        let answer_by = cx.now() + cx.link().pace().timeout().max(50 * MILLISECOND);
         let (ticket, bytes) = (self.ticket(), 100 * self.members.len() as u64);
         let interval = cx.link().pace().time_of(200 * bytes).max(50 * MILLISECOND);
         if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
@@ -517,6 +519,7 @@ impl Crew {
                 }
             }
         }
+        answer_by
     }
 
     pub fn has_answered(&self, cx: &Context) -> bool {

@@ -298,8 +298,13 @@ impl Steward {
         else {
             return;
         };
-        let resume = || Crew::resume(cx, self.id, &self.term, record);
-        let crew = self.crew.get_or_insert_with(resume);
+        let crew = self.crew.get_or_insert_with(|| {
+            let mut crew = Crew::resume(cx, self.id, &self.term, record);
+            for held in &mut self.held {
+                held.poll_new_crew(cx, &mut crew);
+            }
+            crew
+        });
         assert_eq!(
             crew.ticket(),
             record.ticket,
