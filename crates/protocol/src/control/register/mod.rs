@@ -276,3 +276,23 @@ impl<V> Proposer<V> {
         self.sets.iter().all(|set| set.has_quorum(of))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_keeper_that_restarts_must_vote_again() {
+        let mut term = Proposer::<()>::new(Ballot::default());
+        term.require(Keepers {
+            hosts: (0..6).collect(),
+            size: 6,
+        });
+        (0..3).for_each(|host| term.on_accepted(host, 1, Memory::Unsure));
+        term.on_restart(0);
+        term.on_accepted(3, 1, Memory::Unsure);
+        assert!(!term.is_chosen(1));
+        term.on_accepted(0, 1, Memory::Unsure);
+        assert!(term.is_chosen(1));
+    }
+}
