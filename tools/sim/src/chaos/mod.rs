@@ -356,7 +356,6 @@ impl<'a> Chaos<'a> {
                 ..StageResult::new(job.stage, link, outcome, completion_ms)
             }
         };
-        let hosts = world.nodes.iter().filter_map(|node| node.running());
         let wait_ms = |job: &Job| {
             let stuck_at = (job.verdict.is_none() && !job.left).then_some(world.now);
             (job.waits).longest_ms(stuck_at, job.stage, &self.recorder.outages)
@@ -374,10 +373,7 @@ impl<'a> Chaos<'a> {
                 .collect(),
             shares: crate::world::worst_shares(&world.nodes, world.now, link),
             longest_wait_ms,
-            queue_wait: hosts
-                .map(|host| host.transport().counters().longest_wait)
-                .max()
-                .unwrap_or(0),
+            queue_wait: crate::world::longest_queue_wait(&world.nodes),
         }
     }
 }

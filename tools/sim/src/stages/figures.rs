@@ -7,7 +7,7 @@ use tagflow_protocol::transport::{Counters, Policy};
 
 use super::clients::{Cast, Clients, Ending};
 use super::divergence::Divergence;
-use crate::world::{Node, Shard, millis, worst_shares};
+use crate::world::{Node, Shard, longest_queue_wait, millis, worst_shares};
 
 pub fn report(
     policy: Policy,
@@ -38,10 +38,7 @@ pub fn report(
     let nodes: Vec<&Node> = shards.iter().flat_map(|shard| &shard.world.nodes).collect();
     add_links(&mut report, &nodes, end, cast.workload.link_bytes_per_s());
     add_counters(&mut report, &nodes);
-    let hosts = nodes.iter().filter_map(|node| node.running());
-    let queue_wait = hosts
-        .map(|host| host.transport().counters().longest_wait)
-        .max();
+    let queue_wait = longest_queue_wait(nodes);
     let mut divergence = Divergence::default();
     for sample in 0..cast.samples.0 {
         let views = shards
@@ -65,7 +62,7 @@ pub fn report(
         );
     }
     let figures = [
-        ("queue_wait_max_ms", millis(queue_wait.unwrap_or(0))),
+        ("queue_wait_max_ms", millis(queue_wait)),
         ("peak_active_stages", peak_active(&report.stages) as f64),
         ("simulated_ms", millis(end)),
         ("simulator_events", events as f64),
@@ -134,13 +131,11 @@ fn add_links(report: &mut Report, nodes: &[&Node], end: Nanos, link_bytes_per_s:
 }
 
 fn add_counters(report: &mut Report, nodes: &[&Node]) {
-    let hosts = || nodes.iter().filter_map(|node| node.running());
+    let boots = || nodes.iter().flat_map(|node| node.counted());
     let sum = |counter: fn(Counters) -> u64| {
-        hosts()
-            .map(|host| counter(host.transport().counters()))
-            .sum::<u64>() as f64
+        boots().map(|boot| counter(boot.transport)).sum::<u64>() as f64
     };
-    let control_bytes: u64 = hosts().map(|host| host.stats().bytes_sent).sum();
+    let control_bytes: u64 = boots().map(|boot| boot.control.bytes_sent).sum();
     let figures = [
         ("sent_bytes", sum(|counters| counters.bytes_sent)),
         ("lost_bytes", sum(|counters| counters.bytes_lost)),

@@ -197,5 +197,7 @@ mod tests {
             ..Options::default()
         });
         assert!(report.summary().p99_ms > 300.0);
+        // What the killed host had sent still counts.
+        assert!(report.figures["sent_bytes"] >= run(&Options::default()).figures["sent_bytes"]);
     }
 }

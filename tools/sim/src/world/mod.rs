@@ -296,6 +296,14 @@ pub fn worst_shares<'a>(
     })
 }
 
+/// The longest that a coflow went unserved on one link.
+pub fn longest_queue_wait<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Nanos {
+    let boots = nodes.into_iter().flat_map(Node::counted);
+    boots
+        .map(|boot| boot.transport.longest_wait)
+        .fold(0, Nanos::max)
+}
+
 pub fn nanos(ms: f64) -> Nanos {
     (ms * MILLISECOND as f64).round() as Nanos
 }

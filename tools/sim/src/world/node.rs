@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
+use tagflow_protocol::control::Stats;
 use tagflow_protocol::io::{Boot, Burst, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
+use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{Config, FlowId, FlowKey, Host, HostId, Nanos, Ticket};
 
 use super::disk::{Append, Disk, Done};
@@ -72,6 +74,21 @@ pub struct Process {
     paused: Option<Vec<Input>>,
 }
 
+#[derive(Clone, Copy)]
+pub struct Counted {
+    pub transport: Counters,
+    pub control: Stats,
+}
+
+impl Process {
+    fn counted(&self) -> Counted {
+        Counted {
+            transport: self.host.transport().counters(),
+            control: self.host.stats(),
+        }
+    }
+}
+
 pub struct Node {
     pub id: HostId,
     /// The host list in its configuration.
@@ -83,6 +100,8 @@ pub struct Node {
     pub clock_offset: i64,
     pub fail_next_sync: bool,
     pub boots: u32,
+    /// What each process that has ended had counted.
+    ended: Vec<Counted>,
     /// Counts the events that this node has scheduled, to break ties between them.
     pub(super) scheduled: u64,
     /// Timer events in the calendar, earliest last. One that turns out early is harmless, so a
@@ -103,6 +122,7 @@ impl Node {
             clock_offset: 0,
             fail_next_sync: false,
             boots: 0,
+            ended: Vec::new(),
             scheduled: 0,
             timers: Vec::new(),
             wakes_at_once: (0, 0),
@@ -113,6 +133,11 @@ impl Node {
     pub fn running(&self) -> Option<&Host> {
         let process = self.process.as_ref()?;
         process.paused.is_none().then_some(&process.host)
+    }
+
+    /// The counters of every boot, since a restart clears them.
+    pub fn counted(&self) -> impl Iterator<Item = Counted> {
+        (self.ended.iter().copied()).chain(self.process.as_ref().map(Process::counted))
     }
 
     pub fn open_sources(&self) -> usize {
@@ -185,7 +210,8 @@ impl World {
     /// Cuts a host's power.
     pub fn crash(&mut self, id: HostId) {
         let node = &mut self.nodes[self.setup.index_of(id)];
-        node.process = None;
+        node.ended
+            .extend(node.process.take().map(|process| process.counted()));
         let survivors = node.disk.crash(&mut node.rng).into_iter();
         self.notices
             .extend(survivors.map(|written| (id, Notice::Written(written))));
