@@ -9,7 +9,7 @@ use super::Config;
 use super::config::PATIENCE;
 use super::window::Issue;
 use super::wire::Handle;
-use crate::{HostId, Nanos};
+use crate::{HostId, MILLISECOND, Nanos};
 
 /// Pings to all peers together take about a twentieth of the link, at some 50 bytes each. With no
 /// cap, a stall that makes thousands of peers suspect fills the link with pings, whose loss then
@@ -20,6 +20,12 @@ const PING_BURST: u64 = 64;
 /// One ping from each of 10,000 hosts is half of this. Pings to one peer back off to the time that
 /// its link needs for it, if that is over [`PATIENCE`], or a stalled host would be buried in them.
 const PING_ROUND_BYTES: u64 = 1 << 20;
+/// Pings to a peer also back off to this much for each silent peer. A share of a fast link would be
+/// no limit at all for a host that is short of CPU.
+const PAUSE_PER_SILENT_PEER: Nanos = 2 * MILLISECOND;
+/// An answer after such a pause brings forward this many other pings, so that a host that is back
+/// from a partition finds all its peers within a few round trips of the first.
+const HASTENED_PER_ANSWER: usize = 2;
 
 /// What was set aside while a peer was silent.
 #[derive(Debug, Default)]
@@ -30,6 +36,8 @@ pub(super) struct Silent {
     pub lapsed: Option<Issue>,
     pub pings: u32,
     next_ping: Nanos,
+    /// Its next ping was put off because so many peers are silent.
+    put_off: bool,
 }
 
 pub(super) struct Silence {
@@ -39,6 +47,7 @@ pub(super) struct Silence {
     longest_pause: Nanos,
     /// When the pings sent so far will have been paid for.
     paid_at: Nanos,
+    pinged_at: Nanos,
 }
 
 impl Silence {
@@ -49,6 +58,7 @@ impl Silence {
             ping_time: config.time_of(LINK_BYTES_PER_PING),
             longest_pause: config.time_of(PING_ROUND_BYTES).max(PATIENCE),
             paid_at: 0,
+            pinged_at: 0,
         }
     }
 
@@ -74,16 +84,35 @@ impl Silence {
     pub fn clear(&mut self, peer: HostId) -> Option<Silent> {
         let silent = self.peers.remove(&peer)?;
         self.pings.remove(&(silent.next_ping, peer));
+        if silent.put_off {
+            (0..HASTENED_PER_ANSWER).for_each(|_| _ = self.hasten_one());
+        }
         Some(silent)
+    }
+
+    /// Takes the ping that is due soonest of those put off, as that peer has waited longest.
+    fn hasten_one(&mut self) -> Option<()> {
+        let now = self.pinged_at;
+        let mut coming = self.pings.range((now + 1, 0)..).copied();
+        let (due, peer) = coming.find(|(_, peer)| self.peers[peer].put_off)?;
+        self.pings.remove(&(due, peer));
+        self.pings.insert((now, peer));
+        self.peers.get_mut(&peer)?.next_ping = now;
+        Some(())
     }
 
     /// A peer that is due a ping. Pings back off from `timeout`.
     pub fn poll_ping(&mut self, now: Nanos, timeout: Nanos) -> Option<(HostId, &mut Silent)> {
         self.deadline().filter(|&due| due <= now)?;
         let (_, peer) = self.pings.pop_first()?;
+        // Pings that come faster than answers can would only add to the delay.
+        let usual = self.longest_pause.max(timeout);
+        let crowded = self.peers.len() as u64 * PAUSE_PER_SILENT_PEER;
         let silent = self.peers.get_mut(&peer)?;
-        silent.next_ping = now + (timeout << silent.pings.min(8)).min(self.longest_pause);
+        let pause = (timeout << silent.pings.min(12)).min(usual.max(crowded));
+        (silent.next_ping, silent.put_off) = (now + pause, pause > usual);
         silent.pings += 1;
+        self.pinged_at = now;
         self.paid_at = self.paid_at.max(now) + self.ping_time;
         self.pings.insert((silent.next_ping, peer));
         Some((peer, silent))
@@ -111,5 +140,26 @@ mod tests {
         }
         assert!(pinged.len() * 50 < 10 * 625_000 / 19, "{}", pinged.len());
         assert_eq!(BTreeSet::from_iter(pinged).len(), 4000);
+    }
+
+    #[test]
+    fn on_a_fast_link_pings_stay_few_and_a_healed_partition_is_crossed_at_once() {
+        let mut silence = Silence::new(&Config::new(Policy::default(), 3_125_000_000, 8972));
+        (0..4000).for_each(|peer| _ = silence.suspect(0, peer));
+        let mut pings = 0;
+        while let Some(now) = silence.deadline().filter(|&due| due < 56 * SECOND) {
+            silence.poll_ping(now, 10 * MILLISECOND).unwrap();
+            pings += u64::from(now >= 16 * SECOND);
+        }
+        assert!(pings <= 40 * 500, "{pings}");
+
+        let mut now = 56 * SECOND;
+        let first = silence.deadline().unwrap();
+        while let Some(due) = silence.deadline() {
+            now = now.max(due);
+            let peer = silence.poll_ping(now, 10 * MILLISECOND).unwrap().0;
+            silence.clear(peer);
+        }
+        assert!(now < first + 10 * MILLISECOND);
     }
 }

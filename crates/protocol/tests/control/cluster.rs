@@ -12,6 +12,8 @@ use tagflow_protocol::*;
 pub const HOP: Nanos = 100 * MICROSECOND;
 pub const SYNC: Nanos = MILLISECOND;
 pub const FLOW_BYTES: u64 = 1_000;
+/// The relay drops a datagram that would wait longer.
+const RELAY_QUEUE: Nanos = 2 * SECOND;
 const EPOCH: Nanos = 1_800_000_000 * SECOND;
 
 enum Input {
@@ -41,6 +43,11 @@ pub struct Cluster {
     pub cuts: BTreeSet<(HostId, HostId)>,
     pub clock_jumps: BTreeMap<HostId, Nanos>,
     pub loss: f64,
+    /// All datagrams between hosts pass through one queue, and each takes this long to leave it.
+    pub relay_time: Nanos,
+    /// How many have been handed to that queue, and when it will be empty.
+    pub relayed: u64,
+    relay_idle_at: Nanos,
     /// If set, hosts hear the checksum of each flow that they save, after missing this many.
     pub checksums_missed: Option<u32>,
     /// The disks of limited size, whose hosts hear of each change in their free space.
@@ -70,6 +77,9 @@ impl Cluster {
             cuts: BTreeSet::new(),
             clock_jumps: BTreeMap::new(),
             loss: 0.0,
+            relay_time: 0,
+            relayed: 0,
+            relay_idle_at: 0,
             checksums_missed: None,
             capacities: BTreeMap::new(),
             datagrams: Vec::new(),
@@ -288,8 +298,20 @@ impl Cluster {
                 return;
             };
             if !self.cuts.contains(&(from, to)) && self.rng.f64() >= self.loss {
-                self.later(HOP, to, input);
+                self.relay(from, to, input);
             }
+        }
+    }
+
+    fn relay(&mut self, from: HostId, to: HostId, input: Input) {
+        if from == to {
+            return self.later(HOP, to, input);
+        }
+        self.relayed += 1;
+        let wait = self.relay_idle_at.saturating_sub(self.now);
+        if wait <= RELAY_QUEUE {
+            self.relay_idle_at = self.now + wait + self.relay_time;
+            self.later(wait + self.relay_time + HOP, to, input);
         }
     }
 

@@ -68,3 +68,26 @@ fn a_host_list_rolled_out_in_the_wrong_order_blames_no_one() {
     reload.unwrap();
     assert!(run(&mut cluster, 7, 7) < 4 * SECOND);
 }
+
+#[test]
+fn a_healed_path_is_used_again_though_traffic_never_pauses() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(4, id, open());
+    // Host 5 keeps calling the steward, faster than a datagram goes round.
+    let keep_calling = |cluster: &mut Cluster, span: Nanos| {
+        let until = cluster.now + span;
+        cluster.datagrams.clear();
+        while cluster.now < until {
+            cluster.start(5, id, Call::Status);
+            cluster.sleep(HOP / 2);
+        }
+        cluster.datagrams.iter().filter(|d| d[1] == 0).count()
+    };
+    cluster.cuts.insert((5, 4));
+    cluster.ok(5, id, Call::Status);
+    assert!(keep_calling(&mut cluster, 100 * MILLISECOND) > 0);
+    cluster.cuts.clear();
+    keep_calling(&mut cluster, SECOND);
+    assert_eq!(keep_calling(&mut cluster, 100 * MILLISECOND), 0);
+}

@@ -11,3 +11,4 @@ mod membership;
 mod overload;
 mod racks;
 mod room;
+mod storms;

@@ -25,6 +25,11 @@ const MAX_QUEUED: usize = 1_024;
 /// it is tried once in this many ticks.
 const REPEATS_BEFORE: u32 = 3;
 const TICKS_IF_GONE: u32 = 4;
+/// For this many ticks after the direct path has worked, no detour starts. Datagrams that were on
+/// their way round would otherwise bring each end back to it in turn, for as long as there is traffic.
+const TICKS_PROVEN: u32 = 2;
+/// The most that are tried in a tick for all such peers together, on average.
+const TRIES_FOR_GONE: u32 = 16;
 
 /// `listed` is whether the first host has the last in its host list.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -56,6 +61,8 @@ pub struct Path {
     /// Ticks until another host may be tried, and how many have been.
     rest: u32,
     tries: u32,
+    /// Ticks left in which the direct path is trusted.
+    proven: u32,
 }
 
 #[derive(Default)]
@@ -64,6 +71,8 @@ pub struct Detours {
     hosts: Arc<[HostId]>,
     /// Peers that answered directly at the last tick.
     sound: Vec<HostId>,
+    /// How many had then been silent for a whole tick.
+    silent: u32,
     ticks: u64,
     pub queue: VecDeque<(HostId, Vec<u8>)>,
 }
@@ -105,14 +114,19 @@ impl Link {
                 if !listed || !self.detours.lists(host) {
                     path.cut_ticks = 0;
                 }
-                if path.via.replace(by).is_none() {
+                if path.proven == 0 && path.via.replace(by).is_none() {
                     self.detours.push(host, Hop::Knock, &[]);
                 }
                 return Some(reading);
             }
             Hop::From { .. } => {}
             Hop::Knock => self.detours.push(by, Hop::Answer, &[]),
-            Hop::Answer => self.peers.get_mut(&by)?.path = Path::default(),
+            Hop::Answer => {
+                self.peers.get_mut(&by)?.path = Path {
+                    proven: TICKS_PROVEN,
+                    ..Path::default()
+                }
+            }
         }
         None
     }
@@ -127,8 +141,10 @@ impl Link {
         let listed = || self.detours.lists(host);
         let (peer, gone) = (&self.peers[&host], self.is_gone(host));
         let (via, tries) = (peer.path.via, peer.path.tries);
-        let due = repeat && peer.path.rest == 0;
-        let due = due && (peer.retries >= REPEATS_BEFORE || peer.silent >= 2);
+        let due = repeat && peer.path.rest == 0 && peer.path.proven == 0;
+        // Under strain, a few repeats are no sign of a cut.
+        let missed = peer.retries >= REPEATS_BEFORE && !self.is_strained();
+        let due = due && (missed || peer.silent >= 2);
         if via.is_none() && !due {
             return (host, bytes);
         }
@@ -137,7 +153,8 @@ impl Link {
             listed: listed(),
         };
         if due && let Some(peer) = self.peers.get_mut(&host) {
-            peer.path.rest = if gone { TICKS_IF_GONE } else { 1 };
+            let long_rest = TICKS_IF_GONE.max(self.detours.silent / TRIES_FOR_GONE);
+            peer.path.rest = if gone { long_rest } else { 1 };
             peer.path.tries = tries.wrapping_add(1);
             if let Some(other) = self.third_host(host, tries.is_multiple_of(2)) {
                 self.detours.push(other, hop, &bytes);
@@ -169,9 +186,11 @@ impl Link {
     pub(super) fn tick_paths(&mut self) {
         let all = &mut self.detours;
         all.ticks += 1;
-        all.sound = Vec::new();
+        (all.sound, all.silent) = (Vec::new(), 0);
         for (&host, peer) in &mut self.peers {
+            all.silent += u32::from(peer.silent >= 2);
             peer.path.rest = peer.path.rest.saturating_sub(1);
+            peer.path.proven = peer.path.proven.saturating_sub(1);
             if peer.path.via.is_some() {
                 peer.path.cut_ticks = peer.path.cut_ticks.saturating_add(1);
                 all.push(host, Hop::Knock, &[]);

@@ -2,10 +2,11 @@
 //!
 //! A link needs no handshake, and is forgotten when idle. Liveness is per peer, however many
 //! coflows depend on it. Silence is counted in this host's own ticks, so a host that was paused
-//! does not wake to find everyone else dead.
+//! does not wake to find everyone else dead. Under overload the ticks grow longer: see [`strain`].
 
 mod detour;
 mod pace;
+mod strain;
 mod stream;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::detour::{Detours, HOP_BYTES, Hop, Path};
 pub use self::pace::Pace;
+use self::strain::Strain;
 use self::stream::{Inbound, Outbound, WINDOW_BYTES};
 use super::clock::Clock;
 use super::timers::Timers;
@@ -33,9 +35,10 @@ const GAP: &[u8] = &[0xff];
 /// Ticks between probes for each kind of [`Watch`].
 const PROBE_TICKS: [u32; 2] = [2, 10];
 const LINGER_TICKS: u32 = 12;
-/// A repeat is paced as if it were this many times its size. Each peer backs off by itself, but
-/// repeats to thousands of them could still fill the link, and so keep each other from arriving.
-const REPEAT_COST: usize = 10;
+/// After this many repeats, loss is unlikely to be the cause. Further ones only ask whether the peer
+/// is there, so they are short, and those to all peers share a budget.
+const EAGER_REPEATS: u32 = 2;
+const SHORT_REPEAT_BYTES: u64 = 32;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -86,6 +89,8 @@ struct Peer {
     got_repeat: bool,
     retry_at: Option<Nanos>,
     retries: u32,
+    /// `retry_at` is this peer's place in the budget for repeats.
+    rationed: bool,
     /// An offset whose round trip is being timed, and when it was first sent.
     timed: Option<(u64, Nanos)>,
     /// Ticks since bytes in flight were last acknowledged, since the peer was last heard, and
@@ -103,10 +108,10 @@ struct Peer {
 impl Peer {
     /// After a timeout, one datagram goes alone until it is acknowledged.
     fn sendable(&self, segment_bytes: u64) -> u64 {
-        let window = if self.retries > 0 {
-            segment_bytes
-        } else {
-            WINDOW_BYTES
+        let window = match self.retries {
+            0 => WINDOW_BYTES,
+            1..=EAGER_REPEATS => segment_bytes,
+            _ => SHORT_REPEAT_BYTES,
         };
         self.outbound.sendable(window).min(segment_bytes)
     }
@@ -127,8 +132,13 @@ pub struct Link {
     wronged: BTreeSet<HostId>,
     /// Until then a peer may be repeating what it sent before this host started.
     young_until: Nanos,
+    /// A tick without strain. Silence is reckoned in these, however long the ticks really were.
     tick: Nanos,
-    tick_at: Option<Nanos>,
+    strain: Strain,
+    strained_tick: Nanos,
+    /// When the strain is next reviewed, and when the last tick was.
+    review_at: Option<Nanos>,
+    ticked_at: Nanos,
     forget_ticks: u32,
     backlog: usize,
     detours: Detours,
@@ -158,7 +168,10 @@ impl Link {
             wronged: BTreeSet::new(),
             young_until: now + 2 * host_timeout,
             tick: 0,
-            tick_at: None,
+            strain: Strain::default(),
+            strained_tick: 0,
+            review_at: None,
+            ticked_at: now,
             forget_ticks: 0,
             backlog: 0,
             detours: Detours::default(),
@@ -170,6 +183,7 @@ impl Link {
 
     pub fn set_host_timeout(&mut self, host_timeout: Nanos) {
         self.tick = (host_timeout / 30).clamp(10 * MILLISECOND, 500 * MILLISECOND);
+        self.strained_tick = self.tick;
         self.forget_ticks = (2 * host_timeout / self.tick) as u32;
     }
 
@@ -181,19 +195,29 @@ impl Link {
         &self.pace
     }
 
-    /// How long a live peer can take to answer, through full queues.
+    /// How long a live peer can take to answer, through full queues and under the present strain.
     pub fn patience(&self) -> Nanos {
+        2 * self.strained_tick + self.pace.queue_time()
+    }
+
+    /// The silence after which a peer is suspect.
+    fn suspect_after(&self) -> Nanos {
         2 * self.tick + self.pace.queue_time()
     }
 
-    /// For how long the peer has left something unacknowledged, to within a tick.
+    fn is_strained(&self) -> bool {
+        self.strained_tick > self.tick
+    }
+
+    /// For how long the peer has left something unacknowledged, to within a tick. Under strain
+    /// this runs slower than the clock.
     pub fn silence(&self, host: HostId) -> Nanos {
         let ticks = self.peers.get(&host).map_or(0, |peer| peer.silent);
         u64::from(ticks.saturating_sub(1)) * self.tick
     }
 
     pub fn is_suspect(&self, host: HostId) -> bool {
-        self.silence(host) >= self.patience()
+        self.silence(host) >= self.suspect_after()
     }
 
     /// Whether the peer has missed a few repeats. That is reason to ask another, not to blame it.
@@ -228,7 +252,7 @@ impl Link {
 
     /// A peer that is only busy with a huge manifest must not be made to start again.
     fn is_gone(&self, host: HostId) -> bool {
-        self.silence(host) >= 4 * self.patience()
+        self.silence(host) >= 4 * self.suspect_after()
     }
 
     /// Probes the peer whenever it is quiet, until as many calls to [`Self::unwatch`].
@@ -323,8 +347,24 @@ impl Link {
         if let Some((_, offset)) = header.ack.filter(|ack| ack.0 == self.boot) {
             self.acknowledge(now, from, offset, header.acks_repeat);
         }
+        self.on_heard(now, from);
         self.schedule(now, from);
         Some(u32::from_le_bytes(header.clock))
+    }
+
+    /// A silent peer that is heard from is alive, and its answer is late. When nearly everything is
+    /// lost, this is the only sign of overload.
+    fn on_heard(&mut self, now: Nanos, from: HostId) {
+        let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.silent >= 2) else {
+            return;
+        };
+        if let Some((_, sent_at)) = peer.timed {
+            self.strain.on_answer(now, from, now - sent_at);
+        }
+        // A repeat that rides on the acknowledgement costs no datagram.
+        if peer.ack_at.is_some() {
+            peer.outbound.rewind();
+        }
     }
 
     fn acknowledge(&mut self, now: Nanos, from: HostId, offset: u64, of_repeat: bool) {
@@ -340,11 +380,13 @@ impl Link {
             return;
         }
         self.backlog -= before - peer.outbound.len();
-        if of_repeat {
-            peer.timed = None;
-        } else if let Some((_, sent_at)) = peer.timed.take_if(|timed| timed.0 <= offset) {
-            self.pace.sample(now - sent_at);
+        if let Some((_, sent_at)) = peer.timed.take_if(|timed| of_repeat || timed.0 <= offset) {
+            self.strain.on_answer(now, from, now - sent_at);
+            if !of_repeat {
+                self.pace.sample(now - sent_at);
+            }
         }
+        peer.rationed = false;
         (peer.retries, peer.silent, peer.unconfirmed) = (0, 0, 0);
         peer.retry_at = peer.outbound.in_flight().then_some(now + timeout);
         if std::mem::take(&mut peer.overflowed) {
@@ -378,9 +420,7 @@ impl Link {
             self.schedule(now, host);
             if let Some(datagram) = datagram {
                 let repeat = self.retransmits > retransmits;
-                let cost = if repeat { REPEAT_COST } else { 1 };
-                self.pace
-                    .charge(now, cost * (datagram.len() + ENVELOPE_BYTES));
+                self.pace.charge(now, datagram.len() + ENVELOPE_BYTES);
                 return Some(self.route(host, datagram, repeat));
             }
         }
@@ -389,7 +429,11 @@ impl Link {
 
     /// A peer is tried at least once a tick, so that silence means many lost datagrams in a row.
     fn timeout(&self, retries: u32) -> Nanos {
-        (self.pace.timeout() << retries.min(12)).min(self.tick + self.pace.queue_time())
+        (self.pace.timeout() << retries.min(12)).min(self.longest_timeout())
+    }
+
+    fn longest_timeout(&self) -> Nanos {
+        self.strained_tick + self.pace.queue_time()
     }
 
     fn cut(&mut self, now: Nanos, host: HostId, clock: u32) -> Option<Vec<u8>> {
@@ -433,20 +477,65 @@ impl Link {
     #[inline]
     pub fn next_deadline(&self) -> Option<Nanos> {
         let paced = self.has_work().then(|| self.pace.ready_at());
-        super::earlier(super::earlier(self.timers.earliest(), self.tick_at), paced)
+        super::earlier(
+            super::earlier(self.timers.earliest(), self.review_at),
+            paced,
+        )
     }
 
     pub fn handle_timeout(&mut self, now: Nanos) {
         while let Some(host) = self.timers.pop_due(now) {
-            let peer = self.peer(now, host);
-            if peer.retry_at.take_if(|at| *at <= now).is_some() {
-                peer.retries += 1;
-                peer.outbound.rewind();
-            }
+            self.repeat_if_due(now, host);
             self.schedule(now, host);
         }
-        if self.tick_at.is_some_and(|at| at <= now) {
-            self.on_tick(now);
+        if self.review_at.is_some_and(|at| at <= now) {
+            self.review_strain(now);
+            if !self.is_strained() || now >= self.ticked_at + self.strained_tick {
+                self.ticked_at = now;
+                self.on_tick(now);
+            }
+            self.review_at = (!self.peers.is_empty()).then_some(now + self.tick);
+        }
+    }
+
+    fn repeat_if_due(&mut self, now: Nanos, host: HostId) {
+        let Some(peer) = self.peers.get_mut(&host) else {
+            return;
+        };
+        if peer.retry_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        if peer.retries >= EAGER_REPEATS && !std::mem::take(&mut peer.rationed) {
+            let at = self.pace.book_repeat(now);
+            if at > now {
+                (peer.retry_at, peer.rationed) = (Some(at), true);
+                return;
+            }
+        }
+        peer.retries += 1;
+        peer.outbound.rewind();
+    }
+
+    fn review_strain(&mut self, now: Nanos) {
+        // Full queues are normal, and patience already allows for them.
+        let queue_time = self.pace.queue_time();
+        let excess = self.strain.delay(now).saturating_sub(queue_time);
+        let before = std::mem::replace(&mut self.strained_tick, self.tick.max(2 * excess));
+        if self.is_strained() {
+            // The end of a partition also brings late answers. Asking again tells the two apart.
+            for host in self.strain.later_than(now, queue_time + self.tick / 2) {
+                self.probe(now, host);
+            }
+        }
+        if self.strained_tick < before {
+            // Silence now counts faster, so peers must be tried sooner too.
+            let latest = now + self.longest_timeout();
+            for (&host, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.rationed) {
+                if let Some(at) = peer.retry_at.as_mut().filter(|at| **at > latest) {
+                    *at = latest;
+                    self.timers.hasten(host, latest);
+                }
+            }
         }
     }
 
@@ -484,11 +573,10 @@ impl Link {
         if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {
             self.events.push_back(Event::Silence);
         }
-        self.tick_at = (!self.peers.is_empty()).then_some(now + self.tick);
     }
 
     fn peer(&mut self, now: Nanos, host: HostId) -> &mut Peer {
-        self.tick_at.get_or_insert(now + self.tick);
+        self.review_at.get_or_insert(now + self.tick);
         self.peers.entry(host).or_insert_with(|| {
             let mut outbound = Outbound::starting_at(self.fresh_offset);
             if self.wronged.remove(&host) {

@@ -22,6 +22,10 @@ use crate::request::{Error, Verdict};
 use crate::transport::Transport;
 use crate::{CoflowId, FlowId, FlowKey, FlowMeta, Nanos, Ticket};
 
+/// In a backlog most coflows are stalled, and asking makes every sender offer its flows afresh. So
+/// this does not shrink with the host timeout.
+const STALL_FETCH_INTERVAL: Nanos = 30 * crate::SECOND;
+
 pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
@@ -61,6 +65,8 @@ pub struct Member {
     /// Whether a flow was delivered since the last check, and the bytes stored by then.
     delivered: bool,
     stored_bytes: u64,
+    /// Until then, a stall is no reason to ask for flows.
+    stall_excused_until: Nanos,
 }
 
 impl Member {
@@ -93,6 +99,7 @@ impl Member {
             check_at: Nanos::MAX,
             delivered: false,
             stored_bytes: 0,
+            stall_excused_until: 0,
         }
     }
 
@@ -474,7 +481,8 @@ impl Member {
         }
         let stored = net.saved(self.ticket).1;
         let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
-        if stalled && net.ahead_of(self.ticket).is_none() {
+        if stalled && net.ahead_of(self.ticket).is_none() && self.stall_excused_until <= cx.now() {
+            self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
             self.fetch_missing(cx);
         }
         if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {

@@ -1,0 +1,115 @@
+//! A network that falls behind for a while must not be kept behind by the reactions to it.
+
+use tagflow_protocol::control::Config;
+use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::{CoflowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND};
+
+use crate::cluster::*;
+
+const HOSTS: HostId = 24;
+const HOST_TIMEOUT: Nanos = 4 * SECOND;
+/// The relay's usual time for a datagram, and its time when starved.
+const USUAL: Nanos = 100 * MICROSECOND;
+const STARVED: Nanos = 4 * MILLISECOND;
+
+/// A cluster with coflows that wait for late senders, so that every host watches most others.
+fn busy_cluster() -> (Cluster, Vec<CoflowId>) {
+    let limits = Config {
+        host_timeout: HOST_TIMEOUT,
+        ..Config::default()
+    };
+    let mut cluster = Cluster::with(HOSTS, limits);
+    let waiting = (0..4 * HOSTS).map(|n| wait_for_sender(&mut cluster, n));
+    let waiting = waiting.collect();
+    cluster.relay_time = USUAL;
+    cluster.sleep(5 * SECOND);
+    (cluster, waiting)
+}
+
+fn wait_for_sender(cluster: &mut Cluster, n: HostId) -> CoflowId {
+    let host = |step: HostId| (n + step * (1 + n / HOSTS)) % HOSTS;
+    let mut batch = shuffle(&[host(1)], &[host(2), host(3)]);
+    let sender = &mut batch.groups[0].senders[0];
+    sender.late = true;
+    cluster.files.insert(format!("data-{}", sender.host), None);
+    cluster.submit(host(0), batch)
+}
+
+/// Datagrams a second over the next `seconds`.
+fn load(cluster: &mut Cluster, seconds: u64) -> u64 {
+    let before = cluster.relayed;
+    cluster.sleep(seconds * SECOND);
+    (cluster.relayed - before) / seconds
+}
+
+#[test]
+fn a_starved_network_is_offered_less_and_recovers_with_no_one_blamed() {
+    let (mut cluster, waiting) = busy_cluster();
+    let calm = load(&mut cluster, 10);
+    assert!(
+        calm * USUAL < SECOND / 2 && calm * STARVED > 4 * SECOND,
+        "{calm}"
+    );
+
+    cluster.relay_time = STARVED;
+    cluster.sleep(30 * SECOND);
+    let starved = load(&mut cluster, 30);
+    cluster.relay_time = USUAL;
+    cluster.sleep(10 * SECOND);
+    let after = load(&mut cluster, 10);
+    assert!(
+        after < calm * 5 / 4,
+        "{after} a second after, {calm} before"
+    );
+    assert!(
+        starved < calm,
+        "{starved} a second meanwhile, {calm} before"
+    );
+    assert_eq!(cluster.total(|stats| stats.peers_silent), 0);
+    for id in waiting {
+        assert_eq!(cluster.ok(0, id, Call::Status).verdict, None);
+    }
+}
+
+/// Kills the host that the first waiting coflow needs. Returns how long the coflow takes to fail.
+fn time_to_blame(cluster: &mut Cluster, id: CoflowId) -> Nanos {
+    let start = cluster.now;
+    cluster.kill(1);
+    let verdict = cluster.ok(0, id, Call::Wait).verdict;
+    assert!(
+        matches!(&verdict, Some(Verdict::Failed(e)) if e.code == Code::HostLost),
+        "{verdict:?}"
+    );
+    cluster.now - start
+}
+
+#[test]
+fn a_death_is_noticed_as_soon_after_overload_or_a_partition_or_among_other_deaths() {
+    let troubles: [fn(&mut Cluster); 4] = [
+        |_| {},
+        |cluster| {
+            cluster.relay_time = STARVED;
+            cluster.sleep(30 * SECOND);
+            cluster.relay_time = USUAL;
+            cluster.sleep(10 * SECOND);
+        },
+        |cluster| {
+            cluster.relay_time = 0;
+            cluster.cuts.extend((1..HOSTS).map(|host| (0, host)));
+            cluster.sleep(HOST_TIMEOUT / 2);
+            cluster.cuts.clear();
+            cluster.sleep(SECOND / 2);
+        },
+        |cluster| {
+            cluster.relay_time = 0;
+            (HOSTS - 4..HOSTS).for_each(|host| cluster.kill(host));
+        },
+    ];
+    for (case, trouble) in troubles.into_iter().enumerate() {
+        let (mut cluster, waiting) = busy_cluster();
+        trouble(&mut cluster);
+        let took = time_to_blame(&mut cluster, waiting[0]);
+        // A steward probes a quiet member after a third of the timeout.
+        assert!(took < HOST_TIMEOUT * 3 / 2, "case {case}: {took}");
+    }
+}
