@@ -32,6 +32,8 @@ pub struct HostInfo {
     /// Records still to pass to other keepers, after a drain or a change of the host list.
     pub handovers_left: u64,
     pub calls_in_progress: u64,
+    /// Peers that this host has keys for, having talked to them lately.
+    pub peers_connected: u64,
     /// Peers that this host is waiting for and that do not answer.
     pub peers_silent: u64,
     pub stored_bytes: u64,

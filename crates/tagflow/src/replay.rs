@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use tagflow_lab::replay::{Machine, Options, replay};
+use tagflow_lab::replay::{Machine, Options, Outage, replay};
 use tagflow_measure::report::{bytes, count, duration};
 use tagflow_measure::workload::Scale;
 use tagflow_protocol::transport::Policy;
@@ -26,6 +26,10 @@ pub struct Args {
     /// Kill this share of the hosts at peak load, and restart them 10 s later
     #[arg(long, value_name = "SHARE", value_parser = share, conflicts_with = "chaos")]
     kill_at_peak: Option<f64>,
+    /// Cut the last rack off from the others at peak load, for this long
+    #[arg(long, value_name = "SECONDS", requires = "rack_hosts")]
+    #[arg(conflicts_with_all = ["chaos", "kill_at_peak"])]
+    cut_rack_at_peak: Option<u32>,
     /// Write the last run's history of calls, answers and faults as JSON
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
@@ -56,12 +60,14 @@ pub fn run(args: Args) -> Result<()> {
     };
     let scale = scale.unwrap_or_default();
     let workload = workload.scaled(scale);
+    let kill = args.kill_at_peak.map(|share| Outage::Kill { share });
+    let cut = (args.cut_rack_at_peak).map(|seconds| Outage::CutRack { seconds });
     let mut options = Options {
         cluster: args.cluster.options(hosts, workload.link_gbps),
         name: args.workload.name(),
         scale,
         chaos_seed: args.chaos,
-        kill_share: args.kill_at_peak,
+        at_peak: kill.or(cut),
         check_at_once: args.check_at_once,
         start_ms: args.start_at.map(|seconds| u64::from(seconds) * 1000),
     };

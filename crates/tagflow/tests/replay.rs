@@ -169,3 +169,18 @@ fn seeded_faults_with_misbehaving_clients_break_no_promise() {
     let figures = &report(dir.path(), "report.json")["figures"];
     assert!(figures["mischief_calls_refused"].as_f64() > Some(0.0));
 }
+
+#[test]
+fn a_rack_that_is_cut_off_holds_up_its_own_stages() {
+    let dir = TempDir::new().unwrap();
+    let workload = r#"{"hosts": 9, "link_gbps": 0.01}
+        {"id": "across", "arrival_ms": 0, "senders": [[0, 1, 0]], "receivers": [[8, 200000]]}
+        {"id": "outside", "arrival_ms": 500, "senders": [[1, 1, 0]], "receivers": [[5, 9000]]}"#;
+    let flags = ["--rack-hosts", "3", "--cut-rack-at-peak", "3"];
+    let output = replay(dir.path(), workload, &flags).output().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let report = report(dir.path(), "report.json");
+    assert_eq!(report["conditions"]["cut_from_host"], 6);
+    assert!(report["stages"][0]["completion_ms"].as_f64() > Some(3000.0));
+    assert!(report["figures"]["host_peers_max"].as_f64() > Some(0.0));
+}

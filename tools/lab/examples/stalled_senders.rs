@@ -177,7 +177,7 @@ async fn run(
         scale: Scale::default(),
         chaos_seed: None,
         // The replay kills nothing itself, but its clients are ready for faults.
-        kill_share: Some(0.0),
+        at_peak: Some(replay::Outage::Kill { share: 0.0 }),
         check_at_once: false,
         start_ms: Some(
             (SystemTime::now() + SET_UP)

@@ -19,7 +19,7 @@ pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList};
 pub use keys::{PrivateKey, PublicKey};
 pub(crate) use provision::write_host_list;
-pub use provision::{HOSTS_FILE, config_path, provision, provision_with_keys};
+pub use provision::{HOSTS_FILE, config_path, provision, provision_as};
 use range::within;
 
 /// The smallest datagram size, which every IPv4 and IPv6 path carries.

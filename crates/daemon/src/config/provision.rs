@@ -26,14 +26,14 @@ pub fn provision(
     hosts: &[(HostId, SocketAddr)],
     adjust: impl FnMut(&mut Config),
 ) -> Result<Vec<PathBuf>> {
-    provision_with_keys(dir, hosts, |_| PrivateKey::generate(), adjust)
+    provision_as(dir, hosts, |_| (PrivateKey::generate(), None), adjust)
 }
 
-/// [`provision`], with the caller's keys.
-pub fn provision_with_keys(
+/// [`provision`], with each host's key and rack from the caller.
+pub fn provision_as(
     dir: &Path,
     hosts: &[(HostId, SocketAddr)],
-    key_of: impl Fn(HostId) -> PrivateKey,
+    key_and_rack: impl Fn(HostId) -> (PrivateKey, Option<String>),
     mut adjust: impl FnMut(&mut Config),
 ) -> Result<Vec<PathBuf>> {
     let list_path = dir.join(HOSTS_FILE);
@@ -43,10 +43,11 @@ pub fn provision_with_keys(
     };
     let mut files = Vec::new();
     for &(host, address) in hosts {
-        let (private, path) = (key_of(host), config_path(dir, host));
+        let ((private, rack), path) = (key_and_rack(host), config_path(dir, host));
         ensure!(!path.exists(), "{} already exists", path.display());
         let key = private.public();
-        list += &format!("{}\n", HostEntry { host, address, key });
+        let rack = rack.map_or(String::new(), |name| format!(" rack={name}"));
+        list += &format!("{}{rack}\n", HostEntry { host, address, key });
         let mut config = Config::new(host);
         adjust(&mut config);
         let text = toml::to_string(&config)?;

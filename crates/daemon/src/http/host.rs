@@ -68,6 +68,7 @@ pub async fn host(
         kept_coflows: snapshot.control.coflows_kept,
         handovers_left: snapshot.control.handovers_left,
         calls_in_progress: snapshot.control.calls_in_progress,
+        peers_connected: snapshot.sealing.peers,
         peers_silent: snapshot.control.peers_silent,
         stored_bytes: snapshot.store.disk_bytes,
         free_bytes: snapshot.disk_free_bytes,

@@ -10,7 +10,10 @@ use tagflow_api::*;
 
 use crate::site::{DEADLINE, Site, block_on, until};
 
-const WORKERS: u64 = 3;
+const FEWEST_WORKERS: usize = 3;
+const HOSTS_PER_WORKER: usize = 20;
+/// Hosts may be added under load, up to this many in all.
+const MOST_HOSTS: HostId = 400;
 const POOL_BYTES: usize = 400_000;
 /// One stage in this many stays unreleased, and is read again after the maintenance.
 const KEEP_EVERY: usize = 4;
@@ -45,14 +48,17 @@ struct Stage {
 impl Load {
     pub fn start(site: &Site) -> Self {
         let job = Arc::new(Job {
-            sockets: (0..16).map(|host| (host, site.socket(host))).collect(),
+            sockets: (0..MOST_HOSTS)
+                .map(|host| (host, site.socket(host)))
+                .collect(),
             pool: site.source("pool", POOL_BYTES),
             book: Mutex::new(Book {
                 hosts: site.live(),
                 ..Book::default()
             }),
         });
-        let workers = (0..WORKERS).map(|seed| {
+        let workers = FEWEST_WORKERS.max(site.live().len() / HOSTS_PER_WORKER);
+        let workers = (0..workers as u64).map(|seed| {
             let job = job.clone();
             std::thread::spawn(move || block_on(job.work(fastrand::Rng::with_seed(seed))))
         });
@@ -102,6 +108,19 @@ impl Load {
                 self.job.client(host).release(stage.id).await.unwrap();
             }
         });
+    }
+
+    /// Leaves no stage on `host`, which new stages must already avoid.
+    pub fn vacate(&self, host: HostId) {
+        until("the host has no coflow", || {
+            self.release_kept_on(host);
+            let info = block_on(self.job.client(host).host());
+            info.unwrap().live_coflows == 0
+        });
+    }
+
+    pub fn completed(&self) -> usize {
+        self.job.book().done.len()
     }
 
     /// Ends the load. Every verdict must still stand, and every kept flow must still be right.

@@ -77,12 +77,7 @@ fn hosts_are_added() {
     site.reload();
     (4..8).for_each(|host| site.start(host));
     load.use_hosts(site.live());
-    std::thread::scope(|scope| {
-        for host in site.live() {
-            let site = &site;
-            scope.spawn(move || site.run(host, "reload --wait").unwrap());
-        }
-    });
+    site.await_handovers();
     load.finish(&site);
 }
 

@@ -1,46 +1,103 @@
 //! The procedures of `docs/operating.md` for a whole rack.
 
 use std::fs;
+use std::ops::Range;
+use std::time::Instant;
 
 use rustix::process::Signal;
+use tagflow_api::HostId;
 
 use crate::load::Load;
 use crate::site::Site;
 
-fn three_racks_of_three() -> Site {
-    let mut site = Site::new(9, 0.05);
-    site.rack_hosts = Some(3);
+fn racks(count: HostId, hosts_each: HostId) -> Site {
+    let mut site = Site::new(count * hosts_each, 0.05);
+    site.rack_hosts = Some(hosts_each);
     site.init("");
     site.start_all();
     site
 }
 
-#[test]
-fn a_dead_rack_holds_up_no_one_and_is_removed_in_one_step() {
-    let mut site = three_racks_of_three();
-    (6..9).for_each(|host| site.stop(host, Signal::KILL));
-    let load = Load::start(&site);
-    load.advance();
+/// The hosts of a rack.
+fn hosts_of(site: &Site, rack: HostId) -> Range<HostId> {
+    let size = site.rack_hosts.unwrap();
+    rack * size..(rack + 1) * size
+}
+
+fn kill(site: &mut Site, rack: HostId) {
+    hosts_of(site, rack).for_each(|host| site.stop(host, Signal::KILL));
+}
+
+fn remove(site: &mut Site, rack: HostId) {
+    hosts_of(site, rack).for_each(|host| _ = site.ports.remove(&host));
     let list = fs::read_to_string(site.path("hosts.txt")).unwrap();
-    let others = list.lines().filter(|line| !line.ends_with("rack=r2"));
+    let others = (list.lines()).filter(|line| !line.ends_with(&format!("rack=r{rack}")));
     fs::write(site.path("hosts.txt"), Vec::from_iter(others).join("\n")).unwrap();
     site.reload();
+}
+
+fn replace(site: &mut Site, rack: HostId) {
+    for host in hosts_of(site, rack) {
+        fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
+        site.ports.insert(host, 8_400 + host);
+    }
+    site.init(&format!("--replace-rack r{rack}"));
+    site.reload();
+    hosts_of(site, rack).for_each(|host| site.start(host));
+}
+
+#[test]
+fn a_dead_rack_holds_up_no_one_and_is_removed_in_one_step() {
+    let mut site = racks(3, 3);
+    kill(&mut site, 2);
+    let load = Load::start(&site);
+    load.advance();
+    remove(&mut site, 2);
     load.advance();
     load.finish(&site);
 }
 
 #[test]
 fn a_rack_is_replaced_in_one_step() {
-    let mut site = three_racks_of_three();
+    let mut site = racks(3, 3);
     let load = Load::start(&site);
     load.advance();
-    for host in 0..3 {
-        site.stop(host, Signal::KILL);
-        fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
-        site.ports.insert(host, 7_500 + host);
-    }
-    site.init("--replace-rack r0");
-    site.reload();
-    (0..3).for_each(|host| site.start(host));
+    kill(&mut site, 0);
+    replace(&mut site, 0);
+    load.finish(&site);
+}
+
+#[test]
+#[ignore = "runs 360 daemons for over a minute"]
+fn racks_of_forty_are_removed_replaced_and_added() {
+    let mut site = racks(4, 40);
+    let load = Load::start(&site);
+    let mut step = |name: &str, change: &dyn Fn(&mut Site)| {
+        let (start, before) = (Instant::now(), load.completed());
+        change(&mut site);
+        site.await_handovers();
+        let stages = load.completed() - before;
+        println!("{name} in {:.0?}, beside {stages} stages", start.elapsed());
+    };
+    // A stage with a host that never returns would rightly fail.
+    load.use_hosts((0..120).collect());
+    (120..160).for_each(|host| load.vacate(host));
+    step("removed 40 dead hosts", &|site| {
+        kill(site, 3);
+        load.advance();
+        remove(site, 3);
+    });
+    step("replaced 40", &|site| {
+        kill(site, 0);
+        replace(site, 0);
+    });
+    step("added 240", &|site| {
+        site.ports
+            .extend((160..400).map(|host| (host, 7_400 + host)));
+        site.init("");
+        site.reload();
+        (160..400).for_each(|host| site.start(host));
+        load.use_hosts(site.live());
+    });
     load.finish(&site);
 }

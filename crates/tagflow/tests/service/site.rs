@@ -164,6 +164,15 @@ impl Site {
             self.run(host, "reload").unwrap();
         }
     }
+
+    /// Runs `reload --wait` on every running host at once.
+    pub fn await_handovers(&self) {
+        std::thread::scope(|scope| {
+            for host in self.live() {
+                scope.spawn(move || self.run(host, "reload --wait").unwrap());
+            }
+        });
+    }
 }
 
 impl Drop for Site {

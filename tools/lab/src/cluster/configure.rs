@@ -4,7 +4,7 @@ use std::fs;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result, anyhow};
-use tagflow_daemon::config::{Config, PrivateKey, provision_with_keys};
+use tagflow_daemon::config::{Config, PrivateKey, provision_as};
 use tagflow_fabric::address::attachment;
 use tagflow_fabric::model::HostId;
 use tagflow_fabric::relay::{self, Attachment};
@@ -31,7 +31,10 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
         }
         None => PrivateKey::generate(),
     };
-    provision_with_keys(&layout.dir, &listed, key_of, |config| {
+    let topology = options.topology();
+    let rack_of = |host| (options.racks).map(|_| format!("r{}", topology.rack_of(host)));
+    let key_and_rack = |host| (key_of(host), rack_of(host));
+    provision_as(&layout.dir, &listed, key_and_rack, |config| {
         let host = config.host;
         *config = template.clone();
         config.host = host;
@@ -40,7 +43,7 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
         config.api.socket = layout.socket(host);
     })?;
     let fabric = relay::Config {
-        topology: options.topology(),
+        topology,
         hosts: attachments,
         local: options.local_hosts(),
         threads: options.relay_threads(),

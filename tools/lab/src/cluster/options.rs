@@ -117,7 +117,7 @@ impl Options {
             .count()
     }
 
-    pub(super) fn topology(&self) -> Topology {
+    pub(crate) fn topology(&self) -> Topology {
         Topology {
             bits_per_second: self.link_gbps * 1e9,
             queue_bytes: self.queue_bytes,

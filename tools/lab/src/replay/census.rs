@@ -33,8 +33,10 @@ pub struct Census<'a> {
     events_read: usize,
 }
 
+#[derive(Default)]
 struct Boot {
     counters: Counters,
+    peers: u64,
     used: Used,
 }
 
@@ -42,15 +44,30 @@ struct Boot {
 pub struct Used {
     pub cpu_s: f64,
     pub peak_mib: f64,
+    threads: f64,
+    /// Open descriptors: sockets, sources and the store's files.
+    files: f64,
 }
 
 impl Used {
     pub fn by(pid: u32) -> Option<Self> {
         let process = Process::new(pid as i32).ok()?;
+        let status = process.status().ok()?;
         Some(Self {
             cpu_s: crate::bench::cpu_seconds(&process).ok()?,
-            peak_mib: process.status().ok()?.vmhwm? as f64 / 1024.0,
+            peak_mib: status.vmhwm? as f64 / 1024.0,
+            threads: status.threads as f64,
+            files: process.fd_count().ok()? as f64,
         })
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self {
+            cpu_s: self.cpu_s.max(other.cpu_s),
+            peak_mib: self.peak_mib.max(other.peak_mib),
+            threads: self.threads.max(other.threads),
+            files: self.files.max(other.files),
+        }
     }
 }
 
@@ -77,8 +94,7 @@ impl<'a> Census<'a> {
             self.follow_faults();
             let mut up = Vec::from_iter(self.context.local.clone());
             up.retain(|&host| !self.outages.is_out(host));
-            // Reading /proc is needed as the run goes only if processes may vanish.
-            let hosts = self.ask(up.into_iter(), self.context.faulty).await;
+            let hosts = self.ask(up.into_iter()).await;
             self.follow_faults();
             (self.waits).observe(self.context.now_ms(), &hosts, &self.outages);
             sleep_until(next).await;
@@ -98,7 +114,7 @@ impl<'a> Census<'a> {
         let mut unheard: BTreeSet<HostId> = self.context.local.clone().collect();
         let begun = Instant::now();
         loop {
-            for info in self.ask(unheard.iter().copied(), true).await {
+            for info in self.ask(unheard.iter().copied()).await {
                 unheard.remove(&info.host);
             }
             if unheard.is_empty() || begun.elapsed() > LAST_ROUND_PATIENCE {
@@ -122,6 +138,11 @@ impl<'a> Census<'a> {
             ("wait_step_max_ms", self.waits.step_ms),
             ("hosts_cpu_s", self.sum(|boot| boot.used.cpu_s)),
             ("host_cpu_max_s", self.most(|boot| boot.used.cpu_s)),
+            ("hosts_memory_mib", self.sum(|boot| boot.used.peak_mib)),
+            ("hosts_peers", self.sum(|boot| boot.peers as f64)),
+            ("host_peers_max", self.most(|boot| boot.peers as f64)),
+            ("host_threads_max", self.most(|boot| boot.used.threads)),
+            ("host_files_max", self.most(|boot| boot.used.files)),
             ("host_memory_max_mib", self.most(|boot| boot.used.peak_mib)),
             ("wire_mb", mb(|counters| counters.wire_bytes_sent)),
             ("control_mb", mb(|counters| counters.control_bytes_sent)),
@@ -149,7 +170,7 @@ impl<'a> Census<'a> {
         report.overhead_share_max = self.most(|boot| shares(&boot.counters)[1]);
     }
 
-    async fn ask(&mut self, hosts: impl Iterator<Item = HostId>, with_use: bool) -> Vec<HostInfo> {
+    async fn ask(&mut self, hosts: impl Iterator<Item = HostId>) -> Vec<HostInfo> {
         let clients = self.clients;
         let ask = async |host| {
             let call = clients.of(host).host_with_queues(limits::QUEUE_ENTRIES);
@@ -158,14 +179,10 @@ impl<'a> Census<'a> {
         let answers = stream::iter(hosts).map(ask).buffer_unordered(HOSTS_AT_ONCE);
         let answers: Vec<HostInfo> = answers.filter_map(async |info| info).collect().await;
         for info in &answers {
-            let key = (info.host, info.pid);
-            let used = with_use.then(|| Used::by(info.pid)).flatten();
-            let known = self.boots.get(&key).map(|boot| boot.used);
-            let boot = Boot {
-                counters: info.counters,
-                used: used.or(known).unwrap_or_default(),
-            };
-            self.boots.insert(key, boot);
+            let boot = self.boots.entry((info.host, info.pid)).or_default();
+            boot.counters = info.counters;
+            boot.peers = boot.peers.max(info.peers_connected);
+            boot.used = boot.used.max(Used::by(info.pid).unwrap_or_default());
         }
         answers
     }

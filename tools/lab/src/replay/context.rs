@@ -30,7 +30,7 @@ pub struct Context {
     pub start_ms: u64,
     /// Faults are being injected, so a host that does not answer soon is passed over.
     pub faulty: bool,
-    /// The hosts that the run's plan kills.
+    /// The hosts that the run's plan kills or cuts off.
     pub victims: BTreeSet<HostId>,
     pub history: Mutex<History>,
     /// What went wrong that the history has no event for.
@@ -89,11 +89,19 @@ impl Context {
     }
 
     /// The host that a stage's client calls first: one of the stage's own if this machine has any.
+    /// Otherwise it is one that no fault hits, since the client's host is involved in the stage too.
     pub fn home(&self, number: usize) -> HostId {
         let stage = &self.workload.stages[number];
         let senders = stage.senders.iter().map(|sender| sender.host);
         let all = senders.chain(stage.receivers.iter().map(|receiver| receiver.host));
         let mut hosts: Vec<HostId> = all.filter(|host| self.local.contains(host)).collect();
+        if hosts.is_empty() {
+            hosts.extend(
+                self.local
+                    .clone()
+                    .filter(|host| !self.victims.contains(host)),
+            );
+        }
         if hosts.is_empty() {
             hosts.extend(self.local.clone());
         }

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use tagflow_fabric::model::standard_queue_bytes;
-use tagflow_measure::history::{self, Event, Fault, History, Plan};
+use tagflow_measure::history::{self, Event, History, Plan};
 use tagflow_measure::report::{Conditions, Kind, Part, Report};
 use tagflow_measure::workload::{Scale, Workload};
 use tokio::time::Instant;
@@ -29,7 +29,7 @@ use tokio::time::Instant;
 use crate::chaos::{self, Chaos};
 use crate::cluster::{self, Cluster};
 use context::{Context, unix_ms};
-pub use faults::peak_ms;
+pub use faults::{Outage, peak_ms};
 pub use fit::Machine;
 use pool::Pool;
 use run::Run;
@@ -48,8 +48,7 @@ pub struct Options {
     pub name: String,
     pub scale: Scale,
     pub chaos_seed: Option<u64>,
-    /// The share of hosts to kill at the peak, and restart 10 s later.
-    pub kill_share: Option<f64>,
+    pub at_peak: Option<Outage>,
     /// Check and release each stage as it ends, even if the disk could hold it until all have.
     pub check_at_once: bool,
     /// Time zero, in milliseconds since the Unix epoch. Several machines need one.
@@ -109,8 +108,8 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     let context = Arc::new(Context {
         start: Instant::now() + Duration::from_millis(start_ms - now_ms),
         workload: workload.clone(),
-        faulty: options.chaos_seed.is_some() || options.kill_share.is_some(),
-        victims: victims(&plan).collect(),
+        faulty: options.chaos_seed.is_some() || options.at_peak.is_some(),
+        victims: faults::victims(&plan).collect(),
         history: Mutex::new(History {
             patience_ms: chaos.as_ref().map_or(HOST_PATIENCE_MS, Chaos::patience_ms),
             ..History::default()
@@ -163,17 +162,8 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
 }
 
 fn plan(workload: &Workload, options: &Options) -> Plan {
-    match options.kill_share {
-        Some(share) => faults::kill_at_peak(workload, share),
-        None => Plan::default(),
-    }
-}
-
-fn victims(plan: &Plan) -> impl Iterator<Item = tagflow_api::HostId> {
-    plan.steps.iter().filter_map(|step| match step.fault {
-        Fault::Crash(host) => Some(host),
-        _ => None,
-    })
+    let plan = |outage: Outage| outage.plan(workload, &options.cluster.topology());
+    options.at_peak.map(plan).unwrap_or_default()
 }
 
 /// Applies the plan on a thread of its own, which a run that fails early need not wait for.
@@ -198,7 +188,7 @@ fn conditions(workload: &Workload, options: &Options, machine: Machine) -> Condi
         ..Conditions::new(&options.name, workload, options.scale)
     };
     let nonzero = |share: f64| (share > 0.0).then(|| share.into());
-    let others: [(&str, Option<serde_json::Value>); 12] = [
+    let others: [(&str, Option<serde_json::Value>); 11] = [
         ("cores", Some(machine.cores.into())),
         (
             "data_root",
@@ -221,7 +211,6 @@ fn conditions(workload: &Workload, options: &Options, machine: Machine) -> Condi
         ("duplicate", nonzero(cluster.faults.duplicate)),
         ("reorder", nonzero(cluster.faults.reorder)),
         ("corrupt", nonzero(cluster.faults.corrupt)),
-        ("killed_at_peak", options.kill_share.map(Into::into)),
         (
             "settings",
             (!cluster.settings.is_empty()).then(|| cluster.settings.clone().into()),
@@ -232,5 +221,8 @@ fn conditions(workload: &Workload, options: &Options, machine: Machine) -> Condi
             .into_iter()
             .filter_map(|(name, value)| Some((name.into(), value?))),
     );
+    if let Some(outage) = options.at_peak {
+        outage.describe(workload, &cluster.topology(), &mut conditions);
+    }
     conditions
 }
