@@ -50,6 +50,6 @@ loss is silent: 300 MB arrived intact each time, and the daemon named the limit.
 
 ## Fuzzing
 
-`crates/protocol/tests/fuzz.rs` mutates the datagrams of a live coflow, so that they reach state that
+`crates/protocol/tests/control/fuzz.rs` mutates the datagrams of a live coflow, so that they reach state that
 random bytes never would. 60,000 seeds with overflow checks on found no crash or hang. It is not
 guided by coverage.

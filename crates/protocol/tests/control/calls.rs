@@ -179,7 +179,7 @@ fn status_says_what_a_coflow_is_waiting_for() {
 #[test]
 fn status_names_a_cut_link_and_a_host_that_has_just_died() {
     let mut cluster = Cluster::new(8);
-    cluster.cuts.insert((1, 2));
+    cluster.network.cuts.insert((1, 2));
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     cluster.sleep(5 * SECOND);
     assert_eq!(
@@ -199,7 +199,7 @@ fn status_names_a_cut_link_and_a_host_that_has_just_died() {
 #[test]
 fn a_keeper_that_takes_over_names_a_dead_member_in_its_first_status() {
     let mut cluster = Cluster::new(20);
-    cluster.cuts.insert((1, 2));
+    cluster.network.cuts.insert((1, 2));
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     cluster.kill(0);
     cluster.kill(2);

@@ -1,6 +1,6 @@
 //! A few hosts wired together in memory, with a fixed delay on each hop and each sync.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tagflow_protocol::io::{Boot, Burst, Output, Piece, SourceInfo, StoredFlow};
@@ -9,19 +9,26 @@ use tagflow_protocol::request::{Call, Caller, Code, Error, Request, Response, St
 use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::*;
 
+use crate::network::{Endpoint, Network, Packet};
+
 pub const HOP: Nanos = 100 * MICROSECOND;
 pub const SYNC: Nanos = MILLISECOND;
 pub const FLOW_BYTES: u64 = 1_000;
-/// The relay drops a datagram that would wait longer.
-const RELAY_QUEUE: Nanos = 2 * SECOND;
 const EPOCH: Nanos = 1_800_000_000 * SECOND;
 
-enum Input {
-    Datagram(HostId, Vec<u8>),
-    Data(HostId, Burst),
+pub type Forger = Box<dyn FnMut(&Packet) -> Option<Packet>>;
+
+pub enum Input {
+    Packet(HostId, Packet),
     Saved(Piece),
     Persisted(u64),
     Freed,
+}
+
+impl From<(HostId, Packet)> for Input {
+    fn from((from, packet): (HostId, Packet)) -> Self {
+        Self::Packet(from, packet)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -34,27 +41,23 @@ pub struct Cluster {
     pub now: Nanos,
     pub list: Arc<[HostId]>,
     pub limits: control::Config,
+    transport: transport::Config,
     pub caller: Caller,
     pub hosts: BTreeMap<HostId, Host>,
     pub disks: BTreeMap<HostId, Disk>,
     /// Stamps by path, 0 where not listed. `None` is a file that does not exist.
     pub files: BTreeMap<String, Option<u64>>,
-    /// Pairs that cannot send, from the first to the second.
-    pub cuts: BTreeSet<(HostId, HostId)>,
+    pub flow_bytes: u64,
+    pub network: Network<Input>,
+    /// May make up a packet to arrive just before each real one.
+    pub forger: Option<Forger>,
     pub clock_jumps: BTreeMap<HostId, Nanos>,
-    pub loss: f64,
-    /// All datagrams between hosts pass through one queue, and each takes this long to leave it.
-    pub relay_time: Nanos,
-    /// How many have been handed to that queue, and when it will be empty.
-    pub relayed: u64,
-    relay_idle_at: Nanos,
     /// If set, hosts hear the checksum of each flow that they save, after missing this many.
     pub checksums_missed: Option<u32>,
     /// The disks of limited size, whose hosts hear of each change in their free space.
     pub capacities: BTreeMap<HostId, u64>,
     /// Every control datagram sent.
     pub datagrams: Vec<Vec<u8>>,
-    inputs: BTreeMap<(Nanos, u64), (HostId, Input)>,
     replies: BTreeMap<u64, Response>,
     counter: u64,
     rng: fastrand::Rng,
@@ -66,30 +69,35 @@ impl Cluster {
     }
 
     pub fn with(hosts: HostId, limits: control::Config) -> Self {
+        let transport = transport::Config::new(Policy::FifoTiers, 1 << 30, 8972);
+        let mut cluster = Self::starting(hosts, limits, transport);
+        cluster.sleep(SECOND);
+        cluster
+    }
+
+    /// Hosts that have yet to hear from each other.
+    pub fn starting(hosts: HostId, limits: control::Config, transport: transport::Config) -> Self {
         let mut cluster = Self {
             now: 0,
             list: (0..hosts).collect(),
             limits,
+            transport,
             caller: Caller::default(),
             hosts: BTreeMap::new(),
             disks: BTreeMap::new(),
             files: BTreeMap::new(),
-            cuts: BTreeSet::new(),
+            flow_bytes: FLOW_BYTES,
+            network: Network::new(HOP, 1),
+            forger: None,
             clock_jumps: BTreeMap::new(),
-            loss: 0.0,
-            relay_time: 0,
-            relayed: 0,
-            relay_idle_at: 0,
             checksums_missed: None,
             capacities: BTreeMap::new(),
             datagrams: Vec::new(),
-            inputs: BTreeMap::new(),
             replies: BTreeMap::new(),
             counter: 0,
             rng: fastrand::Rng::with_seed(1),
         };
         (0..hosts).for_each(|host| cluster.boot(host));
-        cluster.sleep(SECOND);
         cluster
     }
 
@@ -98,7 +106,7 @@ impl Cluster {
         let config = Config {
             host,
             hosts: self.list.clone(),
-            transport: transport::Config::new(Policy::FifoTiers, 1 << 30, 8972),
+            transport: self.transport.clone(),
             control: self.limits.clone(),
         };
         let disk = self.disks.entry(host).or_default().clone();
@@ -116,7 +124,7 @@ impl Cluster {
 
     pub fn kill(&mut self, host: HostId) {
         self.hosts.remove(&host);
-        self.inputs.retain(|_, input| input.0 != host);
+        self.network.forget(host);
     }
 
     /// Restarts a host with an empty disk.
@@ -160,10 +168,14 @@ impl Cluster {
         id
     }
 
+    pub fn take_reply(&mut self, request: u64) -> Option<Response> {
+        self.replies.remove(&request)
+    }
+
     pub fn finish(&mut self, request: u64) -> Response {
         let limit = self.now + 600 * SECOND;
         loop {
-            if let Some(response) = self.replies.remove(&request) {
+            if let Some(response) = self.take_reply(request) {
                 return response;
             }
             assert!(self.step(limit), "no answer in ten minutes");
@@ -205,23 +217,21 @@ impl Cluster {
         self.now = until;
     }
 
-    fn step(&mut self, until: Nanos) -> bool {
-        let deadlines = self
+    /// Runs the next event, unless there is none by then.
+    pub fn step(&mut self, until: Nanos) -> bool {
+        let wakes = self
             .hosts
             .iter()
-            .flat_map(|(id, host)| {
-                [host.next_deadline(), host.next_burst()].map(|at| Some((at?, *id)))
-            })
-            .flatten();
-        let input_at = self.inputs.keys().next().map_or(Nanos::MAX, |key| key.0);
-        match deadlines.min() {
+            .filter_map(|(id, host)| Some((host.next_wake()?, *id)));
+        let input_at = self.network.next_at().unwrap_or(Nanos::MAX);
+        match wakes.min() {
             Some((at, host)) if at < input_at && at <= until => {
                 self.now = self.now.max(at);
                 self.on(host, Host::handle_timeout);
             }
             _ if input_at <= until => {
-                let ((at, _), (to, input)) = self.inputs.pop_first().unwrap();
-                self.now = at;
+                self.now = input_at;
+                let (to, input) = self.network.poll(input_at).unwrap();
                 if self.hosts.contains_key(&to) {
                     self.deliver(to, input);
                 }
@@ -231,23 +241,34 @@ impl Cluster {
         true
     }
 
+    fn receive(&mut self, from: HostId, to: HostId, packet: Packet) {
+        let Burst { header, length, .. } = match packet {
+            Packet::Data(burst) => burst,
+            Packet::Datagram(bytes) => {
+                return self.on(to, |host, now| host.handle_datagram(now, from, &bytes));
+            }
+        };
+        if let Some(piece) = self.on(to, |host, now| host.handle_data(now, from, header, length)) {
+            // The daemon slices the datagram by these.
+            let end = piece.offset + u64::from(piece.length);
+            assert!(header.offset <= piece.offset && end <= header.offset + u64::from(length));
+            // Wherever a host restarts, flows are so small that each is one piece.
+            let (Piece { key, meta, .. }, durable) = (piece, piece.meta.length);
+            let disk = self.disks.entry(to).or_default();
+            disk.flows.insert(key, StoredFlow { key, meta, durable });
+            self.after_sync(to, Input::Saved(piece));
+        }
+    }
+
     fn deliver(&mut self, to: HostId, input: Input) {
         match input {
-            Input::Datagram(from, bytes) => {
-                self.on(to, |host, now| host.handle_datagram(now, from, &bytes))
+            Input::Packet(from, packet) => {
+                if let Some(forged) = self.forger.as_mut().and_then(|forge| forge(&packet)) {
+                    self.receive(from, to, forged);
+                }
+                self.receive(from, to, packet);
             }
             Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
-            Input::Data(from, Burst { header, length, .. }) => {
-                if let Some(piece) =
-                    self.on(to, |host, now| host.handle_data(now, from, header, length))
-                {
-                    // Flows are so small that each is one piece.
-                    let (Piece { key, meta, .. }, durable) = (piece, piece.meta.length);
-                    let disk = self.disks.entry(to).or_default();
-                    disk.flows.insert(key, StoredFlow { key, meta, durable });
-                    self.later(SYNC, to, Input::Saved(piece));
-                }
-            }
             Input::Saved(piece) => {
                 match &mut self.checksums_missed {
                     Some(0) => self.on(to, |host, _| host.handle_checksum(piece.key, 7)),
@@ -276,43 +297,32 @@ impl Cluster {
         }
     }
 
-    fn later(&mut self, delay: Nanos, to: HostId, input: Input) {
-        self.counter += 1;
-        self.inputs
-            .insert((self.now + delay, self.counter), (to, input));
+    fn after_sync(&mut self, host: HostId, input: Input) {
+        self.network.schedule(self.now + SYNC, host, input);
     }
 
     fn drain(&mut self, from: HostId) {
-        while let Some(host) = self.hosts.get_mut(&from) {
+        for _ in 0..1_000_000 {
+            let host = self.hosts.get_mut(&from).expect("the host is up");
             if let Some(output) = host.poll_output() {
                 self.carry_out(from, output);
                 continue;
             }
-            let (to, input) = if let Some((to, bytes)) = host.poll_datagram(self.now) {
-                self.datagrams
-                    .extend((bytes[0] == io::kind::CONTROL).then(|| bytes.clone()));
-                (to, Input::Datagram(from, bytes))
-            } else if let Some(burst) = host.poll_burst(self.now) {
-                (burst.to, Input::Data(from, burst))
-            } else {
+            let Some((to, packet)) = host.poll_packet(self.now) else {
                 return;
             };
-            if !self.cuts.contains(&(from, to)) && self.rng.f64() >= self.loss {
-                self.relay(from, to, input);
+            match &packet {
+                Packet::Datagram(bytes) if bytes[0] == io::kind::CONTROL => {
+                    self.datagrams.push(bytes.clone())
+                }
+                Packet::Datagram(_) => {}
+                Packet::Data(burst) => {
+                    assert!(burst.header.offset + u64::from(burst.length) <= self.flow_bytes)
+                }
             }
+            self.network.send(self.now, from, to, packet);
         }
-    }
-
-    fn relay(&mut self, from: HostId, to: HostId, input: Input) {
-        if from == to {
-            return self.later(HOP, to, input);
-        }
-        self.relayed += 1;
-        let wait = self.relay_idle_at.saturating_sub(self.now);
-        if wait <= RELAY_QUEUE {
-            self.relay_idle_at = self.now + wait + self.relay_time;
-            self.later(wait + self.relay_time + HOP, to, input);
-        }
+        panic!("host {from} never runs out of work");
     }
 
     fn carry_out(&mut self, host: HostId, output: Output) {
@@ -325,13 +335,13 @@ impl Cluster {
                 };
                 token
                     .into_iter()
-                    .for_each(|token| self.later(SYNC, host, Input::Persisted(token)));
+                    .for_each(|token| self.after_sync(host, Input::Persisted(token)));
             }
-            Output::AppendEmpty(piece) => self.later(SYNC, host, Input::Saved(piece)),
+            Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
-                self.later(SYNC, host, Input::Freed);
+                self.after_sync(host, Input::Freed);
             }
             Output::Reply { id, response } => assert!(self.replies.insert(id, response).is_none()),
             Output::OpenSource {
@@ -341,7 +351,7 @@ impl Cluster {
                 late,
                 ..
             } => {
-                let lengths = vec![FLOW_BYTES; parts as usize];
+                let lengths = vec![self.flow_bytes; parts as usize];
                 let found = self.files.get(&path).copied().unwrap_or(Some(0));
                 let result = found.map(|stamp| SourceInfo { lengths, stamp });
                 if result.is_some() || !late {

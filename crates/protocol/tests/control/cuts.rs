@@ -26,7 +26,7 @@ fn a_cut_link_costs_other_coflows_seconds_at_most() {
     for cuts in [one_way, steward_and_member, bridged.collect()] {
         for size in [6, 20] {
             let mut cluster = Cluster::new(size);
-            cluster.cuts.extend(&cuts);
+            cluster.network.cuts.extend(&cuts);
             for pair in 0..72 {
                 let took = run(&mut cluster, pair % 6, pair / 6 % 6);
                 assert!(took < 4 * SECOND, "{cuts:?}, {size} hosts: {took}");
@@ -40,10 +40,10 @@ fn a_cut_link_costs_other_coflows_seconds_at_most() {
 fn the_direct_path_is_used_again_when_it_heals() {
     let mut cluster = Cluster::new(6);
     let direct = run(&mut cluster, 5, 4);
-    cluster.cuts.insert((5, 4));
+    cluster.network.cuts.insert((5, 4));
     run(&mut cluster, 5, 4);
     assert!(run(&mut cluster, 5, 4) < direct + 5 * MILLISECOND);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     cluster.sleep(SECOND);
     assert!(run(&mut cluster, 5, 4) <= direct);
 }
@@ -84,10 +84,10 @@ fn a_healed_path_is_used_again_though_traffic_never_pauses() {
         }
         cluster.datagrams.iter().filter(|d| d[1] == 0).count()
     };
-    cluster.cuts.insert((5, 4));
+    cluster.network.cuts.insert((5, 4));
     cluster.ok(5, id, Call::Status);
     assert!(keep_calling(&mut cluster, 100 * MILLISECOND) > 0);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     keep_calling(&mut cluster, SECOND);
     assert_eq!(keep_calling(&mut cluster, 100 * MILLISECOND), 0);
 }

@@ -160,7 +160,7 @@ fn what_a_receiver_reported_before_it_restarted_completes_nothing() {
     cluster.sleep(SECOND);
     // With no quorum, the seal comes before the receiver can be given its share again.
     (3..6).for_each(|host| cluster.kill(host));
-    cluster.cuts.insert((1, 2));
+    cluster.network.cuts.insert((1, 2));
     cluster.replace(2);
     cluster.sleep(SECOND);
     let seal = cluster.start(0, id, Call::Seal);
@@ -168,7 +168,7 @@ fn what_a_receiver_reported_before_it_restarted_completes_nothing() {
     cluster.finish(seal);
     let status = cluster.ok(0, id, Call::Status);
     assert_eq!((status.sealed, status.verdict), (true, None));
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     assert_eq!(
         cluster.ok(0, id, Call::Wait).verdict,
         Some(Verdict::Complete)
@@ -181,10 +181,10 @@ fn a_refusal_shuts_out_an_admission_that_a_dead_steward_had_begun_to_write() {
     let (id, submit) = (cluster.id(), || whole(shuffle(&[1], &[2])));
     cluster.start(0, id, submit());
     // Every keeper promises, and only the steward's own gets the write.
-    cluster.cuts.extend((1..6).map(|host| (0, host)));
+    cluster.network.cuts.extend((1..6).map(|host| (0, host)));
     cluster.sleep(10 * MILLISECOND);
     cluster.kill(0);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     cluster.files.insert("data-1".into(), None);
     assert_eq!(cluster.refusal(3, id, submit()).code, Code::SourceMissing);
     cluster.boot(0);
@@ -211,7 +211,7 @@ fn a_keeper_with_an_empty_disk_promises_nothing_until_its_live_peers_have_answer
 #[test]
 fn a_cut_between_two_live_members_ends_in_a_verdict() {
     let mut cluster = Cluster::new(8);
-    cluster.cuts.insert((2, 1));
+    cluster.network.cuts.insert((2, 1));
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     assert_eq!(failure(&mut cluster, 0, id), (Code::HostLost, Some(2)));
 }
@@ -222,6 +222,7 @@ fn a_steward_that_is_cut_off_does_not_pretend_to_renew_a_lease() {
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     cluster.ok(0, id, Call::Wait);
     cluster
+        .network
         .cuts
         .extend((1..6).flat_map(|host| [(0, host), (host, 0)]));
     cluster.sleep(2 * SECOND);
@@ -231,7 +232,7 @@ fn a_steward_that_is_cut_off_does_not_pretend_to_renew_a_lease() {
 #[test]
 fn heavy_loss_fails_nothing() {
     let mut cluster = Cluster::new(8);
-    cluster.loss = 0.3;
+    cluster.network.loss = 0.3;
     for _ in 0..30 {
         let id = cluster.submit(0, shuffle(&[1, 2, 3], &[4, 5, 6]));
         assert_eq!(
@@ -239,7 +240,7 @@ fn heavy_loss_fails_nothing() {
             Some(Verdict::Complete)
         );
     }
-    cluster.loss = 0.0;
+    cluster.network.loss = 0.0;
     cluster.sleep(SECOND);
     let start = cluster.now;
     cluster.submit(0, shuffle(&[1], &[2]));

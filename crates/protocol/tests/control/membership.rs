@@ -80,10 +80,10 @@ fn a_handover_ends_though_a_peers_copy_outruns_the_new_terms_write() {
     }
     cluster.sleep(10 * SYNC);
     // The late host hears from every keeper before it hears from the steward.
-    cluster.cuts.insert((0, 2));
+    cluster.network.cuts.insert((0, 2));
     cluster.boot(2);
     cluster.sleep(SECOND / 10);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     await_handovers(&mut cluster);
 }
 

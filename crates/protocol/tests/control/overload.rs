@@ -98,19 +98,19 @@ fn a_lookup_is_not_answered_from_promises_older_than_itself() {
     let mut cluster = Cluster::new(6);
     let id = cluster.id();
     // Host 0's term is prepared, and its draft waits for a sender that has not heard.
-    cluster.cuts.insert((0, 1));
+    cluster.network.cuts.insert((0, 1));
     cluster.start(0, id, whole(shuffle(&[1], &[2])));
     cluster.sleep(SECOND / 10);
     let paused = cluster.hosts.remove(&0).unwrap();
     cluster.ok(3, id, open());
     // It wakes, cut off, and finds that it must refuse the draft.
     cluster.hosts.insert(0, paused);
-    cluster.cuts.extend((1..6).map(|host| (0, host)));
+    cluster.network.cuts.extend((1..6).map(|host| (0, host)));
     let mut limits = cluster.limits.clone();
     limits.default_quota.coflows = Some(0);
     cluster.on(0, |host, _| host.set_limits(limits));
     let lookup = cluster.start(0, id, Call::Status);
     cluster.sleep(SECOND);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     assert!(matches!(cluster.finish(lookup), Response::Status(_)));
 }

@@ -97,10 +97,10 @@ fn a_reservation_outlasts_its_receivers_restart() {
     let reserved = reserve_two_flows(&mut cluster);
     let waiting = cluster.submit(4, declaring(&[3], None));
     // The reserved coflow's share comes back later than the other's.
-    cluster.cuts.insert((0, 2));
+    cluster.network.cuts.insert((0, 2));
     cluster.boot(2);
     cluster.sleep(200 * MILLISECOND);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     assert_eq!(failure(&mut cluster, waiting), Some(Code::NoSpace));
     source_appears(&mut cluster);
     assert_eq!(failure(&mut cluster, reserved), None);
@@ -109,13 +109,16 @@ fn a_reservation_outlasts_its_receivers_restart() {
 /// Restarts host 2 where only hosts 3 and 4 can be heard, and submits a flow from 3 through 4.
 /// Returns how that ends, with the others heard again after `silence`.
 fn outcome_after_restart(cluster: &mut Cluster, bytes: Option<u64>, silence: u64) -> Option<Code> {
-    cluster.cuts.extend([0, 1, 5, 6, 7].map(|host| (host, 2)));
-    cluster.cuts.extend([(0, 3), (0, 4)]);
+    cluster
+        .network
+        .cuts
+        .extend([0, 1, 5, 6, 7].map(|host| (host, 2)));
+    cluster.network.cuts.extend([(0, 3), (0, 4)]);
     cluster.boot(2);
     let id = cluster.id();
     let request = cluster.start(4, id, whole(declaring(&[3], bytes)));
     cluster.sleep(silence);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     match cluster.finish(request) {
         Response::Error(error) => Some(error.code),
         _ => failure(cluster, id),
@@ -181,11 +184,11 @@ fn a_coflow_admitted_while_its_receiver_was_cut_off_still_needs_room() {
         (with_quota(FLOW_BYTES), Code::OverQuota),
     ] {
         let reserved = reserve(&mut cluster, FLOW_BYTES);
-        cluster.cuts.extend((0..8).map(|host| (host, 2)));
+        cluster.network.cuts.extend((0..8).map(|host| (host, 2)));
         let late = cluster.submit(4, shuffle(&[3], &[2]));
         // Another steward sends the share, which may not be refused.
         cluster.kill(4);
-        cluster.cuts.clear();
+        cluster.network.cuts.clear();
         assert_eq!(failure(&mut cluster, late), Some(code));
         source_appears(&mut cluster);
         assert_eq!(failure(&mut cluster, reserved), None);
@@ -205,10 +208,10 @@ fn progress_does_not_fall_while_a_receiver_restarts() {
         cluster.ok(0, id, Call::Status);
         cluster.boot(2);
         cluster.sleep(hops * HOP);
-        cluster.cuts.insert((2, 0));
+        cluster.network.cuts.insert((2, 0));
         let status = cluster.ok(0, id, Call::Status);
         assert_eq!((status.flows_saved, status.bytes_saved), (1, FLOW_BYTES));
-        cluster.cuts.clear();
+        cluster.network.cuts.clear();
         cluster.sleep(2 * SECOND);
     }
 }
@@ -291,12 +294,12 @@ fn the_written_part_of_a_flow_counts_once() {
 /// 24 coflows of four flows, each of which has one sender's flow offered before any has another's.
 fn crowd(cluster: &mut Cluster) -> Vec<CoflowId> {
     let slow = [4, 5, 6];
-    cluster.cuts.extend(slow.map(|host| (host, 2)));
+    cluster.network.cuts.extend(slow.map(|host| (host, 2)));
     let ids = (0..24)
         .map(|_| cluster.submit(0, declaring(&[3, 4, 5, 6], None)))
         .collect();
     cluster.sleep(100 * MILLISECOND);
-    cluster.cuts.clear();
+    cluster.network.cuts.clear();
     ids
 }
 

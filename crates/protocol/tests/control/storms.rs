@@ -21,7 +21,7 @@ fn busy_cluster() -> (Cluster, Vec<CoflowId>) {
     let mut cluster = Cluster::with(HOSTS, limits);
     let waiting = (0..4 * HOSTS).map(|n| wait_for_sender(&mut cluster, n));
     let waiting = waiting.collect();
-    cluster.relay_time = USUAL;
+    cluster.network.relay_time = USUAL;
     cluster.sleep(5 * SECOND);
     (cluster, waiting)
 }
@@ -37,9 +37,9 @@ fn wait_for_sender(cluster: &mut Cluster, n: HostId) -> CoflowId {
 
 /// Datagrams a second over the next `seconds`.
 fn load(cluster: &mut Cluster, seconds: u64) -> u64 {
-    let before = cluster.relayed;
+    let before = cluster.network.relayed;
     cluster.sleep(seconds * SECOND);
-    (cluster.relayed - before) / seconds
+    (cluster.network.relayed - before) / seconds
 }
 
 #[test]
@@ -51,10 +51,10 @@ fn a_starved_network_is_offered_less_and_recovers_with_no_one_blamed() {
         "{calm}"
     );
 
-    cluster.relay_time = STARVED;
+    cluster.network.relay_time = STARVED;
     cluster.sleep(30 * SECOND);
     let starved = load(&mut cluster, 30);
-    cluster.relay_time = USUAL;
+    cluster.network.relay_time = USUAL;
     cluster.sleep(10 * SECOND);
     let after = load(&mut cluster, 10);
     assert!(
@@ -88,20 +88,23 @@ fn a_death_is_noticed_as_soon_after_overload_or_a_partition_or_among_other_death
     let troubles: [fn(&mut Cluster); 4] = [
         |_| {},
         |cluster| {
-            cluster.relay_time = STARVED;
+            cluster.network.relay_time = STARVED;
             cluster.sleep(30 * SECOND);
-            cluster.relay_time = USUAL;
+            cluster.network.relay_time = USUAL;
             cluster.sleep(10 * SECOND);
         },
         |cluster| {
-            cluster.relay_time = 0;
-            cluster.cuts.extend((1..HOSTS).map(|host| (0, host)));
+            cluster.network.relay_time = 0;
+            cluster
+                .network
+                .cuts
+                .extend((1..HOSTS).map(|host| (0, host)));
             cluster.sleep(HOST_TIMEOUT / 2);
-            cluster.cuts.clear();
+            cluster.network.cuts.clear();
             cluster.sleep(SECOND / 2);
         },
         |cluster| {
-            cluster.relay_time = 0;
+            cluster.network.relay_time = 0;
             (HOSTS - 4..HOSTS).for_each(|host| cluster.kill(host));
         },
     ];
