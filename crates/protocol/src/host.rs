@@ -34,15 +34,11 @@ impl Host {
 
     /// Any unsealed datagram without flow bytes.
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
-        match bytes.first() {
-            Some(&kind::CREDIT) => {
-                self.transport.handle_datagram(now, from, bytes);
-                self.take_events(now);
-            }
-            Some(&kind::CONTROL) => {
-                self.control(now, |control, _| control.handle_datagram(from, bytes))
-            }
-            _ => {}
+        if bytes.first() == Some(&kind::CONTROL) {
+            self.control(now, |control, _| control.handle_datagram(from, bytes));
+        } else {
+            self.transport.handle_datagram(now, from, bytes);
+            self.take_events(now);
         }
     }
 

@@ -7,13 +7,11 @@ use crate::transport::DataHeader;
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// Bytes that the driver adds to each datagram to address and seal it.
-pub const ENVELOPE_BYTES: usize = 32;
+pub const ENVELOPE_BYTES: usize = 30;
 
-/// The first byte of every unsealed datagram without flow bytes.
+/// The first byte of an unsealed datagram without flow bytes.
 pub mod kind {
-    /// Offers, credit and acknowledgements.
-    pub const CREDIT: u8 = 2;
-    /// Admission, verdicts and liveness.
+    /// Admission, verdicts and liveness. Any other datagram has the transport's frames.
     pub const CONTROL: u8 = 3;
 }
 

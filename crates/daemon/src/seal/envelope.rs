@@ -6,7 +6,7 @@
 //! | 4 | wire version |
 //! | 5 | [`Kind`] in the low four bits, and the stripe in the high four |
 //! | 6-9 | the destination's number for the session |
-//! | 10-15 | the datagram's number in the session, which is the nonce |
+//! | 10-13 | the datagram's number in the session, which is the nonce |
 //!
 //! The first five bytes keep their meaning in every version.
 
@@ -15,7 +15,7 @@ use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 
 pub const WIRE_VERSION: u8 = 2;
-pub const HEADER_BYTES: usize = 16;
+pub const HEADER_BYTES: usize = 14;
 pub const TAG_BYTES: usize = 16;
 /// Where the kind and the stripe are.
 pub const KIND_AT: usize = 5;
@@ -78,7 +78,7 @@ impl Header {
         bytes[4] = WIRE_VERSION;
         bytes[KIND_AT] = self.stripe * STRIPES + self.kind as u8;
         bytes[6..10].copy_from_slice(&self.session.to_le_bytes());
-        bytes[10..].copy_from_slice(&self.counter.to_le_bytes()[..6]);
+        bytes[10..].copy_from_slice(&self.counter.to_le_bytes()[..4]);
         bytes
     }
 
@@ -101,7 +101,7 @@ impl Header {
             kind: kind.ok_or(Unreadable::Malformed)?,
             stripe,
             session: (bits >> 48) as u32,
-            counter: (bits >> 80) as u64,
+            counter: ((bits >> 80) as u32).into(),
         })
     }
 }
@@ -118,13 +118,10 @@ mod tests {
             kind: Kind::Data,
             stripe: 9,
             session: 0x1112_1314,
-            counter: 0x2122_2324_2526,
+            counter: 0x2122_2324,
         };
-        assert_eq!(
-            hex::encode(header.encode()),
-            "02010403029314131211262524232221"
-        );
-        let datagram = [header.encode(), [0; TAG_BYTES]].concat();
+        assert_eq!(hex::encode(header.encode()), "0201040302931413121124232221");
+        let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
         assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7]);
     }

@@ -53,7 +53,8 @@ impl Session {
             sealing: key(agreed.sealing),
             opening: key(agreed.opening),
             sealed: AtomicU64::new(0),
-            limit: 2 * settings.rotate_datagrams,
+            // The header has four bytes for a datagram's number.
+            limit: (2 * settings.rotate_datagrams).min(1 << 32),
             window: Mutex::new(ReplayWindow::new(settings.replay_span)),
             confirmed: AtomicBool::new(false),
             largest_received: AtomicUsize::new(0),
@@ -117,7 +118,7 @@ impl Session {
         size: usize,
         out: &'a mut [u8],
     ) -> Option<(&'a [u8], usize)> {
-        let news = header.encoded_bytes() - DataHeader::BYTES;
+        let news = header.news_bytes();
         let count = (news + bytes.len()).div_ceil(size - DATA_OVERHEAD);
         let count = count.min(out.len() / size);
         let (mut rest, mut filled) = (bytes, 0);

@@ -7,6 +7,7 @@ use tagflow_protocol::io::{Burst, SourceRef};
 use tagflow_protocol::transport::{DataHeader, News};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
+use super::envelope::HEADER_BYTES;
 use super::*;
 use crate::config::{HostEntry, HostList, PrivateKey};
 
@@ -35,8 +36,9 @@ fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
 
 /// That of a burst's first datagram.
 fn data_header(offset: u64) -> DataHeader {
-    let mut bytes = [0; News::BYTES + DataHeader::BYTES];
-    *bytes.last_mut().unwrap() = 1;
+    let mut bytes = [0; News::MOST_BYTES + DataHeader::BYTES];
+    *bytes.last_mut().unwrap() = News::MOST_BYTES as u8;
+    bytes[News::MOST_BYTES - 1] = 1;
     let mut header = DataHeader::decode(&bytes).unwrap().0;
     header.offset = offset;
     header
@@ -185,8 +187,8 @@ fn a_host_that_restarts_in_the_same_state_uses_other_keys() {
         pair.recorded.pop().unwrap().1
     };
     let (first, second) = (sealed(), sealed());
-    assert_eq!(first[..16], second[..16]);
-    assert_ne!(first[16..29], second[16..29]);
+    assert_eq!(first[..HEADER_BYTES], second[..HEADER_BYTES]);
+    assert_ne!(first[HEADER_BYTES..][..13], second[HEADER_BYTES..][..13]);
 }
 
 #[test]

@@ -135,12 +135,12 @@ impl Coflows {
         place: &mut Place,
         peer: HostId,
         side: Side,
-        report: Report,
+        report: Option<Report>,
     ) {
         let slot = place.slot;
-        if place.heard.replace(report) == Some(report) {
+        let Some(report) = report else {
             return;
-        }
+        };
         if self.config.progress_delay == 0 {
             self.update(slot, |progress| progress.hear(peer, side, report));
         } else if self.delayed.len() < MOST_DELAYED {

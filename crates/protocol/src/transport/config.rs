@@ -97,12 +97,14 @@ impl Config {
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
         };
-        let full_call = config.bytes_in(LONGEST_QUANTUM).min(OFFLOAD_BYTES.into());
+        let full_call = config
+            .bytes_in(crate::tune!("LQ", LONGEST_QUANTUM / 1000) * 1000)
+            .min(OFFLOAD_BYTES.into());
         let bytes = config.bytes_in(QUANTUM_TIME).max(full_call);
         let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {
-            0 => datagrams.max(1),
+            0 => datagrams.max(1).min(crate::tune!("BURST", 1000) as u32),
             offloads => offloads.min(BURST_OFFLOADS) * offload,
         };
         config.burst_bytes = config.bytes_of(burst);
@@ -112,12 +114,12 @@ impl Config {
 
     /// Flow bytes in a burst of so many full datagrams, and at least one.
     pub fn bytes_of(&self, datagrams: u32) -> u32 {
-        datagrams.max(1) * self.payload_bytes() - News::BYTES as u32
+        datagrams.max(1) * self.payload_bytes() - News::MOST_BYTES as u32
     }
 
     /// The datagrams of a burst of `length` flow bytes.
     pub fn datagrams_in(&self, length: u32) -> u32 {
-        (length + News::BYTES as u32).div_ceil(self.payload_bytes())
+        (length + News::MOST_BYTES as u32).div_ceil(self.payload_bytes())
     }
 
     /// Flow bytes in a full datagram.

@@ -110,7 +110,8 @@ impl Hand {
     /// Takes a credit that other flows would keep waiting too long, and counts the quanta before it
     /// that its flow keeps.
     pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, u64)> {
-        let most = (HOLD_QUANTA * config.quantum()) << u8::from(config.messages_are_dear());
+        let most = (crate::tune!("HOLD", HOLD_QUANTA) * config.quantum())
+            << u8::from(config.messages_are_dear());
         let cost = |held: &Credit| config.cost_of(held.grant.length);
         let mut ahead = 0;
         for (at, credit) in self.0.iter().enumerate() {

@@ -193,6 +193,16 @@ impl Transport {
         self.receiver.window.is_disk_bound()
     }
 
+    /// Whether loss has cut the credit to under half of what the link could take.
+    pub fn loss_bound(&self) -> bool {
+        self.receiver.window.is_loss_bound()
+    }
+
+    /// Whether a source's flows are set aside because a read of it hangs.
+    pub fn is_stalled(&self, token: u64) -> bool {
+        self.sender.is_source_stalled(token)
+    }
+
     /// The best-ranked `limit` coflows that have flows to send, in order.
     pub fn uplink(&self, limit: usize) -> Vec<Queued> {
         self.shared.coflows.uplink.snapshot(limit)
@@ -232,7 +242,7 @@ impl Transport {
             .charge(now, &self.shared.config, 1, datagram_bytes);
     }
 
-    /// Takes a datagram of kind `CREDIT`.
+    /// Takes a datagram of frames.
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
         wire::frames(bytes).for_each(|frame| self.handle_frame(now, from, frame));
     }
@@ -258,6 +268,8 @@ impl Transport {
                     );
                 }
             },
+            Frame::Reoffer(offer) => receiving.handle_reoffer(now, shared, from, offer),
+            Frame::More(more) => sending.handle_more(now, shared, from, more),
             Frame::Grant(grant) => sending.handle_grant(now, shared, from, grant),
             Frame::Queued {
                 sender,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::marks::{Marks, OwnMarks, Span};
 use super::mesh::Bound;
+pub(super) use super::wire::Report;
 use super::{Policy, Profile, Stake};
 use crate::{FlowId, HostId};
 
@@ -44,10 +45,6 @@ pub(super) enum Side {
     Sends,
     Receives,
 }
-
-/// Progress as it rides on offers, grants and data. `docs/protocol.md` gives the layout.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Report(pub [u8; 8]);
 
 /// All that the rank depends on, apart from the profile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

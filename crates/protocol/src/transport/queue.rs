@@ -6,7 +6,6 @@ use std::collections::{BTreeSet, BinaryHeap};
 
 use super::config::PATIENCE;
 use super::hand::Pending;
-use super::progress::Report;
 use super::rank::Rank;
 use super::wire::{FIELD_MASK, Handle};
 use super::{Config, Policy, Queued};
@@ -49,8 +48,6 @@ pub(super) struct Place {
     /// The bytes that have yet to count as progress, until the flow's end has counted.
     pub uncounted: Option<u64>,
     pub begun: bool,
-    /// The peer's latest report on this flow. Most repeat it, and are then skipped.
-    pub heard: Option<Report>,
     /// Virtual time under `fair`.
     clock: u64,
     /// The flow's key while it waits.
@@ -67,7 +64,6 @@ impl Place {
             pilot,
             uncounted: Some(length),
             begun: false,
-            heard: None,
             clock: 0,
             listed: None,
         }
@@ -121,7 +117,7 @@ impl Queue {
             lanes: Vec::new(),
             order: BTreeSet::new(),
             clock: 0,
-            head_start: HEAD_START_QUANTA * config.quantum(),
+            head_start: crate::tune!("HEAD", HEAD_START_QUANTA) * config.quantum(),
             by_weight: Default::default(),
             seated: Vec::new(),
             watches: BinaryHeap::new(),

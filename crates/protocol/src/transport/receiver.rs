@@ -15,7 +15,9 @@ use super::queue::{Place, Slot};
 use super::ranges::Ranges;
 use super::timing::{Timeout, catch_up};
 use super::window::Window;
-use super::wire::{DataHeader, Demand, FIELD_MASK, Frame, Grant, Handle, News, Offer, Return};
+use super::wire::{
+    DataHeader, Demand, FIELD_MASK, Frame, Grant, Handle, More, News, Offer, Reoffer, Return,
+};
 use super::{Config, Event, Shared};
 use crate::io::{Piece, StoredFlow};
 use crate::{FlowKey, FlowMeta, HostId, Nanos};
@@ -48,6 +50,10 @@ struct Flow {
     durable: Ranges,
     /// The last report that its sender was sent.
     told: Option<Report>,
+    /// Its sender has shown that it knows this host's name for it.
+    named: bool,
+    /// Credit has lapsed, perhaps because [`More`] cannot find it at its sender.
+    lapsed: bool,
     /// Its sender awaits an answer to an offer.
     owes_answer: bool,
     /// It is set aside until its sender answers a ping.
@@ -63,8 +69,6 @@ pub(super) struct Receiver {
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
-    /// The time from which the grants now being made are booked.
-    since: Nanos,
     answers: Vec<Handle>,
     pub window: Window,
     pub timeout: Timeout,
@@ -77,7 +81,6 @@ impl Receiver {
             flows: FxHashMap::default(),
             outstanding: Outstanding::default(),
             next_grant: None,
-            since: 0,
             answers: Vec::new(),
             window: Window::new(config),
             timeout: Timeout::new(config),
@@ -112,6 +115,8 @@ impl Receiver {
             bytes_left,
             durable: Ranges::up_to(durable),
             told: None,
+            named: false,
+            lapsed: false,
             owes_answer: false,
             asleep: false,
             held: false,
@@ -217,7 +222,7 @@ impl Receiver {
         }
         let coflow = &shared.coflows.all[slot];
         if coflow.saved.contains_key(&key.flow) {
-            let report = coflow.progress.report(Side::Receives);
+            let report = Some(coflow.progress.report(Side::Receives));
             return shared.outbox.push(from, Frame::Saved { sender, report });
         }
         let handle = coflow.incoming.get(&key.flow).copied().unwrap_or_else(|| {
@@ -258,12 +263,10 @@ impl Receiver {
         }
         shared
             .coflows
-            .hear(now, &mut flow.place, from, Side::Sends, report);
+            .hear(now, &mut flow.place, from, Side::Sends, Some(report));
+        flow.named = false;
         if flow.sender == Some((from, sender)) {
-            // An offer that was overtaken or repeated says nothing new, but may want its answer.
-            if demand.is_newer_than(flow.demand) {
-                flow.demand = demand;
-            }
+            flow.demand.renew(demand);
         } else if flow.demand.quanta > 0
             && flow
                 .sender
@@ -285,6 +288,30 @@ impl Receiver {
                 flow.received.prefix(),
             );
         }
+        self.owe_answer(now, shared, handle);
+    }
+
+    pub fn handle_reoffer(
+        &mut self,
+        now: Nanos,
+        shared: &mut Shared,
+        from: HostId,
+        offer: Reoffer,
+    ) {
+        let (sender, epoch) = (offer.sender, offer.demand.epoch);
+        let flow = self.flows.get_mut(&offer.receiver);
+        let Some(flow) = flow.filter(|flow| flow.sender == Some((from, sender))) else {
+            // The sender then makes its offer in full.
+            return shared.outbox.push(from, Frame::Later { sender, epoch });
+        };
+        (shared.coflows).hear(now, &mut flow.place, from, Side::Sends, offer.report);
+        flow.demand.renew(offer.demand);
+        flow.named = true;
+        self.owe_answer(now, shared, offer.receiver);
+    }
+
+    fn owe_answer(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
+        let flow = self.flows.get_mut(&handle).expect("the caller found it");
         if !std::mem::replace(&mut flow.owes_answer, true) {
             self.answers.push(handle);
         }
@@ -293,17 +320,17 @@ impl Receiver {
 
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, shared: &mut Shared) {
-        self.since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
+        let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
         while let Some(handle) = shared.coflows.downlink.peek() {
             let Some(most) = self.room_for(now, shared, handle) else {
                 break;
             };
-            self.grant(now, shared, handle, most, false);
+            self.grant(now, since, shared, handle, Some(most));
         }
         while self.window.has_room_for_turn()
             && let Some(handle) = shared.coflows.downlink.poll_turn(now, self.timeout.get())
         {
-            self.grant(now, shared, handle, shared.config.turn_bytes().into(), true);
+            self.grant(now, since, shared, handle, None);
         }
         for handle in self.answers.drain(..) {
             if let Some(flow) = self.flows.get_mut(&handle)
@@ -335,17 +362,47 @@ impl Receiver {
             shared.config.quantum(),
             flow.meta.length - flow.claimed.prefix(),
         );
-        let opens_at = self.window.opens_at(flow.granted, left)?;
+        let opens_at =
+            self.window
+                .opens_at(flow.granted, left, self.outstanding.passed(&shared.config))?;
         self.next_grant = Some(opens_at).filter(|&at| at > now);
         // A flow's last bytes go with those before them, which saves short flows a round trip.
-        let double = left <= 2 * quantum
+        let double = left <= crate::tune!("TAIL", 2) * quantum
             || (shared.config.messages_are_dear()
-                && left >= LONG_QUANTA * quantum
+                && left >= crate::tune!("LONG", LONG_QUANTA) * quantum
                 && flow.demand.quanta > 1);
-        (opens_at <= now).then_some(if double { 2 * quantum } else { quantum })
+        if crate::tune!("MAXQ", 0) > 0 {
+            let q = (u64::from(flow.demand.quanta) * crate::tune!("NUM", 4)
+                + crate::tune!("ADD", 4))
+                / 8;
+            let q = q
+                .min(left / quantum / crate::tune!("DIV", 2) + 1)
+                .clamp(1, crate::tune!("MAXQ", 0));
+            let q = if left <= (q + crate::tune!("TL", 1)) * quantum {
+                left
+            } else {
+                q * quantum
+            };
+            return (opens_at <= now).then_some(q);
+        }
+        (opens_at <= now).then_some(if double {
+            crate::tune!("MULT", 2) * quantum
+        } else {
+            quantum
+        })
     }
 
-    fn grant(&mut self, now: Nanos, shared: &mut Shared, handle: Handle, most: u64, turn: bool) {
+    /// Grants up to `most` bytes, or else a turn, and books the link for them from `since`.
+    fn grant(
+        &mut self,
+        now: Nanos,
+        since: Nanos,
+        shared: &mut Shared,
+        handle: Handle,
+        most: Option<u64>,
+    ) {
+        let turn = most.is_none();
+        let most = most.unwrap_or_else(|| shared.config.turn_bytes().into());
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         let (to, sender) = flow.sender.expect("a waiting flow was offered");
         if let Some(silent) = shared.silence.get(to) {
@@ -368,7 +425,11 @@ impl Receiver {
         };
         flow.claimed.insert(grant.range());
         flow.owes_answer = false;
-        shared.outbox.push(to, Frame::Grant(grant));
+        let frame = match flow.named && !flow.lapsed {
+            true => Frame::More(More::of(grant)),
+            false => Frame::Grant(grant),
+        };
+        shared.outbox.push(to, frame);
         shared.counters.grants += 1;
         shared.counters.turns += u64::from(turn);
         let downlink = &mut shared.coflows.downlink;
@@ -377,7 +438,7 @@ impl Receiver {
             .add(&grant, self.window.issue(now, length.into()));
         self.settle(now, shared, handle);
         if to != shared.host {
-            self.window.book(self.since, shared.config.cost_of(length));
+            self.window.book(since, shared.config.cost_of(length));
         }
     }
 
@@ -409,7 +470,7 @@ impl Receiver {
                 flow.demand.update(back.demand);
                 if let Some((sender, demand)) = flow.displaced.take_if(|_| flow.demand.quanta == 0)
                 {
-                    (flow.sender, flow.demand) = (Some(sender), demand);
+                    (flow.sender, flow.demand, flow.named) = (Some(sender), demand, false);
                 }
             }
             shared.counters.grants_returned += 1;
@@ -443,6 +504,7 @@ impl Receiver {
         flow.received.insert(new.clone());
         flow.claimed.insert(new.clone());
         flow.bytes_left -= new_bytes;
+        flow.named = true;
 
         let sighting = self.outstanding.arrived(now, handle, new.clone());
         if let Some(sighting) = sighting {
@@ -463,7 +525,7 @@ impl Receiver {
                 }
             }
         }
-        self.window.arrived(new_bytes);
+        self.window.arrived(now, new_bytes);
         shared.counters.bytes_received += new_bytes;
         shared.counters.bytes_duplicate += u64::from(length) - new_bytes;
 
@@ -507,7 +569,10 @@ impl Receiver {
                 to,
                 Frame::Saved {
                     sender,
-                    report: coflow.progress.report(Side::Receives),
+                    report: coflow
+                        .progress
+                        .report(Side::Receives)
+                        .unless_told(&mut flow.told),
                 },
             );
         }
@@ -529,6 +594,7 @@ impl Receiver {
             match (cause, flow.sender) {
                 (Cause::Overtaken, _) if bytes > 0 => self.window.lost(now, credit.issue),
                 (Cause::Silence, Some((sender, _))) => {
+                    flow.lapsed = true;
                     shared.counters.grants_lapsed += 1;
                     shared.silence.suspect(now, sender).lapsed = Some(credit.issue);
                 }
@@ -555,7 +621,7 @@ impl Flow {
     /// The coflow's progress, unless this flow's sender has been told the same.
     fn fresh_report(&mut self, shared: &Shared) -> Option<Report> {
         let report = shared.coflows.report(self.place.slot, Side::Receives);
-        (self.told.replace(report) != Some(report)).then_some(report)
+        report.unless_told(&mut self.told)
     }
 
     fn is_from(&self, host: HostId) -> bool {

@@ -23,7 +23,8 @@ pub(super) struct Timeout {
 impl Timeout {
     pub fn new(config: &Config) -> Self {
         // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
-        let queued = (16 * config.quantum()).max(32 * u64::from(config.datagram_bytes));
+        let queued =
+            (crate::tune!("TO", 16) * config.quantum()).max(32 * u64::from(config.datagram_bytes));
         let least = config.time_of(queued).max(10 * MILLISECOND);
         Self {
             mean: 0,
@@ -93,7 +94,9 @@ pub(super) struct Pacer {
 impl Pacer {
     pub fn new(config: &Config) -> Self {
         let burst = config.time_of(config.burst_bytes.into());
-        let lead = burst.clamp(300 * MICROSECOND, 500 * MICROSECOND);
+        let lead = burst
+            .clamp(300 * MICROSECOND, 500 * MICROSECOND)
+            .min(crate::tune!("PL", 500) * 1000);
         Self { idle_at: 0, lead }
     }
 

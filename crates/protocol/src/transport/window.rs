@@ -55,6 +55,7 @@ pub(super) struct Window {
     unsynced: u64,
     /// When the link will have carried all that was granted.
     idle_at: Nanos,
+    arrived_at: Nanos,
 }
 
 /// What follows from the configuration.
@@ -69,7 +70,8 @@ struct Sizes {
 impl Sizes {
     fn new(config: &Config) -> Self {
         let quantum = config.quantum();
-        let spare = (SPARE_QUANTA * quantum).min(config.receive_buffer_bytes);
+        let spare =
+            (crate::tune!("SPARE", SPARE_QUANTA) * quantum).min(config.receive_buffer_bytes);
         let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
         let disk_buffer = config.bytes_in(DISK_BUFFER).min(MOST_DISK_BUFFER_BYTES);
         Self {
@@ -92,6 +94,7 @@ impl Window {
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
             unsynced: 0,
             idle_at: 0,
+            arrived_at: 0,
         }
     }
 
@@ -113,12 +116,22 @@ impl Window {
 
     /// When a flow that holds `own` of the credit and needs `need` more may have its next grant,
     /// unless it has to wait for data.
-    pub fn opens_at(&self, own: u64, need: u64) -> Option<Nanos> {
+    pub fn opens_at(&self, own: u64, need: u64, passed: u64) -> Option<Nanos> {
         let Sizes { quantum, .. } = self.sizes;
         let surplus = own.saturating_sub(self.granted - own);
-        let lead = self.time_of(LEAD_QUANTA * quantum) + self.time_of(surplus).min(SURPLUS);
+        let lead = self.time_of(crate::tune!("LEAD", LEAD_QUANTA * 4) * quantum / 4)
+            + self.time_of(surplus).min(SURPLUS);
         let has_room = self.granted + quantum.min(need) <= self.most().min(self.limit);
-        has_room.then(|| self.idle_at.saturating_sub(lead))
+        let paced = self.idle_at.saturating_sub(lead);
+        let lean = self.in_flight() + crate::tune!("LEAN", 400) * quantum / 4;
+        let quiet = self.arrived_at + self.time_of(crate::tune!("GAP", 6) * quantum / 8);
+        has_room.then(|| {
+            if self.granted - passed * crate::tune!("PASS", 0) / 4 + quantum.min(need) <= lean {
+                paced
+            } else {
+                paced.max(quiet)
+            }
+        })
     }
 
     /// Turns have room of their own, so that they never wait for the window.
@@ -134,6 +147,10 @@ impl Window {
 
     pub fn is_disk_bound(&self) -> bool {
         self.granted + self.unsynced >= self.disk_room()
+    }
+
+    pub fn is_loss_bound(&self) -> bool {
+        self.limit < self.most() / 2
     }
 
     pub fn issue(&self, now: Nanos, bytes: u64) -> Issue {
@@ -154,7 +171,8 @@ impl Window {
     }
 
     /// Counts bytes as unsynced, and raises the limit.
-    pub fn arrived(&mut self, bytes: u64) {
+    pub fn arrived(&mut self, now: Nanos, bytes: u64) {
+        self.arrived_at = now;
         self.unsynced += bytes;
         let growth = bytes * GROWTH_BYTES / self.limit;
         self.limit = self.limit.saturating_add(growth);

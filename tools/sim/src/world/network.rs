@@ -93,7 +93,7 @@ impl Wire {
 }
 
 fn news_bytes(header: &DataHeader) -> u64 {
-    (header.encoded_bytes() - DataHeader::BYTES) as u64
+    header.news_bytes() as u64
 }
 
 /// A host's end of the network.
@@ -144,7 +144,7 @@ impl Port {
         match *body {
             Body::Datagram(ref datagram) => {
                 along.add(now, plain(bytes));
-                if datagram.first() == Some(&kind::CREDIT) {
+                if datagram.first() != Some(&kind::CONTROL) {
                     let mean = &mut self.credit_bytes[usize::from(outward)];
                     *mean += (bytes as f32 - *mean) / 16.0;
                 }
@@ -152,7 +152,7 @@ impl Port {
             Body::Data { header, length, .. } => {
                 // A real run would have sent news and a credit datagram for each quantum of the chunk.
                 let unseen = length.div_ceil(wire.real_quantum_bytes).saturating_sub(1);
-                let news = news_bytes(&header) + u64::from(unseen) * News::BYTES as u64;
+                let news = news_bytes(&header) + u64::from(unseen) * News::MOST_BYTES as u64;
                 along.add(
                     now,
                     Spent {

@@ -18,7 +18,7 @@ use super::hand::Hand;
 use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
 use super::timing::{Pacer, RoundTrip, Timeout};
-use super::wire::{Demand, Frame, Grant, Handle, Offer};
+use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer};
 use super::{Config, Event, Outgoing, Shared};
 use crate::{FlowId, HostId, Nanos, SECOND};
 
@@ -54,6 +54,37 @@ struct Flow {
     turn: bool,
     /// `Later` answers in a row.
     refusals: u8,
+    /// The receiver's name for it, from its latest grant.
+    receiver: Option<Handle>,
+    /// The last report that its receiver was sent.
+    told: Option<Report>,
+}
+
+impl Flow {
+    fn fresh_report(&mut self, shared: &Shared) -> Option<Report> {
+        let report = shared.coflows.report(self.place.slot, Side::Sends);
+        report.unless_told(&mut self.told)
+    }
+
+    /// Its offer, in brief if the receiver has named it.
+    fn offer(&mut self, shared: &Shared) -> Frame {
+        let (sender, demand) = (self.place.handle, self.demand);
+        match self.receiver {
+            Some(receiver) => Frame::Reoffer(Reoffer {
+                sender,
+                receiver,
+                demand,
+                report: self.fresh_report(shared),
+            }),
+            None => Frame::Offer(Offer {
+                key: self.spec.key,
+                meta: self.spec.meta,
+                sender,
+                demand,
+                report: *(self.told).insert(shared.coflows.report(self.place.slot, Side::Sends)),
+            }),
+        }
+    }
 }
 
 struct Unanswered {
@@ -140,6 +171,8 @@ impl Sender {
                 active_at: now,
                 turn: false,
                 refusals: 0,
+                receiver: None,
+                told: None,
             },
         );
         self.next_refresh.get_or_insert(now + REFRESH);
@@ -202,34 +235,22 @@ impl Sender {
         (flow.offered_at, flow.active_at) = (Some(now), now);
         flow.turn |= turn;
         flow.unsettled = shared.config.quantum_bytes - shared.config.burst_bytes;
-        let Outgoing {
-            key: flow_key,
-            meta,
-            to,
-            ..
-        } = flow.spec;
-        let report = shared.coflows.report(flow.place.slot, Side::Sends);
-        let offer = Offer {
-            key: flow_key,
-            meta,
-            sender: handle,
-            demand: flow.demand,
-            report,
-        };
-        shared.outbox.push(to, Frame::Offer(offer));
+        let frame = flow.offer(shared);
+        shared.outbox.push(flow.spec.to, frame);
         shared.counters.offers += 1;
-        let left = shared.config.cost_of(meta.length - flow.sent);
+        let left = shared.config.cost_of(flow.spec.meta.length - flow.sent);
         self.unanswered.push(Unanswered {
             key,
             handle,
             due: now + self.timeout.get(),
-            hope: left.min(shared.config.quantum()) * 3 / 4,
+            hope: left.min(shared.config.quantum()) * crate::tune!("HOPE", 3) / 4,
         });
     }
 
     /// Enough credit to last until the receiver hears that more is wanted.
     fn opening_quanta(&self, config: &Config) -> u8 {
-        let quanta = 1 + config.bytes_in(self.round_trip.get()) / config.quantum();
+        let quanta =
+            crate::tune!("OPEN", 1) + config.bytes_in(self.round_trip.get()) / config.quantum();
         u8::try_from(quanta).unwrap_or(u8::MAX)
     }
 
@@ -262,7 +283,10 @@ impl Sender {
             let hoped: u64 = better.map(|offer| offer.hope).sum();
             let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped;
             // The answer to an offer takes a round trip.
-            if in_sight >= OFFER_BELOW * quantum + shared.config.bytes_in(self.round_trip.get()) {
+            if in_sight
+                >= crate::tune!("OFFER", OFFER_BELOW * 4) * quantum / 4
+                    + shared.config.bytes_in(self.round_trip.get())
+            {
                 break;
             }
             self.offer(now, shared, key, handle, false);
@@ -307,11 +331,7 @@ impl Sender {
                 // The receiver now watches the coflow for starvation.
                 shared.coflows.uplink.served(now, flow.place.slot, 0);
             }
-            if let Some(report) = report {
-                shared
-                    .coflows
-                    .hear(now, &mut flow.place, from, Side::Receives, report);
-            }
+            (shared.coflows).hear(now, &mut flow.place, from, Side::Receives, report);
         }
     }
 
@@ -322,6 +342,7 @@ impl Sender {
         };
         if flow.demand.epoch == epoch && flow.demand.quanta > 0 {
             let due = now + (timeout << flow.refusals.min(8)).min(2 * PATIENCE);
+            flow.receiver = None;
             flow.refusals = flow.refusals.saturating_add(1);
             self.retries.push(Reverse((due, handle)));
         }
@@ -333,7 +354,7 @@ impl Sender {
         shared: &mut Shared,
         from: HostId,
         handle: Handle,
-        report: Report,
+        report: Option<Report>,
     ) {
         if self
             .flows
@@ -419,6 +440,10 @@ impl Sender {
                 self.wake(now, shared, handle);
             }
         }
+    }
+
+    pub fn is_source_stalled(&self, token: u64) -> bool {
+        self.stalled.contains_key(&token)
     }
 
     pub fn timeout(&self) -> Nanos {

@@ -7,7 +7,7 @@ use crate::transport::hand::Pending;
 use crate::transport::progress::Side;
 use crate::transport::queue::Key;
 use crate::transport::timing::catch_up;
-use crate::transport::wire::{DataHeader, Demand, Grant, News};
+use crate::transport::wire::{DataHeader, Demand, Grant, More, News};
 use crate::transport::{Config, Outgoing, Shared};
 use crate::{HostId, Nanos};
 
@@ -17,6 +17,15 @@ const GROW_BELOW: u64 = 1;
 const SHRINK_FROM: u64 = 3;
 
 impl Sender {
+    /// Credit for a flow that cannot be found lapses, and is then granted in full.
+    pub fn handle_more(&mut self, now: Nanos, shared: &mut Shared, from: HostId, more: More) {
+        let handle = more.sender.among(shared.last_handle);
+        let flow = self.flows.get(&handle).filter(|flow| flow.spec.to == from);
+        if let Some(receiver) = flow.and_then(|flow| flow.receiver) {
+            self.handle_grant(now, shared, from, more.between(handle, receiver));
+        }
+    }
+
     pub fn handle_grant(
         &mut self,
         now: Nanos,
@@ -33,13 +42,10 @@ impl Sender {
             return shared.outbox.push(from, grant.handed_back(demand));
         };
         let slot = flow.place.slot;
+        flow.receiver = Some(grant.receiver);
         (flow.active_at, flow.refusals) = (now, 0);
         let starved = std::mem::take(&mut flow.turn);
-        if let Some(report) = grant.report {
-            shared
-                .coflows
-                .hear(now, &mut flow.place, from, Side::Receives, report);
-        }
+        (shared.coflows).hear(now, &mut flow.place, from, Side::Receives, grant.report);
         // Credit that is granted again has lapsed, as when a source was slow to read.
         if from == shared.host {
             self.local.retain(|held| {
@@ -102,14 +108,15 @@ impl Sender {
             }
             let mut burst = self.spend(now, shared, grant);
             let demand = self.settle(now, shared, grant);
-            let slot = self.flows[&grant.sender].place.slot;
+            let flow = self.flows.get_mut(&grant.sender).expect("it has credit");
             burst.header.news = Some(News {
                 demand,
                 waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),
-                report: shared.coflows.report(slot, Side::Sends),
+                report: flow.fresh_report(shared),
             });
             let datagrams = shared.config.datagrams_in(grant.length) as usize;
-            let bytes = grant.length as usize + datagrams * DataHeader::BYTES + News::BYTES;
+            let bytes =
+                grant.length as usize + datagrams * DataHeader::BYTES + burst.header.news_bytes();
             self.charge(catch_up(came_at, now), &shared.config, datagrams, bytes);
             self.hand_back(now, shared);
             return Some(burst);
@@ -186,9 +193,11 @@ impl Sender {
         flow.unsettled %= quantum_bytes;
         flow.demand.quanta = match flow.demand.quanta {
             quanta if quanta == 0 || !settles => quanta,
-            quanta if ahead < GROW_BELOW => quanta.saturating_add(1),
+            quanta if ahead < crate::tune!("GROW", GROW_BELOW) => quanta.saturating_add(1),
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= SHRINK_FROM => (quanta - 1).max((flow.sent == length).into()),
+            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => {
+                (quanta - 1).max((flow.sent == length).into())
+            }
             quanta => quanta,
         };
         let demand = flow.demand;

@@ -1,10 +1,10 @@
 //! The bytes of wire format 2. A change to them needs a new `WIRE_VERSION`.
 
-use super::super::progress::Report;
-use super::super::wire::{Demand, Grant, Offer};
+use super::super::wire::{Demand, Grant, More, Offer, Reoffer, Report};
 use super::*;
 
 const REPORT: Report = Report([1, 2, 3, 4, 5, 6, 7, 8]);
+const SHORT_REPORT: Report = Report([1, 2, 3, 4, 0, 0, 0, 0]);
 const DEMAND: Demand = Demand {
     epoch: 0x0a0b,
     quanta: 12,
@@ -22,15 +22,22 @@ fn data_headers_keep_their_bytes() {
         news: Some(News {
             demand: DEMAND,
             waited: 0x3132,
-            report: REPORT,
+            report: Some(REPORT),
         }),
     };
     assert_eq!(
         hex(&first.encode()),
-        "0b0a0c3231010203040506070816151413121126252423222101"
+        "0b0a0c323101020304050607081615141312112625242322210d"
     );
     assert_eq!(hex(&first.after(1).encode()), "16151413121127252423222100");
-    assert_eq!(first.encode().len(), first.encoded_bytes());
+    for (report, news_bytes) in [(Some(REPORT), 13), (Some(SHORT_REPORT), 9), (None, 5)] {
+        let news = first.news.map(|news| News { report, ..news });
+        let header = DataHeader { news, ..first };
+        assert_eq!(header.news_bytes(), news_bytes);
+        let datagram = [b"flow", &*header.encode()].concat();
+        assert_eq!(datagram.len(), 4 + news_bytes + DataHeader::BYTES);
+        assert_eq!(DataHeader::decode(&datagram), Some((header, &b"flow"[..])));
+    }
 }
 
 #[test]
@@ -69,18 +76,41 @@ fn frames_keep_their_bytes() {
         epoch,
         report: None,
     };
+    let report = Some(SHORT_REPORT);
+    let reoffer = Reoffer {
+        sender,
+        receiver: 0x22,
+        demand: DEMAND,
+        report,
+    };
+    let more = More {
+        turn: false,
+        report: None,
+        ..More::of(grant)
+    };
     for (frame, expected) in [
         (
             Frame::Offer(offer),
-            "02003132333435ac0236210b0a0c0102030405060708",
+            "123132330000003435ac0236000000000000002100000000000b0a0c0102030405060708",
         ),
-        (Frame::Grant(grant), "020121220b0a232401010102030405060708"),
-        (queued, "0202210b0a00"),
-        (Frame::Later { sender, epoch }, "0203210b0a"),
-        (grant.handed_back(DEMAND), "0204212223240b0a0c"),
-        (Frame::Saved { sender, report }, "0205210102030405060708"),
-        (Frame::Ping, "0206"),
-        (Frame::Pong, "0207"),
+        (
+            Frame::Reoffer(reoffer),
+            "212100000000002200000000000b0a0c01020304",
+        ),
+        (
+            Frame::Grant(grant),
+            "362100000000002200000000000b0a23240102030405060708",
+        ),
+        (Frame::More(more), "402100000b0a2324"),
+        (queued, "502100000000000b0a"),
+        (Frame::Later { sender, epoch }, "602100000000000b0a"),
+        (
+            grant.handed_back(DEMAND),
+            "7021000000000022000000000023240b0a0c",
+        ),
+        (Frame::Saved { sender, report }, "8121000000000001020304"),
+        (Frame::Ping, "90"),
+        (Frame::Pong, "a0"),
     ] {
         let mut outbox = Outbox::new(1_000);
         outbox.push(1, frame);

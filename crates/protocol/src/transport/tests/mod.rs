@@ -1,5 +1,6 @@
 //! Transports wired together in memory, over links that lose, repeat and reorder.
 
+mod brief;
 mod golden;
 mod paths;
 

@@ -1,0 +1,200 @@
+//! Frames as bytes: a lead byte, the frame's fields in postcard encoding, and then its report.
+//!
+//! The lead byte has the frame's type in its high four bits, then a spare bit, whether it is a turn,
+//! and in the low two bits the words of the report. On a slow link every byte here counts against 1%.
+
+use serde::{Deserialize, Serialize};
+
+use super::fields::{Report, Six};
+use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
+use crate::{FlowKey, FlowMeta, Ticket};
+
+// No type is 0, which marks a datagram of the control plane.
+const OFFER: u8 = 1;
+const REOFFER: u8 = 2;
+const GRANT: u8 = 3;
+const MORE: u8 = 4;
+const QUEUED: u8 = 5;
+const LATER: u8 = 6;
+const RETURN: u8 = 7;
+const SAVED: u8 = 8;
+const PING: u8 = 9;
+const PONG: u8 = 10;
+
+const TURN: u8 = 0b100;
+const REPORT_WORDS: u8 = 0b11;
+
+/// No frame encodes to more than this.
+pub const FRAME_BYTES: usize = 96;
+
+struct Writer<'a>(&'a mut [u8; FRAME_BYTES]);
+
+impl<'a> Writer<'a> {
+    fn put(self, kind: u8, turn: bool, fields: impl Serialize, report: Option<Report>) -> &'a [u8] {
+        let report = Report::trimmed(&report);
+        let lead = kind << 4 | (u8::from(turn) * TURN) | (report.len() / Report::WORD) as u8;
+        let written = postcard::to_slice(&(lead, fields), self.0);
+        let end = written.expect("frames have a bounded size").len();
+        self.0[end..][..report.len()].copy_from_slice(report);
+        &self.0[..end + report.len()]
+    }
+}
+
+pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
+    let (out, six) = (Writer(buffer), Six::of);
+    match frame {
+        Frame::Offer(offer) => {
+            let (FlowKey { ticket, flow }, meta) = (offer.key, offer.meta);
+            // Random numbers are shorter at their full width than as varints.
+            let ticket = (ticket.micros, ticket.host, ticket.salt.to_le_bytes());
+            let meta = (meta.length, meta.stamp.to_le_bytes());
+            let fields = (ticket, flow, meta, six(offer.sender), offer.demand);
+            out.put(OFFER, false, fields, Some(offer.report))
+        }
+        Frame::Reoffer(offer) => {
+            let fields = (six(offer.sender), six(offer.receiver), offer.demand);
+            out.put(REOFFER, false, fields, offer.report)
+        }
+        Frame::Grant(grant) => {
+            let handles = (six(grant.sender), six(grant.receiver));
+            let fields = (
+                handles,
+                grant.epoch.to_le_bytes(),
+                grant.offset,
+                grant.length,
+            );
+            out.put(GRANT, grant.turn, fields, grant.report)
+        }
+        Frame::More(more) => {
+            let fields = (
+                more.sender,
+                more.epoch.to_le_bytes(),
+                more.offset,
+                more.length,
+            );
+            out.put(MORE, more.turn, fields, more.report)
+        }
+        Frame::Queued {
+            sender,
+            epoch,
+            report,
+        } => out.put(QUEUED, false, (six(sender), epoch.to_le_bytes()), report),
+        Frame::Later { sender, epoch } => {
+            out.put(LATER, false, (six(sender), epoch.to_le_bytes()), None)
+        }
+        Frame::Return(back) => {
+            let handles = (six(back.sender), six(back.receiver));
+            out.put(
+                RETURN,
+                false,
+                (handles, back.offset, back.length, back.demand),
+                None,
+            )
+        }
+        Frame::Saved { sender, report } => out.put(SAVED, false, six(sender), report),
+        Frame::Ping => out.put(PING, false, (), None),
+        Frame::Pong => out.put(PONG, false, (), None),
+    }
+}
+
+struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    fn take<T: Deserialize<'a>>(&mut self) -> Option<T> {
+        let value;
+        (value, self.0) = postcard::take_from_bytes(self.0).ok()?;
+        Some(value)
+    }
+
+    fn handle(&mut self) -> Option<u64> {
+        self.take().map(Six::get)
+    }
+
+    fn epoch(&mut self) -> Option<u16> {
+        self.take().map(u16::from_le_bytes)
+    }
+
+    /// The outer `None` is for a report that does not decode.
+    fn report(&mut self, lead: u8) -> Option<Option<Report>> {
+        let bytes = usize::from(lead & REPORT_WORDS) * Report::WORD;
+        let sent = self.0.split_off(..bytes);
+        sent.filter(|_| bytes <= size_of::<Report>())
+            .map(Report::padded)
+    }
+
+    fn frame(&mut self) -> Option<Frame> {
+        let lead: u8 = self.take()?;
+        let turn = lead & TURN != 0;
+        Some(match lead >> 4 {
+            OFFER => Frame::Offer(Offer {
+                key: FlowKey {
+                    ticket: Ticket {
+                        micros: self.take()?,
+                        host: self.take()?,
+                        salt: u32::from_le_bytes(self.take()?),
+                    },
+                    flow: self.take()?,
+                },
+                meta: FlowMeta {
+                    length: self.take()?,
+                    stamp: u64::from_le_bytes(self.take()?),
+                },
+                sender: self.handle()?,
+                demand: self.take()?,
+                report: self.report(lead)??,
+            }),
+            REOFFER => Frame::Reoffer(Reoffer {
+                sender: self.handle()?,
+                receiver: self.handle()?,
+                demand: self.take()?,
+                report: self.report(lead)?,
+            }),
+            GRANT => Frame::Grant(Grant {
+                sender: self.handle()?,
+                receiver: self.handle()?,
+                epoch: self.epoch()?,
+                offset: self.take()?,
+                length: self.take()?,
+                turn,
+                report: self.report(lead)?,
+            }),
+            MORE => Frame::More(More {
+                sender: self.take()?,
+                epoch: self.epoch()?,
+                offset: self.take()?,
+                length: self.take()?,
+                turn,
+                report: self.report(lead)?,
+            }),
+            QUEUED => Frame::Queued {
+                sender: self.handle()?,
+                epoch: self.epoch()?,
+                report: self.report(lead)?,
+            },
+            LATER => Frame::Later {
+                sender: self.handle()?,
+                epoch: self.epoch()?,
+            },
+            RETURN => Frame::Return(Return {
+                sender: self.handle()?,
+                receiver: self.handle()?,
+                offset: self.take()?,
+                length: self.take()?,
+                demand: self.take()?,
+            }),
+            SAVED => Frame::Saved {
+                sender: self.handle()?,
+                report: self.report(lead)?,
+            },
+            PING => Frame::Ping,
+            PONG => Frame::Pong,
+            _ => return None,
+        })
+    }
+}
+
+/// The frames of a datagram, up to the first that does not decode.
+pub fn frames(datagram: &[u8]) -> impl Iterator<Item = Frame> {
+    let mut reader = Reader(datagram);
+    std::iter::from_fn(move || reader.frame())
+}

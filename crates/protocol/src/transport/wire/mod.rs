@@ -1,0 +1,13 @@
+//! The transport's datagrams. `docs/protocol.md` describes them.
+
+mod codec;
+mod fields;
+mod frames;
+mod header;
+mod outbox;
+
+pub(super) use codec::frames;
+pub(super) use fields::{Demand, FIELD_MASK, Handle, Report};
+pub(super) use frames::{Frame, Grant, More, Offer, Reoffer, Return};
+pub use header::{DataHeader, News};
+pub(super) use outbox::Outbox;
