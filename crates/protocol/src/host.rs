@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crate::control::{self, Control};
-use crate::io::{Boot, Burst, Fingerprint, Output, Piece, SourceInfo, kind};
+use crate::io::{Boot, Burst, Fingerprint, Fresh, Output, Piece, SourceInfo, kind};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{self, DataHeader, Transport};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -50,7 +50,7 @@ impl Host {
         from: HostId,
         header: DataHeader,
         length: u32,
-    ) -> Option<Piece> {
+    ) -> Option<Fresh> {
         self.transport.handle_data(now, from, header, length)
     }
 

@@ -22,6 +22,7 @@ pub struct Burst {
     pub to: HostId,
     pub header: DataHeader,
     pub source: SourceRef,
+    pub offset: u64,
     pub length: u32,
     /// These bytes were sent before, so the path may have lost them.
     pub repeat: bool,
@@ -45,6 +46,14 @@ pub struct Piece {
     pub length: u32,
     /// The protocol's own name for the flow.
     pub handle: u64,
+}
+
+/// The part of some received bytes that is new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fresh {
+    /// How many of the bytes come before it.
+    pub skip: u32,
+    pub piece: Piece,
 }
 
 /// Work for the driver. Disk operations take effect in the order given.

@@ -4,7 +4,7 @@ use std::sync::{Arc, RwLock};
 
 use anyhow::Result;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::{Boot, Output};
+use tagflow_protocol::io::{Boot, Fresh, Output};
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::transport::{self, DataHeader};
@@ -120,10 +120,10 @@ impl Node {
         // A discard or record that is already decided must reach the log before these bytes.
         self.perform_outputs();
         self.store.has_room().then_some(())?;
-        let piece = self
+        let Fresh { skip, piece } = self
             .host
             .handle_data(now, from, header, bytes.len() as u32)?;
-        let new = &bytes[(piece.offset - header.offset) as usize..];
+        let new = &bytes[skip as usize..];
         Some(self.store.append(piece, &new[..piece.length as usize]))
     }
 

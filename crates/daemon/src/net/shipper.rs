@@ -48,13 +48,11 @@ impl Shipper {
     /// Reads a job's bytes, and sends them if it has a route. Gives `None` if the disk or the
     /// socket was not ready, and an error for a fault of the source.
     pub fn ship(&mut self, job: &Job) -> Result<Option<&[u8]>, Error> {
-        let Burst { header, source, .. } = job.burst;
+        let Burst { source, offset, .. } = job.burst;
         let length = job.burst.length as usize;
         self.plain.resize(self.plain.len().max(length), 0);
         let plain = &mut self.plain[..length];
-        let shipped = self
-            .cursor
-            .read(&job.source, source.part, header.offset, plain)?
+        let shipped = self.cursor.read(&job.source, source.part, offset, plain)?
             && job
                 .route
                 .as_ref()

@@ -40,7 +40,7 @@ fn data_header(offset: u64) -> DataHeader {
     *bytes.last_mut().unwrap() = News::MOST_BYTES as u8;
     bytes[News::MOST_BYTES - 1] = 1;
     let mut header = DataHeader::decode(&bytes).unwrap().0;
-    header.offset = offset;
+    header.position = offset;
     header
 }
 
@@ -91,6 +91,7 @@ impl Pair {
         let burst = Burst {
             to: 1,
             header: data_header(offset),
+            offset,
             source: SourceRef { token: 0, part: 0 },
             length,
             repeat: self.repeating,
@@ -130,7 +131,7 @@ impl Pair {
             match item {
                 Item::Message { bytes, .. } => self.messages[to].push(batch.plain[bytes].to_vec()),
                 Item::Data { header, bytes, .. } => {
-                    self.runs.push((header.offset, bytes.len()));
+                    self.runs.push((header.position, bytes.len()));
                     assert!(batch.plain[bytes].iter().all(|&byte| byte == 7));
                 }
                 Item::Signal(signal) => self.hosts[to].handle(self.now, signal),

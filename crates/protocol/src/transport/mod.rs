@@ -8,6 +8,7 @@ mod coflows;
 mod config;
 mod early;
 mod hand;
+mod handles;
 mod marks;
 mod mesh;
 mod outstanding;
@@ -35,11 +36,12 @@ pub use wire::{DataHeader, News};
 
 use self::coflows::Coflows;
 use self::early::EarlyOffers;
+use self::handles::Handles;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
-use self::wire::{FIELD_MASK, Frame, Handle, Outbox};
-use crate::io::{Burst, ENVELOPE_BYTES, Piece, StoredFlow};
+use self::wire::{Frame, Outbox};
+use crate::io::{Burst, ENVELOPE_BYTES, Fresh, Piece, StoredFlow};
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What the sending and receiving sides both use.
@@ -51,14 +53,6 @@ struct Shared {
     outbox: Outbox,
     events: VecDeque<Event>,
     counters: Counters,
-    last_handle: Handle,
-}
-
-impl Shared {
-    fn new_handle(&mut self) -> Handle {
-        self.last_handle = (self.last_handle + 1) & FIELD_MASK;
-        self.last_handle
-    }
 }
 
 /// One host's sending and receiving. After any call that changes it, drain
@@ -72,9 +66,10 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(host: HostId, config: Config, seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
         Self {
-            sender: Sender::new(&config),
-            receiver: Receiver::new(&config),
+            sender: Sender::new(&config, Handles::new(&mut rng)),
+            receiver: Receiver::new(&config, Handles::new(&mut rng)),
             early: EarlyOffers::default(),
             shared: Shared {
                 host,
@@ -83,7 +78,6 @@ impl Transport {
                 outbox: Outbox::new(config.datagram_bytes as usize - ENVELOPE_BYTES),
                 events: VecDeque::new(),
                 counters: Counters::default(),
-                last_handle: fastrand::Rng::with_seed(seed).u64(..FIELD_MASK),
                 config,
             },
         }
@@ -313,7 +307,7 @@ impl Transport {
         from: HostId,
         header: DataHeader,
         length: u32,
-    ) -> Option<Piece> {
+    ) -> Option<Fresh> {
         self.receiver
             .handle_data(now, &mut self.shared, from, header, length)
     }

@@ -9,6 +9,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::coflows::unlist;
+use super::handles::Handles;
 use super::outstanding::{Cause, Outstanding};
 use super::progress::{Report, Side};
 use super::queue::{Place, Slot};
@@ -19,7 +20,7 @@ use super::wire::{
     DataHeader, Demand, FIELD_MASK, Frame, Grant, Handle, More, News, Offer, Reoffer, Return,
 };
 use super::{Config, Event, Shared};
-use crate::io::{Piece, StoredFlow};
+use crate::io::{Fresh, Piece, StoredFlow};
 use crate::{FlowKey, FlowMeta, HostId, Nanos};
 
 /// Where messages are dear, a flow with this many quanta to go is granted two at a time.
@@ -43,6 +44,8 @@ struct Flow {
     displaced: Option<((HostId, Handle), Demand)>,
     /// What its outstanding credit counts for in the window.
     granted: u64,
+    /// The end of the furthest grant.
+    furthest: u64,
     /// Received or granted.
     claimed: Ranges,
     received: Ranges,
@@ -52,7 +55,7 @@ struct Flow {
     told: Option<Report>,
     /// Its sender has shown that it knows this host's name for it.
     named: bool,
-    /// Credit has lapsed, perhaps because [`More`] cannot find it at its sender.
+    /// Credit has lapsed, perhaps because a [`More`] found another flow at its sender.
     lapsed: bool,
     /// Its sender awaits an answer to an offer.
     owes_answer: bool,
@@ -66,6 +69,7 @@ struct Flow {
 
 pub(super) struct Receiver {
     flows: FxHashMap<Handle, Flow>,
+    pub handles: Handles,
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
@@ -76,9 +80,10 @@ pub(super) struct Receiver {
 }
 
 impl Receiver {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, handles: Handles) -> Self {
         Self {
             flows: FxHashMap::default(),
+            handles,
             outstanding: Outstanding::default(),
             next_grant: None,
             answers: Vec::new(),
@@ -95,7 +100,7 @@ impl Receiver {
     /// Starts a flow, of which `stored.durable` bytes are already on disk.
     fn add(&mut self, shared: &mut Shared, slot: Slot, stored: StoredFlow) -> Handle {
         let StoredFlow { key, meta, durable } = stored;
-        let handle = shared.new_handle();
+        let handle = self.handles.issue();
         shared.coflows.all[slot].incoming.insert(key.flow, handle);
         let (place, bytes_left) = (
             shared.coflows.place(slot, handle, key.flow, meta.length),
@@ -110,6 +115,7 @@ impl Receiver {
             demand: Demand::default(),
             displaced: None,
             granted: 0,
+            furthest: 0,
             claimed: Ranges::up_to(durable),
             received: Ranges::up_to(durable),
             bytes_left,
@@ -157,6 +163,7 @@ impl Receiver {
         }
         if self.flows.is_empty() {
             self.flows.shrink_to(64);
+            self.handles.retire_all();
         }
         Some(flow)
     }
@@ -424,6 +431,7 @@ impl Receiver {
             report,
         };
         flow.claimed.insert(grant.range());
+        flow.furthest = flow.furthest.max(grant.end());
         flow.owes_answer = false;
         let frame = match flow.named && !flow.lapsed {
             true => Frame::More(More::of(grant)),
@@ -489,16 +497,17 @@ impl Receiver {
         from: HostId,
         header: DataHeader,
         length: u32,
-    ) -> Option<Piece> {
-        let DataHeader {
-            handle,
-            offset,
-            news,
-        } = header;
-        let flow = self.flows.get_mut(&handle);
-        let flow = flow.filter(|flow| flow.is_from(from))?;
-        let end = offset.checked_add(length.into());
-        let arrived = offset..end.filter(|&end| end <= flow.meta.length)?;
+    ) -> Option<Fresh> {
+        // Stale data would have to match a tail, and then fall on the few bytes that are awaited.
+        let fits = |handle| {
+            let flow = self.flows.get(&handle).filter(|flow| flow.is_from(from))?;
+            let offset = header.offset_in(handle);
+            let end = offset + u64::from(length);
+            (end <= flow.furthest).then_some((handle, offset..end))
+        };
+        let (handle, arrived) = self.handles.ending_in(header.tail).find_map(fits)?;
+        let (offset, news) = (arrived.start, header.news);
+        let flow = self.flows.get_mut(&handle).expect("it was just found");
         let new = flow.received.first_gap(arrived).unwrap_or_default();
         let new_bytes = new.end - new.start;
         flow.received.insert(new.clone());
@@ -545,7 +554,10 @@ impl Receiver {
             handle,
         };
         self.settle(now, shared, handle);
-        (new_bytes > 0).then_some(piece)
+        (new_bytes > 0).then(|| Fresh {
+            skip: (new.start - offset) as u32,
+            piece,
+        })
     }
 
     pub fn handle_saved(&mut self, shared: &mut Shared, piece: Piece) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tagflow_protocol::io::{Boot, Burst, Output, Piece, SourceInfo, StoredFlow};
+use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow};
 use tagflow_protocol::manifest::{Batch, Group, Receiver, Sender, Source};
 use tagflow_protocol::request::{Call, Caller, Code, Error, Request, Response, Status};
 use tagflow_protocol::transport::{self, Policy};
@@ -248,10 +248,11 @@ impl Cluster {
                 return self.on(to, |host, now| host.handle_datagram(now, from, &bytes));
             }
         };
-        if let Some(piece) = self.on(to, |host, now| host.handle_data(now, from, header, length)) {
+        if let Some(Fresh { skip, piece }) =
+            self.on(to, |host, now| host.handle_data(now, from, header, length))
+        {
             // The daemon slices the datagram by these.
-            let end = piece.offset + u64::from(piece.length);
-            assert!(header.offset <= piece.offset && end <= header.offset + u64::from(length));
+            assert!(skip + piece.length <= length);
             // Wherever a host restarts, flows are so small that each is one piece.
             let (Piece { key, meta, .. }, durable) = (piece, piece.meta.length);
             let disk = self.disks.entry(to).or_default();
@@ -317,7 +318,7 @@ impl Cluster {
                 }
                 Packet::Datagram(_) => {}
                 Packet::Data(burst) => {
-                    assert!(burst.header.offset + u64::from(burst.length) <= self.flow_bytes)
+                    assert!(burst.offset + u64::from(burst.length) <= self.flow_bytes)
                 }
             }
             self.network.send(self.now, from, to, packet);

@@ -172,6 +172,7 @@ impl World {
         let Burst {
             to,
             mut header,
+            mut offset,
             mut length,
             ..
         } = burst;
@@ -184,7 +185,7 @@ impl World {
                 chunk => chunk,
             };
             let cut = length.min(most);
-            origin.offset = header.offset + u64::from(self.setup.has_bug(Bug::ReadsWrongOffset));
+            origin.offset = offset + u64::from(self.setup.has_bug(Bug::ReadsWrongOffset));
             self.send(
                 from,
                 to,
@@ -195,6 +196,7 @@ impl World {
                 },
             );
             header = header.after(cut as usize);
+            offset += u64::from(cut);
             length -= cut;
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Stats;
-use tagflow_protocol::io::{Boot, Burst, Output, SourceInfo};
+use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{Config, FlowId, FlowKey, Host, HostId, Nanos, Ticket};
@@ -269,13 +269,11 @@ impl World {
                     length,
                     mut origin,
                 } => {
-                    if let Some(piece) = host.handle_data(now, from, header, length) {
-                        // The daemon finds the piece's bytes in the packet by their offset.
-                        let room = u64::from(length).checked_sub(u64::from(piece.length));
-                        let skip = piece.offset.checked_sub(header.offset);
-                        origin.offset = match skip {
-                            Some(skipped) if skip <= room => origin.offset + skipped,
-                            _ => u64::MAX,
+                    if let Some(Fresh { skip, piece }) = host.handle_data(now, from, header, length)
+                    {
+                        origin.offset = match skip + piece.length <= length {
+                            true => origin.offset + u64::from(skip),
+                            false => u64::MAX,
                         };
                         let append = Append {
                             piece,

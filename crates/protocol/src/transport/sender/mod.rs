@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 use super::coflows::unlist;
 use super::config::PATIENCE;
 use super::hand::Hand;
+use super::handles::Handles;
 use super::progress::{Report, Side};
 use super::queue::{Key, Place, Slot};
 use super::timing::{Pacer, RoundTrip, Timeout};
@@ -97,6 +98,7 @@ struct Unanswered {
 
 pub(super) struct Sender {
     flows: FxHashMap<Handle, Flow>,
+    pub handles: Handles,
     hand: Hand,
     /// Credit from this host itself, which needs no link.
     local: VecDeque<Grant>,
@@ -115,9 +117,10 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn new(config: &Config) -> Self {
+    pub fn new(config: &Config, handles: Handles) -> Self {
         Self {
             flows: FxHashMap::default(),
+            handles,
             hand: Hand::default(),
             local: VecDeque::new(),
             unanswered: Vec::new(),
@@ -137,20 +140,19 @@ impl Sender {
     }
 
     pub fn add(&mut self, now: Nanos, shared: &mut Shared, slot: Slot, spec: Outgoing) {
-        let handle = shared.new_handle();
         let coflow = &mut shared.coflows.all[slot];
         if let Some(left) = spec.receiver_load {
             coflow.progress.hear_left(spec.to, Side::Receives, left);
         }
         // A new handle tells the receiver to start afresh, and makes old answers harmless.
         let old = coflow.outgoing.remove(&spec.key.flow);
+        let old = old.and_then(|old| self.remove(shared, old));
+        let handle = self.handles.issue();
         // Data names no sender's handle, so epochs run on, or late data could withdraw the new offer.
         // They start at random for the same reason: the data may be from an earlier boot.
-        let (sent, epoch) = old
-            .and_then(|old| self.remove(shared, old))
-            .map_or((0, handle as u16), |old| {
-                (old.sent.min(spec.meta.length), old.demand.epoch)
-            });
+        let (sent, epoch) = old.map_or((0, handle as u16), |old| {
+            (old.sent.min(spec.meta.length), old.demand.epoch)
+        });
         shared.coflows.all[slot]
             .outgoing
             .insert(spec.key.flow, handle);
@@ -190,6 +192,7 @@ impl Sender {
         self.unanswered.retain(|offer| offer.handle != handle);
         if self.flows.is_empty() {
             (self.flows, self.retries, self.next_refresh) = Default::default();
+            self.handles.retire_all();
         }
         Some(flow)
     }

@@ -19,9 +19,11 @@ const SHRINK_FROM: u64 = 3;
 impl Sender {
     /// Credit for a flow that cannot be found lapses, and is then granted in full.
     pub fn handle_more(&mut self, now: Nanos, shared: &mut Shared, from: HostId, more: More) {
-        let handle = more.sender.among(shared.last_handle);
-        let flow = self.flows.get(&handle).filter(|flow| flow.spec.to == from);
-        if let Some(receiver) = flow.and_then(|flow| flow.receiver) {
+        let named = |handle| {
+            let flow = self.flows.get(&handle).filter(|flow| flow.spec.to == from);
+            Some((handle, flow?.receiver?))
+        };
+        if let Some((handle, receiver)) = self.handles.ending_in(more.sender).find_map(named) {
             self.handle_grant(now, shared, from, more.between(handle, receiver));
         }
     }
@@ -161,12 +163,9 @@ impl Sender {
         shared.counters.bytes_sent += u64::from(grant.length);
         Burst {
             to,
-            header: DataHeader {
-                handle: grant.receiver,
-                offset: grant.offset,
-                news: None,
-            },
+            header: DataHeader::new(grant.receiver, grant.offset),
             source,
+            offset: grant.offset,
             length: grant.length,
             repeat: new_bytes == 0,
         }

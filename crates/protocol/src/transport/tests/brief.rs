@@ -1,6 +1,6 @@
 //! The brief forms of grants and offers, when the other end cannot place them.
 
-use super::super::wire::{Demand, Grant, More, Reoffer};
+use super::super::wire::{Demand, Grant, More, Reoffer, Tail};
 use super::*;
 
 fn sent(host: &mut Transport) -> Vec<Frame> {
@@ -22,14 +22,42 @@ fn granted() -> (Net, Profile, Grant) {
 }
 
 #[test]
-fn a_flow_too_old_to_be_named_briefly_loses_one_timeout() {
+fn a_flow_is_still_found_after_its_tails_have_come_round() {
     let (mut net, profile, grant) = granted();
-    net.hosts[0].shared.last_handle += 1 << 24;
+    net.hosts[0].sender.handles.skip(3 * Tail::LAP);
+    net.hosts[1].receiver.handles.skip(3 * Tail::LAP);
     net.hosts[0].handle_frame(0, 1, Frame::Grant(grant));
     net.run_until(5 * SECOND);
     net.assert_each_byte_stored_once();
+    assert!(net.finish_ms(profile) < 1_020, "{}", net.finish_ms(profile));
+}
+
+#[test]
+fn a_brief_grant_that_finds_the_wrong_flow_costs_one_timeout() {
+    let (mut net, first, grant) = granted();
+    net.hosts[0].handle_frame(0, 1, Frame::Grant(grant));
+    net.hosts[0].sender.handles.skip(Tail::LAP - 1);
+    let second = net.start(&[0], &[1], RATE);
+    net.run_until(5 * SECOND);
+    net.assert_each_byte_stored_once();
     assert!(net.hosts[1].counters().grants_lapsed > 0);
-    assert!(net.finish_ms(profile) < 1_100, "{}", net.finish_ms(profile));
+    let took = net.finish_ms(first).max(net.finish_ms(second));
+    assert!(took < 2_200, "{took}");
+}
+
+#[test]
+fn data_for_another_flow_with_the_same_tail_is_not_stored() {
+    let (mut net, _, grant) = granted();
+    let mut receive = |handle, offset| {
+        let datagram = DataHeader::new(handle, offset).encode();
+        let (header, _) = DataHeader::decode(&datagram).unwrap();
+        net.hosts[1].handle_data(0, 0, header, 1)
+    };
+    for laps in 1..100_000 {
+        assert_eq!(receive(grant.receiver ^ (laps * Tail::LAP), 0), None);
+    }
+    assert_eq!(receive(grant.receiver, grant.end()), None);
+    assert_eq!(receive(grant.receiver, 7).unwrap().piece.offset, 7);
 }
 
 #[test]
@@ -47,8 +75,9 @@ fn a_brief_grant_for_another_flow_sends_no_bytes_under_that_flows_name() {
     sender.handle_frame(0, 1, Frame::Grant(grant));
     sender.handle_frame(0, 1, stray);
     let bursts = (0..9).filter_map(|ms| sender.poll_burst(ms * 10 * MILLISECOND));
-    let handles: Vec<Handle> = bursts.map(|burst| burst.header.handle).collect();
-    assert_eq!(handles, [grant.receiver; 2]);
+    let headers: Vec<_> = bursts.map(|burst| burst.header.after(0)).collect();
+    let expected = [0, 100_000].map(|offset| DataHeader::new(grant.receiver, offset));
+    assert_eq!(headers, expected);
 }
 
 #[test]

@@ -17,19 +17,18 @@ fn hex(bytes: &[u8]) -> String {
 #[test]
 fn data_headers_keep_their_bytes() {
     let first = DataHeader {
-        handle: 0x1112_1314_1516,
-        offset: 0x2122_2324_2526,
         news: Some(News {
             demand: DEMAND,
             waited: 0x3132,
             report: Some(REPORT),
         }),
+        ..DataHeader::new(0x1112_1314_1516, 0x2122_2324_2526)
     };
     assert_eq!(
         hex(&first.encode()),
-        "0b0a0c323101020304050607081615141312112625242322210d"
+        "0b0a0c32310102030405060708161514b7ddd6aa20db0d"
     );
-    assert_eq!(hex(&first.after(1).encode()), "16151413121127252423222100");
+    assert_eq!(hex(&first.after(1).encode()), "161514b8ddd6aa20db00");
     for (report, news_bytes) in [(Some(REPORT), 13), (Some(SHORT_REPORT), 9), (None, 5)] {
         let news = first.news.map(|news| News { report, ..news });
         let header = DataHeader { news, ..first };

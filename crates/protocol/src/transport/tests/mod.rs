@@ -213,7 +213,8 @@ impl Net {
                     DataHeader::decode(&header.encode()),
                     Some((header, &[][..]))
                 );
-                if let Some(piece) = host.handle_data(self.now, from, header, length) {
+                if let Some(Fresh { piece, .. }) = host.handle_data(self.now, from, header, length)
+                {
                     assert_eq!(piece.key, self.flows[source.part as usize].key);
                     self.stored
                         .entry(piece.key)
@@ -422,7 +423,7 @@ fn first_spent(grants: &[(usize, u64, bool)]) -> (u32, u64) {
     let Some(burst) = sender.poll_burst(0) else {
         panic!("no data")
     };
-    (burst.source.part, burst.header.offset)
+    (burst.source.part, burst.offset)
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Long, changing and lossy paths, and offers that come out of order.
 
-use super::super::wire::{Demand, Offer, Return};
+use super::super::wire::{Demand, Handle, Offer, Return};
 use super::*;
 
 const GIGABIT: u64 = 125_000_000;

@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// One end's name for a flow: 48 bits, counted up from a random start at each boot, so that a
-/// datagram meant for an earlier flow or boot finds nothing.
+/// One end's name for a flow, of 48 bits.
 pub type Handle = u64;
 
 /// Handles and offsets are this wide on the wire.
@@ -35,21 +34,25 @@ impl Demand {
     }
 }
 
-/// The end of a [`Handle`], which is enough where a mistake can only waste credit.
+/// The low half of a [`Handle`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tail([u8; 3]);
+pub struct Tail(pub(super) [u8; 3]);
 
 impl Tail {
+    /// Handles this far apart have the same tail.
+    pub const LAP: u64 = 1 << 24;
+
     pub fn of(handle: Handle) -> Self {
         let [a, b, c, ..] = handle.to_le_bytes();
         Self([a, b, c])
     }
 
-    /// The latest handle with this tail, among those up to `last`.
-    pub fn among(self, last: Handle) -> Handle {
+    /// The handles with this tail among the `count` that end at `last`, latest first.
+    pub fn among(self, last: Handle, count: u64) -> impl Iterator<Item = Handle> {
         let Self([a, b, c]) = self;
-        let age = last.wrapping_sub(u32::from_le_bytes([a, b, c, 0]).into()) % (1 << 24);
-        last.wrapping_sub(age) & FIELD_MASK
+        let age = last.wrapping_sub(u32::from_le_bytes([a, b, c, 0]).into()) % Self::LAP;
+        let ages = (age..count).step_by(Self::LAP as usize);
+        ages.map(move |age| last.wrapping_sub(age) & FIELD_MASK)
     }
 }
 

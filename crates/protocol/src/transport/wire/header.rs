@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use smallvec::SmallVec;
 
-use super::fields::{Demand, Report, Six};
+use super::fields::{Demand, FIELD_MASK, Handle, Report, Six, Tail};
 use crate::{MICROSECOND, Nanos};
 
 /// What only the first datagram of a burst says.
@@ -34,29 +34,50 @@ impl News {
     }
 }
 
+/// Where a flow's bytes start among the positions on the wire. Like TCP's initial sequence number, it
+/// keeps stale data from fitting a later flow.
+fn first_position(handle: Handle) -> u64 {
+    (handle / Tail::LAP).wrapping_mul(0x9E37_79B9_7F4B)
+}
+
 /// Follows the flow bytes of every data datagram. With it last, adjacent datagrams decrypt into one
 /// run of flow bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DataHeader {
-    /// The receiver's name for the flow, which stands for its coflow's ID and rank.
-    pub handle: u64,
-    pub offset: u64,
+    /// Of the receiver's name for the flow, which stands for its coflow's ID and rank.
+    pub(crate) tail: Tail,
+    /// The offset of its first flow byte, counted from the flow's first position.
+    pub position: u64,
     pub news: Option<News>,
 }
 
 impl DataHeader {
     /// Encoded size without news.
-    pub const BYTES: usize = 13;
+    pub const BYTES: usize = 10;
     /// How many of those stand for the ID and rank.
-    pub const CONTROL_BYTES: usize = 6;
+    pub const CONTROL_BYTES: usize = 3;
+
+    pub(crate) fn new(handle: Handle, offset: u64) -> Self {
+        Self {
+            tail: Tail::of(handle),
+            position: offset.wrapping_add(first_position(handle)) & FIELD_MASK,
+            news: None,
+        }
+    }
 
     /// The header of the datagram that follows this one's `length` flow bytes.
     pub fn after(self, length: usize) -> Self {
         Self {
-            offset: self.offset.saturating_add(length as u64),
+            position: (self.position + length as u64) & FIELD_MASK,
             news: None,
             ..self
         }
+    }
+
+    /// The offset, if this is for the flow `handle`. If it is for another with the same tail, the
+    /// result is as good as random.
+    pub(crate) fn offset_in(&self, handle: Handle) -> u64 {
+        self.position.wrapping_sub(first_position(handle)) & FIELD_MASK
     }
 
     /// How many bytes its news takes.
@@ -73,8 +94,8 @@ impl DataHeader {
             bytes.extend_from_slice(Report::trimmed(&news.report));
         }
         let news_bytes = bytes.len() as u8;
-        bytes.extend_from_slice(&Six::of(self.handle).0);
-        bytes.extend_from_slice(&Six::of(self.offset).0);
+        bytes.extend_from_slice(&self.tail.0);
+        bytes.extend_from_slice(&Six::of(self.position).0);
         bytes.push(news_bytes);
         bytes
     }
@@ -82,15 +103,15 @@ impl DataHeader {
     /// Splits a data datagram into its header and its flow bytes.
     pub fn decode(datagram: &[u8]) -> Option<(Self, &[u8])> {
         let (rest, &[news_bytes]) = datagram.split_last_chunk()?;
-        let (rest, &offset) = rest.split_last_chunk()?;
-        let (rest, &handle) = rest.split_last_chunk()?;
+        let (rest, &position) = rest.split_last_chunk()?;
+        let (rest, &tail) = rest.split_last_chunk()?;
         let (payload, news) = rest.split_at(rest.len().checked_sub(news_bytes.into())?);
         let header = Self {
-            handle: Six(handle).get(),
-            offset: Six(offset).get(),
+            tail: Tail(tail),
+            position: Six(position).get(),
             news: match news.len() {
                 0 => None,
-                ..=News::MOST_BYTES => Some(News::decode(news)?),
+                1..=News::MOST_BYTES => Some(News::decode(news)?),
                 _ => return None,
             },
         };

@@ -7,7 +7,7 @@ mod header;
 mod outbox;
 
 pub(super) use codec::frames;
-pub(super) use fields::{Demand, FIELD_MASK, Handle, Report};
+pub(super) use fields::{Demand, FIELD_MASK, Handle, Report, Tail};
 pub(super) use frames::{Frame, Grant, More, Offer, Reoffer, Return};
 pub use header::{DataHeader, News};
 pub(super) use outbox::Outbox;
