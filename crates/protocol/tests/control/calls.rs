@@ -207,3 +207,14 @@ fn a_keeper_that_takes_over_names_a_dead_member_in_its_first_status() {
     let named = matches!(holdups[0], (2, Holdup::NoAnswer | Holdup::Silent));
     assert!(named, "{holdups:?}");
 }
+
+#[test]
+fn status_names_a_source_that_does_not_open() {
+    let mut cluster = Cluster::new(8);
+    cluster.hung.insert(1);
+    let id = cluster.submit(0, shuffle(&[1, 4], &[2]));
+    assert_eq!(
+        cluster.ok(5, id, Call::Status).holdups[..2],
+        [(1, Holdup::BlockedSource), (2, Holdup::Transferring)]
+    );
+}

@@ -1,6 +1,6 @@
 //! A few hosts wired together in memory, with a fixed delay on each hop and each sync.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, Piece, SourceInfo, StoredFlow};
@@ -47,6 +47,8 @@ pub struct Cluster {
     pub disks: BTreeMap<HostId, Disk>,
     /// Stamps by path, 0 where not listed. `None` is a file that does not exist.
     pub files: BTreeMap<String, Option<u64>>,
+    /// Hosts whose sources never open.
+    pub hung: BTreeSet<HostId>,
     pub flow_bytes: u64,
     pub network: Network<Input>,
     /// May make up a packet to arrive just before each real one.
@@ -86,6 +88,7 @@ impl Cluster {
             hosts: BTreeMap::new(),
             disks: BTreeMap::new(),
             files: BTreeMap::new(),
+            hung: BTreeSet::new(),
             flow_bytes: FLOW_BYTES,
             network: Network::new(HOP, 1),
             forger: None,
@@ -345,6 +348,7 @@ impl Cluster {
                 self.after_sync(host, Input::Freed);
             }
             Output::Reply { id, response } => assert!(self.replies.insert(id, response).is_none()),
+            Output::OpenSource { .. } if self.hung.contains(&host) => {}
             Output::OpenSource {
                 token,
                 source: Source::Partitioned { path, .. },
