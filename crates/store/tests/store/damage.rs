@@ -153,6 +153,43 @@ fn a_frame_torn_in_the_middle_is_not_recovered() {
     assert_eq!(Host::on(&disk, Options::default()).found.flows, []);
 }
 
+/// A disk with each flow in a segment of its own, and no journal to say so.
+fn unindexed(flows: &[Flow]) -> MemoryDisk {
+    let disk = MemoryDisk::default();
+    let options = Options {
+        segment_bytes: 1,
+        ..Options::default()
+    };
+    let mut host = Host::on(&disk, options);
+    let mut segments = Vec::new();
+    for flow in flows {
+        host.save(*flow);
+        segments.extend(disk.state().names.clone());
+    }
+    drop(host);
+    disk.state().names.extend(segments);
+    for journal in ["journal-0", "journal-1"] {
+        disk.edit(journal, |bytes| bytes.fill(0));
+    }
+    disk
+}
+
+#[test]
+fn of_two_unindexed_versions_of_a_flow_the_later_stands() {
+    let old = Flow::new(1, 0, 5_000);
+    let mut new = old;
+    new.meta.stamp += 1;
+    Host::on(&unindexed(&[old, new]), Options::default()).assert_holds(new);
+}
+
+#[test]
+fn another_segments_blocks_are_not_taken_for_data() {
+    let disk = unindexed(&[Flow::new(1, 0, 5_000)]);
+    let file = disk.state().names.remove(SEGMENT).unwrap();
+    disk.state().names.insert("segment-00000009".into(), file);
+    assert_eq!(Host::on(&disk, Options::default()).found.flows, []);
+}
+
 #[test]
 fn a_removed_segment_that_comes_back_brings_no_flow_back() {
     let disk = MemoryDisk::default();

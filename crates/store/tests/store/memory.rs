@@ -137,7 +137,8 @@ impl MemoryDisk {
 
 impl Disk for MemoryDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.state().names.keys().cloned().collect())
+        // A real directory has no order, so nothing may count on the oldest coming first.
+        Ok(self.state().names.keys().rev().cloned().collect())
     }
 
     fn open(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
