@@ -156,6 +156,28 @@ fn a_run_that_cannot_fit_is_refused_before_it_starts() {
     );
 }
 
+/// This and the next may each wait a minute for hosts to delete what no coflow claims. In one file
+/// they wait together.
+#[test]
+fn a_replay_with_seeded_faults_keeps_every_promise() {
+    let dir = TempDir::new().unwrap();
+    let generated = Command::new(env!("CARGO_BIN_EXE_tagflow"))
+        .args(["generate", "--hosts", "6", "--link-gbps", "0.02"])
+        .args(["--stages", "40", "--seconds", "3"])
+        .output()
+        .unwrap();
+    let workload = String::from_utf8(generated.stdout).unwrap();
+    let output = replay(dir.path(), &workload, &["--chaos", "1"])
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    let report = report(dir.path(), "report.json");
+    assert_eq!(report["verified"], true);
+    let stages = report["stages"].as_array().unwrap();
+    assert_eq!(stages.len(), 40);
+    assert!(stages.iter().any(|stage| stage["outcome"] == "complete"));
+}
+
 #[test]
 fn seeded_faults_with_misbehaving_clients_break_no_promise() {
     let dir = TempDir::new().unwrap();

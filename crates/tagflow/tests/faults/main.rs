@@ -4,7 +4,6 @@ mod room;
 mod storage;
 mod unwritable;
 
-use std::process::Command;
 use std::time::Duration;
 
 use tagflow_api::{Batch, Client, Code, CoflowId, Flow, FlowId, State, Status, Submission, new_id};
@@ -218,35 +217,4 @@ async fn a_new_host_on_a_full_disk_serves_once_there_is_space() {
     let (flow, bytes) = flow(&cluster, 0, 1, 1, 100_000);
     let id = submit(&receiver, flow).await;
     assert_saved(&receiver, id, 0, &bytes).await;
-}
-
-#[test]
-fn a_replay_with_seeded_faults_keeps_every_promise() {
-    let dir = tempfile::tempdir().unwrap();
-    let (workload, report) = (dir.path().join("workload"), dir.path().join("report"));
-    let generated = Command::new(TAGFLOW)
-        .args(["generate", "--hosts", "6", "--link-gbps", "0.02"])
-        .args(["--stages", "40", "--seconds", "3"])
-        .output()
-        .unwrap();
-    std::fs::write(&workload, generated.stdout).unwrap();
-    let replay = Command::new(TAGFLOW)
-        .arg("replay")
-        .arg(&workload)
-        .args(["--chaos", "1", "--json"])
-        .arg(&report)
-        .output()
-        .unwrap();
-    let printed = [replay.stdout, replay.stderr].concat();
-    assert!(
-        replay.status.success(),
-        "{}",
-        String::from_utf8_lossy(&printed)
-    );
-    let report: serde_json::Value =
-        serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap();
-    assert_eq!(report["verified"], true);
-    let stages = report["stages"].as_array().unwrap();
-    assert_eq!(stages.len(), 40);
-    assert!(stages.iter().any(|stage| stage["outcome"] == "complete"));
 }
