@@ -4,6 +4,10 @@
 //! It has two halves. [`transport`] moves bytes in rank order and forgets everything in a crash.
 //! [`control`] decides what is to be moved and what became of it, and keeps that on disk.
 
+// Unit tests share a file with the integration tests, which names this crate from outside.
+#[cfg(test)]
+extern crate self as tagflow_protocol;
+
 pub mod control;
 mod host;
 mod ids;

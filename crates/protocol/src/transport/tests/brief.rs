@@ -3,14 +3,14 @@
 use super::super::wire::{Demand, Grant, More, Reoffer, Tail};
 use super::*;
 
-fn sent(host: &mut Transport) -> Vec<Frame> {
+pub fn sent(host: &mut Transport) -> Vec<Frame> {
     let datagrams: Vec<_> = std::iter::from_fn(|| host.poll_datagram(0)).collect();
     let frames = datagrams.iter().flat_map(|(_, bytes)| wire::frames(bytes));
     frames.collect()
 }
 
 /// A flow of one second from host 0 to host 1, and its first grant, which host 0 has not had.
-fn granted() -> (Net, Profile, Grant) {
+pub fn granted() -> (Net, Profile, Grant) {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     let profile = net.start(&[0], &[1], RATE);
     let offer = sent(&mut net.hosts[0])[0];

@@ -2,10 +2,15 @@
 
 mod brief;
 mod golden;
+#[allow(dead_code, reason = "the control tests use the rest")]
+#[path = "../../../tests/control/network.rs"]
+mod network;
 mod paths;
+mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::network::{Endpoint, Network, Packet};
 use super::*;
 use crate::io::SourceRef;
 use crate::{FlowId, FlowMeta, MICROSECOND, MILLISECOND, SECOND};
@@ -13,38 +18,17 @@ use crate::{FlowId, FlowMeta, MICROSECOND, MILLISECOND, SECOND};
 /// 100 Mbps, at which a quantum is two datagrams.
 const RATE: u64 = 12_500_000;
 
-#[derive(Clone)]
-enum Packet {
-    Credit(Vec<u8>),
-    Data(DataHeader, u32, SourceRef),
-}
-
-/// The next packet, its destination and its size.
-fn poll_packet(host: &mut Transport, now: Nanos) -> Option<(HostId, u32, Packet)> {
-    if let Some((to, bytes)) = host.poll_datagram(now) {
-        return Some((to, bytes.len() as u32, Packet::Credit(bytes)));
-    }
-    let burst = host.poll_burst(now)?;
-    let packet = Packet::Data(burst.header, burst.length, burst.source);
-    Some((burst.to, burst.length, packet))
-}
-
 struct Net {
     now: Nanos,
     config: Config,
     rng: fastrand::Rng,
     hosts: Vec<Transport>,
-    /// Chance of loss, and of a copy that comes late.
-    noise: f64,
-    delay: Nanos,
+    network: Network<(HostId, Packet)>,
     dead: Vec<HostId>,
     /// Each new flow is a batch of its own.
     batch_per_flow: bool,
     /// The source of new flows.
     token: u64,
-    wire: BTreeMap<(Nanos, u64), (HostId, HostId, Packet)>,
-    downlinks: Vec<Nanos>,
-    deepest_queue: Nanos,
     flows: Vec<Outgoing>,
     stored: BTreeMap<FlowKey, Vec<(u64, u32)>>,
     saved_at: BTreeMap<FlowKey, Nanos>,
@@ -56,6 +40,8 @@ impl Net {
     }
 
     fn with(config: Config, hosts: u16, seed: u64) -> Self {
+        let mut network = Network::new(50 * MICROSECOND, seed);
+        network.link = Some(config.clone());
         Self {
             now: 0,
             rng: fastrand::Rng::with_seed(seed),
@@ -63,14 +49,10 @@ impl Net {
                 .map(|host| Transport::new(host, config.clone(), seed << 16 | u64::from(host)))
                 .collect(),
             config,
-            noise: 0.0,
-            delay: 50 * MICROSECOND,
+            network,
             dead: Vec::new(),
             batch_per_flow: false,
             token: 0,
-            wire: BTreeMap::new(),
-            downlinks: vec![0; hosts.into()],
-            deepest_queue: 0,
             flows: Vec::new(),
             stored: BTreeMap::new(),
             saved_at: BTreeMap::new(),
@@ -153,24 +135,15 @@ impl Net {
                 .filter(|host| !self.dead.contains(host))
                 .collect();
             live.iter().for_each(|&host| self.poll(host));
-            let timers = live
+            let wakes = live
                 .iter()
-                .map(|&host| &self.hosts[usize::from(host)])
-                .flat_map(|host| [host.next_deadline(), host.next_burst()])
-                .flatten();
-            let next = timers
-                .chain(self.wire.first_key_value().map(|(key, _)| key.0))
-                .min();
+                .filter_map(|&host| self.hosts[usize::from(host)].next_wake());
+            let next = wakes.chain(self.network.next_at()).min();
             self.now = next.unwrap_or(end).clamp(self.now, end);
             if self.now == end {
                 return;
             }
-            while let Some(entry) = self
-                .wire
-                .first_entry()
-                .filter(|entry| entry.key().0 <= self.now)
-            {
-                let (from, to, packet) = entry.remove();
+            while let Some((to, (from, packet))) = self.network.poll(self.now) {
                 self.deliver(from, to, packet);
             }
         }
@@ -179,18 +152,8 @@ impl Net {
     fn poll(&mut self, from: HostId) {
         let host = usize::from(from);
         self.hosts[host].handle_timeout(self.now);
-        while let Some((to, bytes, packet)) = poll_packet(&mut self.hosts[host], self.now) {
-            let copies = usize::from(self.rng.f64() >= self.noise)
-                + usize::from(self.rng.f64() < self.noise);
-            for copy in 0..copies {
-                let idle_at = &mut self.downlinks[usize::from(to)];
-                *idle_at =
-                    (*idle_at).max(self.now + self.delay) + self.config.time_of(bytes.into());
-                self.deepest_queue = self.deepest_queue.max(*idle_at - self.now);
-                let due = *idle_at + copy as u64 * self.rng.u64(..100 * MILLISECOND);
-                self.wire
-                    .insert((due, self.rng.u64(..)), (from, to, packet.clone()));
-            }
+        while let Some((to, packet)) = self.hosts[host].poll_packet(self.now) {
+            self.network.send(self.now, from, to, packet);
         }
         while let Some(event) = self.hosts[host].poll_event() {
             match event {
@@ -207,8 +170,13 @@ impl Net {
         let host = &mut self.hosts[usize::from(to)];
         match packet {
             _ if self.dead.contains(&to) => {}
-            Packet::Credit(bytes) => host.handle_datagram(self.now, from, &bytes),
-            Packet::Data(header, length, source) => {
+            Packet::Datagram(bytes) => host.handle_datagram(self.now, from, &bytes),
+            Packet::Data(Burst {
+                header,
+                length,
+                source,
+                ..
+            }) => {
                 assert_eq!(
                     DataHeader::decode(&header.encode()),
                     Some((header, &[][..]))
@@ -252,7 +220,7 @@ impl Net {
 fn every_byte_is_stored_once_despite_loss_and_late_copies() {
     for (seed, policy) in (0..30).zip(Policy::ALL.into_iter().cycle()) {
         let mut net = Net::new(policy, 6, seed);
-        net.noise = 0.1;
+        (net.network.loss, net.network.copies) = (0.1, 0.1);
         for length in [0, 1, 8922, 300_000, 40_000] {
             net.start(&[0, 1, 2, 3], &[2, 3, 4, 5], length);
             net.run_until(net.now + 20 * MILLISECOND);
@@ -274,6 +242,29 @@ fn a_light_coflow_passes_a_heavy_one_only_under_tiers() {
     });
     // A fifth of the link as one flow of five, half as one coflow of two, then all of it.
     assert_eq!(finish_ms, [1000, 400, 200]);
+}
+
+#[test]
+fn under_limited_multiplexing_only_so_many_heavy_coflows_share_a_link() {
+    let mut net = Net::new(Policy::FifoLm, 2, 1);
+    let coflows = Vec::from_iter((0..80).map(|_| net.start(&[0], &[1], RATE)));
+    net.run_until(5 * SECOND);
+    let saved = |coflow: &Profile| net.hosts[1].saved(coflow.ticket).1;
+    let saved = Vec::from_iter(coflows.iter().map(saved));
+    let sharing = saved.iter().filter(|&&bytes| bytes > RATE / 32).count();
+    assert_eq!(sharing, 63, "{saved:?}");
+}
+
+#[test]
+fn an_offer_that_its_receiver_forgot_is_made_again() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    let profile = net.start(&[0], &[1], 1000);
+    net.hosts[1].allow(0, profile.ticket, 0);
+    net.run_until(SECOND);
+    net.hosts[1] = Transport::new(1, net.config.clone(), 99);
+    net.hosts[1].open(net.now, profile);
+    net.run_until(25 * SECOND);
+    net.assert_each_byte_stored_once();
 }
 
 #[test]
@@ -340,7 +331,7 @@ fn a_restarted_receiver_asks_only_for_what_it_lacks() {
 #[test]
 fn a_round_trip_longer_than_the_timeouts_is_learned() {
     let mut net = Net::new(Policy::FifoTiers, 9, 1);
-    net.delay = 50 * MILLISECOND;
+    net.network.delay = 50 * MILLISECOND;
     net.start(&[1, 2, 3, 4, 5, 6, 7, 8], &[0], 1_000_000);
     // At one window a round trip, the bytes take 6 s.
     net.run_until(9 * SECOND);
@@ -354,7 +345,7 @@ fn incast_never_overflows_the_standard_queue() {
     net.start(&(0..100).collect::<Vec<_>>(), &[100], 50_000);
     net.run_until(450 * MILLISECOND);
     net.assert_each_byte_stored_once();
-    assert!(net.config.bytes_in(net.deepest_queue) < 256 << 10);
+    assert!(net.config.bytes_in(net.network.slowest) < 256 << 10);
 }
 
 #[test]

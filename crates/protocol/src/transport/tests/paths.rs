@@ -16,9 +16,9 @@ fn one_flow() -> (Net, Profile) {
 fn one_flow_fills_its_link_however_the_round_trip_changes() {
     for (first_us, then_us) in [(100, 100), (20_000, 20_000), (100, 20_000), (20_000, 100)] {
         let (mut net, profile) = one_flow();
-        net.delay = first_us * MICROSECOND / 2;
+        net.network.delay = first_us * MICROSECOND / 2;
         net.run_until(400 * MILLISECOND);
-        net.delay = then_us * MICROSECOND / 2;
+        net.network.delay = then_us * MICROSECOND / 2;
         net.run_until(30 * SECOND);
         net.assert_each_byte_stored_once();
         let took = net.finish_ms(profile);
@@ -29,10 +29,19 @@ fn one_flow_fills_its_link_however_the_round_trip_changes() {
 #[test]
 fn heavy_loss_slows_a_flow_and_does_not_stop_it() {
     let (mut net, profile) = one_flow();
-    net.noise = 0.1;
+    (net.network.loss, net.network.copies) = (0.1, 0.1);
     net.run_until(30 * SECOND);
     net.assert_each_byte_stored_once();
     assert!(net.finish_ms(profile) < 4_000, "{}", net.finish_ms(profile));
+}
+
+#[test]
+fn loss_on_a_long_path_makes_room_for_other_traffic() {
+    let (mut net, _) = one_flow();
+    (net.network.delay, net.network.loss) = (10 * MILLISECOND, 0.02);
+    net.run_until(SECOND);
+    let sent = net.hosts[0].counters().bytes_sent;
+    assert!((GIGABIT / 100..GIGABIT / 3).contains(&sent), "{sent}");
 }
 
 /// Has a receiver take each step's frames, and gives the sender's handles that it then grants to.

@@ -1,0 +1,61 @@
+//! Frames and data from the wrong host, or about another version of a source.
+
+use super::super::wire::Offer;
+use super::brief::{granted, sent};
+use super::*;
+
+#[test]
+fn only_a_flows_sender_can_give_its_bytes() {
+    let (mut net, _, grant) = granted();
+    let header = DataHeader::new(grant.receiver, 0);
+    assert_eq!(net.hosts[1].handle_data(0, 2, header, 1), None);
+    assert!(net.hosts[1].handle_data(0, 0, header, 1).is_some());
+}
+
+#[test]
+fn only_a_flows_receiver_can_call_it_saved() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    net.start(&[0], &[1], 0);
+    let offer = sent(&mut net.hosts[0])[0];
+    net.hosts[1].handle_frame(0, 0, offer);
+    let Some(Event::AppendEmpty(piece)) = net.hosts[1].poll_event() else {
+        panic!("nothing to save")
+    };
+    net.hosts[1].handle_saved(0, piece);
+    let frames = sent(&mut net.hosts[1]);
+    let delivered = [2, 1].map(|from| {
+        frames
+            .iter()
+            .for_each(|&frame| net.hosts[0].handle_frame(0, from, frame));
+        matches!(net.hosts[0].poll_event(), Some(Event::Delivered { .. }))
+    });
+    assert_eq!(delivered, [false, true]);
+}
+
+#[test]
+fn another_version_of_a_source_gets_no_credit_though_it_is_as_long() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    net.start(&[0], &[1], RATE);
+    let Frame::Offer(offer) = sent(&mut net.hosts[0])[0] else {
+        panic!("not an offer")
+    };
+    let receiver = &mut net.hosts[1];
+    receiver.handle_frame(0, 0, Frame::Offer(offer));
+    sent(receiver);
+    let meta = FlowMeta {
+        stamp: 8,
+        ..offer.meta
+    };
+    let sender = offer.sender + 1;
+    receiver.handle_frame(
+        0,
+        0,
+        Frame::Offer(Offer {
+            meta,
+            sender,
+            ..offer
+        }),
+    );
+    assert!(matches!(receiver.poll_event(), Some(Event::Changed { .. })));
+    assert!(matches!(sent(receiver)[..], [Frame::Later { .. }]));
+}
