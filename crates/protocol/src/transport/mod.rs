@@ -9,6 +9,7 @@ mod config;
 mod early;
 mod hand;
 mod handles;
+mod loss;
 mod marks;
 mod mesh;
 mod outstanding;
@@ -37,6 +38,7 @@ pub use wire::{DataHeader, News};
 use self::coflows::Coflows;
 use self::early::EarlyOffers;
 use self::handles::Handles;
+use self::loss::RecentLoss;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
@@ -62,6 +64,7 @@ pub struct Transport {
     sender: Sender,
     receiver: Receiver,
     early: EarlyOffers,
+    loss: RecentLoss,
 }
 
 impl Transport {
@@ -71,6 +74,7 @@ impl Transport {
             sender: Sender::new(&config, Handles::new(&mut rng)),
             receiver: Receiver::new(&config, Handles::new(&mut rng)),
             early: EarlyOffers::default(),
+            loss: RecentLoss::default(),
             shared: Shared {
                 host,
                 coflows: Coflows::new(host, config.clone()),
@@ -172,14 +176,28 @@ impl Transport {
 
     /// The better-ranked coflow that this host is serving instead, if any.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
-        let coflows = &self.shared.coflows;
-        let slot = coflows.slot(ticket)?;
-        let on_uplink = coflows.uplink.outranked_by(slot, self.sender.last_served);
-        on_uplink.or_else(|| {
-            coflows
-                .downlink
-                .outranked_by(slot, self.receiver.last_served)
+        let slot = self.shared.coflows.slot(ticket)?;
+        self.links()
+            .find_map(|(queue, served)| queue.outranked_by(slot, served))
+    }
+
+    /// Whether it is outranked on a link where it has flows that only wait for this host.
+    pub fn is_queued_behind(&self, ticket: Ticket) -> bool {
+        self.shared.coflows.slot(ticket).is_some_and(|slot| {
+            self.links().any(|(queue, served)| {
+                queue.is_waiting(slot) && queue.outranked_by(slot, served).is_some()
+            })
         })
+    }
+
+    /// Each link's queue, with the coflow that it served last.
+    fn links(&self) -> impl Iterator<Item = (&queue::Queue, queue::Slot)> {
+        let coflows = &self.shared.coflows;
+        [
+            (&coflows.uplink, self.sender.last_served),
+            (&coflows.downlink, self.receiver.last_served),
+        ]
+        .into_iter()
     }
 
     /// Whether credit is being withheld because the disk is behind.
@@ -187,9 +205,9 @@ impl Transport {
         self.receiver.window.is_disk_bound()
     }
 
-    /// Whether loss has cut the credit to under half of what the link could take.
+    /// Whether much is being lost, or loss has cut the credit to under half of the window.
     pub fn loss_bound(&self) -> bool {
-        self.receiver.window.is_loss_bound()
+        self.receiver.window.is_loss_bound() || self.loss.is_much(&self.shared.counters)
     }
 
     /// Whether a source's flows are set aside because a read of it hangs.
@@ -247,6 +265,7 @@ impl Transport {
             sender: sending,
             receiver: receiving,
             early,
+            ..
         } = self;
         match frame {
             Frame::Offer(offer) => match shared.coflows.slot(offer.key.ticket) {
@@ -308,6 +327,8 @@ impl Transport {
         header: DataHeader,
         length: u32,
     ) -> Option<Fresh> {
+        self.loss
+            .advance(&self.shared.counters, self.shared.config.quantum());
         self.receiver
             .handle_data(now, &mut self.shared, from, header, length)
     }

@@ -409,11 +409,14 @@ impl Queue {
         lanes.into_iter().take(limit).map(describe).collect()
     }
 
-    /// `other`'s ticket, if it outranks `slot` while that has flows waiting.
+    pub fn is_waiting(&self, slot: Slot) -> bool {
+        self.lane(slot).listed.is_some()
+    }
+
+    /// `other`'s ticket, if it outranks `slot` while both have unfinished flows.
     pub fn outranked_by(&self, slot: Slot, other: Slot) -> Option<Ticket> {
         let (lane, other) = (self.lane(slot), self.lanes.get(other)?.as_ref()?);
-        let outranked =
-            lane.listed.is_some() && other.flows > 0 && other.rank.time < lane.rank.time;
+        let outranked = lane.flows > 0 && other.flows > 0 && other.rank.time < lane.rank.time;
         outranked.then_some(other.ticket)
     }
 }

@@ -1,7 +1,7 @@
 //! Calls on a healthy cluster.
 
-use tagflow_protocol::SECOND;
 use tagflow_protocol::request::{Call, Code, Holdup, Response, Verdict};
+use tagflow_protocol::{MILLISECOND, SECOND};
 
 use crate::cluster::*;
 
@@ -187,12 +187,16 @@ fn status_names_a_cut_link_and_a_host_that_has_just_died() {
         [(1, Holdup::LossyLink), (2, Holdup::Transferring)]
     );
 
-    // With its peer dead, the sender's link is no longer blamed.
     cluster.sleep(SECOND);
     cluster.kill(2);
+    let holdups = cluster.ok(5, id, Call::Status).holdups;
+    assert_eq!(holdups[0], (2, Holdup::NoAnswer));
+
+    // Once its peer is known to be silent, the sender's link is no longer blamed.
+    cluster.sleep(10 * SECOND);
     assert_eq!(
         cluster.ok(5, id, Call::Status).holdups,
-        [(2, Holdup::NoAnswer), (1, Holdup::Transferring)]
+        [(2, Holdup::Silent), (1, Holdup::Transferring)]
     );
 }
 
@@ -217,4 +221,49 @@ fn status_names_a_source_that_does_not_open() {
         cluster.ok(5, id, Call::Status).holdups[..2],
         [(1, Holdup::BlockedSource), (2, Holdup::Transferring)]
     );
+}
+
+#[test]
+fn status_names_a_source_whose_read_hangs() {
+    let mut cluster = Cluster::new(8);
+    cluster.flow_bytes = 1 << 30;
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    let first_token = 1;
+    for (stalled, holdup) in [(true, Holdup::BlockedSource), (false, Holdup::Transferring)] {
+        cluster.on(1, |host, now| {
+            host.transport_mut().set_stalled(now, first_token, stalled)
+        });
+        cluster.sleep(100 * MILLISECOND);
+        assert_eq!(cluster.ok(5, id, Call::Status).holdups[0], (1, holdup));
+    }
+}
+
+#[test]
+fn status_names_a_link_that_loses_data() {
+    let mut cluster = Cluster::new(8);
+    cluster.flow_bytes = 1 << 30;
+    let id = cluster.submit(2, shuffle(&[1], &[2]));
+    for (loss, holdup) in [(0.2, Holdup::LossyLink), (0.0, Holdup::Transferring)] {
+        cluster.network.loss = loss;
+        cluster.sleep(200 * MILLISECOND);
+        let holdups = cluster.ok(2, id, Call::Status).holdups;
+        assert!(holdups.contains(&(2, holdup)), "{holdups:?}");
+    }
+}
+
+#[test]
+fn status_names_the_coflow_that_starves_another_at_its_sender() {
+    let mut cluster = Cluster::new(8);
+    cluster.flow_bytes = 1 << 30;
+    let [first, second] = [2, 3].map(|receiver| {
+        let mut batch = shuffle(&[1], &[receiver]);
+        batch.groups[0].senders[0].bytes = Some(cluster.flow_bytes);
+        batch.groups[0].receivers[0].bytes = Some(cluster.flow_bytes);
+        cluster.submit(0, batch)
+    });
+    for _ in 0..10 {
+        cluster.sleep(60 * MILLISECOND);
+        let holdups = cluster.ok(5, second, Call::Status).holdups;
+        assert_eq!(holdups[0], (1, Holdup::Behind(first)));
+    }
 }

@@ -68,9 +68,9 @@ async fn detail(client: &Client, holdup: &Holdup) -> Option<String> {
         Cause::Silent => {
             Some("The coflow resumes if the host returns within limits.host_timeout_ms.".into())
         }
-        Cause::Transferring if holdup.obstacle == Some(Obstacle::NoAnswer) => {
-            Some("It is very busy, or has just stopped. Ask again in a few seconds.".into())
-        }
+        Cause::Transferring if holdup.obstacle == Some(Obstacle::NoAnswer) => Some(
+            "It has just stopped, is very busy, or is losing datagrams. Ask again shortly.".into(),
+        ),
         Cause::LateSource | Cause::NoRoom | Cause::SlowDisk | Cause::Transferring => None,
     }
 }

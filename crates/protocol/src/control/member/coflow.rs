@@ -481,7 +481,7 @@ impl Member {
         }
         let stored = net.saved(self.ticket).1;
         let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
-        if stalled && net.ahead_of(self.ticket).is_none() && self.stall_excused_until <= cx.now() {
+        if stalled && !net.is_queued_behind(self.ticket) && self.stall_excused_until <= cx.now() {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
             self.fetch_missing(cx);
         }

@@ -12,7 +12,7 @@ impl Member {
             Some(Holdup::LateSource)
         } else if self.room.retry_at.is_some() {
             Some(Holdup::NoRoom)
-        } else if self.polled && self.sources.is_blocked() {
+        } else if self.polled && self.sources.is_blocked(net) {
             Some(Holdup::BlockedSource)
         } else if self.lacks_flows() && net.disk_bound() {
             Some(Holdup::SlowDisk)
@@ -23,9 +23,9 @@ impl Member {
         }
     }
 
-    /// Whether a receiver has stopped answering this host's offers.
+    /// Whether a receiver has stopped answering this host's offers, or loss holds its own downlink back.
     fn loses_data(&self, net: &Transport) -> bool {
         let mut receivers = self.sources.awaited().into_iter();
-        receivers.any(|host| net.suspects(host))
+        receivers.any(|host| net.suspects(host)) || (self.lacks_flows() && net.loss_bound())
     }
 }

@@ -122,6 +122,10 @@ impl Source {
         self.token.is_some() && self.info.is_none()
     }
 
+    pub fn is_stalled(&self, net: &Transport) -> bool {
+        self.token.is_some_and(|token| net.is_stalled(token))
+    }
+
     pub fn is_wanted(&self) -> bool {
         self.left > 0
     }

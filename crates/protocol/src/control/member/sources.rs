@@ -122,12 +122,13 @@ impl Sources {
         !self.has_opened_all() && !self.absent.is_empty()
     }
 
-    pub fn is_blocked(&self) -> bool {
+    /// Whether a source that is not late has yet to open, or a read of one hangs.
+    pub fn is_blocked(&self, net: &Transport) -> bool {
         let mut present = self
             .sources
             .iter()
             .filter(|(first, _)| !self.absent.contains(first));
-        present.any(|(_, source)| source.is_opening())
+        present.any(|(_, source)| source.is_opening() || source.is_stalled(net))
     }
 
     /// How much of a log of length `upto` has had its sources checked.

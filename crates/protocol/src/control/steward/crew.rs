@@ -537,10 +537,7 @@ impl Crew {
             .map(|member| (member.host, member.holdup(cx)))
             .collect();
         // To its peers, a dead host looks like a link that loses everything.
-        if holdups
-            .iter()
-            .any(|(_, holdup)| matches!(holdup, Holdup::Silent | Holdup::NoAnswer))
-        {
+        if holdups.iter().any(|(_, holdup)| *holdup == Holdup::Silent) {
             for (_, holdup) in holdups.iter_mut().filter(|(_, h)| *h == Holdup::LossyLink) {
                 *holdup = Holdup::Transferring;
             }
