@@ -29,6 +29,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [real-faults.md](real-faults.md) | What real processes found |
 | | [independent-check.md](independent-check.md) | A check written from the promises alone |
 | | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | A storm of retries |
+| | [probes-at-scale.md](probes-at-scale.md) | Why real hosts were slower than simulated ones |
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
 | | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |

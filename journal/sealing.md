@@ -42,8 +42,9 @@ between each two runs of flow bytes. With it last, each datagram decrypts over t
 header, so a batch becomes one run, one call into the protocol and one copy into the log.
 
 **Path MTU.** A probe after each handshake would cost 9 KB for each peer, 36 ms of a 2 Mbps link. So
-the data is the probe: a sender that keeps sending large datagrams asks, in 32 bytes, for the largest
-size that arrived, and pads only when the answer is bad. Six bad answers in a row lower the size.
+the data is the probe: a sender that has to repeat bytes asks, in one small datagram, for the largest
+size that arrived, and pads only when the answer is bad. (Asking on sound paths too
+[proved costly](probes-at-scale.md).) Six bad answers in a row lower the size.
 Messages are capped at 1,200 bytes, so they pass on any path and need no reassembly. Checked in
 network namespaces with MTUs of 1500 and 1280 on both ends, and with 9000 facing 1500, where the
 loss is silent: 300 MB arrived intact each time, and the daemon named the limit.

@@ -1,11 +1,12 @@
 //! Finds the datagram size that the path to a peer carries.
 //!
 //! A switch with a small MTU drops large datagrams in silence. Probing every peer up front would
-//! cost a full datagram for each, so the data is the probe: a sender only asks what arrived.
+//! cost a full datagram for each, so the data is the probe: a sender that has to repeat bytes asks
+//! what arrived. A path that loses nothing costs nothing.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
+use tagflow_protocol::{MILLISECOND, Nanos};
 
 use super::Session;
 use crate::config::MIN_DATAGRAM_BYTES;
@@ -14,18 +15,16 @@ use crate::config::MIN_DATAGRAM_BYTES;
 /// and any path.
 const STEPS: [usize; 5] = [8_952, 1_472, 1_452, 1_352, MIN_DATAGRAM_BYTES as usize];
 const ASK_INTERVAL: Nanos = 10 * MILLISECOND;
-/// How long a good answer is trusted, since routes change, and how long while bytes are being lost.
-const TRUST: Nanos = 10 * SECOND;
-const TRUST_DESPITE_LOSS: Nanos = 100 * MILLISECOND;
+/// How long a good answer is trusted although bytes are being lost.
+const TRUST: Nanos = 100 * MILLISECOND;
 /// Large datagrams that must be lost in a row, while small ones pass, before the size is lowered.
 const STRIKES: u8 = 6;
 
 #[derive(Default)]
 pub struct PathCheck {
-    /// The size that was sent, and has not been seen to arrive. 0 if there is none.
+    /// The largest size that was sent, and has not been seen to arrive. 0 if there is none.
     unproven: usize,
     next_ask: Nanos,
-    proven_at: Nanos,
     strikes: u8,
 }
 
@@ -33,15 +32,16 @@ impl PathCheck {
     /// Notes that a datagram of `size` is being sent, perhaps as a `repeat` of lost bytes. Returns
     /// whether to ask the peer now.
     pub fn sending(&mut self, now: Nanos, size: usize, repeat: bool) -> bool {
-        if repeat && self.unproven == 0 {
-            self.next_ask = self.next_ask.min(self.proven_at + TRUST_DESPITE_LOSS);
-        }
         if size <= MIN_DATAGRAM_BYTES as usize || now < self.next_ask {
             return false;
         }
-        let ask = self.unproven > 0;
-        self.unproven = self.unproven.max(size);
-        self.next_ask = now + ASK_INTERVAL;
+        let ask = repeat && self.unproven > 0;
+        if ask {
+            // The question leaves ahead of this datagram, so it is only about earlier ones.
+            self.next_ask = now + ASK_INTERVAL;
+        } else {
+            self.unproven = self.unproven.max(size);
+        }
         ask
     }
 
@@ -52,11 +52,10 @@ impl PathCheck {
         }
         self.unproven = self.unproven.min(session.datagram_bytes());
         if largest >= self.unproven || self.unproven <= MIN_DATAGRAM_BYTES as usize {
-            let full = self.unproven == session.datagram_bytes();
-            *self = Self::default();
-            self.proven_at = now;
-            // A short burst proves nothing about a full datagram.
-            self.next_ask = now + if full { TRUST } else { TRUST / 20 };
+            *self = Self {
+                next_ask: now + TRUST,
+                ..Self::default()
+            };
             return None;
         }
         self.strikes += 1;

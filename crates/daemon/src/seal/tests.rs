@@ -271,13 +271,28 @@ fn datagrams_shrink_to_fit_a_path_that_drops_large_ones_in_silence() {
         let mut pair = Pair::new(1_000);
         pair.mtu = mtu;
         assert!(pair.say(0, b"offer"));
-        for _ in 0..3 {
+        for attempt in 0..3 {
             pair.now += 10 * MILLISECOND;
+            pair.repeating = attempt > 0;
             pair.runs.clear();
             pair.burst(0, 20_000);
         }
         assert_eq!(pair.runs, [(0, 20_000)]);
         assert_eq!(pair.hosts[0].narrowest_path(), expected);
+    }
+}
+
+#[test]
+fn a_sound_path_is_asked_about_only_after_a_loss_and_gets_no_padding() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"offer"));
+    // Each burst is larger than all before it, so no answer can vouch for it.
+    for (length, repeating, datagrams) in [(2_000, false, 1), (4_000, false, 1), (8_000, true, 3)] {
+        pair.now += SECOND;
+        pair.repeating = repeating;
+        pair.recorded.clear();
+        pair.burst(0, length);
+        assert_eq!(pair.recorded.len(), datagrams);
     }
 }
 

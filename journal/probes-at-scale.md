@@ -1,0 +1,47 @@
+# Why real hosts were slower than simulated ones
+
+Version 0.1.0 ran the fleet workload on 4,000 real hosts in a mean of 7.71 s, a gain of 3.2, with links and bytes scaled by
+0.0002. The full-size simulation gave 4.6 s. We blamed the scale: flows of 13 kB, and datagrams that take 14 ms. That
+was a third of it.
+
+## Finding it
+
+The simulator takes the same scale flags, so it can say what the scale alone costs. These runs have 500 hosts and an
+eighth of fleet's stages. The real ones were on eight virtual machines of 8 cores, one run each.
+
+| Run | Mean | Control, worst link |
+|---|---|---|
+| Simulated, full size | 4.52 s | 0.08% |
+| Simulated, ×0.0002 | 5.36 s | 8.4% |
+| The same with a round trip of 4 ms | 5.33 s | 8.3% |
+| Real, ×0.0002 | **7.67 s** | **29.7%** |
+
+The first guess was CPU, but the machines were at least a quarter idle and the profile was flat. The second was
+handshakes, but 499 for each host are far too few bytes. The control share pointed at something that the simulator does
+not run, and that leaves sealing.
+
+## Cause
+
+A sender checked each path's MTU by asking for the largest datagram that had arrived, and sent a full-size padding datagram
+if that was less than it had sent. But it counted the burst that it was about to send, and the question left first. So whenever
+a burst was larger than the one before it, a sound path gave a bad answer, and got 9 kB of padding that no credit covered.
+Long flows between few hosts send only full datagrams, and never showed it. Here most flows are one or two datagrams.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Ask only about earlier bursts, but still on every path | Not measured. It keeps two more datagrams for almost every flow of a large cluster, where most pairs meet once |
+| Ask only while bytes are being repeated | Chosen. A path that drops large datagrams always causes repeats |
+| Datagrams of 1,472 bytes, to shorten each one's time | Simulated: 7.25 s, since the quantum shrinks too and credit takes 27% of the worst link |
+
+| Real, 500 hosts | Mean | Control bytes | Control, worst link | Drops in the fabric |
+|---|---|---|---|---|
+| ×0.0002, before | 7.67 s | 4,453 MB | 29.7% | 6,581 |
+| ×0.0002, after | 5.32 s | 1,361 MB | 8.6% | 30 |
+| ×0.0004, after | 5.03 s | 1,797 MB | 4.9% | 11 |
+
+The simulator gives 5.03 s for the last row too. A flow on a path that narrows takes as long as before.
+
+The run of 4,000 hosts uses ×0.0004, at which these machines were still a third idle at the peak. A larger factor is nearer the
+real thing, and would have needed more machines.
