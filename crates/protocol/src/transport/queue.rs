@@ -401,6 +401,7 @@ impl Queue {
         let describe = |lane: &Lane| Queued {
             ticket: lane.ticket,
             rank: lane.rank.time,
+            seated: lane.seated,
             flows: lane.flows,
             bytes_left: lane.bytes_left,
             bytes_moved: lane.bytes_moved,

@@ -113,6 +113,8 @@ pub enum Event {
 pub struct Queued {
     pub ticket: Ticket,
     pub rank: u64,
+    /// Under `fifo-lm`, it shares the link equally with the others that are, and ahead of the rest.
+    pub seated: bool,
     pub flows: u32,
     pub bytes_left: u64,
     pub bytes_moved: u64,

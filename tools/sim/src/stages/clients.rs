@@ -7,7 +7,6 @@ use std::sync::{Mutex, MutexGuard};
 use tagflow_measure::report::{Outcome, Timeline};
 use tagflow_measure::workload::{Numbering, Stage, Workload};
 use tagflow_protocol::request::{Call, Caller, Code, Estimate, Request, Response, Verdict};
-use tagflow_protocol::transport::Queued;
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND};
 
 use super::divergence::View;
@@ -166,11 +165,7 @@ impl<'a> Clients<'a> {
             Alarm::Sample(sample) => {
                 if let Some(transport) = world.node(host).running().map(|host| host.transport()) {
                     let queues = [transport.uplink(VIEW_DEPTH), transport.downlink(VIEW_DEPTH)];
-                    let view = |queue: Vec<Queued>| View {
-                        host,
-                        order: queue.iter().map(|queued| queued.ticket).collect(),
-                    };
-                    self.views[sample].extend(queues.into_iter().map(view));
+                    self.views[sample].extend(queues.map(|queue| View::new(host, queue)));
                 }
                 if sample + 1 < self.views.len() {
                     let at = world.now + self.cast.samples.1;

@@ -48,9 +48,8 @@ pub fn report(
     }
     let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
     let events: u64 = shards.iter().map(|shard| shard.world.events_run).sum();
-    // Queues are listed by rank. The other policies serve by something else, so for them both
-    // shares would be 0 whatever happened.
-    if policy == Policy::FifoTiers {
+    // Fair sharing has no order to disagree about.
+    if policy != Policy::Fair {
         let disagreement = share(divergence.disagreements, divergence.comparisons);
         let overtaken = share(divergence.overtaken, divergence.pairs);
         add(

@@ -176,6 +176,20 @@ fn on_busy_links_each_policy_clearly_beats_the_one_before() {
     }
 }
 
+#[test]
+fn under_limited_multiplexing_stale_views_make_hosts_disagree() {
+    let workload = busy_rack().generate(1);
+    let [fresh, stale] = [0.0, 500.0].map(|stale_ms| {
+        let options = Options {
+            policy: Policy::FifoLm,
+            stale_ms,
+            ..Options::default()
+        };
+        run(&workload, &options).figures["order_disagreement_share"]
+    });
+    assert!(0.0 < fresh && fresh < stale, "{fresh} and {stale}");
+}
+
 /// Any change to the protocol's timing moves these a little. If one is meant to move them more,
 /// pin the figures that the failure prints.
 #[test]
