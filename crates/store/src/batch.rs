@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::RwLock;
+use rustc_hash::FxHashSet;
+use tagflow_protocol::Ticket;
 use tagflow_protocol::io::Piece;
 
 use crate::buffer::{BUFFER_BYTES, Buffer};
@@ -20,7 +22,14 @@ pub struct Batch {
     pub buffer: Arc<RwLock<Buffer>>,
     pub data_bytes: usize,
     pub pieces: Vec<Piece>,
-    pub first_piece: u64,
+    /// The coflows that they belong to.
+    pub tickets: FxHashSet<Ticket>,
+    /// How many batches were begun before it.
+    pub serial: u64,
+    /// It has bytes of a light coflow.
+    pub light: bool,
+    /// `None` until its place among the frames is fixed.
+    pub first_piece: Option<u64>,
     /// How many records and discards were queued before the last piece. They are synced before
     /// any piece here is reported saved.
     pub changes_before: u64,
@@ -31,21 +40,31 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn new(buffer: Buffer, first_piece: u64, due: Instant) -> Self {
-        let pieces = Vec::new();
+    pub fn new(buffer: Buffer, serial: u64, due: Instant) -> Self {
         Self {
             buffer: Arc::new(RwLock::new(buffer)),
             data_bytes: 0,
-            pieces,
-            first_piece,
+            pieces: Vec::new(),
+            tickets: FxHashSet::default(),
+            serial,
+            light: false,
+            first_piece: None,
             changes_before: 0,
             due,
             joinable: false,
         }
     }
 
-    pub fn next_piece(&self) -> u64 {
-        self.first_piece + self.pieces.len() as u64
+    /// Numbers its pieces from `next` on, unless they have numbers. Returns the first.
+    pub fn number(&mut self, next: &mut u64) -> u64 {
+        let count = self.pieces.len() as u64;
+        *self
+            .first_piece
+            .get_or_insert_with(|| std::mem::replace(next, *next + count))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.room() == 0
     }
 
     /// The memory in use, with the table at its largest.
@@ -54,7 +73,7 @@ impl Batch {
     }
 
     /// Flow bytes that another piece could bring.
-    pub fn room(&self) -> usize {
+    fn room(&self) -> usize {
         BUFFER_BYTES.saturating_sub(self.bytes() + Entry::BYTES)
     }
 
@@ -75,6 +94,7 @@ impl Batch {
             Some(last) if self.joinable && continues(last, &piece) => last.length += piece.length,
             _ => self.pieces.push(piece),
         }
+        self.tickets.insert(piece.key.ticket);
         self.joinable = true;
         gap
     }

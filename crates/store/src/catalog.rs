@@ -35,7 +35,7 @@ pub struct Frame {
     pub segment: SegmentId,
     pub start: u32,
     pub end: u32,
-    /// Pieces are numbered in the order of their appending, across all segments.
+    /// Pieces are numbered in the order in which their writes begin, across all segments.
     pub first_piece: u64,
     pub entries: Vec<Entry>,
 }

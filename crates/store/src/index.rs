@@ -97,6 +97,14 @@ pub enum Target {
     Flow(FlowKey),
 }
 
+impl Target {
+    pub fn ticket(self) -> Ticket {
+        match self {
+            Self::Coflow(ticket) | Self::Flow(FlowKey { ticket, .. }) => ticket,
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Index {
     flows: BTreeMap<FlowKey, Flow>,

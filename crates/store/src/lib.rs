@@ -4,6 +4,7 @@
 //! Records, discards and the index of the segments go to a small *journal*, which is synced on
 //! its own and so never queues behind bulk data. `docs/storage.md` has the format.
 
+mod backlog;
 mod batch;
 mod buffer;
 mod catalog;

@@ -1,12 +1,12 @@
 //! Work that waits for the disk, and the rules for when it starts. Its lock is the only one that
 //! the network thread needs, and nobody holds it across disk I/O.
 
-use std::collections::VecDeque;
 use std::mem::take;
 use std::time::{Duration, Instant};
 
 use tagflow_protocol::io::Piece;
 
+use crate::backlog::Backlog;
 use crate::batch::Batch;
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
@@ -17,16 +17,6 @@ use crate::space::Reclaim;
 
 /// Segments written at once.
 pub const WRITERS: usize = 4;
-
-/// With a backlog, this many frames share a sync.
-const FRAMES_PER_SYNC: usize = 4;
-
-/// Nobody waits for the middle of a flow, so on a slow link it lingers to share a sync.
-const LINGER: Duration = Duration::from_millis(20);
-
-/// About this many flows whose last byte has come are remembered. What else comes of them fills a
-/// gap, and may complete them. Forgetting one costs it [`LINGER`].
-const ENDED_FLOWS: usize = 509;
 
 /// How long a record or discard that nobody waits for may stay unsynced.
 const RECORD_LINGER: Duration = Duration::from_millis(100);
@@ -46,7 +36,7 @@ pub struct Changes {
 }
 
 pub enum Job {
-    Write(Slot, Vec<Batch>),
+    Write(Slot, Batch),
     Commit(Journal, Changes),
     Reclaim(Vec<Reclaim>),
     /// With the slots that are not in use.
@@ -54,14 +44,7 @@ pub enum Job {
 }
 
 pub struct Queue {
-    open: Option<Batch>,
-    full: VecDeque<Batch>,
-    next_piece: u64,
-    batch_bytes: usize,
-    /// The last batch filled up, so the next one probably will.
-    streaming: bool,
-    /// Their handles, each in the slot that it hashes to.
-    ended: Vec<Option<u64>>,
+    pub backlog: Backlog,
     /// Memory held by batches and changes until they are on disk.
     pub buffered_bytes: usize,
 
@@ -75,8 +58,6 @@ pub struct Queue {
     pub slots: Vec<Slot>,
     pub journal: Option<Journal>,
     pub reclaiming: bool,
-    /// A batch that was not full is being written.
-    pub writing_part: bool,
 
     pub workers: usize,
     pub sleepers: usize,
@@ -87,12 +68,7 @@ pub struct Queue {
 impl Queue {
     pub fn new(journal: Journal, next_piece: u64, batch_bytes: usize) -> Self {
         Self {
-            open: None,
-            full: VecDeque::new(),
-            next_piece,
-            batch_bytes,
-            streaming: false,
-            ended: vec![None; ENDED_FLOWS],
+            backlog: Backlog::new(next_piece, batch_bytes),
             buffered_bytes: 0,
             changes: Changes::default(),
             changes_queued: 0,
@@ -102,7 +78,6 @@ impl Queue {
             slots: (0..WRITERS).map(|_| None).collect(),
             journal: Some(journal),
             reclaiming: false,
-            writing_part: false,
             workers: 0,
             sleepers: 0,
             alarm: None,
@@ -110,44 +85,10 @@ impl Queue {
     }
 
     /// Makes room for a piece, in one or more gaps that the caller must fill.
-    pub fn append(&mut self, pool: &Pool, mut piece: Piece) -> Gaps {
-        let (mut gaps, mut left) = (Gaps::new(), piece.length as usize);
-        loop {
-            let before = self.open.as_ref().map_or(0, Batch::bytes);
-            let batch = self.open.get_or_insert_with(|| {
-                let buffer = pool.take(BUFFER_BYTES, self.streaming);
-                Batch::new(buffer, self.next_piece, Instant::now() + LINGER)
-            });
-            let gap = batch.push(piece, left);
-            left -= gap.bytes();
-            piece.offset += gap.bytes() as u64;
-            gaps.push(gap);
-            batch.changes_before = self.changes_queued;
-            let ended = &mut self.ended[(piece.handle % ENDED_FLOWS as u64) as usize];
-            if piece.offset == piece.meta.length {
-                *ended = Some(piece.handle);
-            }
-            if *ended == Some(piece.handle) || batch.data_bytes >= self.batch_bytes {
-                batch.due = batch.due.min(Instant::now());
-            }
-            self.next_piece = batch.next_piece();
-            self.buffered_bytes += batch.bytes() - before;
-            if batch.room() == 0 {
-                self.full.extend(self.open.take());
-                self.streaming = true;
-            }
-            if left == 0 {
-                return gaps;
-            }
-        }
-    }
-
-    /// The number of the next piece, which will not be joined to an earlier one.
-    pub fn cut(&mut self) -> u64 {
-        if let Some(batch) = &mut self.open {
-            batch.joinable = false;
-        }
-        self.next_piece
+    pub fn append(&mut self, pool: &Pool, piece: Piece) -> Gaps {
+        let (gaps, bytes) = self.backlog.append(pool, piece, self.changes_queued);
+        self.buffered_bytes += bytes;
+        gaps
     }
 
     pub fn change(&mut self, change: Change<'static>, heap_bytes: usize, token: Option<u64>) {
@@ -177,19 +118,13 @@ impl Queue {
 
     /// Lets go of memory and files, since readers may keep a stopped store's queue for long.
     pub fn abandon(&mut self) {
-        (self.open, self.journal) = (None, None);
-        self.full.clear();
+        self.journal = None;
+        self.backlog.clear();
         self.slots.clear();
     }
 
-    /// A batch that is not full waits for the last such, which is what groups commits.
     fn write_due(&self, now: Instant) -> Option<Instant> {
-        match self.slots.len() {
-            0 => None,
-            _ if !self.full.is_empty() => Some(now),
-            _ if self.writing_part => None,
-            _ => self.open.as_ref().map(|batch| batch.due),
-        }
+        self.backlog.due(now).filter(|_| !self.slots.is_empty())
     }
 
     fn commit_due(&self) -> Option<Instant> {
@@ -220,7 +155,9 @@ impl Queue {
             self.commit_due = None;
             Some(Job::Commit(self.journal.take()?, take(&mut self.changes)))
         } else if reached(self.write_due(now)) {
-            Some(Job::Write(self.slots.pop()?, self.take_batches()))
+            let batch = self.backlog.take(now)?;
+            self.commit_before(&batch);
+            Some(Job::Write(self.slots.pop()?, batch))
         } else if self.can_reclaim() {
             self.reclaiming = true;
             Some(Job::Reclaim(take(&mut self.reclaims)))
@@ -234,21 +171,17 @@ impl Queue {
         }
     }
 
-    fn take_batches(&mut self) -> Vec<Batch> {
-        let batches: Vec<Batch> = if self.full.is_empty() {
-            (self.streaming, self.writing_part) = (false, true);
-            self.open.take().into_iter().collect()
-        } else {
-            let share = self.full.len().div_ceil(self.slots.len() + 1);
-            self.full.drain(..share.min(FRAMES_PER_SYNC)).collect()
-        };
-        let changes_taken = self.changes_queued - self.changes.list.len() as u64;
-        if batches
-            .iter()
-            .any(|batch| batch.changes_before > changes_taken)
-        {
+    /// Another batch to share the sync of a writer's pieces from `unsynced` on.
+    pub fn take_more(&mut self, unsynced: u64) -> Option<Batch> {
+        let batch = self.backlog.take_more(Instant::now(), unsynced)?;
+        self.commit_before(&batch);
+        Some(batch)
+    }
+
+    /// Hurries the records and discards that must be synced before a batch is reported.
+    fn commit_before(&mut self, batch: &Batch) {
+        if batch.changes_before > self.changes_queued - self.changes.list.len() as u64 {
             self.commit_within(Duration::ZERO);
         }
-        batches
     }
 }

@@ -57,7 +57,8 @@ impl Writer {
         let table_bytes = postcard::to_slice(&entries, place)
             .expect("a batch leaves room for its table")
             .len();
-        let (segment, start, first_piece) = (self.id, self.end, batch.first_piece);
+        let (segment, start) = (self.id, self.end);
+        let first_piece = batch.first_piece.expect("a taken batch has numbers");
         let bytes = frame::seal(
             &mut buffer,
             segment.into(),

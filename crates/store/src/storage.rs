@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use parking_lot::{Condvar, Mutex};
 use tagflow_protocol::io::Piece;
 
+use crate::batch::Batch;
 use crate::buffer::Pool;
 use crate::catalog::{Catalog, Change, Frame};
 use crate::disk::Disk;
@@ -33,6 +34,18 @@ pub struct Written {
     pub pieces: Vec<Piece>,
     pub changes_before: u64,
     pub ends_segment: bool,
+}
+
+impl Written {
+    /// Lets go of the batch's buffer.
+    pub fn new(frame: Frame, batch: Batch) -> Self {
+        Self {
+            frame,
+            pieces: batch.pieces,
+            changes_before: batch.changes_before,
+            ends_segment: false,
+        }
+    }
 }
 
 /// The catalog, and how far the journal and the reports lag behind it.

@@ -193,7 +193,7 @@ impl Store {
 
     fn queue_discard(&self, target: Target) {
         let mut queue = self.storage.queue.lock();
-        let before = queue.cut();
+        let before = queue.backlog.cut(target.ticket());
         queue.change(Change::Discard { target, before }, 0, None);
     }
 

@@ -22,6 +22,9 @@ use crate::{Error, Event};
 /// One for each writer, one for the journal and one to reclaim, so that none waits for another.
 const MOST_WORKERS: usize = WRITERS + 2;
 
+/// With a backlog, this many frames share a sync.
+const FRAMES_PER_SYNC: usize = 4;
+
 /// The index goes to the journal at the latest after this long, or this much flow data. Recovery
 /// reads whatever it lacks.
 const INDEX_LINGER: Duration = Duration::from_secs(1);
@@ -110,7 +113,7 @@ impl Worker {
 
     fn work(&self, job: Job) -> Result<(), Error> {
         match job {
-            Job::Write(slot, batches) => self.write(slot, batches)?,
+            Job::Write(slot, batch) => self.write(slot, batch)?,
             Job::Commit(journal, changes) => self.commit(journal, changes)?,
             Job::Reclaim(reclaims) => self.reclaim(&reclaims),
             Job::Tidy(slots) => self.tidy(slots),
@@ -118,12 +121,13 @@ impl Worker {
         Ok(())
     }
 
-    fn write(&self, mut slot: Slot, batches: Vec<Batch>) -> Result<(), Error> {
+    fn write(&self, mut slot: Slot, first: Batch) -> Result<(), Error> {
         let storage = &self.0;
-        let buffered_bytes: usize = batches.iter().map(Batch::bytes).sum();
-        let part = batches.iter().any(|batch| batch.room() > 0);
-        let mut written = Vec::new();
-        for batch in batches {
+        let (mut next, mut written) = (Some(first), Vec::new());
+        let (mut buffered_bytes, mut part) = (0, false);
+        while let Some(batch) = next.take() {
+            buffered_bytes += batch.bytes();
+            part |= !batch.is_full();
             let Some(frame) = self.append_when_room(&mut slot, &batch)? else {
                 return Ok(());
             };
@@ -131,17 +135,12 @@ impl Worker {
                 .meters
                 .bytes_written
                 .fetch_add((frame.end - frame.start).into(), Relaxed);
-            let Batch {
-                pieces,
-                changes_before,
-                ..
-            } = batch;
-            written.push(Written {
-                frame,
-                pieces,
-                changes_before,
-                ends_segment: false,
-            });
+            written.push(Written::new(frame, batch));
+            if written.len() < FRAMES_PER_SYNC && !storage.stopped.load(Relaxed) {
+                let mut queue = storage.queue.lock();
+                next = queue.take_more(written[0].frame.first_piece);
+                schedule(storage, &mut queue);
+            }
         }
         self.timed(|| slot.iter_mut().try_for_each(|w| w.sync(&*storage.disk)))?;
         if slot
@@ -158,7 +157,7 @@ impl Worker {
             .extend(written.into_iter().map(|w| (w.frame.first_piece, w)));
         let mut queue = self.publish(ledger, Vec::new());
         queue.slots.push(slot);
-        queue.writing_part &= !part;
+        queue.backlog.writing_part &= !part;
         queue.buffered_bytes -= buffered_bytes;
         Ok(())
     }

@@ -39,6 +39,41 @@ fn records_and_discards_pass_bulk_data_and_the_buffers_are_capped() {
     eventually("there is room", || host.store.has_room());
 }
 
+/// Queues 50 MiB of one coflow behind writers that cannot sync.
+fn behind_a_giant(disk: &MemoryDisk) -> (Host, Flow) {
+    let mut host = Host::on(disk, Options::default());
+    let giant = Flow::new(1, 0, 64 << 20);
+    host.append(giant, 0..8 << 20);
+    host.wait_for_pieces();
+    disk.hold_syncs(Some("segment"));
+    (8..58).for_each(|mib| host.append(giant, mib << 20..(mib + 1) << 20));
+    (host, giant)
+}
+
+#[test]
+fn a_light_coflow_passes_the_backlog_even_after_a_release() {
+    let disk = MemoryDisk::default();
+    let (mut host, _) = behind_a_giant(&disk);
+    let light = Flow::new(2, 0, 10);
+    host.store.discard(Flow::new(3, 0, 0).key.ticket);
+    host.append(light, 0..10);
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+    let after = host.saved.iter().skip_while(|p| p.key != light.key);
+    assert!(after.map(|piece| piece.length).sum::<u32>() > 16 << 20);
+    host.assert_holds(light);
+}
+
+#[test]
+fn light_coflows_do_not_starve_a_heavy_one() {
+    let disk = MemoryDisk::default();
+    let (mut host, giant) = behind_a_giant(&disk);
+    (2..22).for_each(|coflow| host.append(Flow::new(coflow, 0, 2 << 20), 0..2 << 20));
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+    assert_ne!(host.saved.last().unwrap().key, giant.key);
+}
+
 #[test]
 fn a_piece_is_not_saved_before_an_earlier_record() {
     let disk = MemoryDisk::default();
