@@ -34,6 +34,10 @@ pub trait Disk: Send + Sync {
     fn total_bytes(&self) -> io::Result<u64>;
     /// Whether reads and writes bypass the page cache.
     fn is_direct(&self) -> bool;
+    /// Whether a write is a copy by the calling thread, and not a request to a device.
+    fn writes_by_copying(&self) -> bool {
+        !self.is_direct()
+    }
 }
 
 /// An open file of a [`Disk`].
@@ -58,6 +62,9 @@ const FORMAT_PREFIX: &str = "format-";
 
 /// So is the number of the host that the directory belongs to.
 const HOST_PREFIX: &str = "host-";
+
+/// A file system type of `statfs(2)`. It accepts direct I/O, and still copies.
+const TMPFS: u32 = 0x0102_1994;
 
 /// Keeps other processes out of a directory until it is dropped.
 pub(crate) struct Lock(fs::File);
@@ -217,6 +224,11 @@ impl Disk for Directory {
 
     fn is_direct(&self) -> bool {
         self.direct
+    }
+
+    fn writes_by_copying(&self) -> bool {
+        let kind = rustix::fs::fstatfs(&self.handle).map(|stats| stats.f_type as u32);
+        !self.direct || kind == Ok(TMPFS)
     }
 }
 

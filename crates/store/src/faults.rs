@@ -189,6 +189,10 @@ impl<D: Disk> Disk for FaultyDisk<D> {
     fn is_direct(&self) -> bool {
         self.disk.is_direct()
     }
+
+    fn writes_by_copying(&self) -> bool {
+        self.disk.writes_by_copying()
+    }
 }
 
 struct FaultyFile {

@@ -15,8 +15,10 @@ use crate::journal::Journal;
 use crate::segment::Writer;
 use crate::space::Reclaim;
 
-/// Segments written at once.
-pub const WRITERS: usize = 4;
+/// Segments written at once. Two writers keep a device busy. More would only lengthen its queue,
+/// in which each of a stage's syncs waits. Copies need more threads to match a fast link.
+const DEVICE_WRITERS: usize = 2;
+pub const MOST_WRITERS: usize = 4;
 
 /// How long a record or discard that nobody waits for may stay unsynced.
 const RECORD_LINGER: Duration = Duration::from_millis(100);
@@ -66,7 +68,12 @@ pub struct Queue {
 }
 
 impl Queue {
-    pub fn new(journal: Journal, next_piece: u64, batch_bytes: usize) -> Self {
+    pub fn new(journal: Journal, next_piece: u64, batch_bytes: usize, copying: bool) -> Self {
+        let writers = if copying {
+            MOST_WRITERS
+        } else {
+            DEVICE_WRITERS
+        };
         Self {
             backlog: Backlog::new(next_piece, batch_bytes),
             buffered_bytes: 0,
@@ -75,7 +82,7 @@ impl Queue {
             commit_due: None,
             tidy_due: None,
             reclaims: Vec::new(),
-            slots: (0..WRITERS).map(|_| None).collect(),
+            slots: (0..writers).map(|_| None).collect(),
             journal: Some(journal),
             reclaiming: false,
             workers: 0,

@@ -131,7 +131,8 @@ impl Store {
         let (journal, ledger, recovered) = recover::recover(&*disk, &pool)?;
         let meters = Meters::default();
         meters.update(&ledger.catalog);
-        let mut queue = Queue::new(journal, ledger.catalog.next_piece, options.batch_bytes);
+        let (next_piece, copying) = (ledger.catalog.next_piece, disk.writes_by_copying());
+        let mut queue = Queue::new(journal, next_piece, options.batch_bytes, copying);
         // This journals what recovery found, and resumes any reclaiming that a crash cut short.
         queue.commit_within(Duration::ZERO);
         let storage = Arc::new(Storage {

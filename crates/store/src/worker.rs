@@ -13,14 +13,14 @@ use crate::batch::Batch;
 use crate::catalog::Frame;
 use crate::error::Context;
 use crate::journal::{Journal, Update};
-use crate::queue::{Changes, Job, Queue, Slot, TIDY_PERIOD, WRITERS};
+use crate::queue::{Changes, Job, MOST_WRITERS, Queue, Slot, TIDY_PERIOD};
 use crate::segment::{self, Writer};
 use crate::space::Reclaim;
 use crate::storage::{Ledger, Storage, Written};
 use crate::{Error, Event};
 
 /// One for each writer, one for the journal and one to reclaim, so that none waits for another.
-const MOST_WORKERS: usize = WRITERS + 2;
+const MOST_WORKERS: usize = MOST_WRITERS + 2;
 
 /// With a backlog, this many frames share a sync.
 const FRAMES_PER_SYNC: usize = 4;
