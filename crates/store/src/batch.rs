@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 use tagflow_protocol::Ticket;
 use tagflow_protocol::io::Piece;
 
 use crate::buffer::{BUFFER_BYTES, Buffer};
 use crate::catalog::Entry;
-use crate::fill::Gap;
-use crate::frame::{self, HEADER_BYTES};
+use crate::crc;
+use crate::fill::{Body, Gap, Sum};
+use crate::frame::HEADER_BYTES;
 use crate::index::STRIDE;
 
 /// Room for the count that leads an encoded table.
@@ -19,7 +20,7 @@ const TABLE_LEAD_BYTES: usize = 8;
 
 pub struct Batch {
     /// Each [`Gap`] holds a read lock, so whoever has the write lock finds every byte in place.
-    pub buffer: Arc<RwLock<Buffer>>,
+    pub body: Arc<RwLock<Body>>,
     pub data_bytes: usize,
     pub pieces: Vec<Piece>,
     /// The coflows that they belong to.
@@ -42,7 +43,10 @@ pub struct Batch {
 impl Batch {
     pub fn new(buffer: Buffer, serial: u64, due: Instant) -> Self {
         Self {
-            buffer: Arc::new(RwLock::new(buffer)),
+            body: Arc::new(RwLock::new(Body {
+                buffer,
+                sums: Mutex::default(),
+            })),
             data_bytes: 0,
             pieces: Vec::new(),
             tickets: FxHashSet::default(),
@@ -84,7 +88,7 @@ impl Batch {
         let count = length.min(self.room()).min(to_stride);
         let start = HEADER_BYTES + self.data_bytes;
         // SAFETY: `data_bytes` only grows, so no range is given out twice.
-        let gap = unsafe { Gap::new(self.buffer.read_arc(), start..start + count) };
+        let gap = unsafe { Gap::new(self.body.read_arc(), start..start + count) };
         self.data_bytes += count;
         let piece = Piece {
             length: count as u32,
@@ -100,23 +104,26 @@ impl Batch {
     }
 
     /// The frame's table, with the checksum of each piece.
-    pub fn entries(&self, buffer: &[u8]) -> Vec<Entry> {
-        let mut data = &buffer[HEADER_BYTES..];
-        let entry = |&Piece {
-                         key,
-                         meta,
-                         offset,
-                         length,
-                         ..
-                     }| {
-            let (bytes, rest) = data.split_at(length as usize);
-            data = rest;
+    pub fn entries(&self, sums: &mut [Sum]) -> Vec<Entry> {
+        sums.sort_unstable_by_key(|sum| sum.place.start);
+        let (mut sums, mut end) = (sums.iter().peekable(), HEADER_BYTES as u32);
+        let entry = |piece: &Piece| {
+            let Piece {
+                key,
+                meta,
+                offset,
+                length,
+                ..
+            } = *piece;
+            end += length;
+            let parts = std::iter::from_fn(|| sums.next_if(|sum| sum.place.end <= end));
+            let join = |crc, sum: &Sum| crc::join(crc, sum.crc32c, sum.place.len() as u32);
             Entry {
                 key,
                 meta,
                 offset,
                 length,
-                checksum: frame::checksum(bytes),
+                checksum: parts.fold(0, join),
             }
         };
         self.pieces.iter().map(entry).collect()

@@ -34,6 +34,9 @@ const fn multiply(mut a: u32, mut b: u32) -> u32 {
 
 /// The checksum of two runs of bytes, one after the other.
 pub fn join(first: u32, second: u32, second_bytes: u32) -> u32 {
+    if first == 0 {
+        return second;
+    }
     let steps = second_bytes.to_le_bytes().into_iter().zip(&SHIFTS);
     let shift = |crc, (n, shifts): (u8, &[u32; 256])| multiply(shifts[usize::from(n)], crc);
     steps.fold(first, shift) ^ second

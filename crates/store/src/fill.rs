@@ -1,18 +1,31 @@
-//! Copies flow bytes into the log's buffers, from several threads at once and under no lock.
+//! Checksums flow bytes and copies them into the log's buffers, from several threads at once.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::{ArcRwLockReadGuard, RawRwLock};
+use parking_lot::{ArcRwLockReadGuard, Mutex, RawRwLock};
 use smallvec::SmallVec;
 
 use crate::buffer::Buffer;
 use crate::storage::Storage;
-use crate::worker;
+use crate::{frame, worker};
+
+/// A batch's memory.
+pub struct Body {
+    pub buffer: Buffer,
+    /// One for each filled gap. They are taken while the bytes are in the filling core's cache.
+    pub sums: Mutex<Vec<Sum>>,
+}
+
+/// The checksum of a part of a buffer.
+pub struct Sum {
+    pub place: Range<u32>,
+    pub crc32c: u32,
+}
 
 /// A part of a batch's buffer that is its holder's alone. The batch is not written while it lives.
 pub struct Gap {
-    buffer: ArcRwLockReadGuard<RawRwLock, Buffer>,
+    body: ArcRwLockReadGuard<RawRwLock, Body>,
     range: Range<usize>,
 }
 
@@ -21,9 +34,9 @@ pub type Gaps = SmallVec<[Gap; 2]>;
 impl Gap {
     /// # Safety
     /// No other gap may overlap `range`, and nobody may borrow the bytes under a read lock.
-    pub unsafe fn new(buffer: ArcRwLockReadGuard<RawRwLock, Buffer>, range: Range<usize>) -> Self {
-        assert!(range.end <= buffer.place().len());
-        Self { buffer, range }
+    pub unsafe fn new(body: ArcRwLockReadGuard<RawRwLock, Body>, range: Range<usize>) -> Self {
+        assert!(range.end <= body.buffer.place().len());
+        Self { body, range }
     }
 
     pub fn bytes(&self) -> usize {
@@ -33,10 +46,15 @@ impl Gap {
     fn fill(self, bytes: &[u8]) {
         // SAFETY: the range is within the buffer, and exclusive by the contract of `new`.
         let place = unsafe {
-            let start = self.buffer.place().cast::<u8>().add(self.range.start);
+            let start = self.body.buffer.place().cast::<u8>().add(self.range.start);
             std::slice::from_raw_parts_mut(start, self.bytes())
         };
+        let crc32c = frame::checksum(bytes);
         copy_past_cache(place, bytes);
+        if !bytes.is_empty() {
+            let place = self.range.start as u32..self.range.end as u32;
+            self.body.sums.lock().push(Sum { place, crc32c });
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use crate::buffer::Pool;
 use crate::catalog::{Entry, Frame};
 use crate::disk::{Disk, File};
 use crate::error::{Context, Error};
+use crate::fill::Body;
 use crate::frame::{self, HEADER_BYTES, Header, Scanner};
 use crate::index::SegmentId;
 use crate::space::Reclaim;
@@ -51,8 +52,8 @@ impl Writer {
 
     /// It can be repeated after it fails for lack of space.
     pub fn append(&mut self, batch: &Batch) -> Result<Frame, Error> {
-        let mut buffer = batch.buffer.write();
-        let entries = batch.entries(&buffer);
+        let Body { buffer, sums } = &mut *batch.body.write();
+        let entries = batch.entries(sums.get_mut());
         let place = &mut buffer[HEADER_BYTES + batch.data_bytes..];
         let table_bytes = postcard::to_slice(&entries, place)
             .expect("a batch leaves room for its table")
@@ -60,7 +61,7 @@ impl Writer {
         let (segment, start) = (self.id, self.end);
         let first_piece = batch.first_piece.expect("a taken batch has numbers");
         let bytes = frame::seal(
-            &mut buffer,
+            buffer,
             segment.into(),
             first_piece,
             batch.data_bytes,
