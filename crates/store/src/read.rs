@@ -24,9 +24,12 @@ const LEAST_DIRECT_READ: usize = 96 << 10;
 const LEAST_SCATTERED_READS: usize = 4;
 const NEIGHBOURHOOD: usize = 512 << 10;
 
-/// A read that brings this many wanted bytes is handed over as it is. Less is copied out, so that
-/// scattered extents do not each hold a buffer.
-const LEAST_UNCOPIED: usize = BUFFER_BYTES / 4;
+/// A read is handed over as it is if its extents are this long on average, and most of it is
+/// wanted. The rest is copied out, so that an answer holds little memory and has few chunks.
+const LEAST_UNCOPIED: usize = 32 << 10;
+
+/// This many bytes are worth a huge page, which a disk fills several times as fast.
+const LEAST_HUGE: usize = BUFFER_BYTES / 4;
 
 /// A run of one flow's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -192,7 +195,7 @@ impl Reader {
         let bytes: usize = runs.iter().map(|run| run.blocks.len()).sum();
         let scattered =
             runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
-        let mut answer = Answer::new(&self.storage.pool, needs);
+        let mut answer = Answer::new(&self.storage.pool, needs, &runs);
         for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
             let (disk, name) = (&self.storage.disk, segment::name(runs[0].segment));
             let file = if scattered {
@@ -204,8 +207,7 @@ impl Reader {
             if scattered {
                 prefetch(&*file, runs);
             }
-            runs.iter()
-                .try_for_each(|run| self.read_run(&*file, run, needs, &mut answer))?;
+            runs.iter().try_for_each(|run| answer.read(&*file, run))?;
         }
         self.storage
             .meters
@@ -213,81 +215,78 @@ impl Reader {
             .fetch_add(bytes as u64, Relaxed);
         Ok(answer.into_chunks())
     }
-
-    fn read_run(
-        &self,
-        file: &dyn File,
-        run: &Run,
-        needs: &[Need],
-        answer: &mut Answer,
-    ) -> Result<(), ReadError> {
-        let wanted: usize = run.needs.iter().map(|&i| needs[i].wanted.len()).sum();
-        let dense = wanted >= LEAST_UNCOPIED;
-        let mut buffer = self.storage.pool.take(BUFFER_BYTES, dense);
-        let filled = file.read_at(&mut buffer[..run.blocks.len()], run.blocks.start as u64);
-        if run.needs.len() > 1 && filled.as_ref().is_err_and(frame::is_bad_sector) {
-            // Only the flows that lie on the sector are damaged.
-            let mut singles = run
-                .needs
-                .chunks(1)
-                .flat_map(|one| join_neighbours(needs, one));
-            return singles.try_for_each(|single| self.read_run(file, &single, needs, answer));
-        }
-        let filled = filled.map_err(|error| needs[run.needs[0]].unreadable(error))?;
-        let check = |&i: &usize| Ok((i, needs[i].check(&buffer[..filled], run.blocks.start)?));
-        let places = run.needs.iter().map(check).collect::<Result<Vec<_>, _>>()?;
-        if dense {
-            answer.keep(buffer, places);
-        } else {
-            places
-                .into_iter()
-                .for_each(|(i, place)| answer.copy(i, &buffer[place]));
-        }
-        Ok(())
-    }
 }
 
 /// The wanted bytes, gathered in any order.
 struct Answer<'a> {
     pool: &'a Pool,
-    large: bool,
-    /// First those that copies go to, each taken when it is first needed, then those kept whole.
-    buffers: Vec<Option<Buffer>>,
+    needs: &'a [Need],
+    /// First those that copies go to, then those that dense runs are read into, end to end.
+    buffers: Vec<Buffer>,
+    /// What is left of the last of those, and the bytes of the dense runs that are still to come.
+    room: usize,
+    unread: usize,
+    /// Where the other runs are read, to be copied.
+    scratch: Option<Buffer>,
     /// For each need, its buffer and its place there. Copies lie in the order of the answer.
     places: Vec<(usize, Range<usize>)>,
 }
 
 impl<'a> Answer<'a> {
-    fn new(pool: &'a Pool, needs: &[Need]) -> Self {
-        let (mut number, mut used) = (0, 0);
-        let place = |need: &Need| {
-            if used + need.wanted.len() > BUFFER_BYTES {
-                (number, used) = (number + 1, 0);
+    fn new(pool: &'a Pool, needs: &'a [Need], runs: &[Run]) -> Self {
+        let (dense, sparse): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_dense(needs));
+        let mut copied: Vec<usize> = sparse.iter().flat_map(|run| run.needs).copied().collect();
+        copied.sort_unstable();
+        let mut left: usize = copied.iter().map(|&i| needs[i].wanted.len()).sum();
+        let (mut buffers, mut places) = (Vec::new(), vec![(0, 0..0); needs.len()]);
+        let mut used = BUFFER_BYTES;
+        for i in copied {
+            let bytes = needs[i].wanted.len();
+            if used + bytes > BUFFER_BYTES {
+                buffers.push(pool.take(BUFFER_BYTES, left >= LEAST_HUGE));
+                used = 0;
             }
-            used += need.wanted.len();
-            (number, used - need.wanted.len()..used)
-        };
-        let places = needs.iter().map(place).collect();
+            places[i] = (buffers.len() - 1, used..used + bytes);
+            (used, left) = (used + bytes, left - bytes);
+        }
+        let bytes_of = |runs: &[&Run]| runs.iter().map(|run| run.blocks.len()).sum::<usize>();
+        let scratch = || pool.take(BUFFER_BYTES, bytes_of(&sparse) >= LEAST_HUGE);
         Self {
             pool,
-            large: number > 0 || used >= LEAST_UNCOPIED,
-            buffers: (0..=number).map(|_| None).collect(),
+            needs,
+            buffers,
+            room: 0,
+            unread: bytes_of(&dense),
+            scratch: (!sparse.is_empty()).then(scratch),
             places,
         }
     }
 
-    fn copy(&mut self, need: usize, bytes: &[u8]) {
-        let (number, place) = self.places[need].clone();
-        let buffer =
-            self.buffers[number].get_or_insert_with(|| self.pool.take(BUFFER_BYTES, self.large));
-        buffer[place].copy_from_slice(bytes);
-    }
-
-    fn keep(&mut self, buffer: Buffer, places: Vec<(usize, Range<usize>)>) {
-        for (need, place) in places {
-            self.places[need] = (self.buffers.len(), place);
+    fn read(&mut self, file: &dyn File, run: &Run) -> Result<(), ReadError> {
+        let bytes = run.blocks.len();
+        if !run.is_dense(self.needs) {
+            let scratch = self.scratch.as_mut().expect("`new` saw the run");
+            for (i, found) in run.read(file, self.needs, &mut scratch[..bytes])? {
+                let (number, place) = self.places[i].clone();
+                self.buffers[number][place].copy_from_slice(&scratch[found]);
+            }
+            return Ok(());
         }
-        self.buffers.push(Some(buffer));
+        if bytes > self.room {
+            self.buffers
+                .push(self.pool.take(BUFFER_BYTES, self.unread >= LEAST_HUGE));
+            self.room = BUFFER_BYTES;
+        }
+        let (number, start) = (self.buffers.len() - 1, BUFFER_BYTES - self.room);
+        for (i, found) in run.read(
+            file,
+            self.needs,
+            &mut self.buffers[number][start..][..bytes],
+        )? {
+            self.places[i] = (number, start + found.start..start + found.end);
+        }
+        (self.room, self.unread) = (self.room - bytes, self.unread - bytes);
+        Ok(())
     }
 
     fn into_chunks(mut self) -> Vec<Bytes> {
@@ -299,8 +298,7 @@ impl<'a> Answer<'a> {
             }
             adjacent
         });
-        let share = |buffer: Option<Buffer>| buffer.map(Bytes::from_owner).unwrap_or_default();
-        let buffers: Vec<Bytes> = self.buffers.into_iter().map(share).collect();
+        let buffers: Vec<Bytes> = self.buffers.into_iter().map(Bytes::from_owner).collect();
         self.places
             .into_iter()
             .map(|(number, place)| buffers[number].slice(place))
@@ -355,6 +353,42 @@ struct Run<'a> {
     segment: SegmentId,
     blocks: Range<usize>,
     needs: &'a [usize],
+}
+
+impl Run<'_> {
+    fn is_dense(&self, needs: &[Need]) -> bool {
+        let wanted: usize = self.needs.iter().map(|&i| needs[i].wanted.len()).sum();
+        wanted >= LEAST_UNCOPIED * self.needs.len() && wanted >= self.blocks.len() * 3 / 4
+    }
+
+    /// Reads its blocks into `window`, checks them, and returns where each need's bytes are.
+    fn read(
+        &self,
+        file: &dyn File,
+        needs: &[Need],
+        window: &mut [u8],
+    ) -> Result<Vec<(usize, Range<usize>)>, ReadError> {
+        let start = self.blocks.start;
+        let whole = match file.read_at(window, start as u64) {
+            Ok(filled) => Some(filled),
+            // Only the flows that lie on the sector are damaged, so each is tried by itself.
+            Err(error) if self.needs.len() > 1 && frame::is_bad_sector(&error) => None,
+            Err(error) => return Err(needs[self.needs[0]].unreadable(error)),
+        };
+        let check = |&i: &usize| {
+            let (need, blocks) = (&needs[i], needs[i].blocks());
+            let at = blocks.start - start;
+            let filled = match whole {
+                Some(filled) => filled,
+                None => {
+                    let read = file.read_at(&mut window[at..][..blocks.len()], blocks.start as u64);
+                    at + read.map_err(|error| need.unreadable(error))?
+                }
+            };
+            Ok((i, need.check(&window[..filled], start)?))
+        };
+        self.needs.iter().map(check).collect()
+    }
 }
 
 /// `order` lists the needs as they lie on the disk.
