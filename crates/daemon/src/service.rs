@@ -36,13 +36,15 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
         std::process::abort();
     }));
     tuning::be_prompt(false);
-    // One thread serves the API: a thousand daemons may share a machine.
+    // One thread serves the API: a thousand daemons may share a machine. Of the others, which come
+    // and go, up to 8 serve long reads and the rest wait for the disk.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(16)
+        .max_blocking_threads(24)
         .build()?;
     let result = runtime.block_on(serve(config_path, fault_switches));
-    runtime.shutdown_background();
+    // The process is ending, and a read on its own thread would panic if its timers were gone.
+    std::mem::forget(runtime);
     result
 }
 

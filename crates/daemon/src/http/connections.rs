@@ -48,6 +48,7 @@ struct Place {
     origin: Origin,
     client: Mutex<Client>,
     bulk_calls: AtomicUsize,
+    calls_apart: AtomicUsize,
 }
 
 impl Connections {
@@ -87,6 +88,7 @@ impl Connections {
             origin,
             client: Mutex::new(client),
             bulk_calls: AtomicUsize::new(0),
+            calls_apart: AtomicUsize::new(0),
         };
         Some((Connection(Arc::new(place)), closed))
     }
@@ -162,6 +164,18 @@ impl Connection {
 
     pub fn is_bulk(&self) -> bool {
         self.0.bulk_calls.load(Relaxed) > 0
+    }
+
+    /// Asks for a thread of its own, until the result is dropped.
+    pub fn begin_apart(&self) -> Undo {
+        self.0.calls_apart.fetch_add(1, Relaxed);
+        Undo(self.clone(), |connection| {
+            connection.0.calls_apart.fetch_sub(1, Relaxed);
+        })
+    }
+
+    pub fn is_apart(&self) -> bool {
+        self.0.calls_apart.load(Relaxed) > 0
     }
 }
 

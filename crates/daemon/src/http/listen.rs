@@ -173,7 +173,7 @@ async fn serve<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static>(
             continue;
         };
         let stream = TokioIo::new(Stream::new(socket, connection.clone()));
-        let router = TowerToHyperService::new(router.clone());
+        let (router, served) = (TowerToHyperService::new(router.clone()), connection.clone());
         let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             let call = connection.begin_call();
             request.extensions_mut().insert(connection.clone());
@@ -183,14 +183,14 @@ async fn serve<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static>(
         });
         // When the client goes, its call's future is dropped, and that abandons the call.
         let serving = http.serve_connection(stream, service);
-        tokio::spawn(async move {
+        tokio::spawn(super::apart::serve(served, async move {
             tokio::select! {
                 _ = closed => tracing::debug!(?origin, "closed a connection to make room"),
                 result = serving => if let Err(error) = result {
                     tracing::debug!(%error, "a client's connection broke");
                 }
             }
-        });
+        }));
     }
 }
 

@@ -15,6 +15,9 @@ const SMALL_LOAD_BYTES: u64 = 128 << 10;
 const LEAST_LOAD_BYTES: u64 = 32 << 10;
 /// Reads whose sockets have a large send buffer.
 const BULK_READS: usize = 48;
+/// Reads that have a thread of their own, and the least that is worth the move.
+const READS_APART: usize = 8;
+const LEAST_APART_BYTES: u64 = 16 << 20;
 /// Flows being waited for: by all calls together, and by one.
 const ALL_LOCATES: usize = 48 << 10;
 const MOST_LOCATES: usize = 1_024;
@@ -25,6 +28,7 @@ pub struct ReadAhead {
     large: Budget,
     small: Budget,
     bulk: Budget,
+    apart: Budget,
     locates: Budget,
 }
 
@@ -34,6 +38,7 @@ impl Default for ReadAhead {
             large: Budget::new(LARGE_LOADS),
             small: Budget::new(SMALL_LOADS),
             bulk: Budget::new(BULK_READS),
+            apart: Budget::new(READS_APART),
             locates: Budget::new(ALL_LOCATES),
         }
     }
@@ -57,6 +62,7 @@ impl ReadAhead {
             connection,
             granted: 0,
             bulk: None,
+            apart: None,
             last_written: None,
         }
     }
@@ -69,6 +75,7 @@ pub struct Allowance {
     client: Client,
     granted: u64,
     bulk: Option<(Share, Undo)>,
+    apart: Option<(Share, Undo)>,
     /// Ends when the last load that had no share has gone to the socket.
     last_written: Option<oneshot::Receiver<()>>,
 }
@@ -84,12 +91,19 @@ impl Allowance {
     /// Room for up to `wanted` bytes, and perhaps fewer.
     pub fn take(&mut self, wanted: u64) -> Room {
         let ReadAhead {
-            large, small, bulk, ..
+            large,
+            small,
+            bulk,
+            apart,
+            ..
         } = &self.budgets;
         let take = |budget: &Budget| budget.try_take(self.client, 1);
         self.granted = self.granted.saturating_add(wanted);
         if self.bulk.is_none() && self.granted > SMALL_LOAD_BYTES {
             self.bulk = take(bulk).map(|share| (share, self.connection.begin_bulk()));
+        }
+        if self.apart.is_none() && self.granted > LEAST_APART_BYTES {
+            self.apart = take(apart).map(|share| (share, self.connection.begin_apart()));
         }
         let room = |bytes, share| Room {
             bytes,

@@ -1,5 +1,6 @@
 //! The client API: HTTP and JSON in front of an [`Engine`]. `docs/api.md` is its manual.
 
+mod apart;
 mod auth;
 mod coflows;
 mod connections;
