@@ -60,9 +60,7 @@ impl Host {
         self.store.commit();
         while !done(self) {
             self.wakes.recv().unwrap();
-            let mut events = Vec::new();
-            self.store.poll(&mut events);
-            for event in events {
+            for event in self.store.poll() {
                 match event {
                     Event::Saved(piece) => self.unsaved -= u64::from(piece.length),
                     Event::Persisted(_) => self.persisted = true,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 pub const BUFFER_BYTES: usize = 2 << 20;
 
 /// The most buffers of each kind kept for reuse.
-const SPARE_LIMIT: usize = 32;
+const SPARE_LIMIT: usize = 64;
 
 /// Buffers of one huge page move data to and from the disk much faster. Those of small pages cost
 /// memory only for what is touched. The kinds are kept apart so that each serves its own use.

@@ -24,8 +24,8 @@ const LEAST_DIRECT_READ: usize = 96 << 10;
 const LEAST_SCATTERED_READS: usize = 4;
 const NEIGHBOURHOOD: usize = 512 << 10;
 
-/// A read is handed over as it is if its extents are this long on average, and most of it is
-/// wanted. The rest is copied out, so that an answer holds little memory and has few chunks.
+/// A read is handed over as it is if it is huge or its extents are this long on average, and most
+/// of it is wanted. The rest is copied out, so that an answer takes little memory and few chunks.
 const LEAST_UNCOPIED: usize = 32 << 10;
 
 /// This many bytes are worth a huge page, which a disk fills several times as fast.
@@ -195,7 +195,7 @@ impl Reader {
         let bytes: usize = runs.iter().map(|run| run.blocks.len()).sum();
         let scattered =
             runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
-        let mut answer = Answer::new(&self.storage.pool, needs, &runs);
+        let mut answer = Answer::new(&self.storage.pool, needs, &runs, scattered);
         for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
             let (disk, name) = (&self.storage.disk, segment::name(runs[0].segment));
             let file = if scattered {
@@ -233,7 +233,7 @@ struct Answer<'a> {
 }
 
 impl<'a> Answer<'a> {
-    fn new(pool: &'a Pool, needs: &'a [Need], runs: &[Run]) -> Self {
+    fn new(pool: &'a Pool, needs: &'a [Need], runs: &[Run], cached: bool) -> Self {
         let (dense, sparse): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_dense(needs));
         let mut copied: Vec<usize> = sparse.iter().flat_map(|run| run.needs).copied().collect();
         copied.sort_unstable();
@@ -250,7 +250,7 @@ impl<'a> Answer<'a> {
             (used, left) = (used + bytes, left - bytes);
         }
         let bytes_of = |runs: &[&Run]| runs.iter().map(|run| run.blocks.len()).sum::<usize>();
-        let scratch = || pool.take(BUFFER_BYTES, bytes_of(&sparse) >= LEAST_HUGE);
+        let scratch = || pool.take(BUFFER_BYTES, !cached && bytes_of(&sparse) >= LEAST_HUGE);
         Self {
             pool,
             needs,
@@ -358,7 +358,8 @@ struct Run<'a> {
 impl Run<'_> {
     fn is_dense(&self, needs: &[Need]) -> bool {
         let wanted: usize = self.needs.iter().map(|&i| needs[i].wanted.len()).sum();
-        wanted >= LEAST_UNCOPIED * self.needs.len() && wanted >= self.blocks.len() * 3 / 4
+        wanted >= LEAST_HUGE.min(LEAST_UNCOPIED * self.needs.len())
+            && wanted >= self.blocks.len() * 3 / 4
     }
 
     /// Reads its blocks into `window`, checks them, and returns where each need's bytes are.

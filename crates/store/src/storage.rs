@@ -203,7 +203,10 @@ impl Storage {
             return;
         }
         let was_empty = outbox.events.is_empty();
-        outbox.events.extend(events);
+        match was_empty {
+            true => outbox.events = events,
+            false => outbox.events.extend(events),
+        }
         let free = self.free_bytes();
         if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / REPORTED_SHARE {
             outbox.free_bytes = free;

@@ -203,9 +203,9 @@ impl Store {
         worker::schedule(&self.storage, &mut self.storage.queue.lock());
     }
 
-    /// Moves waiting events to the end of `events`.
-    pub fn poll(&self, events: &mut Vec<Event>) {
-        events.extend(std::mem::take(&mut self.storage.outbox.lock().events));
+    /// Takes the waiting events.
+    pub fn poll(&self) -> Vec<Event> {
+        std::mem::take(&mut self.storage.outbox.lock().events)
     }
 
     /// Bytes of flow data that the disk can still take. It asks the file system afresh.

@@ -8,8 +8,8 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tagflow_protocol::Nanos;
 use tagflow_protocol::transport::PATIENCE;
+use tagflow_protocol::{Nanos, SECOND};
 
 use super::hub::{Hub, State};
 use super::{Waker, clock};
@@ -20,6 +20,8 @@ use crate::source::{Roots, Wait};
 const TAKE_BYTES: u32 = 32 << 10;
 /// The most sending threads, those stuck in a read included.
 const MOST_SENDING: usize = 64;
+/// A receiving lane gives up its buffers when nothing has come for this long.
+const QUIET: Nanos = 2 * SECOND;
 
 /// The burst that a lane has in hand.
 #[derive(Clone, Copy)]
@@ -197,7 +199,8 @@ fn receive(hub: &Hub, mut reader: Reader, stopped: &AtomicBool, waker: &Waker) {
         if !reader.batch.items.is_empty() {
             hub.deliver(&mut reader.batch, false);
         }
-        if !more {
+        if !more && !waker.sleep(reader.as_fd(), Some(QUIET)) && !stopped.load(SeqCst) {
+            reader.rest();
             waker.sleep(reader.as_fd(), None);
         }
     }

@@ -28,7 +28,6 @@ pub struct Node {
     /// Outputs wait for [`Node::commit`], which only the engine calls.
     pub uncommitted: bool,
     confined: Arc<RwLock<Confined>>,
-    events: Vec<Event>,
     /// A write of flow bytes would only end this boot too.
     broken_disk: bool,
 }
@@ -104,7 +103,6 @@ impl Node {
             calls: FxHashMap::default(),
             confined: environment.confined.clone(),
             uncommitted: false,
-            events: Vec::new(),
             broken_disk: disk.is_broken(),
         })
     }
@@ -149,8 +147,7 @@ impl Node {
 
     /// Passes on the disk's news. An error means that nothing more may be acknowledged.
     pub fn poll_store(&mut self, now: Nanos) -> Result<(), tagflow_store::Error> {
-        self.store.poll(&mut self.events);
-        for event in self.events.drain(..) {
+        for event in self.store.poll() {
             match event {
                 Event::Saved(piece) => self.host.handle_saved(now, piece),
                 Event::Whole(key, crc32c) => self.host.handle_checksum(key, crc32c),

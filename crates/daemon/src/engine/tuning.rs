@@ -43,6 +43,16 @@ fn schedule(policy: libc::c_int, priority: u32, slice: Nanos) -> io::Result<()> 
     }
 }
 
+/// Returns a buffer's whole pages to the system. They read as zeros afterwards.
+pub fn release(buffer: &mut [u8]) {
+    let page = rustix::param::page_size();
+    let skipped = buffer.as_ptr().align_offset(page).min(buffer.len());
+    let rest = &mut buffer[skipped..];
+    let (start, bytes) = (rest.as_mut_ptr().cast(), rest.len() / page * page);
+    // SAFETY: the pages lie within an exclusive borrow, and any bytes are valid there.
+    let _ = unsafe { rustix::mm::madvise(start, bytes, rustix::mm::Advice::LinuxDontNeed) };
+}
+
 /// Returns freed memory to the system once a busy spell has ended. glibc keeps it otherwise.
 #[derive(Default)]
 pub struct Trimmer {

@@ -8,6 +8,7 @@ use quinn_udp::RecvMeta;
 
 use super::Sockets;
 use super::tally::Tally;
+use crate::engine::tuning;
 use crate::seal::{Inbound, Unsealer};
 
 /// Room for the datagrams that the kernel joins into one.
@@ -58,6 +59,13 @@ impl Reader {
         self.unsealer.open(datagrams, &mut self.batch, count);
         self.sockets.count_received(tally);
         filled == BUFFERS
+    }
+
+    /// Gives up its buffers' memory until more arrives.
+    pub fn rest(&mut self) {
+        self.batch.clear();
+        tuning::release(&mut self.buffers);
+        tuning::release(&mut self.batch.plain);
     }
 }
 

@@ -16,11 +16,9 @@ impl Store {
     pub fn try_journal(&self) -> Result<(), Error> {
         self.persist(Vec::new(), None, Some(0));
         self.commit();
-        let mut events = Vec::new();
         loop {
             thread::sleep(Duration::from_millis(1));
-            self.poll(&mut events);
-            for event in events.drain(..) {
+            for event in self.poll() {
                 match event {
                     Event::Persisted(_) => return Ok(()),
                     Event::Failed(error) => return Err(error),

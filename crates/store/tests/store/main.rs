@@ -111,9 +111,7 @@ impl Host {
     }
 
     fn poll(&mut self) {
-        let mut events = Vec::new();
-        self.store.poll(&mut events);
-        for event in events {
+        for event in self.store.poll() {
             assert!(self.failure.is_none(), "{event:?} follows a failure");
             match event {
                 Event::Saved(piece) => self.saved.push(piece),
