@@ -101,6 +101,23 @@ impl Model {
         }
     }
 
+    /// Lets a backlog form, so that later coflows pass earlier ones and discards meet both.
+    fn pile_up(&mut self, host: &mut Host, disk: &MemoryDisk, rng: &mut Rng) {
+        disk.hold_syncs(Some("segment"));
+        for (index, coflow) in (0..).zip([4; 8].into_iter().chain(5..8)) {
+            let mut flow = Flow::new(coflow, index, rng.u64(1 << 20..4 << 20));
+            flow.meta.stamp = rng.u64(..);
+            let mut version = Version::new(flow, 0, self.changes(), rng);
+            let ranges = version.unsent.drain(..);
+            ranges.for_each(|range| host.append(flow, range));
+            self.versions.push(version);
+        }
+        let ticket = Flow::new(rng.u64(4..9), 0, 0).key.ticket;
+        host.store.discard(ticket);
+        self.discard(|key| key.ticket == ticket);
+        disk.hold_syncs(None);
+    }
+
     fn note_reports(&mut self, host: &mut Host) {
         host.poll();
         self.synced = host.tokens.iter().max().map_or(0, |token| *token as usize);
@@ -219,7 +236,7 @@ fn run(seed: u64) {
         states: vec![Records::new()],
         ..Model::default()
     };
-    for _ in 0..8 {
+    for boot in 0..8 {
         // Recovery itself may be cut short.
         if rng.u8(..4) == 0 {
             disk.state().fuse = Some(rng.u32(..12));
@@ -236,6 +253,9 @@ fn run(seed: u64) {
             0 => disk.state().bad_sync = Some(rng.u32(..40)),
             1 => disk.state().fuse = Some(rng.u32(..3)),
             _ => disk.state().fuse = Some(rng.u32(..150)),
+        }
+        if boot == 6 && seed.is_multiple_of(3) {
+            model.pile_up(&mut host, &disk, rng);
         }
         for _ in 0..rng.u32(..300) {
             model.step(&mut host, rng);
