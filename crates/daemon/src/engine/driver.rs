@@ -400,7 +400,6 @@ impl Driver {
             uplink: transport.uplink(limit).into_iter().map(entry).collect(),
             downlink: transport.downlink(limit).into_iter().map(entry).collect(),
             disk_bound: transport.disk_bound(),
-            disk_free_bytes: node.store.free_bytes(),
             disk_failures: self.disk.failures,
             disk_fault: self.disk.fault().cloned(),
             sent,

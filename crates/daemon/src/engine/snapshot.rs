@@ -16,8 +16,6 @@ pub struct Snapshot {
     pub downlink: Vec<QueueEntry>,
     /// Whether credit is being withheld because the disk is behind.
     pub disk_bound: bool,
-    /// Bytes of flow data that the disk can still take.
-    pub disk_free_bytes: u64,
     /// Failed writes or syncs, each of which made the host recover its disk and boot anew.
     pub disk_failures: u64,
     /// Why the host can write no flow bytes.

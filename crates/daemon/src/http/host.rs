@@ -71,7 +71,7 @@ pub async fn host(
         peers_connected: snapshot.sealing.peers,
         peers_silent: snapshot.control.peers_silent,
         stored_bytes: snapshot.store.disk_bytes,
-        free_bytes: snapshot.disk_free_bytes,
+        free_bytes: snapshot.store.free_bytes,
         counters: counters(&snapshot),
         uplink: snapshot.uplink.iter().map(queued).collect(),
         downlink: snapshot.downlink.iter().map(queued).collect(),
@@ -219,7 +219,7 @@ mod tests {
     use super::*;
     use crate::Engine;
     use crate::config::provision;
-    use crate::http::Shared;
+    use crate::http::Service;
 
     #[tokio::test]
     async fn a_reload_that_the_engine_cannot_take_is_to_be_repeated() {
@@ -229,7 +229,7 @@ mod tests {
         let engine = Engine::start(&paths[0]).unwrap();
         // A stopped engine drops its mail, as one that is recovering its disk does.
         engine.shutdown();
-        let refusal = reload(State(Shared::new(engine)), Operator).await;
+        let refusal = reload(State(Service::new(engine)), Operator).await;
         assert_eq!(refusal.unwrap_err().0.code, Code::Unavailable);
     }
 }

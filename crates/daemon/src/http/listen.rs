@@ -13,7 +13,7 @@ use axum::body::Body;
 use futures_util::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, geteuid, getrlimit};
@@ -23,7 +23,7 @@ use tokio::net::{TcpListener, UnixListener};
 use super::auth::{Origin, tenant_of};
 use super::connections::Connections;
 use super::stream::Stream;
-use super::{App, Refusal, Shared};
+use super::{App, Refusal, Service};
 use crate::Engine;
 use crate::config::Config;
 
@@ -61,7 +61,7 @@ impl Server {
             bind_socket(&path).with_context(|| format!("cannot listen on {}", path.display()))?;
         set_socket_mode(&config)?;
         Ok(Self {
-            app: Shared::new(engine),
+            app: Service::new(engine),
             path,
             socket,
             tcp,

@@ -152,7 +152,7 @@ impl Readings {
             ("disk_bound", "1 while the disk holds back the link", snapshot.disk_bound.into()),
             ("disk_unwritable", "1 while the disk cannot be written, and the host receives nothing", snapshot.disk_fault.is_some().into()),
             ("disk_used_bytes", "Disk space in use", store.disk_bytes),
-            ("disk_free_bytes", "Flow bytes that the disk can still take", snapshot.disk_free_bytes),
+            ("disk_free_bytes", "Flow bytes that the disk can still take", snapshot.store.free_bytes),
             ("disk_reserved_bytes", "Space promised to coflows and not yet written", control.bytes_reserved),
             ("disk_buffered_bytes", "Bytes received and not yet synced", store.buffered_bytes),
             ("limits_met", "Machine limits being worked around", snapshot.limits_met.len() as u64),

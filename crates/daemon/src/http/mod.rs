@@ -35,16 +35,16 @@ pub use openapi::description;
 use refusal::Refusal;
 
 /// What every handler shares.
-struct Shared {
+struct Service {
     engine: Engine,
     calls: metrics::Calls,
     bodies: upload::Uploads,
     read_ahead: loads::ReadAhead,
 }
 
-type App = Arc<Shared>;
+type App = Arc<Service>;
 
-impl Shared {
+impl Service {
     fn new(engine: Engine) -> App {
         Arc::new(Self {
             engine,
