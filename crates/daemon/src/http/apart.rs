@@ -39,3 +39,33 @@ async fn goes_on_after(mut work: Pin<&mut impl Future>, stop: impl Fn() -> bool)
     })
     .await
 }
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use tokio::task::yield_now;
+
+    use super::*;
+    use crate::http::auth::Origin;
+    use crate::http::connections::Connections;
+
+    #[tokio::test]
+    async fn a_connection_leaves_the_shared_thread_and_comes_back() {
+        let (connection, _) = Connections::new(1)
+            .admit(None, Origin::process(1, 1))
+            .unwrap();
+        let (home, (report, seen)) = (thread::current().id(), oneshot::channel());
+        let serving = serve(connection.clone(), async move {
+            let mut at_home = Vec::new();
+            for apart in [false, true, false, true] {
+                let _undo = apart.then(|| connection.begin_apart());
+                yield_now().await;
+                at_home.push(thread::current().id() == home);
+            }
+            report.send(at_home).unwrap();
+        });
+        serving.await;
+        assert_eq!(seen.await.unwrap(), [true, false, true, false]);
+    }
+}
