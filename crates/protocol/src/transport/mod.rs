@@ -24,6 +24,7 @@ mod silence;
 mod tests;
 mod timing;
 mod types;
+mod unsynced;
 mod window;
 mod wire;
 
@@ -334,8 +335,8 @@ impl Transport {
     }
 
     /// Takes back a piece once it is synced.
-    pub fn handle_saved(&mut self, _now: Nanos, piece: Piece) {
-        self.receiver.handle_saved(&mut self.shared, piece);
+    pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
+        self.receiver.handle_saved(now, &mut self.shared, piece);
     }
 
     pub fn handle_timeout(&mut self, now: Nanos) {

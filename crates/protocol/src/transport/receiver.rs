@@ -534,7 +534,10 @@ impl Receiver {
                 }
             }
         }
-        self.window.arrived(now, new_bytes);
+        self.window.unsynced.add(now, new_bytes);
+        if from != shared.host {
+            self.window.arrived(now, new_bytes);
+        }
         shared.counters.bytes_received += new_bytes;
         shared.counters.bytes_duplicate += u64::from(length) - new_bytes;
 
@@ -560,8 +563,8 @@ impl Receiver {
         })
     }
 
-    pub fn handle_saved(&mut self, shared: &mut Shared, piece: Piece) {
-        self.window.saved(piece.length.into());
+    pub fn handle_saved(&mut self, now: Nanos, shared: &mut Shared, piece: Piece) {
+        self.window.unsynced.synced(now, piece.length.into());
         shared.counters.bytes_saved += u64::from(piece.length);
         let Some(flow) = self.flows.get_mut(&piece.handle) else {
             return;

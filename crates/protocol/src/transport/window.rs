@@ -3,6 +3,7 @@
 
 use super::Config;
 use super::timing::RoundTrip;
+use super::unsynced::Unsynced;
 use crate::{MICROSECOND, MILLISECOND, Nanos};
 
 /// The window on a short path. It covers late threads and a short wait at the senders. Half of it
@@ -13,8 +14,10 @@ const SAMPLING_QUANTA: u64 = 50;
 /// The most of the link that a round trip counts for, in bytes.
 const MOST_IN_FLIGHT: u64 = 48 << 20;
 
-/// Enough unsynced bytes to ride out a slow sync. More would only queue, unranked, at the disk.
-const DISK_BUFFER: Nanos = 50 * MILLISECOND;
+/// Unsynced bytes may stand for this many of the disk's pauses, to ride out a slow sync. More would
+/// only queue, unranked, at the disk.
+const DISK_PAUSES: u64 = 3;
+const MOST_DISK_BUFFER: Nanos = 50 * MILLISECOND;
 const MOST_DISK_BUFFER_BYTES: u64 = 24 << 20;
 
 /// How far grants may run ahead of the link.
@@ -27,6 +30,11 @@ const PACE_SLACK: f64 = 1.005;
 
 /// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
 const KEPT_TENTHS: u64 = 7;
+/// If this host's own flows fill this much of the link, a lone loss only shows that several senders
+/// spent their credit at once, and more of the window is kept. Traffic that wants the link causes
+/// more losses, until they follow each other or the share is below this.
+const OWN_PERCENT: u64 = 80;
+const OWN_KEPT_PERCENT: u64 = 94;
 /// With less than this outstanding, too many losses would have no later data to reveal them.
 const LEAST_QUANTA: u64 = 2;
 const LEAST_BURSTS: u64 = 4;
@@ -34,11 +42,12 @@ const LEAST_BURSTS: u64 = 4;
 /// a few TCP connections, which is less than they did as TCP.
 const GROWTH_BYTES: u64 = 48_000;
 
-/// When a grant was made, and how much credit was outstanding with it.
+/// When a grant was made, how much credit was outstanding with it, and what the link had brought.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Issue {
     pub at: Nanos,
     granted: u64,
+    brought: u64,
 }
 
 pub(super) struct Window {
@@ -51,8 +60,9 @@ pub(super) struct Window {
     cut: (Nanos, u64),
     /// From a grant to its data, less what the credit waited at the sender.
     pub round_trip: RoundTrip,
-    /// Bytes received and not yet synced.
-    unsynced: u64,
+    pub unsynced: Unsynced,
+    /// All the bytes that the link has brought.
+    brought: u64,
     /// When the link will have carried all that was granted.
     idle_at: Nanos,
     arrived_at: Nanos,
@@ -73,7 +83,9 @@ impl Sizes {
         let spare =
             (crate::tune!("SPARE", SPARE_QUANTA) * quantum).min(config.receive_buffer_bytes);
         let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
-        let disk_buffer = config.bytes_in(DISK_BUFFER).min(MOST_DISK_BUFFER_BYTES);
+        let disk_buffer = config
+            .bytes_in(MOST_DISK_BUFFER)
+            .min(MOST_DISK_BUFFER_BYTES);
         Self {
             quantum,
             least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
@@ -92,7 +104,8 @@ impl Window {
             limit: u64::MAX,
             cut: (0, u64::MAX),
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
-            unsynced: 0,
+            unsynced: Unsynced::default(),
+            brought: 0,
             idle_at: 0,
             arrived_at: 0,
         }
@@ -104,8 +117,7 @@ impl Window {
 
     /// The bytes that the link carries in a round trip.
     fn in_flight(&self) -> u64 {
-        let bytes = self.round_trip.get() as f64 / self.sizes.nanos_per_byte;
-        (bytes as u64).min(MOST_IN_FLIGHT)
+        self.bytes_in(self.round_trip.get()).min(MOST_IN_FLIGHT)
     }
 
     /// The window on a path that loses nothing.
@@ -138,15 +150,17 @@ impl Window {
     pub fn has_room_for_turn(&self) -> bool {
         let spare = self.sizes.spare;
         self.granted < self.most() + spare
-            && self.granted + self.unsynced < self.disk_room() + spare
+            && self.granted + self.unsynced.bytes < self.disk_room() + spare
     }
 
     fn disk_room(&self) -> u64 {
-        self.sizes.disk_buffer + self.in_flight()
+        let Sizes { spare, .. } = self.sizes;
+        let pauses = self.bytes_in(DISK_PAUSES * self.unsynced.longest_pause);
+        (spare + pauses.max(spare / 2)).min(self.sizes.disk_buffer) + self.in_flight()
     }
 
     pub fn is_disk_bound(&self) -> bool {
-        self.granted + self.unsynced >= self.disk_room()
+        self.granted + self.unsynced.bytes >= self.disk_room()
     }
 
     pub fn is_loss_bound(&self) -> bool {
@@ -157,6 +171,7 @@ impl Window {
         Issue {
             at: now,
             granted: self.granted + bytes,
+            brought: self.brought,
         }
     }
 
@@ -170,10 +185,10 @@ impl Window {
         self.idle_at = self.idle_at.saturating_sub(self.time_of(bytes));
     }
 
-    /// Counts bytes as unsynced, and raises the limit.
+    /// Raises the limit for bytes that came over the link.
     pub fn arrived(&mut self, now: Nanos, bytes: u64) {
         self.arrived_at = now;
-        self.unsynced += bytes;
+        self.brought += bytes;
         let growth = bytes * GROWTH_BYTES / self.limit;
         self.limit = self.limit.saturating_add(growth);
     }
@@ -181,9 +196,14 @@ impl Window {
     /// Cuts the limit, once for all the credit that was outstanding together.
     pub fn lost(&mut self, now: Nanos, issue: Issue) {
         if issue.at >= self.cut.0 {
+            let isolated = issue.at >= self.cut.0 + self.round_trip.get();
             self.cut = (now, self.limit);
-            let used = self.limit.min(issue.granted.max(self.granted));
-            self.limit = (used * KEPT_TENTHS / 10).max(self.sizes.least);
+            let full = self.bytes_in(now.saturating_sub(issue.at)) * OWN_PERCENT / 100;
+            let kept = match isolated && self.brought - issue.brought > full {
+                true => self.limit.min(self.most()) * OWN_KEPT_PERCENT / 100,
+                false => self.limit.min(issue.granted.max(self.granted)) * KEPT_TENTHS / 10,
+            };
+            self.limit = kept.max(self.sizes.least);
         }
     }
 
@@ -192,8 +212,8 @@ impl Window {
         self.limit = self.limit.max(self.cut.1);
     }
 
-    pub fn saved(&mut self, bytes: u64) {
-        self.unsynced = self.unsynced.saturating_sub(bytes);
+    fn bytes_in(&self, time: Nanos) -> u64 {
+        (time as f64 / self.sizes.nanos_per_byte) as u64
     }
 
     fn time_of(&self, bytes: u64) -> Nanos {

@@ -7,7 +7,7 @@ use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload}
 use tagflow_protocol::transport::Policy;
 
 use super::simulate;
-use crate::Options;
+use crate::{Grain, Options};
 
 const LINK_BYTES_PER_MS: u64 = 12_500;
 
@@ -138,6 +138,16 @@ fn pilots_tell_two_undeclared_stages_apart_early() {
     assert!(smaller < 1450.0, "{smaller} ms");
 }
 
+#[test]
+fn a_small_stage_waits_little_at_a_disk_that_a_large_one_keeps_busy() {
+    let options = Options {
+        disk_ratio: 0.7,
+        ..Options::default()
+    };
+    let [_, small] = ends_ms([mesh(8, 0.0, 2000), mesh(8, 1000.0, 5)], &options);
+    assert!(small < 1060.0, "{small} ms");
+}
+
 /// Stages of very uneven sizes, which take far longer than their admission.
 fn busy_rack() -> Shape {
     Shape {
@@ -188,6 +198,27 @@ fn under_limited_multiplexing_stale_views_make_hosts_disagree() {
         run(&workload, &options).figures["order_disagreement_share"]
     });
     assert!(0.0 < fresh && fresh < stale, "{fresh} and {stale}");
+}
+
+#[test]
+fn a_long_path_costs_fast_links_little() {
+    let shape = Shape {
+        hosts: 24,
+        width: 24,
+        link_gbps: 25.0,
+        stages: 20,
+        seconds: 1.0,
+        ..busy_rack()
+    };
+    let [short, long] = [100, 2000].map(|round_trip_us| {
+        let options = Options {
+            round_trip_us,
+            grain: Grain::Chunks(256 << 10),
+            ..Options::default()
+        };
+        run(&shape.generate(1), &options).summary().mean_ms
+    });
+    assert!(long < 1.09 * short, "{long:.0} ms against {short:.0} ms");
 }
 
 /// Any change to the protocol's timing moves these a little. If one is meant to move them more,

@@ -53,7 +53,7 @@ pub struct Wire {
 }
 
 impl Wire {
-    /// With `chunk_bytes`, also makes the transport work in chunks.
+    /// With `chunk_bytes` over a quantum, also makes the transport work in chunks.
     pub fn new(
         mut topology: Topology,
         config: &mut transport::Config,
@@ -61,11 +61,10 @@ impl Wire {
     ) -> Self {
         let real_quantum_bytes = config.quantum_bytes;
         let real_queue = standard_queue_bytes(topology.bits_per_second);
-        // Chunks within a real quantum put no more in flight than a daemon does, so a real queue
-        // must hold them.
+        // Chunks within a real quantum leave the daemon's credit, bursts and queues as they are.
         let coarse = chunk_bytes.filter(|&chunk| chunk > real_quantum_bytes);
         let queue = coarse.map_or(real_queue, |chunk| QUEUE_CHUNKS * u64::from(chunk));
-        if let Some(chunk) = chunk_bytes {
+        if let Some(chunk) = coarse {
             topology.queue_bytes = Some(queue);
             (config.quantum_bytes, config.burst_bytes) = (chunk, chunk);
             config.receive_buffer_bytes = config.receive_buffer_bytes.max(queue);

@@ -222,7 +222,7 @@ impl Sender {
     }
 
     fn offer(&mut self, now: Nanos, shared: &mut Shared, key: Key, handle: Handle, turn: bool) {
-        let quanta = self.opening_quanta(&shared.config);
+        let quanta = self.opening_quanta(shared, self.flows[&handle].place.slot);
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         shared.coflows.uplink.remove(&mut flow.place);
         if let Some(silent) = shared.silence.get(flow.spec.to) {
@@ -250,10 +250,12 @@ impl Sender {
         });
     }
 
-    /// Enough credit to last until the receiver hears that more is wanted.
-    fn opening_quanta(&self, config: &Config) -> u8 {
-        let quanta =
-            crate::tune!("OPEN", 1) + config.bytes_in(self.round_trip.get()) / config.quantum();
+    /// Enough credit to last until the receiver hears that more is wanted. A coflow's flows share
+    /// the round trip's, or on a long path together they would be granted the link many times over.
+    fn opening_quanta(&self, shared: &Shared, slot: Slot) -> u8 {
+        let flows = shared.coflows.all[slot].outgoing.len().max(1) as u64;
+        let share = shared.config.bytes_in(self.round_trip.get()) / flows;
+        let quanta = crate::tune!("OPEN", 1) + share / shared.config.quantum();
         u8::try_from(quanta).unwrap_or(u8::MAX)
     }
 
@@ -280,16 +282,17 @@ impl Sender {
         while self.unanswered.len() < MOST_UNANSWERED
             && let Some(handle) = shared.coflows.uplink.peek()
         {
-            let key = self.key_for(shared, handle, self.flows[&handle].sent);
+            let flow = &self.flows[&handle];
+            let key = self.key_for(shared, handle, flow.sent);
             let quantum = shared.config.quantum();
             let better = self.unanswered.iter().filter(|offer| offer.key <= key);
             let hoped: u64 = better.map(|offer| offer.hope).sum();
             let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped;
-            // The answer to an offer takes a round trip.
-            if in_sight
-                >= crate::tune!("OFFER", OFFER_BELOW * 4) * quantum / 4
-                    + shared.config.bytes_in(self.round_trip.get())
-            {
+            // The answer to an offer takes a round trip. Flows that are longer than that fill it
+            // with their own later credit, so offering more would only bring credit to hand back.
+            let round_trip = shared.config.bytes_in(self.round_trip.get());
+            let unfilled = round_trip.saturating_sub(flow.spec.meta.length - flow.sent);
+            if in_sight >= crate::tune!("OFFER", OFFER_BELOW * 4) * quantum / 4 + unfilled {
                 break;
             }
             self.offer(now, shared, key, handle, false);
