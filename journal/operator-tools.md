@@ -31,6 +31,23 @@ after the first round, then 3.62, 3.62, 3.67, 3.68 and 3.72 MB: at most 5 bytes 
 second. The rest is freed memory that the allocator keeps. So memory levels off near the peak's
 footprint and does not return to the starting figure, and the test bounds growth after the first round.
 
+## What `why` called transferring
+
+`why` was asked 20 times in each state of a real six-host cluster at 50 Mbit/s. It said "transferring" in 19 for a
+coflow outranked at its sender, and in all 20 at 20% loss. It said so too of a host killed a moment before.
+
+| Case | Tried first | Why not | Chosen |
+|---|---|---|---|
+| Outranked at the sender | Flows waiting in the uplink's queue | The flow is mostly on offer, and so in no queue | Any unfinished flows: right in 20 of 20 |
+| Just killed | `silent`, sooner | Spark takes a silent host for a bad one, and a busy one also misses a poll | A weaker word, for a poll that went unanswered |
+| Loss | The window's limit is under half | It regrows 48 kB a round trip, so it never showed at 20% loss | That, or a tenth of recent bytes lost |
+
+At 20% loss a poll is often lost too, so a host may be named as slow to answer instead. A link that is slower than
+`link.gbps` says, and loses little, still shows as transferring.
+
+The new words are a field beside `cause` and not new causes. The Rust client of 0.1.0 fails on a status with a cause that
+it does not know, and these three come up in runs that end well.
+
 ## Packages
 
 The archive and the Debian package are one tree, built by a short script with `dpkg-deb`, and not by a
