@@ -56,6 +56,7 @@ pub struct Cluster {
     pub clock_jumps: BTreeMap<HostId, Nanos>,
     /// If set, hosts hear the checksum of each flow that they save, after missing this many.
     pub checksums_missed: Option<u32>,
+    pub checksum: u32,
     /// The disks of limited size, whose hosts hear of each change in their free space.
     pub capacities: BTreeMap<HostId, u64>,
     /// Every control datagram sent.
@@ -94,6 +95,7 @@ impl Cluster {
             forger: None,
             clock_jumps: BTreeMap::new(),
             checksums_missed: None,
+            checksum: 7,
             capacities: BTreeMap::new(),
             datagrams: Vec::new(),
             replies: BTreeMap::new(),
@@ -274,8 +276,9 @@ impl Cluster {
             }
             Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
             Input::Saved(piece) => {
+                let checksum = self.checksum;
                 match &mut self.checksums_missed {
-                    Some(0) => self.on(to, |host, _| host.handle_checksum(piece.key, 7)),
+                    Some(0) => self.on(to, |host, _| host.handle_checksum(piece.key, checksum)),
                     Some(left) => *left -= 1,
                     None => {}
                 }

@@ -103,6 +103,33 @@ fn an_operator_who_looks_on_keeps_no_lease() {
     assert_eq!(released, [false, false, true]);
 }
 
+/// The old steward may answer for an eighth of the lease after its last write.
+#[test]
+fn a_new_steward_allows_for_renewals_that_the_old_one_may_still_give() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, leased(8_000));
+    cluster.ok(0, id, Call::Wait);
+    cluster.boot(0);
+    (cluster.caller.operator, cluster.caller.key[0]) = (true, 1);
+    cluster.ok(0, id, Call::Status);
+    cluster.sleep(SECOND * 17 / 2);
+    assert_eq!(cluster.total(|stats| stats.coflows_joined), 2);
+    cluster.sleep(SECOND);
+    assert_eq!(cluster.total(|stats| stats.coflows_joined), 0);
+}
+
+#[test]
+fn an_id_from_the_future_locks_out_no_other_when_it_is_released() {
+    let mut cluster = Cluster::new(6);
+    let ahead_ms: u128 = 10 * 3_600_000;
+    let id = CoflowId((u128::from_be_bytes(cluster.id().0) + (ahead_ms << 80)).to_be_bytes());
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Release);
+    cluster.sleep(2 * cluster.limits.retention);
+    cluster.submit(0, shuffle(&[1], &[2]));
+}
+
 #[test]
 fn a_complete_coflow_is_read_with_no_steward_and_no_quorum() {
     let mut cluster = Cluster::new(6);

@@ -12,5 +12,6 @@ mod membership;
 mod network;
 mod overload;
 mod racks;
+mod restarts;
 mod room;
 mod storms;
