@@ -69,3 +69,17 @@ since the two may be a record's only copies. The guarantees now say so, and the 
 The third is the order of a list change. The soak gave out the new list in any order, over up to 10 s. The manual
 says to stop a removed host first and start an added one last, and the soak now does. Out of that order, a host
 that hears nothing from its peers for the host timeout can still fail a coflow and name a live peer.
+
+## Two excuses that were too wide
+
+Every seed gave complete coflows a lease, so that the run could end with empty hosts. The default, no lease, was
+never run. Now half the seeds have none. Their clients go away for longer than a lease and the retention time, come
+back, read, and release. A last sweep releases what an unanswered call admitted, and finds only complete coflows.
+
+That found a bug in 2 of 10,000 seeds. A keeper that started with a new host list could get the new term's value
+from a peer before the steward's own write. It then never counted the handover as done. A lease had always ended the
+coflow, and the handover with it. Without one, `handovers_left` stayed above 0 and the operator waited for ever.
+
+A cut link was recorded as a partition, which excuses `host_lost` for any host. Now it excuses only its two ends,
+and only with a flow across it or no way round. That found no bug. It does notice one: with detours switched off, 11
+of 2,000 seeds blame a live host. [mutations.md](mutations.md) has more such trials.
