@@ -9,6 +9,7 @@ mod config;
 mod early;
 mod hand;
 mod handles;
+mod limits;
 mod loss;
 mod marks;
 mod mesh;
@@ -306,7 +307,7 @@ impl Transport {
                     receiving.timeout.back_off();
                 }
                 if let Some(grant) = silent.lapsed.filter(|_| silent.pings <= 2) {
-                    receiving.window.lost(now, grant);
+                    receiving.window.lost(now, from, grant);
                 }
                 silent
                     .outgoing

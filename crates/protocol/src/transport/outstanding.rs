@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::Config;
 use super::window::Issue;
 use super::wire::{Grant, Handle};
-use crate::{MILLISECOND, Nanos};
+use crate::{HostId, MILLISECOND, Nanos};
 
 /// How long bytes that were overtaken may still arrive. Threads and paths race, so the time grows
 /// whenever it proves too short, and shrinks again with each loss.
@@ -19,6 +19,7 @@ const MOST_REORDERING: Nanos = 16 * MILLISECOND;
 #[derive(Clone)]
 pub(super) struct Credit {
     pub handle: Handle,
+    pub sender: HostId,
     pub range: Range<u64>,
     pub issue: Issue,
     /// A turn passes its flow's other credit.
@@ -84,9 +85,10 @@ fn remove(
 }
 
 impl Outstanding {
-    pub fn add(&mut self, grant: &Grant, issue: Issue) {
+    pub fn add(&mut self, sender: HostId, grant: &Grant, issue: Issue) {
         self.awaited.push_back(Credit {
             handle: grant.receiver,
+            sender,
             range: grant.range(),
             issue,
             turn: grant.turn,
@@ -94,10 +96,10 @@ impl Outstanding {
         });
     }
 
-    /// What a flow's credit counts for in the window.
-    pub fn cost(&self, config: &Config, handle: Handle) -> u64 {
+    /// What the credit that is `wanted` counts for in the window.
+    pub fn cost(&self, config: &Config, wanted: impl Fn(&Credit) -> bool) -> u64 {
         let cost = |credit: &Credit| config.cost_of(credit.range.end - credit.range.start);
-        let own = self.awaited.iter().filter(|credit| credit.handle == handle);
+        let own = self.awaited.iter().filter(|credit| wanted(credit));
         own.map(cost).sum()
     }
 

@@ -312,8 +312,16 @@ impl Queue {
 
     /// The flow to serve next.
     pub fn peek(&self) -> Option<Handle> {
-        let &(.., slot) = self.order.first()?;
-        self.lane(slot).waiting.first().map(|&(_, handle)| handle)
+        self.in_order().next()
+    }
+
+    /// The flows that wait, coflow by coflow.
+    pub fn in_order(&self) -> impl Iterator<Item = Handle> {
+        let waiting = self
+            .order
+            .iter()
+            .flat_map(|&(.., slot)| &self.lane(slot).waiting);
+        waiting.map(|&(_, handle)| handle)
     }
 
     /// Charges a flow for link time, which moves it back under the policies that share.

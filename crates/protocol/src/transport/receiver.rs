@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::coflows::unlist;
 use super::handles::Handles;
-use super::outstanding::{Cause, Outstanding};
+use super::outstanding::{Cause, Credit, Outstanding};
 use super::progress::{Report, Side};
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
@@ -25,6 +25,9 @@ use crate::{FlowKey, FlowMeta, HostId, Nanos};
 
 /// Where messages are dear, a flow with this many quanta to go is granted two at a time.
 const LONG_QUANTA: u64 = 8;
+
+/// The search for a flow to grant to passes at most this many whose paths are full.
+const MOST_PASSED: usize = 128;
 
 /// Whether a sender made `later` after `earlier` in one boot. Should that be chance, the offer that
 /// stands is withdrawn as soon as its credit comes back.
@@ -68,7 +71,8 @@ struct Flow {
 }
 
 pub(super) struct Receiver {
-    flows: FxHashMap<Handle, Flow>,
+    /// Boxed, because a table that grows holds both of its sizes for a moment.
+    flows: FxHashMap<Handle, Box<Flow>>,
     pub handles: Handles,
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
@@ -128,7 +132,7 @@ impl Receiver {
             held: false,
             given_up: None,
         };
-        self.flows.insert(handle, flow);
+        self.flows.insert(handle, Box::new(flow));
         handle
     }
 
@@ -147,7 +151,7 @@ impl Receiver {
         }
     }
 
-    fn remove(&mut self, shared: &mut Shared, handle: Handle) -> Option<Flow> {
+    fn remove(&mut self, shared: &mut Shared, handle: Handle) -> Option<Box<Flow>> {
         let mut flow = self.flows.remove(&handle)?;
         shared
             .coflows
@@ -328,7 +332,7 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, shared: &mut Shared) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
-        while let Some(handle) = shared.coflows.downlink.peek() {
+        while let Some(handle) = self.next_flow(shared) {
             let Some(most) = self.room_for(now, shared, handle) else {
                 break;
             };
@@ -355,6 +359,21 @@ impl Receiver {
                 );
             }
         }
+    }
+
+    /// The best waiting flow whose path can take more.
+    fn next_flow(&self, shared: &Shared) -> Option<Handle> {
+        let has_room = |handle: &Handle| {
+            let sender = self.flows[handle]
+                .sender
+                .expect("a waiting flow was offered")
+                .0;
+            self.window.limits.of_path(sender).is_none_or(|limit| {
+                let on_path = |credit: &Credit| credit.sender == sender;
+                self.outstanding.cost(&shared.config, on_path) + shared.config.quantum() <= limit
+            })
+        };
+        (shared.coflows.downlink.in_order().take(MOST_PASSED)).find(has_room)
     }
 
     /// How much credit the flow whose turn it is may have now, if any.
@@ -443,7 +462,7 @@ impl Receiver {
         let downlink = &mut shared.coflows.downlink;
         downlink.charge(&mut flow.place, length.into());
         self.outstanding
-            .add(&grant, self.window.issue(now, length.into()));
+            .add(to, &grant, self.window.issue(now, length.into()));
         self.settle(now, shared, handle);
         if to != shared.host {
             self.window.book(since, shared.config.cost_of(length));
@@ -453,7 +472,7 @@ impl Receiver {
     /// Brings the window and the downlink's queue up to date with a flow's credit and demand.
     fn settle(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
         let flow = self.flows.get_mut(&handle).expect("the caller found it");
-        let granted = self.outstanding.cost(&shared.config, handle);
+        let granted = (self.outstanding).cost(&shared.config, |credit| credit.handle == handle);
         self.window.granted = self.window.granted + granted - flow.granted;
         flow.granted = granted;
         let quantum = shared.config.quantum();
@@ -525,7 +544,7 @@ impl Receiver {
             }
         } else if let Some(cause) = flow.given_up.take() {
             // The bytes were only late.
-            self.window.undo_cut();
+            self.window.limits.undo_cut(from);
             match cause {
                 Cause::Overtaken => self.outstanding.allow_more_reordering(),
                 Cause::Silence => {
@@ -536,7 +555,7 @@ impl Receiver {
         }
         self.window.unsynced.add(now, new_bytes);
         if from != shared.host {
-            self.window.arrived(now, new_bytes);
+            self.window.arrived(now, from, new_bytes);
         }
         shared.counters.bytes_received += new_bytes;
         shared.counters.bytes_duplicate += u64::from(length) - new_bytes;
@@ -606,14 +625,14 @@ impl Receiver {
             flow.given_up = Some(cause);
             let bytes = flow.unclaim(credit.range);
             shared.counters.bytes_lost += bytes;
-            match (cause, flow.sender) {
-                (Cause::Overtaken, _) if bytes > 0 => self.window.lost(now, credit.issue),
-                (Cause::Silence, Some((sender, _))) => {
+            match cause {
+                Cause::Overtaken if bytes == 0 => {}
+                Cause::Overtaken => self.window.lost(now, credit.sender, credit.issue),
+                Cause::Silence => {
                     flow.lapsed = true;
                     shared.counters.grants_lapsed += 1;
-                    shared.silence.suspect(now, sender).lapsed = Some(credit.issue);
+                    shared.silence.suspect(now, credit.sender).lapsed = Some(credit.issue);
                 }
-                _ => {}
             }
             self.settle(now, shared, credit.handle);
         }

@@ -2,9 +2,10 @@
 //! and its disk can take.
 
 use super::Config;
+use super::limits::{Bounds, Limits, Loss};
 use super::timing::RoundTrip;
 use super::unsynced::Unsynced;
-use crate::{MICROSECOND, MILLISECOND, Nanos};
+use crate::{HostId, MICROSECOND, MILLISECOND, Nanos};
 
 /// The window on a short path. It covers late threads and a short wait at the senders. Half of it
 /// is added to what a long path needs: any more would only stand in a queue.
@@ -28,19 +29,11 @@ const SURPLUS: Nanos = 600 * MICROSECOND;
 /// Grants are paced a little below the link's rate, so that a queue that has formed drains.
 const PACE_SLACK: f64 = 1.005;
 
-/// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
-const KEPT_TENTHS: u64 = 7;
-/// If this host's own flows fill this much of the link, a lone loss only shows that several senders
-/// spent their credit at once, and more of the window is kept. Traffic that wants the link causes
-/// more losses, until they follow each other or the share is below this.
+/// This host's own flows count as filling the link from this share of it.
 const OWN_PERCENT: u64 = 80;
-const OWN_KEPT_PERCENT: u64 = 94;
 /// With less than this outstanding, too many losses would have no later data to reveal them.
 const LEAST_QUANTA: u64 = 2;
 const LEAST_BURSTS: u64 = 4;
-/// The limit regrows by this in each round trip. All of a host's flows then push about as hard as
-/// a few TCP connections, which is less than they did as TCP.
-const GROWTH_BYTES: u64 = 48_000;
 
 /// When a grant was made, how much credit was outstanding with it, and what the link had brought.
 #[derive(Clone, Copy, Debug)]
@@ -54,10 +47,7 @@ pub(super) struct Window {
     sizes: Sizes,
     /// What all outstanding credit counts for.
     pub granted: u64,
-    /// The most that the path is thought to carry beside other traffic.
-    limit: u64,
-    /// When the limit was last cut, and from what.
-    cut: (Nanos, u64),
+    pub limits: Limits,
     /// From a grant to its data, less what the credit waited at the sender.
     pub round_trip: RoundTrip,
     pub unsynced: Unsynced,
@@ -101,8 +91,7 @@ impl Window {
         Self {
             sizes: Sizes::new(config),
             granted: 0,
-            limit: u64::MAX,
-            cut: (0, u64::MAX),
+            limits: Limits::default(),
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
             unsynced: Unsynced::default(),
             brought: 0,
@@ -133,7 +122,8 @@ impl Window {
         let surplus = own.saturating_sub(self.granted - own);
         let lead = self.time_of(crate::tune!("LEAD", LEAD_QUANTA * 4) * quantum / 4)
             + self.time_of(surplus).min(SURPLUS);
-        let has_room = self.granted + quantum.min(need) <= self.most().min(self.limit);
+        let has_room =
+            self.granted + quantum.min(need) <= self.most().min(self.limits.of_downlink());
         let paced = self.idle_at.saturating_sub(lead);
         let lean = self.in_flight() + crate::tune!("LEAN", 400) * quantum / 4;
         let quiet = self.arrived_at + self.time_of(crate::tune!("GAP", 6) * quantum / 8);
@@ -164,7 +154,7 @@ impl Window {
     }
 
     pub fn is_loss_bound(&self) -> bool {
-        self.limit < self.most() / 2
+        self.limits.of_downlink() < self.most() / 2
     }
 
     pub fn issue(&self, now: Nanos, bytes: u64) -> Issue {
@@ -185,31 +175,26 @@ impl Window {
         self.idle_at = self.idle_at.saturating_sub(self.time_of(bytes));
     }
 
-    /// Raises the limit for bytes that came over the link.
-    pub fn arrived(&mut self, now: Nanos, bytes: u64) {
+    /// Raises the limits for bytes that came over the link.
+    pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64) {
         self.arrived_at = now;
         self.brought += bytes;
-        let growth = bytes * GROWTH_BYTES / self.limit;
-        self.limit = self.limit.saturating_add(growth);
+        self.limits.arrived(now, sender, bytes, self.most());
     }
 
-    /// Cuts the limit, once for all the credit that was outstanding together.
-    pub fn lost(&mut self, now: Nanos, issue: Issue) {
-        if issue.at >= self.cut.0 {
-            let isolated = issue.at >= self.cut.0 + self.round_trip.get();
-            self.cut = (now, self.limit);
-            let full = self.bytes_in(now.saturating_sub(issue.at)) * OWN_PERCENT / 100;
-            let kept = match isolated && self.brought - issue.brought > full {
-                true => self.limit.min(self.most()) * OWN_KEPT_PERCENT / 100,
-                false => self.limit.min(issue.granted.max(self.granted)) * KEPT_TENTHS / 10,
-            };
-            self.limit = kept.max(self.sizes.least);
-        }
-    }
-
-    /// What seemed lost was only late.
-    pub fn undo_cut(&mut self) {
-        self.limit = self.limit.max(self.cut.1);
+    pub fn lost(&mut self, now: Nanos, sender: HostId, issue: Issue) {
+        let full = self.bytes_in(now.saturating_sub(issue.at)) * OWN_PERCENT / 100;
+        let loss = Loss {
+            granted_at: issue.at,
+            round_trip: self.round_trip.get(),
+            used: issue.granted.max(self.granted),
+            link_was_full: self.brought - issue.brought > full,
+        };
+        let bounds = Bounds {
+            least: self.sizes.least,
+            most: self.most(),
+        };
+        self.limits.lost(now, sender, loss, bounds);
     }
 
     fn bytes_in(&self, time: Nanos) -> u64 {

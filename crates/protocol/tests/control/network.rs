@@ -8,6 +8,7 @@ use tagflow_protocol::{Host, HostId, MILLISECOND, Nanos, SECOND};
 
 /// The relay drops a packet that would wait longer.
 const RELAY_QUEUE: Nanos = 2 * SECOND;
+const NARROW_QUEUE_BYTES: u64 = 256 << 10;
 /// A copy comes up to this long after its packet.
 const LATEST_COPY: Nanos = 100 * MILLISECOND;
 
@@ -66,6 +67,9 @@ pub struct Network<Input> {
     pub relayed: u64,
     /// Gives each downlink its rate.
     pub link: Option<transport::Config>,
+    /// Senders whose path takes so long for each byte, behind a queue of the standard size.
+    pub narrow: BTreeMap<HostId, Nanos>,
+    narrows_idle_at: BTreeMap<HostId, Nanos>,
     /// The longest that a packet has taken, late copies aside.
     pub slowest: Nanos,
     relay_idle_at: Nanos,
@@ -85,6 +89,8 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             relay_time: 0,
             relayed: 0,
             link: None,
+            narrow: BTreeMap::new(),
+            narrows_idle_at: BTreeMap::new(),
             slowest: 0,
             relay_idle_at: 0,
             downlinks_idle_at: BTreeMap::new(),
@@ -105,6 +111,14 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
                 continue;
             };
             let mut at = relayed_at + self.delay;
+            if let Some(per_byte) = self.narrow.get(&from) {
+                let idle_at = self.narrows_idle_at.entry(from).or_default();
+                if *idle_at > at + per_byte * NARROW_QUEUE_BYTES {
+                    continue;
+                }
+                at = at.max(*idle_at) + per_byte * packet.bytes();
+                *idle_at = at;
+            }
             if let Some(link) = &self.link {
                 let idle_at = self.downlinks_idle_at.entry(to).or_default();
                 at = at.max(*idle_at) + link.time_of(packet.bytes());

@@ -44,6 +44,18 @@ fn loss_on_a_long_path_makes_room_for_other_traffic() {
     assert!((GIGABIT / 100..GIGABIT / 3).contains(&sent), "{sent}");
 }
 
+#[test]
+fn a_slow_path_leaves_the_rest_of_the_link_to_other_senders() {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, GIGABIT, 8972), 3, 1);
+    net.network.narrow.insert(0, 4 * SECOND / GIGABIT);
+    let slow = net.start(&[0], &[2], GIGABIT / 4);
+    let heavier = net.start(&[1], &[2], GIGABIT * 3 / 4);
+    net.run_until(30 * SECOND);
+    net.assert_each_byte_stored_once();
+    let took = [slow, heavier].map(|profile| net.finish_ms(profile));
+assert!(took.iter().all(|&ms| ms < 1_200), "{took:?}");
+}
+
 /// Has a receiver take each step's frames, and gives the sender's handles that it then grants to.
 fn granted_after(steps: &[&dyn Fn(Offer, Handle) -> Frame]) -> Vec<Handle> {
     let (mut net, _) = one_flow();

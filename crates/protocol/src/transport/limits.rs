@@ -1,0 +1,195 @@
+//! How much credit the network carries beside other traffic, as learnt from loss.
+//!
+//! A sender that loses bytes gets a limit of its own, so that one slow or crowded path does not hold
+//! up the others. The limit for the whole downlink falls only when the losses are not a few paths' fault.
+
+use rustc_hash::FxHashMap;
+
+use crate::{HostId, Nanos, SECOND};
+
+/// After a loss, this many tenths of the credit may stay outstanding, as in CUBIC.
+const KEPT_TENTHS: u64 = 7;
+/// A lone loss on a link that is full of this host's own flows only shows that several senders spent
+/// their credit at once, so more is kept. Traffic that wants the link causes more losses, until they
+/// follow each other or the link is no longer full.
+const OWN_KEPT_PERCENT: u64 = 94;
+/// A limit regrows by this in each round trip. All of a host's flows then push about as hard as
+/// a few TCP connections, which is less than they did as TCP.
+const GROWTH_BYTES: u64 = 48_000;
+/// The downlink is to blame if the senders that lose bytes bring this much of its data.
+const BLAMED_PERCENT: u64 = 75;
+/// A sender's limit ends after this long without data or loss.
+const MEMORY: Nanos = SECOND;
+const MOST_PATHS: usize = 256;
+
+/// Bytes that did not come.
+#[derive(Clone, Copy)]
+pub(super) struct Loss {
+    pub granted_at: Nanos,
+    pub round_trip: Nanos,
+    /// The credit that was outstanding.
+    pub used: u64,
+    /// Whether this host's own flows kept the link full all the same.
+    pub link_was_full: bool,
+}
+
+/// What a limit moves between.
+#[derive(Clone, Copy)]
+pub(super) struct Bounds {
+    pub least: u64,
+    pub most: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Limit {
+    bytes: u64,
+    cut_at: Nanos,
+    before_cut: u64,
+}
+
+impl Limit {
+    const NONE: Self = Self {
+        bytes: u64::MAX,
+        cut_at: 0,
+        before_cut: u64::MAX,
+    };
+
+    /// Falls once for all the credit that was outstanding together, and says whether it did.
+    fn cut(&mut self, now: Nanos, loss: Loss, bounds: Bounds) -> bool {
+        let is_new = loss.granted_at >= self.cut_at;
+        if is_new {
+            let is_lone = loss.granted_at >= self.cut_at + loss.round_trip;
+            (self.cut_at, self.before_cut) = (now, self.bytes);
+            let kept = match is_lone && loss.link_was_full {
+                true => self.bytes.min(bounds.most) * OWN_KEPT_PERCENT / 100,
+                false => self.bytes.min(loss.used) * KEPT_TENTHS / 10,
+            };
+            self.bytes = kept.max(bounds.least);
+        }
+        is_new
+    }
+
+    fn undo_cut(&mut self) {
+        self.bytes = self.bytes.max(self.before_cut);
+    }
+
+    fn grow(&mut self, arrived: u64) {
+        self.bytes = (self.bytes).saturating_add(arrived * GROWTH_BYTES / self.bytes);
+    }
+}
+
+struct Path {
+    limit: Limit,
+    active_at: Nanos,
+}
+
+pub(super) struct Limits {
+    downlink: Limit,
+    paths: FxHashMap<HostId, Path>,
+    /// The bytes that came since a path's limit last fell: in all, and by paths that have a limit.
+    arrived: u64,
+    arrived_lossy: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            downlink: Limit::NONE,
+            paths: FxHashMap::default(),
+            arrived: 0,
+            arrived_lossy: 0,
+        }
+    }
+}
+
+impl Limits {
+    pub fn of_downlink(&self) -> u64 {
+        self.downlink.bytes
+    }
+
+    pub fn of_path(&self, sender: HostId) -> Option<u64> {
+        self.paths.get(&sender).map(|path| path.limit.bytes)
+    }
+
+    /// Raises the limits. A path's ends once it passes `most`.
+    pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64, most: u64) {
+        self.downlink.grow(bytes);
+        self.arrived += bytes;
+        if let Some(path) = self.paths.get_mut(&sender) {
+            self.arrived_lossy += bytes;
+            path.limit.grow(bytes);
+            if std::mem::replace(&mut path.active_at, now) + MEMORY < now || path.limit.bytes > most
+            {
+                self.paths.remove(&sender);
+            }
+        }
+    }
+
+    pub fn lost(&mut self, now: Nanos, sender: HostId, loss: Loss, bounds: Bounds) {
+        let is_newcomer = !self.paths.contains_key(&sender);
+        if is_newcomer {
+            self.paths.retain(|_, path| now <= path.active_at + MEMORY);
+        }
+        if !is_newcomer || self.paths.len() < MOST_PATHS {
+            let path = self.paths.entry(sender).or_insert(Path {
+                limit: Limit::NONE,
+                active_at: now,
+            });
+            path.active_at = now;
+            if !path.limit.cut(now, loss, bounds) {
+                return;
+            }
+        }
+        let most_lose = self.arrived_lossy >= self.arrived / 100 * BLAMED_PERCENT;
+        (self.arrived, self.arrived_lossy) = (0, 0);
+        if self.paths.len() > 1 && (is_newcomer || most_lose) {
+            self.downlink.cut(now, loss, bounds);
+        }
+    }
+
+    /// What seemed lost was only late.
+    pub fn undo_cut(&mut self, sender: HostId) {
+        self.downlink.undo_cut();
+        if let Some(path) = self.paths.get_mut(&sender) {
+            path.limit.undo_cut();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MILLISECOND;
+
+    const BOUNDS: Bounds = Bounds {
+        least: 1 << 20,
+        most: 1 << 30,
+    };
+
+    /// The downlink's limit after 100 ms in which each of four senders brings a megabyte every
+    /// millisecond, and the first `lossy` of them lose some of it.
+    fn downlink_limit(lossy: HostId) -> u64 {
+        let mut limits = Limits::default();
+        for now in (1..100).map(|ms| ms * MILLISECOND) {
+            for sender in 0..lossy {
+                (0..4).for_each(|from| limits.arrived(now, from, 250_000, BOUNDS.most));
+                let loss = Loss {
+                    granted_at: now - 1,
+                    round_trip: 1,
+                    used: 100 << 20,
+                    link_was_full: false,
+                };
+                limits.lost(now, sender, loss, BOUNDS);
+            }
+        }
+        assert!(limits.of_path(0) < Some(2 * BOUNDS.least) && limits.of_path(4).is_none());
+        limits.of_downlink()
+    }
+
+    #[test]
+    fn the_downlink_is_blamed_only_when_most_of_its_data_is_on_lossy_paths() {
+        assert_eq!(downlink_limit(1), u64::MAX);
+        assert!(downlink_limit(2) > 50 << 20);
+        assert!(downlink_limit(4) < 2 * BOUNDS.least);
+    }
+}
