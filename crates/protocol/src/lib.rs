@@ -19,12 +19,3 @@ pub mod transport;
 
 pub use host::{Config, Host};
 pub use ids::*;
-
-#[macro_export]
-macro_rules! tune {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<Option<u64>> =
-            std::sync::LazyLock::new(|| std::env::var($name).ok().map(|v| v.parse().unwrap()));
-        V.unwrap_or($default as u64)
-    }};
-}

@@ -5,11 +5,12 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::progress::{Progress, Report, Side, Step};
+use super::config::Config;
+use super::progress::{Progress, Side, Step};
 use super::queue::{Place, Queue, Slot};
 use super::rank::{self, Rank};
-use super::wire::Handle;
-use super::{Config, Profile};
+use super::types::Profile;
+use super::wire::{Handle, Report};
 use crate::{FlowId, HostId, Nanos, Ticket};
 
 /// Reports held back by `Config::progress_delay`; more are dropped.

@@ -5,8 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{DataHeader, News};
-use crate::io::ENVELOPE_BYTES;
+use super::margins::Margins;
+use super::wire::{DataHeader, ENVELOPE_BYTES, News};
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// The order in which a link serves its coflows.
@@ -62,7 +62,8 @@ const TURN_PERCENT: u64 = 3;
 /// wake-ups and messages and order nothing better.
 const QUANTUM_TIME: Nanos = 310 * MICROSECOND;
 /// On a slow link it is up to this long, to get nearer one full call to the kernel.
-const LONGEST_QUANTUM: Nanos = 1_500 * MICROSECOND;
+const LONGEST_QUANTUM: Nanos = 1_900 * MICROSECOND;
+const SMALL_QUANTUM_BYTES: u32 = 32 << 10;
 /// What the kernel takes in one call, and the most such calls in a burst.
 const OFFLOAD_BYTES: u32 = 65_000;
 const BURST_OFFLOADS: u32 = 4;
@@ -97,14 +98,12 @@ impl Config {
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
         };
-        let full_call = config
-            .bytes_in(crate::tune!("LQ", LONGEST_QUANTUM / 1000) * 1000)
-            .min(OFFLOAD_BYTES.into());
+        let full_call = config.bytes_in(LONGEST_QUANTUM).min(OFFLOAD_BYTES.into());
         let bytes = config.bytes_in(QUANTUM_TIME).max(full_call);
         let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {
-            0 => datagrams.max(1).min(crate::tune!("BURST", 1000) as u32),
+            0 => datagrams.max(1),
             offloads => offloads.min(BURST_OFFLOADS) * offload,
         };
         config.burst_bytes = config.bytes_of(burst);
@@ -140,9 +139,16 @@ impl Config {
         self.quantum_bytes.into()
     }
 
-    /// Whether a quantum is so small that its messages come near 1% of the link.
-    pub(super) fn messages_are_dear(&self) -> bool {
-        self.quantum_bytes < 32 << 10
+    pub(super) fn margins(&self) -> &'static Margins {
+        match self.quantum_bytes < SMALL_QUANTUM_BYTES {
+            true => &Margins::SLOW,
+            false => &Margins::FAST,
+        }
+    }
+
+    /// The bytes of so many quanta.
+    pub(super) fn quanta(&self, count: f64) -> u64 {
+        (count * f64::from(self.quantum_bytes)) as u64
     }
 
     /// The least that a grant counts for in a window, which caps the number of tiny grants.

@@ -2,14 +2,10 @@
 
 use std::ops::Range;
 
-use super::Config;
-use super::queue::{Key, Slot};
+use super::config::Config;
+use super::queue::{Key, Pending, Slot};
 use super::wire::{Grant, Handle};
 use crate::Nanos;
-
-/// Credit that would wait behind more quanta of other flows than this is handed back. Less makes
-/// for more messages, and more strands a receiver's window. Where messages are dear it is doubled.
-const HOLD_QUANTA: u64 = 5;
 
 struct Credit {
     key: Key,
@@ -19,15 +15,6 @@ struct Credit {
     /// Bytes of other flows sent since it came. Waits are counted in bytes, not time, so that a
     /// thread that was descheduled hands nothing back.
     passed: u64,
-}
-
-/// What a flow already has in the hand.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Pending {
-    pub flow_bytes: u64,
-    pub coflow_bytes: u64,
-    /// The key of the flow's last credit.
-    pub last: Key,
 }
 
 /// Best first. Handing back keeps it short.
@@ -110,8 +97,7 @@ impl Hand {
     /// Takes a credit that other flows would keep waiting too long, and counts the quanta before it
     /// that its flow keeps.
     pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, u64)> {
-        let most = (crate::tune!("HOLD", HOLD_QUANTA) * config.quantum())
-            << u8::from(config.messages_are_dear());
+        let most = config.margins().hold * config.quantum();
         let cost = |held: &Credit| config.cost_of(held.grant.length);
         let mut ahead = 0;
         for (at, credit) in self.0.iter().enumerate() {

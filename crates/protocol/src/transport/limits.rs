@@ -111,6 +111,11 @@ impl Limits {
         self.paths.get(&sender).map(|path| path.limit.bytes)
     }
 
+    pub fn lowest(&self) -> u64 {
+        let paths = self.paths.values().map(|path| path.limit.bytes);
+        paths.fold(self.downlink.bytes, u64::min)
+    }
+
     /// Raises the limits. A path's ends once it passes `most`.
     pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64, most: u64) {
         self.downlink.grow(bytes);

@@ -1,6 +1,6 @@
 //! Whether the downlink has lost much lately. It is only reported, and steers nothing.
 
-use super::Counters;
+use super::types::Counters;
 
 /// "Lately" is the last one or two spans of this many quanta, received or lost.
 const SPAN_QUANTA: u64 = 64;

@@ -7,7 +7,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::progress::Level;
+use super::level::Level;
 use crate::HostId;
 
 /// What is known of the hosts on one side of a mesh.

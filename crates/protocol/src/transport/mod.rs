@@ -5,15 +5,19 @@
 //! Nothing here is stored: after a crash, the control plane opens the coflows again.
 
 mod coflows;
+mod common;
 mod config;
 mod early;
 mod hand;
 mod handles;
+mod level;
 mod limits;
 mod loss;
+mod margins;
 mod marks;
 mod mesh;
 mod outstanding;
+mod pieces;
 mod progress;
 mod queue;
 mod ranges;
@@ -32,12 +36,15 @@ mod wire;
 use std::collections::VecDeque;
 
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
+pub use level::Level;
 pub use marks::{Line, Span};
-pub use progress::Level;
+pub use pieces::*;
+pub use ranges::Ranges;
 pub use types::*;
-pub use wire::{DataHeader, News};
+pub use wire::{DataHeader, ENVELOPE_BYTES, News};
 
 use self::coflows::Coflows;
+use self::common::Common;
 use self::early::EarlyOffers;
 use self::handles::Handles;
 use self::loss::RecentLoss;
@@ -45,24 +52,12 @@ use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
 use self::wire::{Frame, Outbox};
-use crate::io::{Burst, ENVELOPE_BYTES, Fresh, Piece, StoredFlow};
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
-
-/// What the sending and receiving sides both use.
-struct Shared {
-    host: HostId,
-    config: Config,
-    coflows: Coflows,
-    silence: Silence,
-    outbox: Outbox,
-    events: VecDeque<Event>,
-    counters: Counters,
-}
 
 /// One host's sending and receiving. After any call that changes it, drain
 /// [`Transport::poll_datagram`] and then [`Transport::poll_event`].
 pub struct Transport {
-    shared: Shared,
+    common: Common,
     sender: Sender,
     receiver: Receiver,
     early: EarlyOffers,
@@ -77,7 +72,7 @@ impl Transport {
             receiver: Receiver::new(&config, Handles::new(&mut rng)),
             early: EarlyOffers::default(),
             loss: RecentLoss::default(),
-            shared: Shared {
+            common: Common {
                 host,
                 coflows: Coflows::new(host, config.clone()),
                 silence: Silence::new(&config),
@@ -92,58 +87,58 @@ impl Transport {
     /// Starts taking part in a coflow. Offers for it are accepted from the next poll, so restore
     /// its stored flows and give it its stakes first. A repeat changes nothing.
     pub fn open(&mut self, now: Nanos, profile: Profile) {
-        if self.shared.coflows.slot(profile.ticket).is_none() {
-            self.shared.coflows.open(now, profile);
+        if self.common.coflows.slot(profile.ticket).is_none() {
+            self.common.coflows.open(now, profile);
             self.early.admit(profile.ticket);
         }
     }
 
     /// Tells of this host's stake in a batch, once.
     pub fn extend(&mut self, ticket: Ticket, stake: &Stake) {
-        if let Some(slot) = self.shared.coflows.slot(ticket) {
-            (self.shared.coflows).update(slot, |progress| progress.extend(stake));
+        if let Some(slot) = self.common.coflows.slot(ticket) {
+            (self.common.coflows).update(slot, |progress| progress.extend(stake));
         }
     }
 
     /// Tells of a flow found on disk, whole or in part.
     pub fn restore(&mut self, flow: StoredFlow) {
-        if let Some(slot) = self.shared.coflows.slot(flow.key.ticket) {
-            self.receiver.restore(&mut self.shared, slot, flow);
+        if let Some(slot) = self.common.coflows.slot(flow.key.ticket) {
+            self.receiver.restore(&mut self.common, slot, flow);
         }
     }
 
     /// Offers a flow until it is delivered. A repeat offers it afresh, which is how a receiver that
     /// restarted or lost its copy gets it again.
     pub fn send(&mut self, now: Nanos, flow: Outgoing) {
-        if let Some(slot) = self.shared.coflows.slot(flow.key.ticket) {
-            self.sender.add(now, &mut self.shared, slot, flow);
+        if let Some(slot) = self.common.coflows.slot(flow.key.ticket) {
+            self.sender.add(now, &mut self.common, slot, flow);
         }
     }
 
     /// Stops offering a flow whose source can no longer be read.
     pub fn cancel(&mut self, key: FlowKey) {
-        if let Some(slot) = self.shared.coflows.slot(key.ticket) {
-            self.sender.cancel(&mut self.shared, slot, key.flow);
+        if let Some(slot) = self.common.coflows.slot(key.ticket) {
+            self.sender.cancel(&mut self.common, slot, key.flow);
         }
     }
 
     /// Forgets whatever was received of a flow.
     pub fn forget(&mut self, key: FlowKey) {
-        if let Some(slot) = self.shared.coflows.slot(key.ticket) {
-            self.receiver.forget(&mut self.shared, slot, key);
+        if let Some(slot) = self.common.coflows.slot(key.ticket) {
+            self.receiver.forget(&mut self.common, slot, key);
         }
     }
 
     /// Sets how many bytes a coflow may store here. Flows that have begun go on regardless.
     pub fn allow(&mut self, now: Nanos, ticket: Ticket, bytes: u64) {
-        if let Some(slot) = self.shared.coflows.slot(ticket) {
-            self.receiver.allow(now, &mut self.shared, slot, bytes);
+        if let Some(slot) = self.common.coflows.slot(ticket) {
+            self.receiver.allow(now, &mut self.common, slot, bytes);
         }
     }
 
     /// How many of a coflow's flows are offered, begun or saved here, and their whole lengths.
     pub fn offered(&self, ticket: Ticket) -> (u64, u64) {
-        self.shared.coflows.get(ticket).map_or((0, 0), |coflow| {
+        self.common.coflows.get(ticket).map_or((0, 0), |coflow| {
             let flows = coflow.saved.len() + coflow.incoming.len();
             (flows as u64, coflow.offered_bytes)
         })
@@ -151,16 +146,16 @@ impl Transport {
 
     /// Drops all state of a coflow.
     pub fn close(&mut self, ticket: Ticket) {
-        if let Some(slot) = self.shared.coflows.slot(ticket) {
-            self.sender.close(&mut self.shared, slot);
-            self.receiver.close(&mut self.shared, slot);
-            self.shared.coflows.close(slot);
+        if let Some(slot) = self.common.coflows.slot(ticket) {
+            self.sender.close(&mut self.common, slot);
+            self.receiver.close(&mut self.common, slot);
+            self.common.coflows.close(slot);
         }
     }
 
     /// The flow's length and stamp, if it is saved here.
     pub fn saved_meta(&self, key: FlowKey) -> Option<FlowMeta> {
-        self.shared
+        self.common
             .coflows
             .get(key.ticket)?
             .saved
@@ -170,7 +165,7 @@ impl Transport {
 
     /// Flows and bytes of a coflow that are durable here, restored ones included.
     pub fn saved(&self, ticket: Ticket) -> (u64, u64) {
-        let coflow = self.shared.coflows.get(ticket);
+        let coflow = self.common.coflows.get(ticket);
         coflow.map_or((0, 0), |coflow| {
             (coflow.saved.len() as u64, coflow.saved_bytes)
         })
@@ -178,14 +173,14 @@ impl Transport {
 
     /// The better-ranked coflow that this host is serving instead, if any.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
-        let slot = self.shared.coflows.slot(ticket)?;
+        let slot = self.common.coflows.slot(ticket)?;
         self.links()
             .find_map(|(queue, served)| queue.outranked_by(slot, served))
     }
 
     /// Whether it is outranked on a link where it has flows that only wait for this host.
     pub fn is_queued_behind(&self, ticket: Ticket) -> bool {
-        self.shared.coflows.slot(ticket).is_some_and(|slot| {
+        self.common.coflows.slot(ticket).is_some_and(|slot| {
             self.links().any(|(queue, served)| {
                 queue.is_waiting(slot) && queue.outranked_by(slot, served).is_some()
             })
@@ -194,7 +189,7 @@ impl Transport {
 
     /// Each link's queue, with the coflow that it served last.
     fn links(&self) -> impl Iterator<Item = (&queue::Queue, queue::Slot)> {
-        let coflows = &self.shared.coflows;
+        let coflows = &self.common.coflows;
         [
             (&coflows.uplink, self.sender.last_served),
             (&coflows.downlink, self.receiver.last_served),
@@ -209,7 +204,7 @@ impl Transport {
 
     /// Whether much is being lost, or loss has cut the credit to under half of the window.
     pub fn loss_bound(&self) -> bool {
-        self.receiver.window.is_loss_bound() || self.loss.is_much(&self.shared.counters)
+        self.receiver.window.is_loss_bound() || self.loss.is_much(&self.common.counters)
     }
 
     /// Whether a source's flows are set aside because a read of it hangs.
@@ -219,41 +214,41 @@ impl Transport {
 
     /// The best-ranked `limit` coflows that have flows to send, in order.
     pub fn uplink(&self, limit: usize) -> Vec<Queued> {
-        self.shared.coflows.uplink.snapshot(limit)
+        self.common.coflows.uplink.snapshot(limit)
     }
 
     /// The best-ranked `limit` coflows that have flows to receive, in order.
     pub fn downlink(&self, limit: usize) -> Vec<Queued> {
-        self.shared.coflows.downlink.snapshot(limit)
+        self.common.coflows.downlink.snapshot(limit)
     }
 
     pub fn counters(&self) -> Counters {
         let Coflows {
             uplink, downlink, ..
-        } = &self.shared.coflows;
+        } = &self.common.coflows;
         Counters {
             longest_wait: uplink.longest_wait().max(downlink.longest_wait()),
-            ..self.shared.counters
+            ..self.common.counters
         }
     }
 
     /// Sets the flows of a source aside while a read of it hangs, so that they hold no link.
     pub fn set_stalled(&mut self, now: Nanos, token: u64, stalled: bool) {
         self.sender
-            .set_stalled(now, &mut self.shared, token, stalled);
+            .set_stalled(now, &mut self.common, token, stalled);
     }
 
     /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
     pub fn set_quantum(&mut self, bytes: u32) {
-        self.shared.config.quantum_bytes = bytes;
-        self.shared.config.burst_bytes = bytes;
-        self.receiver.window.resize(&self.shared.config);
+        self.common.config.quantum_bytes = bytes;
+        self.common.config.burst_bytes = bytes;
+        self.receiver.window.resize(&self.common.config);
     }
 
     /// Charges the uplink for a control datagram of this unsealed size.
     pub fn charge(&mut self, now: Nanos, datagram_bytes: usize) {
         self.sender
-            .charge(now, &self.shared.config, 1, datagram_bytes);
+            .charge(now, &self.common.config, 1, datagram_bytes);
     }
 
     /// Takes a datagram of frames.
@@ -263,18 +258,18 @@ impl Transport {
 
     fn handle_frame(&mut self, now: Nanos, from: HostId, frame: Frame) {
         let Self {
-            shared,
+            common,
             sender: sending,
             receiver: receiving,
             early,
             ..
         } = self;
         match frame {
-            Frame::Offer(offer) => match shared.coflows.slot(offer.key.ticket) {
-                Some(slot) => receiving.handle_offer(now, shared, slot, from, offer),
+            Frame::Offer(offer) => match common.coflows.slot(offer.key.ticket) {
+                Some(slot) => receiving.handle_offer(now, common, slot, from, offer),
                 None => {
                     early.keep(now, from, offer);
-                    shared.outbox.push(
+                    common.outbox.push(
                         from,
                         Frame::Later {
                             sender: offer.sender,
@@ -283,22 +278,22 @@ impl Transport {
                     );
                 }
             },
-            Frame::Reoffer(offer) => receiving.handle_reoffer(now, shared, from, offer),
-            Frame::More(more) => sending.handle_more(now, shared, from, more),
-            Frame::Grant(grant) => sending.handle_grant(now, shared, from, grant),
+            Frame::Reoffer(offer) => receiving.handle_reoffer(now, common, from, offer),
+            Frame::More(more) => sending.handle_more(now, common, from, more),
+            Frame::Grant(grant) => sending.handle_grant(now, common, from, grant),
             Frame::Queued {
                 sender,
                 epoch,
                 report,
-            } => sending.handle_queued(now, shared, from, sender, epoch, report),
+            } => sending.handle_queued(now, common, from, sender, epoch, report),
             Frame::Later { sender, epoch } => sending.handle_later(now, from, sender, epoch),
-            Frame::Return(back) => receiving.handle_return(now, shared, from, back),
+            Frame::Return(back) => receiving.handle_return(now, common, from, back),
             Frame::Saved { sender, report } => {
-                sending.handle_saved(now, shared, from, sender, report)
+                sending.handle_saved(now, common, from, sender, report)
             }
-            Frame::Ping => shared.outbox.push(from, Frame::Pong),
+            Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
-                let Some(silent) = shared.silence.clear(from) else {
+                let Some(silent) = common.silence.clear(from) else {
                     return;
                 };
                 // Without this, a round trip longer than the timeouts would never be measured.
@@ -312,11 +307,11 @@ impl Transport {
                 silent
                     .outgoing
                     .into_iter()
-                    .for_each(|handle| sending.wake(now, shared, handle));
+                    .for_each(|handle| sending.wake(now, common, handle));
                 silent
                     .incoming
                     .into_iter()
-                    .for_each(|handle| receiving.wake(now, shared, handle));
+                    .for_each(|handle| receiving.wake(now, common, handle));
             }
         }
     }
@@ -330,43 +325,43 @@ impl Transport {
         length: u32,
     ) -> Option<Fresh> {
         self.loss
-            .advance(&self.shared.counters, self.shared.config.quantum());
+            .advance(&self.common.counters, self.common.config.quantum());
         self.receiver
-            .handle_data(now, &mut self.shared, from, header, length)
+            .handle_data(now, &mut self.common, from, header, length)
     }
 
     /// Takes back a piece once it is synced.
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
-        self.receiver.handle_saved(now, &mut self.shared, piece);
+        self.receiver.handle_saved(now, &mut self.common, piece);
     }
 
     pub fn handle_timeout(&mut self, now: Nanos) {
         let Self {
-            shared,
+            common,
             sender,
             receiver,
             ..
         } = self;
-        sender.handle_timeout(now, shared);
-        receiver.handle_timeout(now, shared);
-        while let Some((peer, silent)) = shared.silence.poll_ping(now, sender.timeout()) {
+        sender.handle_timeout(now, common);
+        receiver.handle_timeout(now, common);
+        while let Some((peer, silent)) = common.silence.poll_ping(now, sender.timeout()) {
             silent.outgoing.retain(|&handle| sender.has(handle));
             silent.incoming.retain(|&handle| receiver.has(handle));
             if silent.pings > 1 && silent.outgoing.is_empty() && silent.incoming.is_empty() {
-                shared.silence.clear(peer);
+                common.silence.clear(peer);
             } else {
-                shared.outbox.push(peer, Frame::Ping);
+                common.outbox.push(peer, Frame::Ping);
             }
         }
     }
 
     /// Whether the peer has left an offer or a grant unanswered, and every ping since.
     pub fn suspects(&self, peer: HostId) -> bool {
-        self.shared.silence.has(peer)
+        self.common.silence.has(peer)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.shared.events.pop_front()
+        self.common.events.pop_front()
     }
 
     /// A datagram for a peer's `handle_datagram`.
@@ -375,16 +370,16 @@ impl Transport {
             self.handle_frame(now, from, Frame::Offer(offer));
         }
         let Self {
-            shared,
+            common,
             sender,
             receiver,
             ..
         } = self;
-        shared.coflows.catch_up(now);
-        receiver.make_grants(now, shared);
-        sender.make_offers(now, shared);
-        let (to, bytes) = shared.outbox.pop()?;
-        if to != shared.host {
+        common.coflows.catch_up(now);
+        receiver.make_grants(now, common);
+        sender.make_offers(now, common);
+        let (to, bytes) = common.outbox.pop()?;
+        if to != common.host {
             self.charge(now, bytes.len());
         }
         Some((to, bytes))
@@ -392,7 +387,7 @@ impl Transport {
 
     /// Flow bytes to send now. The later it is called, the fresher the order that it goes by.
     pub fn poll_burst(&mut self, now: Nanos) -> Option<Burst> {
-        self.sender.poll_burst(now, &mut self.shared)
+        self.sender.poll_burst(now, &mut self.common)
     }
 
     /// When to call [`Transport::poll_burst`] next, if there is credit to spend.
@@ -402,9 +397,9 @@ impl Transport {
 
     /// When to call [`Transport::handle_timeout`].
     pub fn next_deadline(&self) -> Option<Nanos> {
-        let Shared {
+        let Common {
             coflows, silence, ..
-        } = &self.shared;
+        } = &self.common;
         let others = [
             self.receiver.deadline(),
             coflows

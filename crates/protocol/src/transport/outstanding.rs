@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::Config;
+use super::config::Config;
 use super::window::Issue;
 use super::wire::{Grant, Handle};
 use crate::{HostId, MILLISECOND, Nanos};
@@ -50,7 +50,6 @@ pub(super) struct Outstanding {
     /// A sender spends a flow's credit in order, so this is likely lost. It holds no room.
     overtaken: VecDeque<Credit>,
     extra_reordering: Nanos,
-    newest_used: Nanos,
 }
 
 /// Takes `cut` out of a flow's entries in `list`, and tells `removed` of each part that goes.
@@ -103,16 +102,6 @@ impl Outstanding {
         own.map(cost).sum()
     }
 
-    pub fn passed(&self, config: &Config) -> u64 {
-        let passed = self
-            .awaited
-            .iter()
-            .take_while(|credit| credit.issue.at < self.newest_used);
-        passed
-            .map(|credit| config.cost_of(credit.range.end - credit.range.start))
-            .sum()
-    }
-
     /// Stops awaiting a flow's bytes in `range`, and lists those that were.
     pub fn void(&mut self, handle: Handle, range: Range<u64>) -> SmallVec<[Range<u64>; 4]> {
         let mut voided = SmallVec::new();
@@ -137,7 +126,6 @@ impl Outstanding {
         };
         if let Some(at) = self.awaited.iter().position(covers) {
             let used = self.awaited[at].clone();
-            self.newest_used = self.newest_used.max(used.issue.at);
             sighting = Some(Sighting {
                 issued_at: used.issue.at,
                 quiet: now.saturating_sub(used.since),

@@ -4,40 +4,13 @@
 //! ever moves one way, so reports merge in any order, a stale one is harmless, and hosts that have
 //! heard the same things agree exactly.
 
-use serde::{Deserialize, Serialize};
-
+use super::config::Policy;
+use super::level::Level;
 use super::marks::{Marks, OwnMarks, Span};
 use super::mesh::Bound;
-pub(super) use super::wire::Report;
-use super::{Policy, Profile, Stake};
+use super::types::{Profile, Stake};
+use super::wire::Report;
 use crate::{FlowId, HostId};
-
-/// A size rounded up to a quarter of an octave, in one byte.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Level(u8);
-
-impl Level {
-    const TOP: Self = Self(240);
-    /// Above the level of any size.
-    pub(super) const UNKNOWN: Self = Self(u8::MAX);
-
-    pub fn of(bytes: u64) -> Self {
-        if bytes <= 4 {
-            return Self(bytes as u8);
-        }
-        // The two bits after the leading one pick the quarter.
-        let shift = (bytes - 1).ilog2() - 2;
-        Self((4 * shift as u8 + ((bytes - 1) >> shift) as u8 + 1).min(Self::TOP.0))
-    }
-
-    /// The largest size of this level.
-    pub fn bytes(self) -> u64 {
-        match self.0.min(Self::TOP.0) {
-            small @ ..4 => small.into(),
-            level => u64::from(4 + level % 4) << (level / 4 - 1),
-        }
-    }
-}
 
 /// The direction in which a host takes part in a coflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

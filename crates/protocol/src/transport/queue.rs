@@ -4,11 +4,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
-use super::config::PATIENCE;
-use super::hand::Pending;
+use super::config::{Config, PATIENCE, Policy};
 use super::rank::Rank;
+use super::types::Queued;
 use super::wire::{FIELD_MASK, Handle};
-use super::{Config, Policy, Queued};
 use crate::{FlowId, Nanos, Ticket};
 
 /// A coflow's index on this host.
@@ -70,9 +69,18 @@ impl Place {
     }
 }
 
+/// What a flow already has lined up on the link.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pending {
+    pub flow_bytes: u64,
+    pub coflow_bytes: u64,
+    /// The key of the flow's last credit.
+    pub last: Key,
+}
+
 /// One coflow on this link.
 #[derive(Debug)]
-struct Lane {
+struct Backlog {
     ticket: Ticket,
     rank: Rank,
     /// Whether flows' lengths may be used to order them.
@@ -94,7 +102,7 @@ struct Lane {
 
 pub(super) struct Queue {
     policy: Policy,
-    lanes: Vec<Option<Lane>>,
+    backlogs: Vec<Option<Backlog>>,
     /// Coflows with waiting flows.
     order: BTreeSet<(u64, u32, Slot)>,
     /// The virtual time of what was last served, in bytes.
@@ -114,10 +122,10 @@ impl Queue {
     pub fn new(config: &Config) -> Self {
         Self {
             policy: config.policy,
-            lanes: Vec::new(),
+            backlogs: Vec::new(),
             order: BTreeSet::new(),
             clock: 0,
-            head_start: crate::tune!("HEAD", HEAD_START_QUANTA) * config.quantum(),
+            head_start: HEAD_START_QUANTA * config.quantum(),
             by_weight: Default::default(),
             seated: Vec::new(),
             watches: BinaryHeap::new(),
@@ -127,18 +135,18 @@ impl Queue {
         }
     }
 
-    fn lane(&self, slot: Slot) -> &Lane {
-        self.lanes[slot].as_ref().expect("the coflow is open")
+    fn backlog(&self, slot: Slot) -> &Backlog {
+        self.backlogs[slot].as_ref().expect("the coflow is open")
     }
 
-    fn lane_mut(&mut self, slot: Slot) -> &mut Lane {
-        self.lanes[slot].as_mut().expect("the coflow is open")
+    fn backlog_mut(&mut self, slot: Slot) -> &mut Backlog {
+        self.backlogs[slot].as_mut().expect("the coflow is open")
     }
 
     pub fn open(&mut self, now: Nanos, slot: Slot, ticket: Ticket, rank: Rank, declared: bool) {
-        self.lanes
-            .resize_with(self.lanes.len().max(slot + 1), || None);
-        self.lanes[slot] = Some(Lane {
+        self.backlogs
+            .resize_with(self.backlogs.len().max(slot + 1), || None);
+        self.backlogs[slot] = Some(Backlog {
             ticket,
             rank,
             declared,
@@ -156,39 +164,39 @@ impl Queue {
 
     /// Removes a coflow, all of whose flows have left.
     pub fn close(&mut self, slot: Slot) {
-        debug_assert!(self.lane(slot).flows == 0 && self.lane(slot).listed.is_none());
-        self.lanes[slot] = None;
+        debug_assert!(self.backlog(slot).flows == 0 && self.backlog(slot).listed.is_none());
+        self.backlogs[slot] = None;
     }
 
     /// Gives back the memory of a past peak. No coflow is open.
     pub fn shrink(&mut self) {
-        (self.lanes, self.watches) = Default::default();
+        (self.backlogs, self.watches) = Default::default();
     }
 
     /// Counts a flow as unfinished.
     pub fn join(&mut self, place: &Place, bytes_left: u64) {
-        let lane = self.lane_mut(place.slot);
-        lane.flows += 1;
-        lane.bytes_left += bytes_left;
-        if lane.flows == 1 {
+        let backlog = self.backlog_mut(place.slot);
+        backlog.flows += 1;
+        backlog.bytes_left += bytes_left;
+        if backlog.flows == 1 {
             self.reseat(place.slot);
         }
     }
 
     pub fn leave(&mut self, place: &mut Place, bytes_left: u64) {
         self.remove(place);
-        let lane = self.lane_mut(place.slot);
-        lane.flows -= 1;
-        lane.bytes_left -= bytes_left;
-        if lane.flows == 0 {
+        let backlog = self.backlog_mut(place.slot);
+        backlog.flows -= 1;
+        backlog.bytes_left -= bytes_left;
+        if backlog.flows == 0 {
             // An emptied tree keeps its root, and idle coflows are many.
-            lane.waiting.clear();
+            backlog.waiting.clear();
             self.reseat(place.slot);
         }
     }
 
     pub fn rerank(&mut self, slot: Slot, rank: Rank) {
-        self.lane_mut(slot).rank = rank;
+        self.backlog_mut(slot).rank = rank;
         self.reseat(slot);
         self.relist(slot);
     }
@@ -199,8 +207,12 @@ impl Queue {
         if self.policy != Policy::FifoLm {
             return;
         }
-        let lane = self.lane(changed);
-        let (entry, heavy, active) = ((lane.ticket, changed), lane.rank.heavy, lane.flows > 0);
+        let backlog = self.backlog(changed);
+        let (entry, heavy, active) = (
+            (backlog.ticket, changed),
+            backlog.rank.heavy,
+            backlog.flows > 0,
+        );
         self.by_weight
             .iter_mut()
             .for_each(|set| _ = set.remove(&entry));
@@ -225,7 +237,7 @@ impl Queue {
             .chain(seated)
         {
             let seated = self.seated.contains(&slot);
-            if std::mem::replace(&mut self.lane_mut(slot).seated, seated) != seated {
+            if std::mem::replace(&mut self.backlog_mut(slot).seated, seated) != seated {
                 self.relist(slot);
             }
         }
@@ -235,19 +247,19 @@ impl Queue {
         clock.max(self.clock.saturating_sub(self.head_start))
     }
 
-    fn coflow_key(&self, lane: &Lane, flow_key: u64, pending: u64) -> u64 {
+    fn coflow_key(&self, backlog: &Backlog, flow_key: u64, pending: u64) -> u64 {
         match self.policy {
             Policy::Fair => flow_key,
-            Policy::FifoLm if lane.seated => self.start_time(lane.clock) + pending,
-            Policy::FifoLm => UNSEATED.saturating_add(lane.rank.time),
-            Policy::FifoTiers => lane.rank.time,
+            Policy::FifoLm if backlog.seated => self.start_time(backlog.clock) + pending,
+            Policy::FifoLm => UNSEATED.saturating_add(backlog.rank.time),
+            Policy::FifoTiers => backlog.rank.time,
         }
     }
 
     /// The precedence of a flow's bytes from `offset`. The flow and its coflow already have
     /// `pending` bytes lined up on this link.
     pub fn key(&self, place: &Place, offset: u64, length: u64, pending: Pending) -> Key {
-        let lane = self.lane(place.slot);
+        let backlog = self.backlog(place.slot);
         // Within a coflow, batches go in order, so that a reader can use one while the next moves.
         // Within a batch, the flow that is furthest behind goes first.
         let flow_key = match self.policy {
@@ -255,7 +267,7 @@ impl Queue {
             _ => {
                 let left = length - offset;
                 let later_batch = 1 << 53 | u64::from(place.batch) << COARSE_BITS;
-                let progress = match (place.batch, lane.declared) {
+                let progress = match (place.batch, backlog.declared) {
                     (0, true) => FIELD_MASK.saturating_sub(left),
                     (0, false) => u64::from(!place.pilot) << 48 | offset,
                     (_, true) => later_batch | (coarse(u64::MAX) - coarse(left)),
@@ -265,8 +277,8 @@ impl Queue {
             }
         };
         (
-            self.coflow_key(lane, flow_key, pending.coflow_bytes),
-            lane.ticket.salt,
+            self.coflow_key(backlog, flow_key, pending.coflow_bytes),
+            backlog.ticket.salt,
             flow_key,
         )
     }
@@ -274,14 +286,16 @@ impl Queue {
     /// Lets a flow wait for the link, in place of any earlier entry.
     pub fn push(&mut self, now: Nanos, place: &mut Place, offset: u64, length: u64) {
         let flow_key = self.key(place, offset, length, Pending::default()).2;
-        let lane = self.lanes[place.slot].as_mut().expect("the coflow is open");
+        let backlog = self.backlogs[place.slot]
+            .as_mut()
+            .expect("the coflow is open");
         if let Some(old) = place.listed.replace(flow_key) {
-            lane.waiting.remove(&(old, place.handle));
+            backlog.waiting.remove(&(old, place.handle));
         }
-        lane.waiting.insert((flow_key, place.handle));
-        if lane.watch.is_none() {
-            let due = now.max(lane.last_served + PATIENCE);
-            lane.watch = Some((now, due));
+        backlog.waiting.insert((flow_key, place.handle));
+        if backlog.watch.is_none() {
+            let due = now.max(backlog.last_served + PATIENCE);
+            backlog.watch = Some((now, due));
             self.watches.push(Reverse((due, place.slot)));
         }
         self.relist(place.slot);
@@ -289,7 +303,7 @@ impl Queue {
 
     pub fn remove(&mut self, place: &mut Place) {
         if let Some(flow_key) = place.listed.take() {
-            self.lane_mut(place.slot)
+            self.backlog_mut(place.slot)
                 .waiting
                 .remove(&(flow_key, place.handle));
             self.relist(place.slot);
@@ -297,16 +311,16 @@ impl Queue {
     }
 
     fn relist(&mut self, slot: Slot) {
-        let lane = self.lane(slot);
-        let key = lane
+        let backlog = self.backlog(slot);
+        let key = backlog
             .waiting
             .first()
-            .map(|first| self.coflow_key(lane, first.0, 0));
-        let (old, salt) = (lane.listed, lane.ticket.salt);
+            .map(|first| self.coflow_key(backlog, first.0, 0));
+        let (old, salt) = (backlog.listed, backlog.ticket.salt);
         if key != old {
             old.inspect(|&old| _ = self.order.remove(&(old, salt, slot)));
             key.inspect(|&key| _ = self.order.insert((key, salt, slot)));
-            self.lane_mut(slot).listed = key;
+            self.backlog_mut(slot).listed = key;
         }
     }
 
@@ -320,7 +334,7 @@ impl Queue {
         let waiting = self
             .order
             .iter()
-            .flat_map(|&(.., slot)| &self.lane(slot).waiting);
+            .flat_map(|&(.., slot)| &self.backlog(slot).waiting);
         waiting.map(|&(_, handle)| handle)
     }
 
@@ -332,9 +346,9 @@ impl Queue {
                 place.clock = start + bytes;
                 start
             }
-            Policy::FifoLm if self.lane(place.slot).seated => {
-                let start = self.start_time(self.lane(place.slot).clock);
-                self.lane_mut(place.slot).clock = start + bytes;
+            Policy::FifoLm if self.backlog(place.slot).seated => {
+                let start = self.start_time(self.backlog(place.slot).clock);
+                self.backlog_mut(place.slot).clock = start + bytes;
                 start
             }
             _ => return,
@@ -345,12 +359,12 @@ impl Queue {
 
     /// Ends a coflow's wait for this link, which carried `new_bytes` of it for the first time.
     pub fn served(&mut self, now: Nanos, slot: Slot, new_bytes: u64) {
-        let wait = self.lane(slot).wait(now);
+        let wait = self.backlog(slot).wait(now);
         self.longest_wait = self.longest_wait.max(wait);
-        let lane = self.lane_mut(slot);
-        lane.last_served = now;
-        lane.bytes_left -= new_bytes;
-        lane.bytes_moved += new_bytes;
+        let backlog = self.backlog_mut(slot);
+        backlog.last_served = now;
+        backlog.bytes_left -= new_bytes;
+        backlog.bytes_moved += new_bytes;
     }
 
     /// A flow of the coflow that has starved longest, if it is time for a turn. Should the turn
@@ -358,23 +372,23 @@ impl Queue {
     pub fn poll_turn(&mut self, now: Nanos, retry: Nanos) -> Option<Handle> {
         while self.turn_deadline()? <= now {
             let Reverse((due, slot)) = self.watches.pop()?;
-            let Some(lane) = &mut self.lanes[slot] else {
+            let Some(backlog) = &mut self.backlogs[slot] else {
                 continue;
             };
-            let Some((since, _)) = lane.watch.filter(|watch| watch.1 == due) else {
+            let Some((since, _)) = backlog.watch.filter(|watch| watch.1 == due) else {
                 continue;
             };
-            let Some(&(_, handle)) = lane.waiting.first() else {
-                lane.watch = None;
+            let Some(&(_, handle)) = backlog.waiting.first() else {
+                backlog.watch = None;
                 continue;
             };
-            let starves_at = lane.last_served + PATIENCE;
+            let starves_at = backlog.last_served + PATIENCE;
             let next = if starves_at > now {
                 starves_at
             } else {
                 now + retry
             };
-            lane.watch = Some((since, next));
+            backlog.watch = Some((since, next));
             self.watches.push(Reverse((next, slot)));
             if starves_at <= now {
                 // A late timer may catch up, so that the rate of turns holds.
@@ -399,38 +413,38 @@ impl Queue {
 
     /// The best-ranked `limit` coflows with unfinished flows.
     pub fn snapshot(&self, limit: usize) -> Vec<Queued> {
-        let mut lanes: Vec<&Lane> = self
-            .lanes
+        let mut backlogs: Vec<&Backlog> = self
+            .backlogs
             .iter()
             .flatten()
-            .filter(|lane| lane.flows > 0)
+            .filter(|backlog| backlog.flows > 0)
             .collect();
-        lanes.sort_unstable_by_key(|lane| (lane.rank.time, lane.ticket.salt));
-        let describe = |lane: &Lane| Queued {
-            ticket: lane.ticket,
-            rank: lane.rank.time,
-            seated: lane.seated,
-            flows: lane.flows,
-            bytes_left: lane.bytes_left,
-            bytes_moved: lane.bytes_moved,
-            last_served: lane.last_served,
+        backlogs.sort_unstable_by_key(|backlog| (backlog.rank.time, backlog.ticket.salt));
+        let describe = |backlog: &Backlog| Queued {
+            ticket: backlog.ticket,
+            rank: backlog.rank.time,
+            seated: backlog.seated,
+            flows: backlog.flows,
+            bytes_left: backlog.bytes_left,
+            bytes_moved: backlog.bytes_moved,
+            last_served: backlog.last_served,
         };
-        lanes.into_iter().take(limit).map(describe).collect()
+        backlogs.into_iter().take(limit).map(describe).collect()
     }
 
     pub fn is_waiting(&self, slot: Slot) -> bool {
-        self.lane(slot).listed.is_some()
+        self.backlog(slot).listed.is_some()
     }
 
     /// `other`'s ticket, if it outranks `slot` while both have unfinished flows.
     pub fn outranked_by(&self, slot: Slot, other: Slot) -> Option<Ticket> {
-        let (lane, other) = (self.lane(slot), self.lanes.get(other)?.as_ref()?);
-        let outranked = lane.flows > 0 && other.flows > 0 && other.rank.time < lane.rank.time;
+        let (backlog, other) = (self.backlog(slot), self.backlogs.get(other)?.as_ref()?);
+        let outranked = backlog.flows > 0 && other.flows > 0 && other.rank.time < backlog.rank.time;
         outranked.then_some(other.ticket)
     }
 }
 
-impl Lane {
+impl Backlog {
     fn wait(&self, now: Nanos) -> Nanos {
         self.watch.map_or(0, |(since, _)| {
             now.saturating_sub(since.max(self.last_served))

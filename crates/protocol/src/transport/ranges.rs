@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 /// Sorted ranges that neither touch nor overlap. Without loss there is only one.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Ranges(SmallVec<[Range<u64>; 1]>);
+pub struct Ranges(SmallVec<[Range<u64>; 1]>);
 
 impl Ranges {
     pub fn up_to(end: u64) -> Self {

@@ -1,7 +1,9 @@
 //! A coflow's rank. Every host computes it from the same carried fields and merged progress.
 
-use super::progress::{Level, View};
-use super::{Config, Policy, Profile};
+use super::config::{Config, Policy};
+use super::level::Level;
+use super::progress::View;
+use super::types::Profile;
 use crate::{MICROSECOND, MILLISECOND, Nanos};
 
 /// Under `fifo-lm`, a coflow is heavy once it has moved this much of one link.
@@ -86,8 +88,9 @@ fn unsized_left(view: View) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::super::coflows::Coflows;
-    use super::super::hand::Pending;
-    use super::super::progress::{Progress, Report, Side, Step};
+    use super::super::progress::{Progress, Side, Step};
+    use super::super::queue::Pending;
+    use super::super::wire::Report;
     use super::super::{Line, Load, Size, Stake};
     use super::*;
     use crate::{FlowId, Ticket};

@@ -5,8 +5,7 @@ use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 
-use super::Config;
-use super::config::PATIENCE;
+use super::config::{Config, PATIENCE};
 use super::window::Issue;
 use super::wire::Handle;
 use crate::{HostId, MILLISECOND, Nanos};

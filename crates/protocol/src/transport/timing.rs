@@ -1,6 +1,6 @@
 //! Round-trip estimates, and pacing of the uplink.
 
-use super::Config;
+use super::config::Config;
 
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
@@ -22,9 +22,9 @@ pub(super) struct Timeout {
 
 impl Timeout {
     pub fn new(config: &Config) -> Self {
-        // An answer may wait in two queues and at a busy sender, and a thread may be descheduled.
-        let queued =
-            (crate::tune!("TO", 16) * config.quantum()).max(32 * u64::from(config.datagram_bytes));
+        // A thread may also be descheduled.
+        let queued = (config.margins().timeout * config.quantum())
+            .max(32 * u64::from(config.datagram_bytes));
         let least = config.time_of(queued).max(10 * MILLISECOND);
         Self {
             mean: 0,
@@ -87,16 +87,14 @@ impl RoundTrip {
 pub(super) struct Pacer {
     /// When the link will have carried everything handed to it.
     idle_at: Nanos,
-    /// How far ahead of the link to run, to cover a late timer.
     lead: Nanos,
 }
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
         let burst = config.time_of(config.burst_bytes.into());
-        let lead = burst
-            .clamp(300 * MICROSECOND, 500 * MICROSECOND)
-            .min(crate::tune!("PL", 500) * 1000);
+        let (least, most) = config.margins().send_lead;
+        let lead = burst.clamp(least, most);
         Self { idle_at: 0, lead }
     }
 

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Level, Span};
-use crate::io::{Piece, SourceRef};
+use super::level::Level;
+use super::marks::Span;
+use super::pieces::{Piece, SourceRef};
 use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What every participant is told about a coflow, and ranks it by. Loads leave out flows within

@@ -1,15 +1,12 @@
 //! How much credit a receiver may have outstanding, and when: what its link, the path, its sockets
 //! and its disk can take.
 
-use super::Config;
+use super::config::Config;
 use super::limits::{Bounds, Limits, Loss};
 use super::timing::RoundTrip;
 use super::unsynced::Unsynced;
 use crate::{HostId, MICROSECOND, MILLISECOND, Nanos};
 
-/// The window on a short path. It covers late threads and a short wait at the senders. Half of it
-/// is added to what a long path needs: any more would only stand in a queue.
-const SPARE_QUANTA: u64 = 8;
 /// The span in which the round trip's least sample is taken.
 const SAMPLING_QUANTA: u64 = 50;
 /// The most of the link that a round trip counts for, in bytes.
@@ -21,13 +18,9 @@ const DISK_PAUSES: u64 = 3;
 const MOST_DISK_BUFFER: Nanos = 50 * MILLISECOND;
 const MOST_DISK_BUFFER_BYTES: u64 = 24 << 20;
 
-/// How far grants may run ahead of the link.
-const LEAD_QUANTA: u64 = 1;
 /// One sender cannot overflow the link, so a flow that has most of the credit may run this much
 /// further ahead. That covers a late thread here.
 const SURPLUS: Nanos = 600 * MICROSECOND;
-/// Grants are paced a little below the link's rate, so that a queue that has formed drains.
-const PACE_SLACK: f64 = 1.005;
 
 /// This host's own flows count as filling the link from this share of it.
 const OWN_PERCENT: u64 = 80;
@@ -55,12 +48,12 @@ pub(super) struct Window {
     brought: u64,
     /// When the link will have carried all that was granted.
     idle_at: Nanos,
-    arrived_at: Nanos,
 }
 
 /// What follows from the configuration.
 struct Sizes {
     quantum: u64,
+    lead: u64,
     least: u64,
     spare: u64,
     disk_buffer: u64,
@@ -69,19 +62,20 @@ struct Sizes {
 
 impl Sizes {
     fn new(config: &Config) -> Self {
-        let quantum = config.quantum();
-        let spare =
-            (crate::tune!("SPARE", SPARE_QUANTA) * quantum).min(config.receive_buffer_bytes);
+        let (quantum, margins) = (config.quantum(), config.margins());
+        let spare = (margins.window * quantum).min(config.receive_buffer_bytes);
         let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
         let disk_buffer = config
             .bytes_in(MOST_DISK_BUFFER)
             .min(MOST_DISK_BUFFER_BYTES);
         Self {
             quantum,
+            lead: config.quanta(margins.grant_lead),
             least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
             spare: spare.max(quantum),
             disk_buffer: disk_buffer.max(2 * spare),
-            nanos_per_byte: PACE_SLACK * datagram_time as f64 / f64::from(config.payload_bytes()),
+            nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
+                / f64::from(config.payload_bytes()),
         }
     }
 }
@@ -96,7 +90,6 @@ impl Window {
             unsynced: Unsynced::default(),
             brought: 0,
             idle_at: 0,
-            arrived_at: 0,
         }
     }
 
@@ -109,7 +102,8 @@ impl Window {
         self.bytes_in(self.round_trip.get()).min(MOST_IN_FLIGHT)
     }
 
-    /// The window on a path that loses nothing.
+    /// The window on a path that loses nothing. A long one gets only half of the spare credit on top
+    /// of its needs: any more would stand in a queue.
     fn most(&self) -> u64 {
         let spare = self.sizes.spare;
         spare.max(self.in_flight() * 5 / 4 + spare / 2)
@@ -117,23 +111,13 @@ impl Window {
 
     /// When a flow that holds `own` of the credit and needs `need` more may have its next grant,
     /// unless it has to wait for data.
-    pub fn opens_at(&self, own: u64, need: u64, passed: u64) -> Option<Nanos> {
-        let Sizes { quantum, .. } = self.sizes;
+    pub fn opens_at(&self, own: u64, need: u64) -> Option<Nanos> {
+        let Sizes { quantum, lead, .. } = self.sizes;
         let surplus = own.saturating_sub(self.granted - own);
-        let lead = self.time_of(crate::tune!("LEAD", LEAD_QUANTA * 4) * quantum / 4)
-            + self.time_of(surplus).min(SURPLUS);
+        let lead = self.time_of(lead) + self.time_of(surplus).min(SURPLUS);
         let has_room =
             self.granted + quantum.min(need) <= self.most().min(self.limits.of_downlink());
-        let paced = self.idle_at.saturating_sub(lead);
-        let lean = self.in_flight() + crate::tune!("LEAN", 400) * quantum / 4;
-        let quiet = self.arrived_at + self.time_of(crate::tune!("GAP", 6) * quantum / 8);
-        has_room.then(|| {
-            if self.granted - passed * crate::tune!("PASS", 0) / 4 + quantum.min(need) <= lean {
-                paced
-            } else {
-                paced.max(quiet)
-            }
-        })
+        has_room.then(|| self.idle_at.saturating_sub(lead))
     }
 
     /// Turns have room of their own, so that they never wait for the window.
@@ -154,7 +138,7 @@ impl Window {
     }
 
     pub fn is_loss_bound(&self) -> bool {
-        self.limits.of_downlink() < self.most() / 2
+        self.limits.lowest() < self.most() / 2
     }
 
     pub fn issue(&self, now: Nanos, bytes: u64) -> Issue {
@@ -177,7 +161,6 @@ impl Window {
 
     /// Raises the limits for bytes that came over the link.
     pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64) {
-        self.arrived_at = now;
         self.brought += bytes;
         self.limits.arrived(now, sender, bytes, self.most());
     }

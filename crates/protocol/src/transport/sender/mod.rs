@@ -13,22 +13,20 @@ use std::collections::{BinaryHeap, VecDeque};
 use rustc_hash::FxHashMap;
 
 use super::coflows::unlist;
-use super::config::PATIENCE;
+use super::common::Common;
+use super::config::{Config, PATIENCE};
 use super::hand::Hand;
 use super::handles::Handles;
-use super::progress::{Report, Side};
+use super::progress::Side;
 use super::queue::{Key, Place, Slot};
 use super::timing::{Pacer, RoundTrip, Timeout};
-use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer};
-use super::{Config, Event, Outgoing, Shared};
+use super::types::{Event, Outgoing};
+use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer, Report};
 use crate::{FlowId, HostId, Nanos, SECOND};
 
 /// Offers that may await an answer at once.
 const MOST_UNANSWERED: usize = 64;
 
-/// A flow is offered while fewer quanta than this are in sight ahead of it, beyond those
-/// of a round trip.
-const OFFER_BELOW: u64 = 2;
 /// The span in which the least round trip of an offer is taken. Offers are few.
 const SAMPLING_QUANTA: u64 = 1000;
 
@@ -62,27 +60,27 @@ struct Flow {
 }
 
 impl Flow {
-    fn fresh_report(&mut self, shared: &Shared) -> Option<Report> {
-        let report = shared.coflows.report(self.place.slot, Side::Sends);
+    fn fresh_report(&mut self, common: &Common) -> Option<Report> {
+        let report = common.coflows.report(self.place.slot, Side::Sends);
         report.unless_told(&mut self.told)
     }
 
     /// Its offer, in brief if the receiver has named it.
-    fn offer(&mut self, shared: &Shared) -> Frame {
+    fn offer(&mut self, common: &Common) -> Frame {
         let (sender, demand) = (self.place.handle, self.demand);
         match self.receiver {
             Some(receiver) => Frame::Reoffer(Reoffer {
                 sender,
                 receiver,
                 demand,
-                report: self.fresh_report(shared),
+                report: self.fresh_report(common),
             }),
             None => Frame::Offer(Offer {
                 key: self.spec.key,
                 meta: self.spec.meta,
                 sender,
                 demand,
-                report: *(self.told).insert(shared.coflows.report(self.place.slot, Side::Sends)),
+                report: *(self.told).insert(common.coflows.report(self.place.slot, Side::Sends)),
             }),
         }
     }
@@ -139,27 +137,27 @@ impl Sender {
         self.flows.contains_key(&handle)
     }
 
-    pub fn add(&mut self, now: Nanos, shared: &mut Shared, slot: Slot, spec: Outgoing) {
-        let coflow = &mut shared.coflows.all[slot];
+    pub fn add(&mut self, now: Nanos, common: &mut Common, slot: Slot, spec: Outgoing) {
+        let coflow = &mut common.coflows.all[slot];
         if let Some(left) = spec.receiver_load {
             coflow.progress.hear_left(spec.to, Side::Receives, left);
         }
         // A new handle tells the receiver to start afresh, and makes old answers harmless.
         let old = coflow.outgoing.remove(&spec.key.flow);
-        let old = old.and_then(|old| self.remove(shared, old));
+        let old = old.and_then(|old| self.remove(common, old));
         let handle = self.handles.issue();
         // Data names no sender's handle, so epochs run on, or late data could withdraw the new offer.
         // They start at random for the same reason: the data may be from an earlier boot.
         let (sent, epoch) = old.map_or((0, handle as u16), |old| {
             (old.sent.min(spec.meta.length), old.demand.epoch)
         });
-        shared.coflows.all[slot]
+        common.coflows.all[slot]
             .outgoing
             .insert(spec.key.flow, handle);
-        let place = shared
+        let place = common
             .coflows
             .place(slot, handle, spec.key.flow, spec.meta.length - sent);
-        shared.coflows.uplink.join(&place, spec.meta.length - sent);
+        common.coflows.uplink.join(&place, spec.meta.length - sent);
         let demand = Demand { epoch, quanta: 0 };
         self.flows.insert(
             handle,
@@ -178,13 +176,13 @@ impl Sender {
             },
         );
         self.next_refresh.get_or_insert(now + REFRESH);
-        self.park(now, shared, handle);
+        self.park(now, common, handle);
     }
 
-    fn remove(&mut self, shared: &mut Shared, handle: Handle) -> Option<Flow> {
+    fn remove(&mut self, common: &mut Common, handle: Handle) -> Option<Flow> {
         let mut flow = self.flows.remove(&handle)?;
         self.stirred = true;
-        shared
+        common
             .coflows
             .uplink
             .leave(&mut flow.place, flow.spec.meta.length - flow.sent);
@@ -197,73 +195,73 @@ impl Sender {
         Some(flow)
     }
 
-    pub fn cancel(&mut self, shared: &mut Shared, slot: Slot, flow: FlowId) {
-        if let Some(handle) = shared.coflows.all[slot].outgoing.remove(&flow) {
-            self.remove(shared, handle);
+    pub fn cancel(&mut self, common: &mut Common, slot: Slot, flow: FlowId) {
+        if let Some(handle) = common.coflows.all[slot].outgoing.remove(&flow) {
+            self.remove(common, handle);
         }
     }
 
-    pub fn close(&mut self, shared: &mut Shared, slot: Slot) {
-        for handle in std::mem::take(&mut shared.coflows.all[slot].outgoing).into_values() {
-            self.remove(shared, handle);
+    pub fn close(&mut self, common: &mut Common, slot: Slot) {
+        for handle in std::mem::take(&mut common.coflows.all[slot].outgoing).into_values() {
+            self.remove(common, handle);
         }
     }
 
     /// Lets a flow wait to be offered.
-    pub fn park(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
+    pub fn park(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
         if let Some(flow) = self.flows.get_mut(&handle) {
             flow.demand.quanta = 0;
             self.stirred = true;
-            shared
+            common
                 .coflows
                 .uplink
                 .push(now, &mut flow.place, flow.sent, flow.spec.meta.length);
         }
     }
 
-    fn offer(&mut self, now: Nanos, shared: &mut Shared, key: Key, handle: Handle, turn: bool) {
-        let quanta = self.opening_quanta(shared, self.flows[&handle].place.slot);
+    fn offer(&mut self, now: Nanos, common: &mut Common, key: Key, handle: Handle, turn: bool) {
+        let quanta = self.opening_quanta(common, self.flows[&handle].place.slot);
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
-        shared.coflows.uplink.remove(&mut flow.place);
-        if let Some(silent) = shared.silence.get(flow.spec.to) {
+        common.coflows.uplink.remove(&mut flow.place);
+        if let Some(silent) = common.silence.get(flow.spec.to) {
             return silent.outgoing.push(handle);
         } else if let Some(set_aside) = self.stalled.get_mut(&flow.spec.source.token) {
             return set_aside.push(handle);
         }
-        let local = flow.spec.to == shared.host;
+        let local = flow.spec.to == common.host;
         flow.demand = Demand {
             epoch: flow.demand.epoch.wrapping_add(1),
             quanta: if local { LOCAL_QUANTA } else { quanta },
         };
         (flow.offered_at, flow.active_at) = (Some(now), now);
         flow.turn |= turn;
-        flow.unsettled = shared.config.quantum_bytes - shared.config.burst_bytes;
-        let frame = flow.offer(shared);
-        shared.outbox.push(flow.spec.to, frame);
-        shared.counters.offers += 1;
-        let left = shared.config.cost_of(flow.spec.meta.length - flow.sent);
+        flow.unsettled = common.config.quantum_bytes - common.config.burst_bytes;
+        let frame = flow.offer(common);
+        common.outbox.push(flow.spec.to, frame);
+        common.counters.offers += 1;
+        let left = common.config.cost_of(flow.spec.meta.length - flow.sent);
         self.unanswered.push(Unanswered {
             key,
             handle,
             due: now + self.timeout.get(),
-            hope: left.min(shared.config.quantum()) * crate::tune!("HOPE", 3) / 4,
+            hope: left.min(common.config.quantum()) * 3 / 4,
         });
     }
 
     /// Enough credit to last until the receiver hears that more is wanted. A coflow's flows share
     /// the round trip's, or on a long path together they would be granted the link many times over.
-    fn opening_quanta(&self, shared: &Shared, slot: Slot) -> u8 {
-        let flows = shared.coflows.all[slot].outgoing.len().max(1) as u64;
-        let share = shared.config.bytes_in(self.round_trip.get()) / flows;
-        let quanta = crate::tune!("OPEN", 1) + share / shared.config.quantum();
+    fn opening_quanta(&self, common: &Common, slot: Slot) -> u8 {
+        let flows = common.coflows.all[slot].outgoing.len().max(1) as u64;
+        let share = common.config.bytes_in(self.round_trip.get()) / flows;
+        let quanta = 1 + share / common.config.quantum();
         u8::try_from(quanta).unwrap_or(u8::MAX)
     }
 
     /// Where a flow's next credit goes among the credit in hand.
-    fn key_for(&self, shared: &Shared, handle: Handle, offset: u64) -> Key {
+    fn key_for(&self, common: &Common, handle: Handle, offset: u64) -> Key {
         let flow = &self.flows[&handle];
         let pending = self.hand.pending(flow.place.slot, handle);
-        let key = shared
+        let key = common
             .coflows
             .uplink
             .key(&flow.place, offset, flow.spec.meta.length, pending);
@@ -272,30 +270,29 @@ impl Sender {
     }
 
     /// Offers the best parked flows, until there is enough work in sight that outranks the rest.
-    pub fn make_offers(&mut self, now: Nanos, shared: &mut Shared) {
-        while let Some(handle) = shared.coflows.uplink.poll_turn(now, self.timeout.get()) {
-            self.offer(now, shared, (u64::MAX, 0, 0), handle, true);
+    pub fn make_offers(&mut self, now: Nanos, common: &mut Common) {
+        while let Some(handle) = common.coflows.uplink.poll_turn(now, self.timeout.get()) {
+            self.offer(now, common, (u64::MAX, 0, 0), handle, true);
         }
         if !std::mem::take(&mut self.stirred) {
             return;
         }
         while self.unanswered.len() < MOST_UNANSWERED
-            && let Some(handle) = shared.coflows.uplink.peek()
+            && let Some(handle) = common.coflows.uplink.peek()
         {
             let flow = &self.flows[&handle];
-            let key = self.key_for(shared, handle, flow.sent);
-            let quantum = shared.config.quantum();
+            let key = self.key_for(common, handle, flow.sent);
             let better = self.unanswered.iter().filter(|offer| offer.key <= key);
             let hoped: u64 = better.map(|offer| offer.hope).sum();
-            let in_sight = self.hand.ahead_of(&shared.config, key, handle) + hoped;
+            let in_sight = self.hand.ahead_of(&common.config, key, handle) + hoped;
             // The answer to an offer takes a round trip. Flows that are longer than that fill it
             // with their own later credit, so offering more would only bring credit to hand back.
-            let round_trip = shared.config.bytes_in(self.round_trip.get());
+            let round_trip = common.config.bytes_in(self.round_trip.get());
             let unfilled = round_trip.saturating_sub(flow.spec.meta.length - flow.sent);
-            if in_sight >= crate::tune!("OFFER", OFFER_BELOW * 4) * quantum / 4 + unfilled {
+            if in_sight >= common.config.quanta(common.config.margins().offer_below) + unfilled {
                 break;
             }
-            self.offer(now, shared, key, handle, false);
+            self.offer(now, common, key, handle, false);
         }
     }
 
@@ -325,7 +322,7 @@ impl Sender {
     pub fn handle_queued(
         &mut self,
         now: Nanos,
-        shared: &mut Shared,
+        common: &mut Common,
         from: HostId,
         handle: Handle,
         epoch: u16,
@@ -335,9 +332,9 @@ impl Sender {
             flow.refusals = 0;
             if flow.turn {
                 // The receiver now watches the coflow for starvation.
-                shared.coflows.uplink.served(now, flow.place.slot, 0);
+                common.coflows.uplink.served(now, flow.place.slot, 0);
             }
-            (shared.coflows).hear(now, &mut flow.place, from, Side::Receives, report);
+            (common.coflows).hear(now, &mut flow.place, from, Side::Receives, report);
         }
     }
 
@@ -357,7 +354,7 @@ impl Sender {
     pub fn handle_saved(
         &mut self,
         now: Nanos,
-        shared: &mut Shared,
+        common: &mut Common,
         from: HostId,
         handle: Handle,
         report: Option<Report>,
@@ -371,30 +368,30 @@ impl Sender {
                 mut place,
                 sent,
                 ..
-            }) = self.remove(shared, handle)
+            }) = self.remove(common, handle)
         {
-            unlist(&mut shared.coflows.all[place.slot].outgoing, spec.key.flow);
-            shared
+            unlist(&mut common.coflows.all[place.slot].outgoing, spec.key.flow);
+            common
                 .coflows
                 .advance(&mut place, Side::Sends, from, spec.meta.length - sent);
-            shared
+            common
                 .coflows
                 .hear(now, &mut place, from, Side::Receives, report);
-            shared.events.push_back(Event::Delivered { key: spec.key });
+            common.events.push_back(Event::Delivered { key: spec.key });
         }
     }
 
-    fn withdraw(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
+    fn withdraw(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
         self.unanswered.retain(|offer| offer.handle != handle);
-        self.park(now, shared, handle);
+        self.park(now, common, handle);
     }
 
-    pub fn handle_timeout(&mut self, now: Nanos, shared: &mut Shared) {
+    pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
         for Unanswered { handle, .. } in self.unanswered.extract_if(.., |offer| offer.due <= now) {
             let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
             flow.demand.quanta = 0;
             self.stirred = true;
-            shared
+            common
                 .silence
                 .suspect(now, flow.spec.to)
                 .outgoing
@@ -409,7 +406,7 @@ impl Sender {
                 .get(&handle)
                 .is_some_and(|flow| flow.refusals > 0)
             {
-                self.withdraw(now, shared, handle);
+                self.withdraw(now, common, handle);
             }
         }
         if self.next_refresh.is_some_and(|due| due <= now) {
@@ -423,27 +420,27 @@ impl Sender {
                 .collect();
             handles
                 .into_iter()
-                .for_each(|handle| self.withdraw(now, shared, handle));
+                .for_each(|handle| self.withdraw(now, common, handle));
         }
     }
 
     /// Parks a flow that was asleep, unless it has been offered since.
-    pub fn wake(&mut self, now: Nanos, shared: &mut Shared, handle: Handle) {
+    pub fn wake(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
         if self
             .flows
             .get(&handle)
             .is_some_and(|flow| flow.demand.quanta == 0)
         {
-            self.park(now, shared, handle);
+            self.park(now, common, handle);
         }
     }
 
-    pub fn set_stalled(&mut self, now: Nanos, shared: &mut Shared, token: u64, stalled: bool) {
+    pub fn set_stalled(&mut self, now: Nanos, common: &mut Common, token: u64, stalled: bool) {
         if stalled {
             self.stalled.entry(token).or_default();
         } else {
             for handle in self.stalled.remove(&token).unwrap_or_default() {
-                self.wake(now, shared, handle);
+                self.wake(now, common, handle);
             }
         }
     }

@@ -2,13 +2,14 @@
 //! what would wait, and says how much more each flow wants.
 
 use super::Sender;
-use crate::io::{Burst, ENVELOPE_BYTES};
-use crate::transport::hand::Pending;
+use crate::transport::common::Common;
+use crate::transport::config::Config;
+use crate::transport::pieces::Burst;
 use crate::transport::progress::Side;
-use crate::transport::queue::Key;
+use crate::transport::queue::{Key, Pending};
 use crate::transport::timing::catch_up;
-use crate::transport::wire::{DataHeader, Demand, Grant, More, News};
-use crate::transport::{Config, Outgoing, Shared};
+use crate::transport::types::Outgoing;
+use crate::transport::wire::{DataHeader, Demand, ENVELOPE_BYTES, Grant, More, News};
 use crate::{HostId, Nanos};
 
 /// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
@@ -18,20 +19,20 @@ const SHRINK_FROM: u64 = 3;
 
 impl Sender {
     /// Credit for a flow that cannot be found lapses, and is then granted in full.
-    pub fn handle_more(&mut self, now: Nanos, shared: &mut Shared, from: HostId, more: More) {
+    pub fn handle_more(&mut self, now: Nanos, common: &mut Common, from: HostId, more: More) {
         let named = |handle| {
             let flow = self.flows.get(&handle).filter(|flow| flow.spec.to == from);
             Some((handle, flow?.receiver?))
         };
         if let Some((handle, receiver)) = self.handles.ending_in(more.sender).find_map(named) {
-            self.handle_grant(now, shared, from, more.between(handle, receiver));
+            self.handle_grant(now, common, from, more.between(handle, receiver));
         }
     }
 
     pub fn handle_grant(
         &mut self,
         now: Nanos,
-        shared: &mut Shared,
+        common: &mut Common,
         from: HostId,
         mut grant: Grant,
     ) {
@@ -41,15 +42,15 @@ impl Sender {
                 epoch: grant.epoch,
                 quanta: 0,
             };
-            return shared.outbox.push(from, grant.handed_back(demand));
+            return common.outbox.push(from, grant.handed_back(demand));
         };
         let slot = flow.place.slot;
         flow.receiver = Some(grant.receiver);
         (flow.active_at, flow.refusals) = (now, 0);
         let starved = std::mem::take(&mut flow.turn);
-        (shared.coflows).hear(now, &mut flow.place, from, Side::Receives, grant.report);
+        (common.coflows).hear(now, &mut flow.place, from, Side::Receives, grant.report);
         // Credit that is granted again has lapsed, as when a source was slow to read.
-        if from == shared.host {
+        if from == common.host {
             self.local.retain(|held| {
                 held.sender != grant.sender || !grant.range().contains(&held.offset)
             });
@@ -61,7 +62,7 @@ impl Sender {
             let turn = grant.split_off(if grant.turn {
                 grant.length
             } else {
-                shared.config.turn_bytes()
+                common.config.turn_bytes()
             });
             self.hand
                 .insert(now, Key::default(), slot, Grant { turn: true, ..turn });
@@ -69,67 +70,67 @@ impl Sender {
         if grant.length > 0 {
             self.hand.insert(
                 now,
-                self.key_for(shared, grant.sender, grant.offset),
+                self.key_for(common, grant.sender, grant.offset),
                 slot,
                 grant,
             );
         }
-        self.hand_back(now, shared);
+        self.hand_back(now, common);
     }
 
     /// Returns stranded credit, so that its receiver can give it to a sender that is free.
-    fn hand_back(&mut self, now: Nanos, shared: &mut Shared) {
-        while let Some((grant, kept)) = self.hand.take_stranded(&shared.config) {
-            self.give_back(now, shared, grant, kept);
+    fn hand_back(&mut self, now: Nanos, common: &mut Common) {
+        while let Some((grant, kept)) = self.hand.take_stranded(&common.config) {
+            self.give_back(now, common, grant, kept);
         }
     }
 
     /// Returns a grant, and lowers its flow's demand to the `kept` quanta.
-    fn give_back(&mut self, now: Nanos, shared: &mut Shared, grant: Grant, kept: u64) {
+    fn give_back(&mut self, now: Nanos, common: &mut Common, grant: Grant, kept: u64) {
         let flow = self
             .flows
             .get_mut(&grant.sender)
             .expect("a flow with credit exists");
         flow.demand.quanta = u64::from(flow.demand.quanta).min(kept) as u8;
-        shared
+        common
             .outbox
             .push(flow.spec.to, grant.handed_back(flow.demand));
         if flow.demand.quanta == 0 {
-            self.withdraw(now, shared, grant.sender);
+            self.withdraw(now, common, grant.sender);
         }
     }
 
     /// Spends the best credit, if the uplink can take it.
-    pub fn poll_burst(&mut self, now: Nanos, shared: &mut Shared) -> Option<Burst> {
+    pub fn poll_burst(&mut self, now: Nanos, common: &mut Common) -> Option<Burst> {
         while self.pacer.is_open(now)
-            && let Some((grant, came_at)) = self.hand.take_best(&shared.config)
+            && let Some((grant, came_at)) = self.hand.take_best(&common.config)
         {
             if self.is_stalled(grant) {
-                self.give_back(now, shared, grant, 0);
+                self.give_back(now, common, grant, 0);
                 continue;
             }
-            let mut burst = self.spend(now, shared, grant);
-            let demand = self.settle(now, shared, grant);
+            let mut burst = self.spend(now, common, grant);
+            let demand = self.settle(now, common, grant);
             let flow = self.flows.get_mut(&grant.sender).expect("it has credit");
             burst.header.news = Some(News {
                 demand,
                 waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),
-                report: flow.fresh_report(shared),
+                report: flow.fresh_report(common),
             });
-            let datagrams = shared.config.datagrams_in(grant.length) as usize;
+            let datagrams = common.config.datagrams_in(grant.length) as usize;
             let bytes =
                 grant.length as usize + datagrams * DataHeader::BYTES + burst.header.news_bytes();
-            self.charge(catch_up(came_at, now), &shared.config, datagrams, bytes);
-            self.hand_back(now, shared);
+            self.charge(catch_up(came_at, now), &common.config, datagrams, bytes);
+            self.hand_back(now, common);
             return Some(burst);
         }
         while let Some(grant) = self.local.pop_front() {
             if !self.has(grant.sender) {
                 continue;
             } else if !self.is_stalled(grant) {
-                return Some(self.spend(now, shared, grant));
+                return Some(self.spend(now, common, grant));
             }
-            self.give_back(now, shared, grant, 0);
+            self.give_back(now, common, grant, 0);
         }
         None
     }
@@ -145,7 +146,7 @@ impl Sender {
         local.or((!self.hand.is_empty()).then(|| self.pacer.deadline()))
     }
 
-    fn spend(&mut self, now: Nanos, shared: &mut Shared, grant: Grant) -> Burst {
+    fn spend(&mut self, now: Nanos, common: &mut Common, grant: Grant) -> Burst {
         let flow = self
             .flows
             .get_mut(&grant.sender)
@@ -153,14 +154,14 @@ impl Sender {
         let new_bytes = grant.end().saturating_sub(flow.sent);
         flow.sent += new_bytes;
         let Outgoing { to, source, .. } = flow.spec;
-        shared
+        common
             .coflows
             .uplink
             .served(now, flow.place.slot, new_bytes);
-        shared
+        common
             .coflows
             .advance(&mut flow.place, Side::Sends, to, new_bytes);
-        shared.counters.bytes_sent += u64::from(grant.length);
+        common.counters.bytes_sent += u64::from(grant.length);
         Burst {
             to,
             header: DataHeader::new(grant.receiver, grant.offset),
@@ -172,36 +173,34 @@ impl Sender {
     }
 
     /// Charges a flow for its use of the link, and works out how much more credit it wants.
-    fn settle(&mut self, now: Nanos, shared: &mut Shared, spent: Grant) -> Demand {
+    fn settle(&mut self, now: Nanos, common: &mut Common, spent: Grant) -> Demand {
         let flow = self
             .flows
             .get_mut(&spent.sender)
             .expect("a flow with credit exists");
         (self.last_served, self.stirred) = (flow.place.slot, true);
-        let (uplink, length) = (&mut shared.coflows.uplink, flow.spec.meta.length);
+        let (uplink, length) = (&mut common.coflows.uplink, flow.spec.meta.length);
         uplink.charge(&mut flow.place, spent.length.into());
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
-        let ahead = self.hand.ahead_of(&shared.config, key, spent.sender) / shared.config.quantum();
+        let ahead = self.hand.ahead_of(&common.config, key, spent.sender) / common.config.quantum();
         let Config {
             quantum_bytes,
             burst_bytes,
             ..
-        } = shared.config;
+        } = common.config;
         flow.unsettled += burst_bytes;
         let settles = flow.unsettled >= quantum_bytes;
         flow.unsettled %= quantum_bytes;
         flow.demand.quanta = match flow.demand.quanta {
             quanta if quanta == 0 || !settles => quanta,
-            quanta if ahead < crate::tune!("GROW", GROW_BELOW) => quanta.saturating_add(1),
+            quanta if ahead < GROW_BELOW => quanta.saturating_add(1),
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= crate::tune!("SHRINK", SHRINK_FROM) => {
-                (quanta - 1).max((flow.sent == length).into())
-            }
+            quanta if ahead >= SHRINK_FROM => (quanta - 1).max((flow.sent == length).into()),
             quanta => quanta,
         };
         let demand = flow.demand;
         if demand.quanta == 0 {
-            self.withdraw(now, shared, spent.sender);
+            self.withdraw(now, common, spent.sender);
         }
         demand
     }

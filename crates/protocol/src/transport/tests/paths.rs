@@ -53,7 +53,7 @@ fn a_slow_path_leaves_the_rest_of_the_link_to_other_senders() {
     net.run_until(30 * SECOND);
     net.assert_each_byte_stored_once();
     let took = [slow, heavier].map(|profile| net.finish_ms(profile));
-assert!(took.iter().all(|&ms| ms < 1_200), "{took:?}");
+    assert!(took.iter().all(|&ms| ms < 1_200), "{took:?}");
 }
 
 /// Has a receiver take each step's frames, and gives the sender's handles that it then grants to.

@@ -10,4 +10,5 @@ pub(super) use codec::frames;
 pub(super) use fields::{Demand, FIELD_MASK, Handle, Report, Tail};
 pub(super) use frames::{Frame, Grant, More, Offer, Reoffer, Return};
 pub use header::{DataHeader, News};
+pub use outbox::ENVELOPE_BYTES;
 pub(super) use outbox::Outbox;

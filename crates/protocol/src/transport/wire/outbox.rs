@@ -5,7 +5,9 @@ use std::collections::VecDeque;
 use super::codec::{FRAME_BYTES, encode};
 use super::frames::Frame;
 use crate::HostId;
-use crate::io::ENVELOPE_BYTES;
+
+/// Bytes that the driver adds to each datagram to address and seal it.
+pub const ENVELOPE_BYTES: usize = 30;
 
 pub struct Outbox {
     datagrams: VecDeque<(HostId, Vec<u8>)>,

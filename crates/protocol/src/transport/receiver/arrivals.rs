@@ -1,0 +1,122 @@
+//! Counts flow bytes as they arrive, and as they are synced.
+
+use super::Receiver;
+
+use crate::transport::common::Common;
+use crate::transport::outstanding::Cause;
+use crate::transport::pieces::{Fresh, Piece};
+use crate::transport::progress::Side;
+use crate::transport::types::Event;
+use crate::transport::wire::{DataHeader, Frame, News};
+use crate::{HostId, Nanos};
+
+impl Receiver {
+    pub fn handle_data(
+        &mut self,
+        now: Nanos,
+        common: &mut Common,
+        from: HostId,
+        header: DataHeader,
+        length: u32,
+    ) -> Option<Fresh> {
+        // Stale data would have to match a tail, and then fall on the few bytes that are awaited.
+        let fits = |handle| {
+            let flow = self.flows.get(&handle).filter(|flow| flow.is_from(from))?;
+            let offset = header.offset_in(handle);
+            let end = offset + u64::from(length);
+            (end <= flow.furthest).then_some((handle, offset..end))
+        };
+        let (handle, arrived) = self.handles.ending_in(header.tail).find_map(fits)?;
+        let (offset, news) = (arrived.start, header.news);
+        let flow = self.flows.get_mut(&handle).expect("it was just found");
+        let new = flow.received.first_gap(arrived).unwrap_or_default();
+        let new_bytes = new.end - new.start;
+        flow.received.insert(new.clone());
+        flow.claimed.insert(new.clone());
+        flow.bytes_left -= new_bytes;
+        flow.named = true;
+
+        let sighting = self.outstanding.arrived(now, handle, new.clone());
+        if let Some(sighting) = sighting {
+            if let Some(news) = news.filter(|_| new.start == offset) {
+                let waited = Nanos::from(news.waited) * News::TICK;
+                let took = now.saturating_sub(sighting.issued_at + waited);
+                self.window.round_trip.sample(now, took);
+                self.timeout.sample(took.max(sighting.quiet));
+            }
+        } else if let Some(cause) = flow.given_up.take() {
+            // The bytes were only late.
+            self.window.limits.undo_cut(from);
+            match cause {
+                Cause::Overtaken => self.outstanding.allow_more_reordering(),
+                Cause::Silence => {
+                    self.timeout.back_off();
+                    common.silence.get(from).map(|silent| silent.lapsed.take());
+                }
+            }
+        }
+        self.window.unsynced.add(now, new_bytes);
+        if from != common.host {
+            self.window.arrived(now, from, new_bytes);
+        }
+        common.counters.bytes_received += new_bytes;
+        common.counters.bytes_duplicate += u64::from(length) - new_bytes;
+
+        let coflows = &mut common.coflows;
+        if let Some(news) = news {
+            flow.demand.update(news.demand);
+            coflows.hear(now, &mut flow.place, from, Side::Sends, news.report);
+        }
+        self.last_served = flow.place.slot;
+        coflows.advance(&mut flow.place, Side::Receives, from, new_bytes);
+        coflows.downlink.served(now, flow.place.slot, new_bytes);
+        let piece = Piece {
+            key: flow.key,
+            meta: flow.meta,
+            offset: new.start,
+            length: new_bytes as u32,
+            handle,
+        };
+        self.settle(now, common, handle);
+        (new_bytes > 0).then(|| Fresh {
+            skip: (new.start - offset) as u32,
+            piece,
+        })
+    }
+
+    pub fn handle_saved(&mut self, now: Nanos, common: &mut Common, piece: Piece) {
+        self.window.unsynced.synced(now, piece.length.into());
+        common.counters.bytes_saved += u64::from(piece.length);
+        let Some(flow) = self.flows.get_mut(&piece.handle) else {
+            return;
+        };
+        let before = flow.durable.prefix();
+        flow.durable
+            .insert(piece.offset..piece.offset + u64::from(piece.length));
+        assert!(
+            flow.durable.prefix() <= flow.received.prefix(),
+            "only bytes that came can be saved"
+        );
+        let coflow = &mut common.coflows.all[flow.place.slot];
+        coflow.saved_bytes += flow.durable.prefix() - before;
+        let (key, length) = (flow.key, flow.meta.length);
+        if flow.durable.prefix() < length {
+            return;
+        }
+        coflow.saved.insert(key.flow, piece.meta);
+        if let Some((to, sender)) = flow.sender {
+            common.outbox.push(
+                to,
+                Frame::Saved {
+                    sender,
+                    report: coflow
+                        .progress
+                        .report(Side::Receives)
+                        .unless_told(&mut flow.told),
+                },
+            );
+        }
+        common.events.push_back(Event::Saved { key, length });
+        self.remove(common, piece.handle);
+    }
+}

@@ -1,0 +1,176 @@
+//! Grants credit in rank order, and takes back what is returned or overdue.
+//!
+//! Credit goes out a quantum at a time, at the link's pace, so that senders which spend it promptly
+//! build no queue however many they are. The window bounds what those that are late can build.
+
+use super::Receiver;
+
+use crate::transport::common::Common;
+use crate::transport::outstanding::{Cause, Credit};
+use crate::transport::timing::catch_up;
+use crate::transport::wire::{Frame, Grant, Handle, More, Return};
+use crate::{HostId, Nanos};
+
+/// The search for a flow to grant to passes at most this many whose paths are full.
+const MOST_PASSED: usize = 128;
+
+impl Receiver {
+    /// Issues credit while the window has room, then answers the offers that got none.
+    pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
+        let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
+        while let Some(handle) = self.next_flow(common) {
+            let Some(most) = self.room_for(now, common, handle) else {
+                break;
+            };
+            self.grant(now, since, common, handle, Some(most));
+        }
+        while self.window.has_room_for_turn()
+            && let Some(handle) = common.coflows.downlink.poll_turn(now, self.timeout.get())
+        {
+            self.grant(now, since, common, handle, None);
+        }
+        for handle in self.answers.drain(..) {
+            if let Some(flow) = self.flows.get_mut(&handle)
+                && std::mem::take(&mut flow.owes_answer)
+                && let Some((to, sender)) = flow.sender
+            {
+                let report = flow.fresh_report(common);
+                common.outbox.push(
+                    to,
+                    Frame::Queued {
+                        sender,
+                        epoch: flow.demand.epoch,
+                        report,
+                    },
+                );
+            }
+        }
+    }
+
+    /// The best waiting flow whose path can take more.
+    fn next_flow(&self, common: &Common) -> Option<Handle> {
+        let has_room = |handle: &Handle| {
+            let sender = self.flows[handle]
+                .sender
+                .expect("a waiting flow was offered")
+                .0;
+            self.window.limits.of_path(sender).is_none_or(|limit| {
+                let on_path = |credit: &Credit| credit.sender == sender;
+                self.outstanding.cost(&common.config, on_path) + common.config.quantum() <= limit
+            })
+        };
+        (common.coflows.downlink.in_order().take(MOST_PASSED)).find(has_room)
+    }
+
+    /// How much credit the flow whose turn it is may have now, if any.
+    fn room_for(&mut self, now: Nanos, common: &Common, handle: Handle) -> Option<u64> {
+        let flow = &self.flows[&handle];
+        if self.window.is_disk_bound() {
+            return None;
+        } else if flow.is_from(common.host) {
+            return Some(common.config.burst_bytes.into());
+        }
+        let (quantum, left) = (
+            common.config.quantum(),
+            flow.meta.length - flow.claimed.prefix(),
+        );
+        let opens_at = self.window.opens_at(flow.granted, left)?;
+        self.next_grant = Some(opens_at).filter(|&at| at > now);
+        // A flow's last bytes go with those before them, which saves short flows a round trip.
+        (opens_at <= now).then_some(if left <= 2 * quantum { left } else { quantum })
+    }
+
+    /// Grants up to `most` bytes, or else a turn, and books the link for them from `since`.
+    fn grant(
+        &mut self,
+        now: Nanos,
+        since: Nanos,
+        common: &mut Common,
+        handle: Handle,
+        most: Option<u64>,
+    ) {
+        let turn = most.is_none();
+        let most = most.unwrap_or_else(|| common.config.turn_bytes().into());
+        let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
+        let (to, sender) = flow.sender.expect("a waiting flow was offered");
+        if let Some(silent) = common.silence.get(to) {
+            silent.incoming.push(handle);
+            flow.asleep = true;
+            return self.settle(now, common, handle);
+        }
+        let gap = flow.claimed.first_gap(0..flow.meta.length);
+        let gap = gap.expect("a waiting flow lacks bytes");
+        let length = (gap.end - gap.start).min(most) as u32;
+        let report = flow.fresh_report(common);
+        let grant = Grant {
+            sender,
+            receiver: handle,
+            epoch: flow.demand.epoch,
+            offset: gap.start,
+            length,
+            turn,
+            report,
+        };
+        flow.claimed.insert(grant.range());
+        flow.furthest = flow.furthest.max(grant.end());
+        flow.owes_answer = false;
+        let frame = match flow.named && !flow.lapsed {
+            true => Frame::More(More::of(grant)),
+            false => Frame::Grant(grant),
+        };
+        common.outbox.push(to, frame);
+        common.counters.grants += 1;
+        common.counters.turns += u64::from(turn);
+        let downlink = &mut common.coflows.downlink;
+        downlink.charge(&mut flow.place, length.into());
+        self.outstanding
+            .add(to, &grant, self.window.issue(now, length.into()));
+        self.settle(now, common, handle);
+        if to != common.host {
+            self.window.book(since, common.config.cost_of(length));
+        }
+    }
+
+    pub fn handle_return(&mut self, now: Nanos, common: &mut Common, from: HostId, back: Return) {
+        let flow = self.flows.get_mut(&back.receiver);
+        if let Some(flow) = flow.filter(|flow| flow.is_from(from)) {
+            if flow.sender == Some((from, back.sender)) {
+                flow.demand.update(back.demand);
+                if let Some((sender, demand)) = flow.displaced.take_if(|_| flow.demand.quanta == 0)
+                {
+                    (flow.sender, flow.demand, flow.named) = (Some(sender), demand, false);
+                }
+            }
+            common.counters.grants_returned += 1;
+            let end = back.offset.saturating_add(back.length.into());
+            let voided = self.outstanding.void(back.receiver, back.offset..end);
+            self.window
+                .refund(voided.into_iter().map(|range| flow.unclaim(range)).sum());
+            self.settle(now, common, back.receiver);
+        }
+    }
+
+    /// Lets overdue credit lapse, so that a dead or paused sender holds none of the window.
+    pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
+        let timeout = self.timeout.get();
+        while let Some((credit, cause)) = self.outstanding.poll_overdue(now, timeout) {
+            // What was overtaken is not dropped with its flow.
+            let Some(flow) = self.flows.get_mut(&credit.handle) else {
+                continue;
+            };
+            flow.given_up = Some(cause);
+            let bytes = flow.unclaim(credit.range);
+            common.counters.bytes_lost += bytes;
+            match cause {
+                Cause::Overtaken if bytes == 0 => {}
+                Cause::Overtaken => self.window.lost(now, credit.sender, credit.issue),
+                Cause::Silence => {
+                    flow.lapsed = true;
+                    common.counters.grants_lapsed += 1;
+                    common.silence.suspect(now, credit.sender).lapsed = Some(credit.issue);
+                }
+            }
+            self.settle(now, common, credit.handle);
+        }
+    }
+}

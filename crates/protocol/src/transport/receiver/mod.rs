@@ -1,0 +1,266 @@
+//! The receiving side: keeps the flows that come to this host, and what each still lacks.
+
+mod arrivals;
+mod granting;
+mod offers;
+
+use std::ops::Range;
+
+use rustc_hash::FxHashMap;
+
+use super::coflows::unlist;
+use super::common::Common;
+use super::config::Config;
+use super::handles::Handles;
+use super::outstanding::{Cause, Outstanding};
+use super::pieces::StoredFlow;
+use super::progress::Side;
+use super::queue::{Place, Slot};
+use super::ranges::Ranges;
+use super::timing::Timeout;
+use super::types::Event;
+use super::window::Window;
+use super::wire::{Demand, Handle, Report};
+use crate::{FlowKey, FlowMeta, HostId, Nanos};
+
+struct Flow {
+    key: FlowKey,
+    meta: FlowMeta,
+    place: Place,
+    /// The sending host and its handle. A flow found on disk has none until it is offered.
+    sender: Option<(HostId, Handle)>,
+    demand: Demand,
+    /// The offer that stood before this sender's. Handles of different boots have no order, so it
+    /// may be the current one, and it stands again if this one is withdrawn.
+    displaced: Option<((HostId, Handle), Demand)>,
+    /// What its outstanding credit counts for in the window.
+    granted: u64,
+    /// The end of the furthest grant.
+    furthest: u64,
+    /// Received or granted.
+    claimed: Ranges,
+    received: Ranges,
+    bytes_left: u64,
+    durable: Ranges,
+    /// The last report that its sender was sent.
+    told: Option<Report>,
+    /// Its sender has shown that it knows this host's name for it.
+    named: bool,
+    /// Credit has lapsed, perhaps because a [`More`] found another flow at its sender.
+    lapsed: bool,
+    /// Its sender awaits an answer to an offer.
+    owes_answer: bool,
+    /// It is set aside until its sender answers a ping.
+    asleep: bool,
+    /// It is set aside until its coflow is allowed room for it.
+    held: bool,
+    /// Why credit was last given up on, until its data shows that to be hasty.
+    given_up: Option<Cause>,
+}
+
+pub(super) struct Receiver {
+    /// Boxed, because a table that grows holds both of its sizes for a moment.
+    flows: FxHashMap<Handle, Box<Flow>>,
+    pub handles: Handles,
+    outstanding: Outstanding,
+    /// When the link will be ready for the grant that waits for it.
+    next_grant: Option<Nanos>,
+    answers: Vec<Handle>,
+    pub window: Window,
+    pub timeout: Timeout,
+    pub last_served: Slot,
+}
+
+impl Receiver {
+    pub fn new(config: &Config, handles: Handles) -> Self {
+        Self {
+            flows: FxHashMap::default(),
+            handles,
+            outstanding: Outstanding::default(),
+            next_grant: None,
+            answers: Vec::new(),
+            window: Window::new(config),
+            timeout: Timeout::new(config),
+            last_served: 0,
+        }
+    }
+
+    pub fn has(&self, handle: Handle) -> bool {
+        self.flows.contains_key(&handle)
+    }
+
+    /// Starts a flow, of which `stored.durable` bytes are already on disk.
+    fn add(&mut self, common: &mut Common, slot: Slot, stored: StoredFlow) -> Handle {
+        let StoredFlow { key, meta, durable } = stored;
+        let handle = self.handles.issue();
+        common.coflows.all[slot].incoming.insert(key.flow, handle);
+        let (place, bytes_left) = (
+            common.coflows.place(slot, handle, key.flow, meta.length),
+            meta.length - durable,
+        );
+        common.coflows.downlink.join(&place, bytes_left);
+        let flow = Flow {
+            key,
+            meta,
+            place,
+            sender: None,
+            demand: Demand::default(),
+            displaced: None,
+            granted: 0,
+            furthest: 0,
+            claimed: Ranges::up_to(durable),
+            received: Ranges::up_to(durable),
+            bytes_left,
+            durable: Ranges::up_to(durable),
+            told: None,
+            named: false,
+            lapsed: false,
+            owes_answer: false,
+            asleep: false,
+            held: false,
+            given_up: None,
+        };
+        self.flows.insert(handle, Box::new(flow));
+        handle
+    }
+
+    pub fn restore(&mut self, common: &mut Common, slot: Slot, stored: StoredFlow) {
+        let coflow = &mut common.coflows.all[slot];
+        let flow = stored.key.flow;
+        if coflow.saved.contains_key(&flow) || coflow.incoming.contains_key(&flow) {
+            return;
+        }
+        coflow.saved_bytes += stored.durable;
+        coflow.offered_bytes = coflow.offered_bytes.saturating_add(stored.meta.length);
+        if stored.durable >= stored.meta.length {
+            coflow.saved.insert(flow, stored.meta);
+        } else {
+            self.add(common, slot, stored);
+        }
+    }
+
+    fn remove(&mut self, common: &mut Common, handle: Handle) -> Option<Box<Flow>> {
+        let mut flow = self.flows.remove(&handle)?;
+        common
+            .coflows
+            .downlink
+            .leave(&mut flow.place, flow.bytes_left);
+        unlist(
+            &mut common.coflows.all[flow.place.slot].incoming,
+            flow.key.flow,
+        );
+        if flow.granted > 0 {
+            self.outstanding.void(handle, 0..u64::MAX);
+            self.window.granted -= flow.granted;
+        }
+        if self.flows.is_empty() {
+            self.flows.shrink_to(64);
+            self.handles.retire_all();
+        }
+        Some(flow)
+    }
+
+    pub fn forget(&mut self, common: &mut Common, slot: Slot, key: FlowKey) {
+        let handle = common.coflows.all[slot].incoming.get(&key.flow).copied();
+        let partial = handle.and_then(|handle| self.remove(common, handle));
+        let coflow = &mut common.coflows.all[slot];
+        let whole = coflow.saved.remove(&key.flow).map_or(0, |meta| meta.length);
+        let (begun, durable) = partial.map_or((0, 0), |f| (f.meta.length, f.durable.prefix()));
+        coflow.saved_bytes -= whole + durable;
+        coflow.offered_bytes = coflow.offered_bytes.saturating_sub(whole + begun);
+    }
+
+    /// Counts a new flow against its coflow's allowance, and holds it back if it does not fit.
+    fn ask_room(&mut self, common: &mut Common, slot: Slot, handle: Handle) {
+        let flow = self.flows.get_mut(&handle).expect("it was just added");
+        let coflow = &mut common.coflows.all[slot];
+        coflow.offered_bytes = coflow.offered_bytes.saturating_add(flow.meta.length);
+        if coflow.offered_bytes > coflow.allowance {
+            flow.held = true;
+            coflow.held.push(handle);
+            common.events.push_back(Event::WantsRoom(flow.key.ticket));
+        }
+    }
+
+    pub fn allow(&mut self, now: Nanos, common: &mut Common, slot: Slot, bytes: u64) {
+        let coflow = &mut common.coflows.all[slot];
+        coflow.allowance = bytes;
+        if coflow.offered_bytes <= bytes {
+            for handle in std::mem::take(&mut coflow.held) {
+                if let Some(flow) = self.flows.get_mut(&handle) {
+                    flow.held = false;
+                    self.settle(now, common, handle);
+                }
+            }
+        }
+    }
+
+    pub fn close(&mut self, common: &mut Common, slot: Slot) {
+        for handle in std::mem::take(&mut common.coflows.all[slot].incoming).into_values() {
+            self.remove(common, handle);
+        }
+    }
+
+    /// Brings the window and the downlink's queue up to date with a flow's credit and demand.
+    fn settle(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
+        let flow = self.flows.get_mut(&handle).expect("the caller found it");
+        debug_assert!(flow.received.prefix() <= flow.claimed.prefix());
+        let granted = (self.outstanding).cost(&common.config, |credit| credit.handle == handle);
+        self.window.granted = self.window.granted + granted - flow.granted;
+        flow.granted = granted;
+        let quantum = common.config.quantum();
+        let has_room = granted + quantum / 2 < u64::from(flow.demand.quanta) * quantum;
+        let downlink = &mut common.coflows.downlink;
+        if flow.wants_more() && has_room {
+            downlink.push(
+                now,
+                &mut flow.place,
+                flow.claimed.prefix(),
+                flow.meta.length,
+            );
+        } else {
+            downlink.remove(&mut flow.place);
+        }
+    }
+
+    pub fn wake(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
+        if let Some(flow) = self.flows.get_mut(&handle) {
+            flow.asleep = false;
+            self.settle(now, common, handle);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Nanos> {
+        let overdue = self.outstanding.deadline(self.timeout.get());
+        overdue.into_iter().chain(self.next_grant).min()
+    }
+}
+
+impl Flow {
+    /// The coflow's progress, unless this flow's sender has been told the same.
+    fn fresh_report(&mut self, common: &Common) -> Option<Report> {
+        let report = common.coflows.report(self.place.slot, Side::Receives);
+        report.unless_told(&mut self.told)
+    }
+
+    fn is_from(&self, host: HostId) -> bool {
+        self.sender.is_some_and(|sender| sender.0 == host)
+    }
+
+    /// Makes the part of `range` that has not arrived due to be granted again, and measures it.
+    fn unclaim(&mut self, mut range: Range<u64>) -> u64 {
+        let mut bytes = 0;
+        while let Some(gap) = self.received.first_gap(range.clone()) {
+            bytes += gap.end - gap.start;
+            range.start = gap.end;
+            self.claimed.remove(gap);
+        }
+        bytes
+    }
+
+    /// Whether it is on offer, with bytes that no credit covers.
+    fn wants_more(&self) -> bool {
+        let lacks = self.claimed.prefix() < self.meta.length;
+        lacks && self.demand.quanta > 0 && !self.asleep && !self.held
+    }
+}

@@ -1,0 +1,135 @@
+//! Takes in senders' offers, whatever their order or boot.
+
+use super::Receiver;
+
+use crate::transport::common::Common;
+use crate::transport::pieces::{Piece, StoredFlow};
+use crate::transport::progress::Side;
+use crate::transport::queue::Slot;
+use crate::transport::types::Event;
+use crate::transport::wire::{FIELD_MASK, Frame, Handle, Offer, Reoffer};
+use crate::{HostId, Nanos};
+
+/// Whether a sender made `later` after `earlier` in one boot. Should that be chance, the offer that
+/// stands is withdrawn as soon as its credit comes back.
+fn follows(later: Handle, earlier: Handle) -> bool {
+    (1..1 << 32).contains(&(later.wrapping_sub(earlier) & FIELD_MASK))
+}
+
+impl Receiver {
+    pub fn handle_offer(
+        &mut self,
+        now: Nanos,
+        common: &mut Common,
+        slot: Slot,
+        from: HostId,
+        offer: Offer,
+    ) {
+        let Offer {
+            key,
+            meta,
+            sender,
+            demand,
+            report,
+        } = offer;
+        if meta.length > FIELD_MASK {
+            return;
+        }
+        let coflow = &common.coflows.all[slot];
+        if coflow.saved.contains_key(&key.flow) {
+            let report = Some(coflow.progress.report(Side::Receives));
+            return common.outbox.push(from, Frame::Saved { sender, report });
+        }
+        let handle = coflow.incoming.get(&key.flow).copied().unwrap_or_else(|| {
+            let handle = self.add(
+                common,
+                slot,
+                StoredFlow {
+                    key,
+                    meta,
+                    durable: 0,
+                },
+            );
+            if meta.length == 0 {
+                common.events.push_back(Event::AppendEmpty(Piece {
+                    key,
+                    meta,
+                    offset: 0,
+                    length: 0,
+                    handle,
+                }));
+            } else {
+                self.ask_room(common, slot, handle);
+            }
+            handle
+        });
+        let flow = self.flows.get_mut(&handle).expect("a coflow's flows exist");
+        if flow.meta != meta {
+            common
+                .events
+                .push_back(Event::Changed { key, sender: from });
+            return common.outbox.push(
+                from,
+                Frame::Later {
+                    sender,
+                    epoch: demand.epoch,
+                },
+            );
+        }
+        common
+            .coflows
+            .hear(now, &mut flow.place, from, Side::Sends, Some(report));
+        flow.named = false;
+        if flow.sender == Some((from, sender)) {
+            flow.demand.renew(demand);
+        } else if flow.demand.quanta > 0
+            && flow
+                .sender
+                .is_some_and(|(_, standing)| follows(standing, sender))
+        {
+            return;
+        } else {
+            flow.displaced = flow
+                .sender
+                .map(|sender| (sender, flow.demand))
+                .filter(|old| old.1.quanta > 0);
+            flow.demand = demand;
+        }
+        if flow.sender.replace((from, sender)).is_none() {
+            common.coflows.advance(
+                &mut flow.place,
+                Side::Receives,
+                from,
+                flow.received.prefix(),
+            );
+        }
+        self.owe_answer(now, common, handle);
+    }
+
+    pub fn handle_reoffer(
+        &mut self,
+        now: Nanos,
+        common: &mut Common,
+        from: HostId,
+        offer: Reoffer,
+    ) {
+        let (sender, epoch) = (offer.sender, offer.demand.epoch);
+        let flow = self.flows.get_mut(&offer.receiver);
+        let Some(flow) = flow.filter(|flow| flow.sender == Some((from, sender))) else {
+            // The sender then makes its offer in full.
+            return common.outbox.push(from, Frame::Later { sender, epoch });
+        };
+        (common.coflows).hear(now, &mut flow.place, from, Side::Sends, offer.report);
+        flow.demand.renew(offer.demand);
+        flow.named = true;
+        self.owe_answer(now, common, offer.receiver);
+    }
+
+    fn owe_answer(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
+        let flow = self.flows.get_mut(&handle).expect("the caller found it");
+        if !std::mem::replace(&mut flow.owes_answer, true) {
+            self.answers.push(handle);
+        }
+        self.settle(now, common, handle);
+    }
+}
