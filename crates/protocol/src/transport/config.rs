@@ -58,11 +58,15 @@ pub const PATIENCE: Nanos = 250 * MILLISECOND;
 /// Turns take at most this much of a link.
 const TURN_PERCENT: u64 = 3;
 
-/// A quantum is about this much of the link. Threads are late by as much, so a finer one would cost
-/// wake-ups and messages and order nothing better.
-const QUANTUM_TIME: Nanos = 310 * MICROSECOND;
-/// On a slow link it is up to this long, to get nearer one full call to the kernel.
-const LONGEST_QUANTUM: Nanos = 1_900 * MICROSECOND;
+/// A quantum is the most that any of these gives: so much of the link, up to so many bytes.
+const QUANTA: [(Nanos, u64); 3] = [
+    // Threads are late by as much, so a finer one would cost wake-ups and order nothing better.
+    (310 * MICROSECOND, u64::MAX),
+    // One full call to the kernel costs little more than a part of one.
+    (520 * MICROSECOND, OFFLOAD_BYTES as u64),
+    // With less, its messages would pass 1% of the link.
+    (1_900 * MICROSECOND, 23_750),
+];
 const SMALL_QUANTUM_BYTES: u32 = 32 << 10;
 /// What the kernel takes in one call, and the most such calls in a burst.
 const OFFLOAD_BYTES: u32 = 65_000;
@@ -98,8 +102,8 @@ impl Config {
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
         };
-        let full_call = config.bytes_in(LONGEST_QUANTUM).min(OFFLOAD_BYTES.into());
-        let bytes = config.bytes_in(QUANTUM_TIME).max(full_call);
+        let wanted = QUANTA.map(|(time, most)| config.bytes_in(time).min(most));
+        let bytes = wanted.into_iter().fold(0, u64::max);
         let offload = (OFFLOAD_BYTES / datagram_bytes).max(1);
         let datagrams = (bytes / u64::from(datagram_bytes)).min(1 << 16) as u32;
         let burst = match datagrams / offload {
