@@ -14,6 +14,8 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [seats-and-turns.md](seats-and-turns.md) | How many share a link, and how none starves |
 | Transport | [fast-links.md](fast-links.md) | Paced credit against matching, over UDP and over TCP |
 | | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
+| | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
+| | [loss-limits.md](loss-limits.md) | A limit for each lossy path |
 | | [credit.md](credit.md) | Offers, one small window, and handing credit back |
 | | [carrier.md](carrier.md) | UDP against framed TCP |
 | | [sealing.md](sealing.md) | The handshake and the envelope |

@@ -140,8 +140,8 @@ That held on the tuning seeds. Three others gave 1.01 to 1.05%, a mean up to 4% 
 instead of 1.4, a window that does not add a short round trip, and double grants for long flows brought them to 0.94 to 0.98%,
 and the median back to within 10%.
 
-So the floor still costs the simulated rack 1 to 2.5%. At MTU 1500 it is missed, because the handle on every datagram is 0.41% by
-itself. The next step is to send that once a burst. A search over 15 settings found nothing better. Counting a small
+So the floor still cost the simulated rack 1 to 2.5%. At MTU 1500 it was missed, because the handle on every datagram is 0.41% by
+itself. [control-bytes.md](control-bytes.md) has how both were mended. A search over 15 settings found nothing better. Counting a small
 offer as small, not as half a quantum, took the p99 slowdown from 9.5 back to 7.
 
 ## Wrong guesses

@@ -1,0 +1,73 @@
+# Control bytes on slow links
+
+**Kept: shorter messages, a three-byte name on data, and a second set of margins for slow links.**
+
+Two floors pulled against each other on the 100 Mbit/s rack. Control had to stay under 1% of the link, and the mean had
+to be no worse than 0.1.0's, which spent 1.6%. At `ee1907f` control was 0.98% (1.39% at MTU 1500) and the mean 1.8% worse.
+All figures here are simulated means over rack seeds 1 to 6, with the worst seed's control share. 0.1.0 gives 533.3 ms.
+
+## Where the bytes went
+
+Seed 4, in MB, of 12 GB moved:
+
+| Grants | Offers | Data headers | `Queued` | Control plane | `Return` | `Saved` |
+|---|---|---|---|---|---|---|
+| 41 | 21 | 17 | 10 | 9 | 6 | 5 |
+
+More than half of a message is its envelope, so no encoding could save much over a quarter. Two offers in three were
+repeats for a flow that the receiver knew.
+
+| Step | Commit | Control, % | At MTU 1500 | Mean, ms |
+|---|---|---|---|---|
+| Before | `ee1907f` | 0.98 | 1.39 | 542.9 |
+| Brief grants and offers, no unchanged progress, two bytes less of envelope | `d71917c` | 0.79 | 1.10 | 542.7 |
+| A tail in place of the handle on data | `1c38e27` | 0.77 | 0.93 | 541.1 |
+| A shorter backlog at the disk ([ragged-stages.md](ragged-stages.md)) | `57a7699` | 0.76 | | 536.4 |
+| Margins for slow links, and no double grants | `a5a6e90` | 0.86 | 0.89 | 532.0 |
+
+Under `fifo-lm` (seeds 1, 2 and 4) the mean went from 1,105 to 1,047 ms, against 1,043. It wanted a window no smaller
+than what a sender may hold. Its control share, 0.98%, has the least room left.
+
+## The name on every datagram
+
+Six bytes of handle are 0.41% of a 1,500-byte datagram. The handle is wide so that data meant for an earlier boot can
+never be saved in another flow.
+
+| Option | Why not |
+|---|---|
+| The handle on a burst's first datagram only | The rest are useless if that one is lost or late, so reordering becomes loss |
+| A 32- or 40-bit handle | It gives up safety for 0.07 to 0.14% |
+| Quanta of 2.6 ms | 0.97%, and 2.5% on the mean |
+| **Three bytes of it, with the rest shifting the offset** | |
+
+Most of an offset's 48 bits are zero. Shifted by a number that follows from the handle, they check it, as TCP's initial
+sequence number does. With the new rule that only granted bytes are accepted, stale data fits with a chance of 2^-46 at
+most, where it was 2^-48 for each flow. The datagram really is three bytes shorter, and only the tail counts as control,
+since the position is no wider than the offset was.
+
+A brief grant needs no such care. The sender labels bytes with the handle that it remembers for their own flow, so a grant
+that finds the wrong flow only wastes credit.
+
+## Windows that did not help
+
+A stage of 2 ms takes 30 on the loaded rack, because each of its nine hops waits in some downlink's queue. But that queue
+is also what keeps a busy link full. These tried to have both; their switches are in `d71917c`, and went in `a5a6e90`.
+
+| Window, with offers from 3 quanta | Mean, ms | Median | Largest 1%, s |
+|---|---|---|---|
+| 8 quanta | 538.1 | 121 | 10.4 |
+| 6, and up to 9 while the link is idle (`LEAN`) | 535.8 | 118 | 10.5 |
+| 4, and up to 16 while it is idle | 553.0 | 114 | 11.2 |
+| 5, not counting credit that later credit has passed (`PASS`) | 538.0 | 120 | 10.4 |
+| One-datagram quanta, in grants that grow with demand (`MAXQ`); control 1.0 to 1.16% | 534 to 536 | 120 | 10.4 |
+
+All lie on one line between the median and the largest stages. The best of them gained nothing once the disk's backlog was short.
+
+## Wrong guesses
+
+- *The coarser quantum costs the 2%.* With one datagram to a quantum the mean was still 541.5.
+- *Lapsed credit costs time.* A longer timeout removed all 1,700 lapses of a run, and the mean did not move.
+- *What suits 100 Mbit/s and 1 Gbps suits the rates between.* Quanta grew with the link up to 62 kB, and nobody had looked.
+  The same stages at 200 and 400 Mbit/s were 6.5 and 11% slower than 0.1.0. With quanta held at 18 kB they are 1.5% quicker
+  (`3507f3a`). At 1 Gbps the simulator still has 62 kB quanta 13% slower on these small flows, while real hosts, which pay
+  for each call to the kernel, are quicker with them.
