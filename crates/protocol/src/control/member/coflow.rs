@@ -266,6 +266,7 @@ impl Member {
                 .iter()
                 .filter(|run| send && run.bytes.is_some());
             self.declared.extend(declared.map(|run| (part.batch, *run)));
+            self.incoming.reserve(part.flows_in() as usize);
             for index in part.incoming() {
                 let flow = FlowId {
                     batch: part.batch,
@@ -460,6 +461,7 @@ impl Member {
         if self.room.retry_at.is_some_and(|at| at <= cx.now()) {
             self.recharge(cx, all, net);
         }
+        self.sources.offer_opened(cx, net);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
             self.fetch_missing(cx);
         }
@@ -531,6 +533,7 @@ impl Member {
         let times = [
             self.term.and(self.report_at),
             self.fetch_at,
+            self.sources.deadline(),
             self.room.retry_at,
             self.rejoin_at,
             check_at,

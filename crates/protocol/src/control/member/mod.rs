@@ -7,6 +7,7 @@
 mod coflow;
 mod content;
 mod holdup;
+mod intake;
 mod lease;
 mod ledger;
 mod readers;

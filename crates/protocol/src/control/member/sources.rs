@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::intake::Intake;
 use super::source::{Fingerprint, Source, Tokens};
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
@@ -10,7 +11,7 @@ use crate::control::tally::Tally;
 use crate::io::SourceInfo;
 use crate::request::{Code, Error};
 use crate::transport::Transport;
-use crate::{FlowId, FlowKey, HostId, Ticket};
+use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// What says that a source is the one that the coflow was sent from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,6 +36,7 @@ pub struct Sources {
     checking: BTreeSet<(u32, FlowId)>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
     absent: BTreeSet<FlowId>,
+    intake: Intake,
     flows: u32,
     opened: Tally,
     /// How many the driver has.
@@ -54,6 +56,7 @@ impl Sources {
             stored: BTreeMap::new(),
             checking: BTreeSet::new(),
             absent: BTreeSet::new(),
+            intake: Intake::default(),
             flows: 0,
             opened: Tally::default(),
             busy: 0,
@@ -207,13 +210,27 @@ impl Sources {
             self.opened = self.opened.plus(fingerprint);
         }
         if !self.vetting {
-            source
-                .wanted_parts()
-                .for_each(|part| source.offer(cx, net, part));
+            self.intake.push(first, source.parts());
+            self.offer_opened(cx, net);
         } else if self.has_opened_all() {
             self.end_vetting(cx, (net, tokens));
         }
         Ok(())
+    }
+
+    /// Offers the flows of the opened sources whose slice has come.
+    pub fn offer_opened(&mut self, cx: &Context, net: &mut Transport) {
+        while let Some(first) = self.intake.pop(cx.now()) {
+            // Vetting that has begun since offers them at its end, if it finds them sound.
+            if let Some(source) = self.sources.get(&first).filter(|_| !self.vetting) {
+                (source.wanted_parts()).for_each(|part| source.offer(cx, net, part));
+            }
+        }
+    }
+
+    /// When to call [`Self::offer_opened`].
+    pub fn deadline(&self) -> Option<Nanos> {
+        self.intake.deadline()
     }
 
     fn end_vetting(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {

@@ -1,0 +1,64 @@
+//! Hands a coflow's opened sources to the transport a slice at a time.
+//!
+//! Queueing ten thousand flows takes a host many milliseconds. Done at once, that would hold up its
+//! report and its votes, and with them the admission.
+
+use std::collections::VecDeque;
+
+use crate::{FlowId, MILLISECOND, Nanos};
+
+const SLICE: Nanos = MILLISECOND;
+/// Queueing these takes about a third of a slice, and no link sends them as fast.
+const FLOWS_PER_SLICE: usize = 512;
+
+#[derive(Default)]
+pub struct Intake {
+    /// Each source's first flow, and how many it has. The cap on a coflow's flows bounds it.
+    waiting: VecDeque<(FlowId, usize)>,
+    slice_ends: Nanos,
+    taken: usize,
+}
+
+impl Intake {
+    pub fn push(&mut self, first: FlowId, flows: usize) {
+        self.waiting.push_back((first, flows));
+    }
+
+    /// The next source, if this slice has room for it.
+    pub fn pop(&mut self, now: Nanos) -> Option<FlowId> {
+        if now >= self.slice_ends {
+            (self.slice_ends, self.taken) = (now + SLICE, 0);
+        }
+        let (first, flows) = (self.waiting).pop_front_if(|_| self.taken < FLOWS_PER_SLICE)?;
+        self.taken += flows;
+        if self.waiting.is_empty() {
+            // Idle coflows are many.
+            self.waiting.shrink_to_fit();
+        }
+        Some(first)
+    }
+
+    pub fn deadline(&self) -> Option<Nanos> {
+        self.waiting.front().map(|_| self.slice_ends)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sources_of_any_size_all_come_out_in_order_and_in_slices() {
+        let mut intake = Intake::default();
+        for (index, flows) in (0..).zip([200, 200, 200, 5000, 1]) {
+            intake.push(FlowId { batch: 0, index }, flows);
+        }
+        let mut slices = Vec::new();
+        while let Some(now) = intake.deadline() {
+            let slice = std::iter::from_fn(|| intake.pop(now));
+            slices.push((now, Vec::from_iter(slice.map(|first| first.index))));
+        }
+        let expected = [(0, vec![0, 1, 2]), (SLICE, vec![3]), (2 * SLICE, vec![4])];
+        assert_eq!(slices, expected);
+    }
+}
