@@ -51,13 +51,16 @@ def main() -> None:
         )
     }
     # Chosen by the calm run, so that the cut has no say in which stages count.
-    inside = {
-        stage["id"]
+    spans = {
+        stage["id"]: (stage["arrival_ms"], stage["arrival_ms"] + stage["completion_ms"])
         for stage in calm["stages"]
         if stage["id"] in spared
-        and start_ms - stage["completion_ms"] < stage["arrival_ms"] < end_ms
     }
-    compare("Stages outside the rack that overlap the outage", inside, calm, cut)
+    inside = {name for name, (_, ends) in spans.items() if start_ms < ends < end_ms}
+    # These also meet the backlog that the rack brings back.
+    outlasting = {name for name, span in spans.items() if span[0] < end_ms <= span[1]}
+    compare("Stages outside the rack that end in the outage", inside, calm, cut)
+    compare("With those that outlast it", inside | outlasting, calm, cut)
     compare("All stages outside the rack", spared, calm, cut)
     others = {stage["id"] for stage in calm["stages"]} - spared
     compare("Stages with a host in the rack", others, calm, cut)
