@@ -36,7 +36,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     // The error goes through the log too, or a blocked one would keep a failed daemon from ending.
     if let Err(error) = service::run(&args.config, args.fault_switches) {
-        log::finish(&format!("error: {}\n", crate::plain(&format!("{error:#}"))));
+        log::finish(&format!(
+            "error: {}\n",
+            crate::output::plain(&format!("{error:#}"))
+        ));
         std::process::exit(1);
     }
     log::finish("");

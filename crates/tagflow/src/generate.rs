@@ -51,6 +51,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.ragged {
         workload = workload.ragged(args.seed);
     }
-    workload.write(&mut out)?;
-    Ok(out.flush()?)
+    let written = workload.write(&mut out).and_then(|()| out.flush());
+    written.map_err(crate::output::failed)
 }

@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+use self::output::{Unread, plain};
+
 /// Declares the subcommands. A line's doc comment is its help.
 macro_rules! subcommands {
     ($($(#[$help:meta])* $name:ident => $($module:ident)::+,)*) => {
@@ -22,6 +24,10 @@ macro_rules! subcommands {
         }
     };
 }
+
+// First, so that its macros reach the others.
+#[macro_use]
+mod output;
 
 mod bench;
 mod client;
@@ -108,18 +114,10 @@ struct Cli {
     command: Command,
 }
 
-/// Text that may hold a user's file names, with nothing in it that a terminal would act on.
-fn plain(text: &str) -> String {
-    let escape = |c: char| match c.is_control() && c != '\n' {
-        true => c.escape_default().collect(),
-        false => c.to_string(),
-    };
-    text.chars().map(escape).collect()
-}
-
 fn main() -> ExitCode {
     match Cli::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<Unread>() => Unread::STATUS.into(),
         Err(error) => {
             eprintln!("error: {}", plain(&format!("{error:#}")));
             ExitCode::FAILURE

@@ -47,7 +47,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn explain(seed: u64) -> anyhow::Result<()> {
     let (workload, options) = chaos::small_case(seed);
     println!("{options:?}");
-    workload.write(&mut std::io::stdout())?;
+    (workload.write(&mut std::io::stdout())).map_err(crate::output::failed)?;
     let run = chaos::run(&workload, &options, true);
     let events = run.history.entries.iter();
     let mut lines: Vec<_> = events

@@ -144,6 +144,17 @@ fn one_wrong_byte_fails_the_run() {
 }
 
 #[test]
+fn a_run_whose_output_is_not_read_still_reports_and_cleans_up() {
+    let dir = TempDir::new().unwrap();
+    let unread = || std::io::pipe().unwrap().1;
+    let mut command = replay(dir.path(), AWKWARD, &[]);
+    let status = command.stdout(unread()).stderr(unread()).status().unwrap();
+    assert!(status.success(), "{status}");
+    assert_eq!(report(dir.path(), "report.json")["verified"], true);
+    assert_eq!(data_dir(dir.path()), None);
+}
+
+#[test]
 fn a_run_that_cannot_fit_is_refused_before_it_starts() {
     let dir = TempDir::new().unwrap();
     let output = replay(dir.path(), AWKWARD, &["--scale-bytes", "1e9"])

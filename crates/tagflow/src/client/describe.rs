@@ -3,7 +3,7 @@
 use tagflow_api::{Cause, Holdup, Obstacle, State, Status};
 use tagflow_measure::report::bytes;
 
-use crate::plain;
+use crate::output::plain;
 
 pub fn status(status: &Status) -> String {
     let state = match (status.state, &status.failure) {

@@ -134,5 +134,5 @@ async fn copy(
         let copied = source.copy(flow, last, &mut output).await;
         copied.with_context(|| format!("flow {batch}/{first}"))?;
     }
-    output.flush().context("cannot write the output")
+    output.flush().map_err(crate::output::failed)
 }

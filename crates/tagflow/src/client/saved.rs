@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tagflow_api::{
     Client, Code, CoflowId, Error, FlowId, FlowRange, FlowReader, FlowsReader, Position, Problem,
 };
@@ -38,7 +38,7 @@ impl Source {
 
     /// Writes one flow. The caller must then ask for the batch's flows up to `last`, in order.
     pub async fn copy(&mut self, flow: FlowId, last: u32, output: &mut impl Write) -> Result<()> {
-        let mut write = |chunk: &[u8]| output.write_all(chunk).context("cannot write the output");
+        let mut write = |chunk: &[u8]| output.write_all(chunk).map_err(crate::output::failed);
         let mut broke_at = None;
         if let Some(mut reader) = self.ahead_at(flow, last).await {
             while let Ok(chunk) = reader.chunk().await {

@@ -5,7 +5,7 @@ use tagflow_api::{Client, CoflowId, Error, Status};
 
 use super::connect::{Connect, prompt};
 use super::describe;
-use crate::plain;
+use crate::output::plain;
 
 #[derive(clap::Args)]
 pub struct Args {

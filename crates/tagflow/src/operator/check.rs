@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use console::style;
 use tagflow_daemon::ops::check::{Finding, Level, check};
 
-use crate::plain;
+use crate::output::plain;
 
 #[derive(clap::Args)]
 pub struct Args {

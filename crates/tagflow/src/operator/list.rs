@@ -1,13 +1,11 @@
 //! `tagflow list`: the coflows that a host holds, oldest first.
 
-use std::io::{Write, stdout};
-
 use anyhow::Result;
 use tagflow_api::{Client, Held};
 use tagflow_measure::report::bytes;
 
 use crate::client::connect::Connect;
-use crate::plain;
+use crate::output::plain;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,7 +43,8 @@ pub fn run(args: Args) -> Result<()> {
             (_, true) => serde_json::to_string_pretty(&coflows)? + "\n",
             _ => table(&coflows),
         };
-        Ok(stdout().write_all(text.as_bytes())?)
+        print!("{text}");
+        Ok(())
     })
 }
 

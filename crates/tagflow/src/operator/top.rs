@@ -9,7 +9,7 @@ use tagflow_api::{Counters, HostInfo, Queued, limits};
 use tagflow_measure::report::bytes;
 
 use crate::client::connect::Connect;
-use crate::plain;
+use crate::output::plain;
 
 const PERIOD: Duration = Duration::from_millis(500);
 /// The lines of a frame that are not queue entries or warnings.
@@ -33,13 +33,15 @@ pub fn run(args: Args) -> Result<()> {
         let client = session.client.with_patience(Duration::ZERO);
         if args.json {
             let host = client.host_with_queues(limits::QUEUE_ENTRIES).await?;
-            return print(&(serde_json::to_string_pretty(&host)? + "\n"));
+            println!("{}", serde_json::to_string_pretty(&host)?);
+            return Ok(());
         }
         let terminal = Term::buffered_stdout();
         let mut before = client.host().await?;
         tokio::time::sleep(PERIOD).await;
         if args.once || !terminal.is_term() {
-            return print(&frame(&before, &client.host_with_queues(20).await?));
+            print!("{}", frame(&before, &client.host_with_queues(20).await?));
+            return Ok(());
         }
         terminal.clear_screen()?;
         loop {
@@ -63,14 +65,6 @@ pub fn run(args: Args) -> Result<()> {
             tokio::time::sleep(PERIOD).await;
         }
     })
-}
-
-/// `print!` would panic when piped into `head`.
-fn print(text: &str) -> Result<()> {
-    Ok(std::io::Write::write_all(
-        &mut std::io::stdout(),
-        text.as_bytes(),
-    )?)
 }
 
 /// Rates are over the time from `before` to `now`.

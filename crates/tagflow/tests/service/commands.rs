@@ -107,6 +107,26 @@ fn an_open_coflow_takes_batches_until_it_is_sealed() {
 }
 
 #[test]
+fn a_reader_that_has_left_is_no_error_but_a_full_disk_is() {
+    let site = Site::running(2, 1.0);
+    site.source("a", 100_000);
+    let id = site.run(0, "submit --wait --flow 0:1:in/a").unwrap();
+    let end = |line: &str, stdout: Stdio| {
+        let output = site.command(1, line).stdout(stdout).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        (output.status.code().unwrap(), said)
+    };
+    let (status, read) = (format!("status {id}"), format!("read {id} 0"));
+    for (line, code) in [(&*status, 0), ("list", 0), (&read, 141), ("generate", 141)] {
+        let unread = std::io::pipe().unwrap().1;
+        assert_eq!(end(line, unread.into()), (code, String::new()), "{line}");
+        let (code, said) = end(line, fs::File::create("/dev/full").unwrap().into());
+        assert_eq!(code, 1, "{line}");
+        assert_says(&said, &["cannot write the output"]);
+    }
+}
+
+#[test]
 fn bad_sources_are_named() {
     let site = Site::running(4, 1.0);
     std::os::unix::fs::symlink("../addresses", site.path("in/link")).unwrap();
