@@ -2,7 +2,7 @@
 
 Every real figure rests on the relay, and it runs on the same busy cores as the daemons. It has to
 hold each link to within 2% while its threads lose the CPU for milliseconds at a time. All figures
-here are real, from `crates/fabric/examples/rates.rs`.
+here are real, from `tools/fabric/examples/rates.rs`.
 
 ## A link is one number
 I did not build token buckets and a queue of datagrams for each link. In a FIFO a datagram's

@@ -66,3 +66,26 @@ fn what_a_killed_host_had_sent_still_counts() {
         "{report}"
     );
 }
+
+#[test]
+fn every_condition_of_a_simulation_changes_its_stages() {
+    let stages = [0, 150, 300].map(|ms| stage(ms, 0, 1 + ms as u16 / 150, 3_000_000 - 5_000 * ms));
+    let times = |flags: &str| report(format!("sim {flags}").trim(), &stages)["stages"].take();
+    let plain = times("");
+    assert_eq!(times(""), plain);
+    for flags in [
+        "--stale-ms 500",
+        "--clock-skew-ms 60000",
+        "--loss 1%",
+        "--disk-ratio 0.5",
+        "--sync-ms 20",
+        "--rack-hosts 2",
+        "--round-trip-us 5000",
+        "--datagram-bytes 1472",
+        "--chunk-kib 256",
+        "--undeclared",
+        "--pause 1 --outage-at-ms 50",
+    ] {
+        assert_ne!(times(flags), plain, "{flags}");
+    }
+}
