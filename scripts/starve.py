@@ -107,7 +107,8 @@ class Series:
 
     def sample(self) -> tuple[int, Metrics]:
         """How many hosts answered, and each column."""
-        hosts = [host / "api.sock" for host in self.cluster.glob("host-*")]
+        # Only the hosts that run on this machine have a log.
+        hosts = [log.with_name("api.sock") for log in self.cluster.glob("host-*/log")]
         with ThreadPoolExecutor(len(hosts) or 1) as pool:
             answers = {h: m for h, m in zip(hosts, pool.map(read_metrics, hosts)) if m}
         row = dict.fromkeys(COLUMNS, 0.0)

@@ -21,7 +21,7 @@ use self::stream::{Inbound, Outbound, WINDOW_BYTES};
 use super::clock::Clock;
 use super::timers::Timers;
 use crate::io::{ENVELOPE_BYTES, kind};
-use crate::{HostId, MILLISECOND, Nanos};
+use crate::{HostId, MILLISECOND, Nanos, SECOND};
 
 const WIRE_VERSION: u8 = 2;
 /// The most that is queued for one peer, and for one that has stopped answering.
@@ -39,6 +39,8 @@ const LINGER_TICKS: u32 = 12;
 /// is there, so they are short, and those to all peers share a budget.
 const EAGER_REPEATS: u32 = 2;
 const SHORT_REPEAT_BYTES: u64 = 32;
+/// A role's timer outlasts the strain that it was set under, so it follows the tick only this far.
+const LONGEST_TICK_FOR_TIMERS: Nanos = SECOND;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -197,7 +199,7 @@ impl Link {
 
     /// How long a live peer can take to answer, through full queues and under the present strain.
     pub fn patience(&self) -> Nanos {
-        2 * self.strained_tick + self.pace.queue_time()
+        2 * self.strained_tick.min(LONGEST_TICK_FOR_TIMERS) + self.pace.queue_time()
     }
 
     /// The silence after which a peer is suspect.
