@@ -3,7 +3,8 @@
 
 They are confined to a few cores, beside processes that only spin. The replay's clients are not, so
 stages keep arriving. Times count from the first saved byte. The rows go to standard output as CSV,
-each the mean over this machine's hosts, and the replay's own report goes to standard error.
+and the replay's own report goes to standard error. The daemons' metrics are means over this
+machine's hosts. The last two columns come from the kernel, and are sums over daemons and fabric.
 """
 
 import argparse
@@ -24,9 +25,11 @@ COLUMNS = {
     "saved_bytes_per_s": "flow_saved_bytes_total",
     "control_bytes_per_s": "control_sent_bytes_total",
     "repeats_per_s": "control_retransmits_total",
+    "lapsed_grants_per_s": "grants_lapsed_total",
     "failed_per_s": "coflows_failed_total",
     "peers_silent": "peers_silent",
 }
+CPU_COLUMNS = ["cores_used", "threads_waiting"]
 
 Metrics = dict[str, float]
 
@@ -126,6 +129,36 @@ class Series:
         return len(answers), row
 
 
+class CpuAccount:
+    """The kernel's word on whether the processes are starved."""
+
+    def __init__(self, replay: int) -> None:
+        self.replay = replay
+        self.latest: dict[Path, list[int]] = {}
+        self.sampled_at = time.monotonic()
+        self.sample()
+
+    def sample(self) -> Metrics:
+        """How many threads ran on average since the last sample, and how many waited for a core."""
+        before, self.latest = self.latest, {}
+        for pid in descendants(self.replay):
+            for thread in threads(pid):
+                with contextlib.suppress(OSError, ValueError):
+                    ran, waited, _ = map(
+                        int, (thread / "schedstat").read_text().split()
+                    )
+                    self.latest[thread] = [ran, waited]
+        then, self.sampled_at = self.sampled_at, time.monotonic()
+        return {
+            column: sum(
+                nanos[n] - before.get(thread, [0, 0])[n]
+                for thread, nanos in self.latest.items()
+            )
+            / (1e9 * (self.sampled_at - then))
+            for n, column in enumerate(CPU_COLUMNS)
+        }
+
+
 def await_traffic(replay: "subprocess.Popen[bytes]") -> Series | None:
     while replay.poll() is None:
         if cluster := find_cluster(replay.pid):
@@ -139,8 +172,8 @@ def await_traffic(replay: "subprocess.Popen[bytes]") -> Series | None:
 def watch(
     replay: "subprocess.Popen[bytes]", series: Series, plan: argparse.Namespace
 ) -> None:
-    print("second", "starved", "hosts_answering", *COLUMNS, sep=",")
-    start, starving = time.monotonic(), False
+    print("second", "starved", "hosts_answering", *COLUMNS, *CPU_COLUMNS, sep=",")
+    start, starving, cpu = time.monotonic(), False, CpuAccount(replay.pid)
     with contextlib.ExitStack() as starvation:
         for second in range(0, plan.give_up, STEP_S):
             was_starving, starving = starving, 0 <= second - plan.at < plan.seconds
@@ -151,8 +184,9 @@ def watch(
             time.sleep(max(0, start + second + STEP_S - time.monotonic()))
             if replay.poll() is not None:
                 return
+            used = cpu.sample()
             answering, row = series.sample()
-            cells = (f"{value:.2f}" for value in row.values())
+            cells = (f"{value:.2f}" for value in (row | used).values())
             print(
                 second + STEP_S, int(starving), answering, *cells, sep=",", flush=True
             )
