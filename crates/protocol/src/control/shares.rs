@@ -149,6 +149,13 @@ pub fn ends<'a>(
     })
 }
 
+/// What sources have in common if they share a list of targets.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum SameTargets {
+    Host(HostId),
+    Group { first: u32 },
+}
+
 /// Cuts the log's next batch into parts, for the hosts that are `wanted`.
 pub fn split(
     survey: &mut Survey,
@@ -183,8 +190,8 @@ pub fn split(
             }
         }
         let same = match &group.receivers[..] {
-            [only] => (true, only.host.into()),
-            _ => (false, first),
+            [only] => SameTargets::Host(only.host),
+            _ => SameTargets::Group { first },
         };
         let mut targets = None;
         for (sender, first) in group

@@ -6,7 +6,6 @@
 
 mod coflow;
 mod content;
-mod holdup;
 mod intake;
 mod lease;
 mod ledger;

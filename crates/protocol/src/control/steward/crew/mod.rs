@@ -1,5 +1,8 @@
 //! A steward's view of the hosts that send and receive for its coflow.
 
+mod status;
+mod verdict;
+
 use std::collections::BTreeMap;
 
 use super::term::Term;
@@ -12,10 +15,8 @@ use crate::control::shares::{self, Part};
 use crate::control::survey::Survey;
 use crate::control::tally::Tally;
 use crate::manifest::Batch;
-use crate::request::{Code, Error, Holdup, Verdict};
-use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, Ticket};
-
-const MAX_HOLDUPS: usize = 16;
+use crate::request::{Code, Error, Holdup};
+use crate::{CoflowId, FlowId, HostId, Nanos, Ticket};
 
 /// How far the ticket has come. Members serve no reader of a draft.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,16 +79,6 @@ impl MemberView {
 
     fn is_done(&self) -> bool {
         self.is_saved() && !self.sending
-    }
-
-    fn holdup(&self, cx: &Context) -> Holdup {
-        if cx.link().is_suspect(self.host) {
-            Holdup::Silent
-        } else if self.answer_by.is_some_and(|at| at <= cx.now()) {
-            Holdup::NoAnswer
-        } else {
-            self.holdup.unwrap_or(Holdup::Transferring)
-        }
     }
 
     fn order(&mut self, cx: &mut Context, ticket: Ticket, order: Order) {
@@ -405,84 +396,6 @@ impl Crew {
         }
     }
 
-    /// Tells the verdict to the members that must act on it. Most of a complete coflow's need not.
-    pub fn announce(&mut self, cx: &mut Context, record: &Record) {
-        if record.verdict.is_some() && !std::mem::replace(&mut self.announced, true) {
-            let concerned =
-                |member: &&mut MemberView| record.failure().is_some() || !member.is_saved();
-            self.members
-                .iter_mut()
-                .filter(concerned)
-                .for_each(|member| member.tell_verdict(cx, record));
-            // A confirmed receiver serves readers with no quorum. This waits so as not to hold up
-            // the verdict, and by then many have asked, or been released.
-            self.confirm_at = Some(cx.now() + cx.link().patience() / 10);
-        }
-        if self.confirm_at.take_if(|at| *at <= cx.now()).is_some() {
-            let unaware = |member: &&mut MemberView| member.receives > 0 && !member.confirmed;
-            for member in self.members.iter_mut().filter(unaware) {
-                member.confirm(cx, record);
-            }
-        }
-    }
-
-    /// The verdict on the flows shared out so far, once every one is saved and its sender has said
-    /// what it sent. A sender that has gone silent is not waited for.
-    pub fn verdict(&self, cx: &Context) -> Option<Verdict> {
-        let heard = |member: &MemberView| member.has_opened() || cx.link().is_suspect(member.host);
-        if !self
-            .members
-            .iter()
-            .all(|member| member.is_saved() && heard(member))
-        {
-            return None;
-        }
-        let sum = |side: fn(&MemberView) -> Tally| self.members.iter().map(side).sum::<Tally>();
-        let (opened, saved) = (sum(|member| member.opened), sum(|member| member.saved));
-        if opened.flows == saved.flows && opened != saved {
-            let message = "a source changed after its flows were saved, while its host restarted";
-            return Some(Verdict::Failed(Error::new(Code::SourceChanged, message)));
-        }
-        Some(Verdict::Complete)
-    }
-
-    pub fn senders(&self) -> usize {
-        self.members
-            .iter()
-            .filter(|member| member.sends > 0)
-            .count()
-    }
-
-    /// What each sender sent. For one silent sender, that is what the others leave unexplained.
-    pub fn sources(&self) -> Vec<(HostId, u32)> {
-        let heard = self
-            .members
-            .iter()
-            .filter(|member| member.has_opened())
-            .map(|member| member.opened);
-        let rest = self
-            .members
-            .iter()
-            .map(|member| member.saved)
-            .sum::<Tally>()
-            .minus(heard.sum());
-        let sum = |member: &MemberView| match member.has_opened() {
-            true => Some((member.host, member.opened.sum)),
-            false => (member.sends == rest.flows).then_some((member.host, rest.sum)),
-        };
-        self.members
-            .iter()
-            .filter(|member| member.sends > 0)
-            .filter_map(sum)
-            .collect()
-    }
-
-    /// What each receiver's checksums sum to.
-    pub fn contents(&self) -> Vec<(HostId, u32)> {
-        let sum = |member: &MemberView| Some((member.host, member.content?));
-        self.members.iter().filter_map(sum).collect()
-    }
-
     /// How many of the log's batches every member that answers has checked.
     pub fn checked(&self, cx: &Context) -> u32 {
         let lagging = self
@@ -493,66 +406,6 @@ impl Crew {
             let lower = member.checked < least && !cx.link().is_suspect(member.host);
             if lower { member.checked } else { least }
         })
-    }
-
-    pub fn saved(&self) -> Saved {
-        self.members
-            .iter()
-            .fold(Saved::default(), |sum, member| Saved {
-                flows: sum.flows + member.progress.flows,
-                bytes: sum.bytes.saturating_add(member.progress.bytes),
-            })
-    }
-
-    /// Asks the busy members how they stand, unless that would take 1% of the link. Returns when
-    /// their answers are due.
-    pub fn poll(&mut self, cx: &mut Context) -> Nanos {
-        let answer_by = cx.now() + cx.link().pace().timeout().max(50 * MILLISECOND);
-        let (ticket, bytes) = (self.ticket(), 100 * self.members.len() as u64);
-        let interval = cx.link().pace().time_of(200 * bytes).max(50 * MILLISECOND);
-        if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
-            self.polled_at = Some(cx.now());
-            for member in self.members.iter_mut().filter(|member| !member.is_done()) {
-                if !cx.link().is_suspect(member.host) {
-                    member.order(cx, ticket, Order::Poll);
-                    member.answer_by.get_or_insert(answer_by);
-                }
-            }
-        }
-        answer_by
-    }
-
-    pub fn has_answered(&self, cx: &Context) -> bool {
-        self.members.iter().all(|member| {
-            member.heard_serial >= member.serial
-                || member.is_done()
-                || cx.link().is_suspect(member.host)
-        })
-    }
-
-    /// Whom the coflow is waiting for, with the more telling reasons first.
-    pub fn holdups(&self, cx: &Context) -> Vec<(HostId, Holdup)> {
-        let busy = self.members.iter().filter(|member| !member.is_done());
-        let mut holdups: Vec<_> = busy
-            .map(|member| (member.host, member.holdup(cx)))
-            .collect();
-        // To its peers, a dead host looks like a link that loses everything.
-        if holdups.iter().any(|(_, holdup)| *holdup == Holdup::Silent) {
-            for (_, holdup) in holdups.iter_mut().filter(|(_, h)| *h == Holdup::LossyLink) {
-                *holdup = Holdup::Transferring;
-            }
-        }
-        holdups.sort_by_key(|(_, holdup)| match holdup {
-            Holdup::Silent => 0,
-            Holdup::LateSource => 1,
-            Holdup::NoRoom | Holdup::SlowDisk | Holdup::BlockedSource => 2,
-            Holdup::NoAnswer => 3,
-            Holdup::Behind(_) => 4,
-            Holdup::LossyLink => 5,
-            Holdup::Transferring => 6,
-        });
-        holdups.truncate(MAX_HOLDUPS);
-        holdups
     }
 
     pub fn dismiss(self, cx: &mut Context, farewell: Farewell) {

@@ -1,7 +1,11 @@
 //! This host's part in one coflow.
 
+mod repair;
+mod report;
+
 use rustc_hash::FxHashMap;
 
+use self::repair::refetch_interval;
 use super::Resources;
 use super::content::Content;
 use super::lease::Lease;
@@ -12,19 +16,14 @@ use super::sources::Sources;
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
-use crate::control::message::{Brief, Decision, Message, Order, Report, Share, ToSteward};
+use crate::control::message::{Brief, Decision, Order, Share};
 use crate::control::register::Ballot;
 use crate::control::shares::{Part, Receives};
-use crate::control::steward::host_lost;
 use crate::control::tally::Tally;
 use crate::io::{Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::transport::Transport;
 use crate::{CoflowId, FlowId, FlowKey, FlowMeta, Nanos, Ticket};
-
-/// In a backlog most coflows are stalled, and asking makes every sender offer its flows afresh. So
-/// this does not shrink with the host timeout.
-const STALL_FETCH_INTERVAL: Nanos = 30 * crate::SECOND;
 
 pub struct Member {
     pub id: CoflowId,
@@ -407,49 +406,6 @@ impl Member {
         }
     }
 
-    /// Drops what this host has of a flow, and asks for it again.
-    pub fn discard(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Transport,
-        flow: FlowId,
-    ) {
-        net.forget(self.key_of(flow));
-        cx.output(Output::DiscardFlow(self.key_of(flow)));
-        self.content.on_lost(flow);
-        if let Some(meta) = self.incoming.get_mut(&flow).and_then(Option::take) {
-            self.saved = self.saved.minus(Tally::of(flow, meta));
-            self.room.saved -= meta.length;
-            self.recharge(cx, all, net);
-        }
-        // A lost segment takes many flows with it, and one request serves them all.
-        (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
-    }
-
-    fn fetch_missing(&mut self, cx: &mut Context) {
-        if self.lacks_flows() {
-            let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
-            self.fetch(cx, missing.map(|(flow, _)| *flow).collect());
-        }
-    }
-
-    fn fetch(&mut self, cx: &mut Context, flows: Vec<FlowId>) {
-        if let Some(term) = self.term.filter(|_| self.failure().is_none()) {
-            cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
-            self.fetching = true;
-            self.fetch_at = self.is_complete().then(|| cx.now() + refetch_interval(cx));
-            self.report_at = Some(cx.now());
-        }
-    }
-
-    /// A reader wants a flow that was lost after the verdict, so ask for it soon.
-    pub fn hurry(&mut self, cx: &Context) {
-        self.fetch_at = self
-            .fetch_at
-            .map(|at| at.min(cx.now() + cx.link().patience() / 10));
-    }
-
     /// The steward seems to be gone. A keeper that takes over will call; if none does, ask.
     pub fn lose_steward(&mut self, cx: &Context) {
         self.rejoin_at
@@ -474,56 +430,6 @@ impl Member {
             self.rejoin_at = Some(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
         rejoin
-    }
-
-    /// Catches what no watch on one peer can: a lost offer, or a cut between two live members.
-    fn check(&mut self, cx: &mut Context, net: &Transport) {
-        if let Some(term) = self.term {
-            cx.send(term.host, Message::Check(self.id, term));
-        }
-        let stored = net.saved(self.ticket).1;
-        let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
-        if stalled && !net.is_queued_behind(self.ticket) && self.stall_excused_until <= cx.now() {
-            self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
-            self.fetch_missing(cx);
-        }
-        if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
-            for receiver in self.sources.awaited() {
-                if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
-                    self.fail(host_lost(cx, receiver));
-                } else if receiver != cx.host() && net.suspects(receiver) {
-                    // Probing every receiver of every waiting coflow would grow with the backlog.
-                    cx.probe(receiver);
-                }
-            }
-        }
-    }
-
-    pub fn is_report_due(&self, now: Nanos) -> bool {
-        let checked = self.sources.checked(self.upto);
-        let news = self
-            .reported
-            .map_or(checked == self.upto, |before| checked > before);
-        self.term.is_some() && (news || self.report_at.is_some_and(|at| at <= now))
-    }
-
-    pub fn report(&mut self, cx: &mut Context, net: &Transport, ahead: Option<CoflowId>) {
-        let report = Report {
-            serial: self.serial,
-            checked: self.sources.checked(self.upto),
-            saved: self.saved,
-            opened: self.sources.opened(),
-            content: self.content_sum(),
-            bytes_saved: self.room.saved.max(net.saved(self.ticket).1),
-            sending: self.sources.is_busy(),
-            holdup: self.holdup(net, ahead),
-            fault: self.fault.clone(),
-        };
-        (self.reported, self.report_at) = (Some(report.checked), None);
-        self.polled = false;
-        if let Some(term) = self.term {
-            cx.tell_steward(term.host, self.id, ToSteward::Report(self.ticket, report));
-        }
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
@@ -574,8 +480,4 @@ impl Member {
 
 fn check_interval(cx: &Context) -> Nanos {
     cx.config().host_timeout / 2
-}
-
-fn refetch_interval(cx: &Context) -> Nanos {
-    4 * cx.link().patience()
 }

@@ -1,0 +1,87 @@
+//! Asks again for flows that were lost or have stalled, and gives up on a receiver out of reach.
+
+use super::Member;
+use crate::control::context::{Context, Flows};
+use crate::control::member::Resources;
+use crate::control::message::{Message, ToSteward};
+use crate::control::steward::host_lost;
+use crate::control::tally::Tally;
+use crate::io::Output;
+use crate::transport::Transport;
+use crate::{FlowId, Nanos};
+
+/// In a backlog most coflows are stalled, and asking makes every sender offer its flows afresh. So
+/// this does not shrink with the host timeout.
+const STALL_FETCH_INTERVAL: Nanos = 30 * crate::SECOND;
+
+impl Member {
+    /// Drops what this host has of a flow, and asks for it again.
+    pub fn discard(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Transport,
+        flow: FlowId,
+    ) {
+        net.forget(self.key_of(flow));
+        cx.output(Output::DiscardFlow(self.key_of(flow)));
+        self.content.on_lost(flow);
+        if let Some(meta) = self.incoming.get_mut(&flow).and_then(Option::take) {
+            self.saved = self.saved.minus(Tally::of(flow, meta));
+            self.room.saved -= meta.length;
+            self.recharge(cx, all, net);
+        }
+        // A lost segment takes many flows with it, and one request serves them all.
+        (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
+    }
+
+    pub(super) fn fetch_missing(&mut self, cx: &mut Context) {
+        if self.lacks_flows() {
+            let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
+            self.fetch(cx, missing.map(|(flow, _)| *flow).collect());
+        }
+    }
+
+    fn fetch(&mut self, cx: &mut Context, flows: Vec<FlowId>) {
+        if let Some(term) = self.term.filter(|_| self.failure().is_none()) {
+            cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
+            self.fetching = true;
+            self.fetch_at = self.is_complete().then(|| cx.now() + refetch_interval(cx));
+            self.report_at = Some(cx.now());
+        }
+    }
+
+    /// A reader wants a flow that was lost after the verdict, so ask for it soon.
+    pub fn hurry(&mut self, cx: &Context) {
+        self.fetch_at = self
+            .fetch_at
+            .map(|at| at.min(cx.now() + cx.link().patience() / 10));
+    }
+
+    /// Catches what no watch on one peer can: a lost offer, or a cut between two live members.
+    pub(super) fn check(&mut self, cx: &mut Context, net: &Transport) {
+        if let Some(term) = self.term {
+            cx.send(term.host, Message::Check(self.id, term));
+        }
+        let stored = net.saved(self.ticket).1;
+        let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
+        if stalled && !net.is_queued_behind(self.ticket) && self.stall_excused_until <= cx.now() {
+            self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
+            self.fetch_missing(cx);
+        }
+        if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
+            for receiver in self.sources.awaited() {
+                if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
+                    self.fail(host_lost(cx, receiver));
+                } else if receiver != cx.host() && net.suspects(receiver) {
+                    // Probing every receiver of every waiting coflow would grow with the backlog.
+                    cx.probe(receiver);
+                }
+            }
+        }
+    }
+}
+
+pub(super) fn refetch_interval(cx: &Context) -> Nanos {
+    4 * cx.link().patience()
+}

@@ -1,0 +1,60 @@
+//! What a member tells the steward of where it stands, and what it is waiting for.
+
+use super::Member;
+use crate::control::context::Context;
+use crate::control::message::{Report, ToSteward};
+use crate::request::Holdup;
+use crate::transport::Transport;
+use crate::{CoflowId, Nanos};
+
+impl Member {
+    pub fn is_report_due(&self, now: Nanos) -> bool {
+        let checked = self.sources.checked(self.upto);
+        let news = self
+            .reported
+            .map_or(checked == self.upto, |before| checked > before);
+        self.term.is_some() && (news || self.report_at.is_some_and(|at| at <= now))
+    }
+
+    pub fn report(&mut self, cx: &mut Context, net: &Transport, ahead: Option<CoflowId>) {
+        let report = Report {
+            serial: self.serial,
+            checked: self.sources.checked(self.upto),
+            saved: self.saved,
+            opened: self.sources.opened(),
+            content: self.content_sum(),
+            bytes_saved: self.room.saved.max(net.saved(self.ticket).1),
+            sending: self.sources.is_busy(),
+            holdup: self.holdup(net, ahead),
+            fault: self.fault.clone(),
+        };
+        (self.reported, self.report_at) = (Some(report.checked), None);
+        self.polled = false;
+        if let Some(term) = self.term {
+            cx.tell_steward(term.host, self.id, ToSteward::Report(self.ticket, report));
+        }
+    }
+
+    /// The first cause that applies. `ahead` is the coflow that this host is serving instead.
+    fn holdup(&self, net: &Transport, ahead: Option<CoflowId>) -> Option<Holdup> {
+        if self.sources.awaits_late() {
+            Some(Holdup::LateSource)
+        } else if self.room.retry_at.is_some() {
+            Some(Holdup::NoRoom)
+        } else if self.polled && self.sources.is_blocked(net) {
+            Some(Holdup::BlockedSource)
+        } else if self.lacks_flows() && net.disk_bound() {
+            Some(Holdup::SlowDisk)
+        } else if let Some(other) = ahead {
+            Some(Holdup::Behind(other))
+        } else {
+            (self.polled && self.loses_data(net)).then_some(Holdup::LossyLink)
+        }
+    }
+
+    /// Whether a receiver has stopped answering this host's offers, or loss holds its own downlink back.
+    fn loses_data(&self, net: &Transport) -> bool {
+        let mut receivers = self.sources.awaited().into_iter();
+        receivers.any(|host| net.suspects(host)) || (self.lacks_flows() && net.loss_bound())
+    }
+}
