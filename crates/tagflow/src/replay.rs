@@ -60,6 +60,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     let scale = scale.unwrap_or_default();
     let workload = workload.scaled(scale);
+    workload.check_scale()?;
     let kill = args.kill_at_peak.map(|share| Outage::Kill { share });
     let cut = (args.cut_rack_at_peak).map(|seconds| Outage::CutRack { seconds });
     let mut options = Options {

@@ -106,6 +106,7 @@ struct OutageArgs {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let scale = args.workload.scale().unwrap_or_default();
     let workload = args.workload.load()?.scaled(scale);
+    workload.check_scale()?;
     let options = args.options();
     options.check(&workload).map_err(|cause| anyhow!(cause))?;
     let conditions = Conditions::new(&args.workload.name(), &workload, scale);

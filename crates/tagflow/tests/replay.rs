@@ -157,14 +157,18 @@ fn a_run_whose_output_is_not_read_still_reports_and_cleans_up() {
 #[test]
 fn a_run_that_cannot_fit_is_refused_before_it_starts() {
     let dir = TempDir::new().unwrap();
-    let output = replay(dir.path(), AWKWARD, &["--scale-bytes", "1e9"])
-        .output()
-        .unwrap();
-    assert!(
-        !output.status.success() && text(&output).contains("of disk"),
-        "{}",
-        text(&output)
-    );
+    for (flags, cause) in [
+        (["--scale-bytes", "1e9"], "of disk"),
+        (["--scale-bytes", "1e30"], "at this scale"),
+        (["--scale-time=1e30", "--scale-bytes=1"], "at this scale"),
+    ] {
+        let output = replay(dir.path(), AWKWARD, &flags).output().unwrap();
+        assert!(
+            !output.status.success() && text(&output).contains(cause),
+            "{}",
+            text(&output)
+        );
+    }
 }
 
 /// This and the next may each wait a minute for hosts to delete what no coflow claims. In one file

@@ -70,6 +70,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut runs = Vec::new();
     for seed in args.seeds {
         let workload = load(&args.workload, seed)?.scaled(scale);
+        workload.check_scale()?;
         let run = versus::compare(&options, &workload, seed)?;
         println!("{run}");
         runs.push(run);

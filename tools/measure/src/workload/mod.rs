@@ -91,6 +91,10 @@ pub enum LoadError {
     Parse { path: String, cause: ParseError },
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("at this scale a stage has over 2^53 bytes, or comes years late")]
+pub struct OutOfScale;
+
 impl Workload {
     /// Reads JSON Lines or a coflow-benchmark trace, whichever the first line shows it to be.
     pub fn parse(text: &str) -> Result<Self, ParseError> {
@@ -160,6 +164,16 @@ impl Workload {
             }
         }
         self
+    }
+
+    /// Refuses sizes and times that no file may have, which scaling can lead to.
+    pub fn check_scale(&self) -> Result<(), OutOfScale> {
+        let fits = |stage: &Stage| {
+            let ready = stage.senders.iter().map(|sender| sender.ready_ms);
+            stage.nominal_bytes() <= parse::MAX_STAGE_BYTES
+                && ready.fold(stage.arrival_ms, f64::max) <= parse::MAX_TIME_MS
+        };
+        self.stages.iter().all(fits).then_some(()).ok_or(OutOfScale)
     }
 
     /// The same stages, with no size told to the scheduler.

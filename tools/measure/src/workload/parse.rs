@@ -11,9 +11,9 @@ use super::{BYTES_PER_GBIT, Receiver, Sender, Stage, Workload};
 
 const MAX_HOSTS: usize = 1 << 16;
 /// Keeps every sum of a stage's bytes exact, as an integer and as a float.
-const MAX_STAGE_BYTES: u64 = 1 << 53;
+pub(super) const MAX_STAGE_BYTES: u64 = 1 << 53;
 /// About three years, which still fits a count of nanoseconds.
-const MAX_TIME_MS: f64 = 1e11;
+pub(super) const MAX_TIME_MS: f64 = 1e11;
 /// The trace format has no link rate. Its authors use 2^30 bit/s, and megabytes of 2^20 bytes.
 const TRACE_LINK_GBPS: f64 = (1u64 << 30) as f64 / 1e9;
 const TRACE_MEGABYTE: f64 = (1u64 << 20) as f64;
