@@ -107,11 +107,11 @@ class Client:
             method, path.format(id=call.id, batch=call.batch, **place), body, headers
         )
         response = connection.getresponse()
+        time.sleep(call.stall)
         if response.status == 200 and call.op == "read_many":
             call.http = 200
             self._frames(response, call)
             return
-        time.sleep(place.get("stall", 0))
         data = response.read()
         call.http = response.status
         if response.status == 200 and call.op == "read":

@@ -63,7 +63,7 @@ class Coflow:
             min(fault.end, at) - fault.start
             for fault in self.record.faults
             if fault.start < at and fault.end > self.born - patience
-            if host in fault.hosts or fault.kind == "cut"
+            if fault.kind == "cut" or host in fault.hosts and fault.kind != "nuisance"
         ]
         return sum(spans) >= 0.9 * patience
 

@@ -165,6 +165,21 @@ def live_host_blamed(record: Record) -> None:
         call.answer |= {"state": "failed", "failure": {"code": "host_lost", "host": 0}}
 
 
+def busy_host_blamed(record: Record) -> None:
+    live_host_blamed(record)
+    record.faults = [Fault("nuisance", list(range(99)), 0, NEVER)]
+
+
+def dead_host_awaited(record: Record) -> None:
+    answer = {"failure": {"code": "host_lost", "host": 1}}
+    end = record.host_timeout + 7
+    record.calls = [Call("wait", 0, tag="dead receiver", end=end, answer=answer)]
+
+
+def bad_copy_hidden(record: Record) -> None:
+    record.damage.append((99, "fetching flows again"))
+
+
 def bystander_blamed(record: Record) -> None:
     record.faults = [Fault("down", [99], 0, NEVER)]
     for call in plain(record).verdicts:
@@ -232,7 +247,9 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "one_admission": [second_ticket, both_manifests_accepted, label_changed],
     "never_forgotten": [coflow_forgotten],
-    "failures_have_causes": [live_host_blamed, bystander_blamed],
+    "failures_have_causes": [live_host_blamed, busy_host_blamed, bystander_blamed],
+    "dead_hosts_are_given_up": [dead_host_awaited],
+    "copies_stay_sound": [bad_copy_hidden],
     "release_is_final": [release_undone, released_early, complete_coflow_expired],
     "quotas_hold": [quota_passed],
     "keys_keep_out": [stranger_let_in],

@@ -1,5 +1,6 @@
 """Faults on a local cluster, within the budget of docs/guarantees.md."""
 
+import argparse
 import json
 import random
 import shutil
@@ -23,15 +24,18 @@ class Cluster:
 
 
 class Faults:
-    def __init__(self, cluster: Cluster, client: Client, data: Path, seed: int) -> None:
-        self.cluster, self.client, self.data = cluster, client, data
-        self.rng = random.Random(seed)
+    def __init__(
+        self, cluster: Cluster, client: Client, data: Path, args: argparse.Namespace
+    ) -> None:
+        self.cluster, self.client, self.data, self.args = cluster, client, data, args
+        self.rng = random.Random(args.seed)
         # An old or damaged disk uses up the allowance for the rest of the run, so one host has all.
         self.victim = self.rng.choice(client.hosts)
         self.backup = data / "backup"
         self.wipes_until = 0.0
 
-    def run(self, end: float, keep_disks: bool) -> None:
+    def run(self, end: float) -> None:
+        keep_disks = self.args.keep_disks
         self.wipes_until = (time.time() + end) / 2
         faults = [
             self.kill,
@@ -41,7 +45,12 @@ class Faults:
             self.fail_sync if keep_disks else self.lose_disk,
             self.mangle,
             self.fail_sync,
+            self.lag,
+            self.stutter,
+            self.slow_disk,
+            self.shift_clock,
         ]
+        self.heal()
         time.sleep(1)
         self.kill([self.victim])
         while time.time() < end:
@@ -52,7 +61,14 @@ class Faults:
                 self.client.hosts, min(count, len(self.client.hosts))
             )
             self.rng.choice(faults)(hosts)
+        self.cluster("heal")
         self.note_exits()
+
+    def heal(self) -> None:
+        """Ends the network's faults, but for those that last as long as the load."""
+        self.cluster("heal")
+        if self.args.network:
+            self.cluster("fault", *self.args.network.split())
 
     def outage(self) -> None:
         time.sleep(self.rng.choice([0.01, 0.3, 1.5, 3, 7]) * self.rng.uniform(0.7, 1))
@@ -81,7 +97,8 @@ class Faults:
             not self.backup.exists() or self.rng.random() < 0.3
         ):
             shutil.rmtree(self.backup, ignore_errors=True)
-            shutil.copytree(self.disk(self.victim), self.backup)
+            switches = shutil.ignore_patterns("faults")
+            shutil.copytree(self.disk(self.victim), self.backup, ignore=switches)
         self.outage()
         self.cluster("restart", *hosts)
         self.note("down", hosts, start, "kill")
@@ -98,7 +115,7 @@ class Faults:
         hosts = hosts[: len(self.client.hosts) - 1]
         self.cluster("partition", *hosts, *(["--one-way"] if one_way else []))
         self.overlap()
-        self.cluster("heal")
+        self.heal()
         self.note("cut", hosts, start, "one-way cut" if one_way else "cut")
 
     def mangle(self, hosts: list[int]) -> None:
@@ -107,8 +124,46 @@ class Faults:
             "fault", "--loss=8%", "--duplicate=10%", "--reorder=20%", "--corrupt=2%"
         )
         self.overlap()
-        self.cluster("heal")
-        self.note("network", self.client.hosts, start, "loss")
+        self.heal()
+        self.note("nuisance", self.client.hosts, start, "loss")
+
+    def lag(self, hosts: list[int]) -> None:
+        """Every host answers late. When that ends, new datagrams pass those still on their way."""
+        start = time.time()
+        self.cluster("fault", f"--delay-ms={self.rng.choice([20, 200, 600])}")
+        self.overlap()
+        self.heal()
+        self.note("nuisance", self.client.hosts, start, "delay")
+
+    def stutter(self, hosts: list[int]) -> None:
+        """Hosts run for a moment in each half second, as if short of CPU."""
+        start = time.time()
+        for _ in range(self.rng.choice([4, 20])):
+            self.cluster("pause", *hosts)
+            time.sleep(self.rng.uniform(0.2, 0.7))
+            self.cluster("resume", *hosts)
+            time.sleep(0.05)
+        self.note("nuisance", hosts, start, "stutter")
+
+    def slow_disk(self, hosts: list[int]) -> None:
+        """Builds a backlog at the hot receiver too, and crashes a host that has one."""
+        start, hosts = time.time(), sorted({0, *hosts})
+        switches = [self.disk(host) / "faults" / "slow" for host in hosts]
+        usual = switches[0].read_text()
+        for switch in switches:
+            switch.write_text(str(self.rng.choice([8_000_000, 40_000_000])))
+        time.sleep(self.rng.uniform(1, 3))
+        self.rng.choice([self.kill, self.fail_sync])(hosts[:1])
+        for switch in switches:
+            switch.write_text(usual)
+        self.note("nuisance", hosts, start, "slow disk")
+
+    def shift_clock(self, hosts: list[int]) -> None:
+        """The clocks stay wrong."""
+        for host in hosts:
+            offset = self.rng.choice([-1, 1]) * self.rng.choice([50, 5_000, 600_000])
+            (self.disk(host) / "faults" / "clock-offset").write_text(str(offset))
+        self.note("nuisance", hosts, time.time(), "clock jump")
 
     def fail_sync(self, hosts: list[int]) -> None:
         """Each host's next sync fails, and destroys what it should have saved."""
@@ -132,32 +187,38 @@ class Faults:
         self.outage()
 
     def lose_disk(self, hosts: list[int]) -> None:
-        """One host loses state, while one other may be restarting."""
-        wiping = time.time() < self.wipes_until
+        """A rack loses its state, or one host does while one other may be restarting."""
+        wiping, size = time.time() < self.wipes_until, self.args.rack_hosts
+        if wiping and size:
+            rack = [h for h in self.client.hosts if h // size == hosts[0] // size]
+            self.replace_disks(rack, rack, "empty")
+            for host in rack:
+                self.await_repair(host)
+            return
         host = hosts[0] if wiping else self.victim
         how = (
             "empty"
             if wiping
             else self.rng.choice(["old", "old", "corrupt", "corrupt", "empty"])
         )
-        self.replace_disk(host, sorted({host, *hosts[1:2]}), how)
+        self.replace_disks([host], sorted({host, *hosts[1:2]}), how)
         if wiping:
             self.await_repair(host)
 
-    def replace_disk(self, host: int, down: list[int], how: str) -> None:
+    def replace_disks(self, hosts: list[int], down: list[int], how: str) -> None:
         start = time.time()
         self.cluster("kill", *down)
-        disk = self.disk(host)
-        if how == "corrupt":
-            self.corrupt(host)
-        else:
+        for host in hosts:
+            if how == "corrupt":
+                self.corrupt(host)
+                continue
             for file in self.files(host):
                 file.unlink()
             if how == "old":
-                shutil.copytree(self.backup, disk, dirs_exist_ok=True)
+                shutil.copytree(self.backup, self.disk(host), dirs_exist_ok=True)
         self.outage()
         self.cluster("restart", *down)
-        self.note("disk", [host], start, f"{how} disk")
+        self.note("disk", hosts, start, f"{how} disk")
         self.note("down", down, start, "kill")
 
     def await_repair(self, host: int) -> None:

@@ -13,6 +13,8 @@ from .record import QUOTA_BYTES, RATIONED, Call, Json, Record, read_record
 # Bytes that were in flight or unsynced at a crash may be sent again: 4 MiB at 100 Mbps.
 RESENT_SHARE = 1 / 8
 LONGEST_WAIT_S = 1.0
+# How long after the host timeout a silent host's coflows may still run.
+GRACE_S = 6.0
 
 
 def resumes(record: Record) -> Findings:
@@ -55,6 +57,29 @@ def nobody_starves(record: Record) -> Findings:
             if waited > LONGEST_WAIT_S:
                 yield call, f"{entry['coflow']} did not move for {waited:.1f} s"
                 return
+
+
+def dead_hosts_are_given_up(record: Record) -> Findings:
+    calls = [call for call in record.calls if call.tag == "dead receiver"]
+    if calls:
+        took, failure = (
+            calls[-1].end - calls[0].start,
+            calls[-1].answer.get("failure", {}),
+        )
+        named = failure.get("code") == "host_lost" and failure.get("host") == 1
+        if not named or took > record.host_timeout + GRACE_S:
+            yield (
+                calls[-1],
+                f"{took:.1f} s after its receiver stopped: {calls[-1].answer}",
+            )
+
+
+def copies_stay_sound(record: Record) -> Findings:
+    """A refetch gives the reader the right bytes, so only the log shows a bad copy."""
+    damaged = {h for f in record.faults if f.how == "corrupt disk" for h in f.hosts}
+    for host, line in record.damage:
+        if host not in damaged:
+            yield None, f"nobody damaged the disk of host {host}: {line}"
 
 
 def readers_are_served(record: Record) -> Findings:
@@ -108,6 +133,8 @@ COFLOW_RULES: list[Callable[[Coflow], Findings]] = [
 RECORD_RULES: list[Callable[[Record], Findings]] = [
     resumes,
     nobody_starves,
+    dead_hosts_are_given_up,
+    copies_stay_sound,
     readers_are_served,
     quotas_hold,
     hosts_end_clean,

@@ -20,17 +20,15 @@ HELD_TO_THE_END = 0.15
 
 
 class Load:
-    def __init__(self, client: Client, root: str, seed: int, bulk: float) -> None:
-        self.client, self.root, self.seed, self.bulk = client, root, seed, bulk
+    def __init__(self, client: Client, root: str, args: argparse.Namespace) -> None:
+        self.client, self.root, self.args = client, root, args
         self.stories: list[Story] = []
         self.held: list[tuple[float, Story]] = []
         self.lock = threading.Lock()
 
-    def run(
-        self, clients: int, seconds: float, faults: Callable[[float], None]
-    ) -> None:
+    def run(self, faults: Callable[[float], None]) -> None:
         """`faults` runs beside the load, and has mended everything when it returns."""
-        end = time.time() + seconds
+        clients, end = self.args.clients, time.time() + self.args.seconds
         self.client.give_up = end + DRAIN_S
         together(
             partial(faults, end), *[partial(self.work, n, end) for n in range(clients)]
@@ -38,16 +36,16 @@ class Load:
         self.client.give_up = time.time() + DRAIN_S
         with ThreadPoolExecutor(clients) as pool:
             list(pool.map(Story.finish, [story for _, story in self.held]))
-            self.await_empty_hosts()
+            await_empty_hosts(self.client)
             list(pool.map(lambda story: story.ask_around(2), self.stories))
 
     def work(self, number: int, end: float) -> None:
         count = 0
         while time.time() < end:
             count += 1
-            story = Story(self.client, self.root, f"{self.seed}/{number}/{count}")
+            story = Story(self.client, self.root, f"{self.args.seed}/{number}/{count}")
             self.stories.append(story)
-            story.run(self.bulk)
+            story.run(self.args.bulk, self.args.wide)
             forever = story.rng.random() < HELD_TO_THE_END
             with self.lock:
                 until = (
@@ -67,16 +65,17 @@ class Load:
                     return self.held.pop(place)[1]
         return None
 
-    def await_empty_hosts(self) -> None:
-        deadline = time.time() + 90
-        for host in self.client.hosts:
-            while True:
-                answer = self.client.once(Call("host", host, tag="end")).answer
-                if answer.get("live_coflows") == answer.get("stored_bytes") == 0:
-                    break
-                if time.time() > deadline:
-                    break
-                time.sleep(1)
+
+def await_empty_hosts(client: Client) -> None:
+    deadline = time.time() + 90
+    for host in client.hosts:
+        while True:
+            answer = client.once(Call("host", host, tag="end")).answer
+            if answer.get("live_coflows") == answer.get("stored_bytes") == 0:
+                break
+            if time.time() > deadline:
+                break
+            time.sleep(1)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -88,6 +87,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         type=float,
         default=0,
         help="coflows of about 100 MB, for each 23 others",
+    )
+    parser.add_argument(
+        "--wide", type=float, default=0, help="the same, of up to 7,200 flows"
     )
     parser.add_argument(
         "--lease", type=float, default=10, help="the hosts' limits.lease_ms, in seconds"
@@ -111,8 +113,7 @@ def main() -> None:
         args.apis, Recorder(args.record), os.environ.get("TAGFLOW_TOKEN", "")
     )
     client.recorder.write("lease", args.lease)
-    load = Load(client, args.root, args.seed, args.bulk)
-    load.run(args.clients, args.seconds, lambda _: None)
+    Load(client, args.root, args).run(lambda _: None)
 
 
 if __name__ == "__main__":

@@ -7,12 +7,13 @@ import shutil
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 from . import judge, probes, sources
 from .client import Client
 from .faults import Cluster, Faults
-from .load import DRAIN_S, Load, add_arguments
+from .load import DRAIN_S, Load, add_arguments, await_empty_hosts
 from .record import QUOTA_BYTES, Recorder, read_record
 
 TOKEN = "of-the-rationed-tenant"
@@ -28,8 +29,11 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
     flags = [
         f"--hosts={args.hosts}",
         f"--link-gbps={args.link_gbps}",
-        # Never reached. A cap makes the hosts obey their fault switches.
-        "--disk-gbps=1000",
+        f"--datagram-bytes={args.datagram_bytes}",
+        f"--policy={args.policy}",
+        # A cap, even one that is never reached, makes the hosts obey their fault switches.
+        f"--disk-gbps={args.disk_gbps}",
+        *([f"--rack-hosts={args.rack_hosts}"] if args.rack_hosts else []),
         f"--set=limits.host_timeout_ms={int(args.host_timeout * 1000)}",
         f"--set=limits.lease_ms={int(args.lease * 1000)}",
         f'--set=tenants=[{{name="rationed", token="{TOKEN}", roots=["{root}"], max_bytes={QUOTA_BYTES}}}]',
@@ -37,14 +41,15 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
     ]
     cluster("start", *flags, "--root", root, "--data-root", data)
     apis = [cluster("socket", host) for host in hosts]
+    client = Client(apis, Recorder(args.record))
     try:
-        client = Client(apis, Recorder(args.record))
         client.recorder.write("host_timeout", args.host_timeout)
         client.give_up = time.time() + DRAIN_S
         client.recorder.write("lease", args.lease)
-        faults = Faults(cluster, client, data, args.seed)
-        probes.resume(cluster, client, str(root), 0, args.link_gbps)
-        probes.resume(cluster, client, str(root), 1, args.link_gbps)
+        faults = Faults(cluster, client, data, args)
+        for victim in (0, 1):
+            restart = partial(cluster, "restart", victim)
+            probes.resume(restart, client, str(root), victim, args.link_gbps)
         probes.crowd(client, str(root))
         rationed = Client(apis, client.recorder, TOKEN)
         rationed.give_up = client.give_up
@@ -52,15 +57,18 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
         probes.slow_reader(client, str(root))
         probes.lone_receiver(cluster, client, str(root))
         probes.touched_source(faults, client, str(root))
-        load = Load(client, str(root), args.seed, args.bulk)
-        load.run(
-            args.clients, args.seconds, lambda end: faults.run(end, args.keep_disks)
-        )
+        Load(client, str(root), args).run(faults.run)
+        # With fewer hosts, a verdict may need the paused one's vote.
+        if args.hosts >= 4 and args.host_timeout < args.seconds:
+            probes.dead_receiver(cluster, client, str(root))
+            await_empty_hosts(client)
         faults.note_exits()
     finally:
         with args.record.with_suffix(".log").open("w") as log:
             for host, api in enumerate(apis):
-                log.write(f"== host {host}\n{Path(api).with_name('log').read_text()}")
+                text = Path(api).with_name("log").read_text()
+                client.recorder.note_damage(host, text)
+                log.write(f"== host {host}\n{text}")
         cluster("stop")
         publisher.kill()
         publisher.join()
@@ -75,6 +83,15 @@ def main() -> None:
     add_arguments(parser)
     parser.add_argument("--hosts", type=int, default=8)
     parser.add_argument("--link-gbps", type=float, default=0.1)
+    parser.add_argument("--disk-gbps", type=float, default=1000)
+    parser.add_argument("--datagram-bytes", type=int, default=8972)
+    parser.add_argument("--policy", default="fifo-tiers")
+    parser.add_argument(
+        "--rack-hosts", type=int, help="two or more, in three racks or more"
+    )
+    parser.add_argument(
+        "--network", default="", help="flags of `cluster fault`, for the whole load"
+    )
     parser.add_argument(
         "--set", action="append", default=[], help="a line of the hosts' configuration"
     )

@@ -4,7 +4,13 @@ import random
 import time
 
 from .record import Json
-from .sources import MOST_RECEIVERS, POOL_BYTES, SMALL_BYTES, TIMED_BYTES
+from .sources import (
+    MOST_RECEIVERS,
+    POOL_BYTES,
+    SMALL_BYTES,
+    TIMED_BYTES,
+    WIDE_RECEIVERS,
+)
 
 
 class Manifests:
@@ -63,8 +69,8 @@ class Manifests:
             "extents": [self.extent(flow["from"], name, size, size - 1)],
         }
 
-    def shuffle(self) -> Json:
-        receivers = self.rng.choices(self.hosts, k=self.rng.randint(1, MOST_RECEIVERS))
+    def shuffle(self, width: int) -> Json:
+        receivers = self.rng.choices(self.hosts, k=width)
         index = f"index-{len(receivers)}"
         senders = [
             {
@@ -89,10 +95,17 @@ class Manifests:
         flows = [self.flow(most) for _ in range(self.rng.randint(1, count))]
         if self.rng.random() < 0.15:
             flows.insert(0, self.timed("late"))
+        width = self.rng.randint(1, MOST_RECEIVERS)
         return {
             "flows": flows,
-            "shuffles": [self.shuffle()] if self.rng.random() < 0.25 else [],
+            "shuffles": [self.shuffle(width)] if self.rng.random() < 0.25 else [],
         }
+
+    def wide(self) -> Json:
+        """Thousands of tiny flows from each sender, which it cannot queue in one go."""
+        shuffle = self.shuffle(WIDE_RECEIVERS)
+        shuffle["senders"] *= 3
+        return {"shuffles": [shuffle]}
 
     def bulk(self) -> Json:
         """A few flows of about 50 MB, which keep a fast link busy."""
@@ -104,6 +117,15 @@ class Manifests:
                 for _ in range(self.rng.randint(2, 10))
             ]
         return {"flows": flows}
+
+    def brief_bulk(self) -> Json:
+        """The same, but each flow ends in a brief source, so that none can be fetched again."""
+        batch, size = self.bulk(), TIMED_BYTES["brief"]
+        for flow in batch["flows"]:
+            name = f"brief-{int(time.time()) + 1}"
+            flow["extents"].append(self.extent(flow["from"], name, size, size - 1))
+            flow["late"] = True
+        return batch
 
     def overstated(self) -> Json:
         flow = self.ends()

@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections.abc import Callable
 from functools import partial
 
 from .client import Client
@@ -14,6 +15,8 @@ from .stories import LONG_LEASE, Story, together
 def send(client: Client, root: str, size: int, lease_ms: int = 3_600_000) -> Story:
     """Starts one flow from host 0 to host 1."""
     story = Story(client, root, "probe")
+    # The upgrade check sends this to the first release, which had no labels.
+    story.terms = {}
     count = max(4, size // POOL_BYTES)
     extent = {"path": story.make.path(0, "pool"), "offset": 0, "length": size // count}
     flow = {"from": 0, "to": 1, "extents": [extent] * count}
@@ -22,7 +25,7 @@ def send(client: Client, root: str, size: int, lease_ms: int = 3_600_000) -> Sto
 
 
 def resume(
-    cluster: Cluster, client: Client, root: str, victim: int, gbps: float
+    restart: Callable[[], object], client: Client, root: str, victim: int, gbps: float
 ) -> None:
     """Restarts the sender (0) or the receiver (1) halfway through a flow."""
     size = 2 * POOL_BYTES * min(max(round(10 * gbps), 1), 32)
@@ -41,7 +44,7 @@ def resume(
     ):
         time.sleep(0.05)
     start = time.time()
-    cluster("restart", victim)
+    restart()
     client.recorder.write("fault", Fault("down", [victim], start, time.time(), "kill"))
     story.wait()
     counters("end")
@@ -61,8 +64,8 @@ def crowd(client: Client, root: str) -> None:
 
 
 def read_once(story: Story, tag: str, stall: float = 0) -> None:
-    request = {"index": 0, "offset": 0, "stall": stall}
-    call = Call("read", 1, story.id, request=request, tag=tag, asked=[[0, 0]])
+    request = {"index": 0, "offset": 0}
+    call = Call("read", 1, story.id, 0, request, tag=tag, stall=stall, asked=[[0, 0]])
     story.client.once(call, 5.0)
 
 
@@ -93,8 +96,27 @@ def touched_source(faults: Faults, client: Client, root: str) -> None:
     story = send(client, root, 1 << 20)
     story.wait()
     os.utime(story.make.path(0, "pool"))
-    faults.replace_disk(1, [1], "empty")
+    faults.replace_disks([1], [1], "empty")
     faults.await_repair(1)
+    story.finish()
+
+
+def dead_receiver(cluster: Cluster, client: Client, root: str) -> None:
+    """Pauses a receiver for good, once the load is over. No strain may be left to delay the verdict."""
+    story, patient = Story(client, root, "probe"), partial(client.settle, roam=False)
+    never = story.make.path(0, f"late-{int(time.time()) + 3600}")
+    manifest = LONG_LEASE | {
+        "flows": [{"from": 0, "to": 1, "path": never, "late": True}]
+    }
+    patient(Call("submit", 0, story.id, request=manifest))
+    start = time.time()
+    cluster("pause", 1)
+    while time.time() < client.give_up:
+        call = patient(Call("wait", 0, story.id, tag="dead receiver"))
+        if call.answer.get("state") != "running":
+            break
+    cluster("resume", 1)
+    client.recorder.write("fault", Fault("down", [1], start, time.time(), "pause"))
     story.finish()
 
 

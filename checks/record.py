@@ -23,6 +23,8 @@ class Call:
     request: Json = field(default_factory=dict)
     stranger: bool = False
     tag: str = ""
+    # How long a reader waits between an answer's head and its body.
+    stall: float = 0.0
     start: float = 0.0
     end: float = 0.0
     http: int = 0
@@ -50,7 +52,10 @@ class Call:
 
 @dataclass
 class Fault:
-    """`down`: killed or paused. `cut`: partitioned. `disk`: lost state. `machine`: sources too."""
+    """`down`: killed or paused. `cut`: partitioned. `disk`: lost state. `machine`: sources too.
+
+    A `nuisance` leaves its hosts able to answer, so it excuses no failure.
+    """
 
     kind: str
     hosts: list[int]
@@ -65,6 +70,8 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     exits: list[str] = field(default_factory=list)
+    # The hosts whose logs tell of a damaged copy, each with the line.
+    damage: list[tuple[int, str]] = field(default_factory=list)
     # The hosts' `limits.lease_ms`, in seconds.
     lease: float = 600.0
 
@@ -79,6 +86,11 @@ class Recorder:
         with self.lock:
             self.file.write(line + "\n")
 
+    def note_damage(self, host: int, log: str) -> None:
+        for line in log.splitlines():
+            if "fetching flows again" in line:
+                self.write("damage", [host, line])
+
 
 def read_record(paths: list[Path]) -> Record:
     record = Record()
@@ -91,6 +103,8 @@ def read_record(paths: list[Path]) -> Record:
                 record.faults.append(Fault(**entry))
             elif kind == "exit":
                 record.exits.append(entry)
+            elif kind == "damage":
+                record.damage.append((entry[0], entry[1]))
             elif kind == "host_timeout":
                 record.host_timeout = entry
             elif kind == "lease":

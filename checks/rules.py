@@ -79,7 +79,8 @@ def each_flow_once(coflow: Coflow) -> Findings:
     for call in coflow.reads:
         got, asked = [entry[:2] for entry in call.got], call.asked
         if call.request.get("any_order"):
-            if any(place not in asked or got.count(place) > 1 for place in got):
+            places = set(map(tuple, got))
+            if len(places) < len(got) or places - set(map(tuple, asked)):
                 yield call, "a flow came twice, or unasked"
         elif got != asked[: len(got)]:
             yield call, "flows came twice, unasked or out of order"
@@ -133,7 +134,7 @@ def saved_stays_readable(coflow: Coflow) -> Findings:
             continue
         places = [call.answer["flow"]] if "flow" in call.answer else call.asked
         lost = coflow.suffered(call.host, call.end, "disk", "machine")
-        senders = [coflow.flows[batch, index]["from"] for batch, index in places]
+        senders = {coflow.flows[batch, index]["from"] for batch, index in places}
         if lost and any(
             coflow.source_may_be_gone(call.end, sender) for sender in senders
         ):

@@ -25,6 +25,7 @@ TIMED_BYTES = {"late": 20_000, "brief": 400_000}
 BRIEF_S = 4
 VERSIONS = 5
 MOST_RECEIVERS = 12
+WIDE_RECEIVERS = 600
 # A machine that starts in mid-run makes the timed files of this many past seconds.
 HISTORY_S = 600
 
@@ -118,7 +119,7 @@ def publish(root: Path, host: int, seconds: range) -> None:
 def prepare(root: Path, hosts: list[int]) -> None:
     """Makes what is missing, and leaves alone what is there."""
     now = int(time.time())
-    indexes = [f"index-{n}" for n in range(1, MOST_RECEIVERS + 1)]
+    indexes = [f"index-{n}" for n in [*range(1, MOST_RECEIVERS + 1), WIDE_RECEIVERS]]
     for host in hosts:
         folder = root / f"h{host}"
         folder.mkdir(parents=True, exist_ok=True)

@@ -31,10 +31,11 @@ class Story:
             [LONG_LEASE] * 2 + [{}]
         )
 
-    def run(self, bulk: float) -> None:
-        """`bulk` is the weight of large coflows, against about 23 for the rest."""
+    def run(self, bulk: float, wide: float) -> None:
+        """The weights are those of large and of wide coflows, against about 23 for the rest."""
         plots = {
             self.bulk: bulk,
+            self.wide: wide,
             self.overstated: 0.5,
             self.whole: 5,
             self.brief: 6,
@@ -69,7 +70,17 @@ class Story:
         self.submit(self.make.batch())
 
     def bulk(self) -> None:
-        self.submit(self.make.bulk())
+        self.submit(self.rng.choice([self.make.bulk, self.make.brief_bulk])())
+        self.perhaps_drop()
+
+    def wide(self) -> None:
+        self.submit(self.make.wide())
+        self.perhaps_drop()
+
+    def perhaps_drop(self) -> None:
+        """Ends some coflows while their flows are being queued, or their bytes wait for a disk."""
+        if self.rng.random() < 0.2:
+            self.drop()
 
     def overstated(self) -> None:
         self.submit(self.make.overstated())
@@ -107,12 +118,11 @@ class Story:
 
     def cancelled(self) -> None:
         self.whole()
+        together(self.drop, self.wait, self.wait)
 
-        def cancel() -> None:
-            time.sleep(self.rng.choice([0, 0.003, 0.01, 0.05]) * self.rng.random())
-            self.client.ask(self.rng.choice(["cancel", "cancel", "release"]), self.id)
-
-        together(cancel, self.wait, self.wait)
+    def drop(self) -> None:
+        time.sleep(self.rng.choice([0, 0.003, 0.01, 0.05]) * self.rng.random())
+        self.client.ask(self.rng.choice(["cancel", "cancel", "release"]), self.id)
 
     def visited(self) -> None:
         """Another application tries each call on this one's coflow."""
@@ -212,6 +222,9 @@ class Story:
 
     def fetch(self, read: Call) -> Call:
         """Repeats a read while a complete coflow's sender is away."""
+        # A stalled reader holds the daemon's buffers while other reads and releases go on.
+        if self.rng.random() < 0.03:
+            read = replace(read, stall=self.rng.random())
         while (result := self.client.settle(read, roam=False)).code == "host_lost":
             state = self.client.ask("status", self.id).answer.get("state")
             if state != "complete" or time.time() > self.client.give_up:
