@@ -106,16 +106,22 @@ fn right_bytes(history: &History) -> Breaches {
             _ => {}
         }
     }
-    let twice = stored_twice(history).into_iter();
-    breaches.extend(twice.filter_map(|(breach, before_boot)| (!before_boot).then_some(breach)));
+    breaches.extend(stored_twice(history, Since::ThisBoot));
     breaches
 }
 
-/// Pieces that overlap bytes the receiver holds, and whether it had those before it last started.
-fn stored_twice(history: &History) -> Vec<((f64, String), bool)> {
+/// When a receiver got some bytes.
+#[derive(Clone, Copy, PartialEq)]
+enum Since {
+    EarlierBoot,
+    ThisBoot,
+}
+
+/// Pieces that overlap bytes which the receiver has held since then.
+fn stored_twice(history: &History, since: Since) -> Breaches {
     let mut found = Vec::new();
     let mut receivers = BTreeMap::new();
-    let mut held = BTreeMap::<Flow, Vec<(u64, u64, bool)>>::new();
+    let mut held = BTreeMap::<Flow, Vec<(u64, u64, Since)>>::new();
     for (at, event) in history.events() {
         match event {
             Event::Written { flow, to, .. } => _ = receivers.insert(*flow, *to),
@@ -125,7 +131,7 @@ fn stored_twice(history: &History) -> Vec<((f64, String), bool)> {
                 held.extend(
                     found
                         .iter()
-                        .map(|&(flow, end)| (flow, vec![(0, end, true)])),
+                        .map(|&(flow, end)| (flow, vec![(0, end, Since::EarlierBoot)])),
                 );
             }
             &Event::Stored {
@@ -136,12 +142,13 @@ fn stored_twice(history: &History) -> Vec<((f64, String), bool)> {
             } => {
                 let ranges = held.entry(flow).or_default();
                 let end = offset + length;
-                if let Some(old) = ranges.iter().find(|old| old.0 < end && offset < old.1) {
+                let overlapped = ranges.iter().find(|old| old.0 < end && offset < old.1);
+                if let Some(old) = overlapped.filter(|old| old.2 == since) {
                     let detail =
                         format!("{flow:?} stored {offset}..{end} over {}..{}", old.0, old.1);
-                    found.push(((at, detail), old.2));
+                    found.push((at, detail));
                 }
-                ranges.push((offset, end, false));
+                ranges.push((offset, end, Since::ThisBoot));
             }
             _ => {}
         }
@@ -193,10 +200,7 @@ fn one_true_verdict(history: &History) -> Breaches {
 /// A restarted receiver carries on from what it synced, and a complete coflow can be read until
 /// its client leaves, unless both copies of a flow were destroyed.
 fn resumes(history: &History) -> Breaches {
-    let twice = stored_twice(history).into_iter();
-    let mut breaches: Breaches = twice
-        .filter_map(|(b, before)| before.then_some(b))
-        .collect();
+    let mut breaches = stored_twice(history, Since::EarlierBoot);
     let mut receivers = BTreeMap::new();
     let mut complete = BTreeSet::new();
     let (mut vouched, mut dropped) = (BTreeSet::new(), BTreeSet::new());
