@@ -180,6 +180,7 @@ impl Control {
 
     pub fn handle_timeout(&mut self, net: &mut Transport) {
         self.cx.handle_link_timeout();
+        net.set_strained_timeout(self.cx.link().strained_timeout());
         while let Some(timer) = self.cx.poll_timer() {
             self.on_timer(net, timer);
         }

@@ -355,6 +355,13 @@ impl Transport {
         }
     }
 
+    /// Waits at least this long for any answer. Otherwise, once overload delays answers past the
+    /// longest timeout, every offer and grant brings pings and a repeat, which keep it going.
+    pub fn set_strained_timeout(&mut self, timeout: Nanos) {
+        self.sender.timeout.strained = timeout;
+        self.receiver.timeout.strained = timeout;
+    }
+
     /// Whether the peer has left an offer or a grant unanswered, and every ping since.
     pub fn suspects(&self, peer: HostId) -> bool {
         self.common.silence.has(peer)

@@ -18,6 +18,8 @@ pub(super) struct Timeout {
     mean: Nanos,
     deviation: Nanos,
     least: Nanos,
+    /// A floor that holds only while overload lasts. The estimate is too slow to follow its end.
+    pub strained: Nanos,
 }
 
 impl Timeout {
@@ -30,6 +32,7 @@ impl Timeout {
             mean: 0,
             deviation: 0,
             least,
+            strained: 0,
         }
     }
 
@@ -46,7 +49,10 @@ impl Timeout {
     pub fn get(&self) -> Nanos {
         // On a steady path the deviation falls to nothing, and any jitter would be a timeout.
         let margin = (4 * self.deviation).max(self.mean / 2);
-        (self.mean + margin).min(SECOND).max(self.least)
+        (self.mean + margin)
+            .min(SECOND)
+            .max(self.least)
+            .max(self.strained)
     }
 }
 

@@ -116,3 +116,19 @@ fn a_death_is_noticed_as_soon_after_overload_or_a_partition_or_among_other_death
         assert!(took < HOST_TIMEOUT * 3 / 2, "case {case}: {took}");
     }
 }
+
+#[test]
+fn credit_is_waited_for_when_every_answer_takes_seconds() {
+    let mut cluster = Cluster::new(12);
+    cluster.network.delay = SECOND;
+    let hosts = Vec::from_iter(0..12);
+    for &host in &hosts {
+        let id = cluster.submit(host, shuffle(&hosts, &hosts));
+        let verdict = cluster.ok(host, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+    }
+    for host in hosts {
+        let counters = cluster.on(host, |host, _| host.transport().counters());
+        assert!(counters.grants_lapsed < counters.grants / 4, "{counters:?}");
+    }
+}

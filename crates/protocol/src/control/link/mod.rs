@@ -207,6 +207,16 @@ impl Link {
         2 * self.tick + self.pace.queue_time()
     }
 
+    /// How long flows should wait for an answer under the present strain, or 0 if there is none.
+    /// Like a role's timer, such a wait outlasts the strain, so it is capped.
+    pub fn strained_timeout(&self) -> Nanos {
+        if self.is_strained() {
+            self.longest_timeout().min(2 * self.patience())
+        } else {
+            0
+        }
+    }
+
     fn is_strained(&self) -> bool {
         self.strained_tick > self.tick
     }
