@@ -64,7 +64,10 @@ def starved(replay: int, cores: int, spinners: int) -> Iterator[None]:
         "-c",
         f"import os\nwhile os.getppid() == {os.getpid()}: pass",
     ]
-    spinning = [subprocess.Popen(spin) for _ in range(cores * spinners)]
+    # Linux may share a core between sessions before it does between their threads.
+    spinning = [
+        subprocess.Popen(spin, start_new_session=True) for _ in range(cores * spinners)
+    ]
     try:
         for spinner in spinning:
             os.sched_setaffinity(spinner.pid, allowed[-cores:])
