@@ -21,13 +21,14 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [sealing.md](sealing.md) | The handshake and the envelope |
 | | [engine-threads.md](engine-threads.md) | The daemon's threads and bottlenecks |
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
-| Storage | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
+| | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
 | | [room.md](room.md) | Who gets disk space, and what a host does when its disk fails |
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
 | Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |
 | | [records-and-leases.md](records-and-leases.md) | Stored formats, leases, calls that admit nothing, cut links and racks |
 | Faults | [simulated-faults.md](simulated-faults.md) | What the simulator found, and missed |
+| | [mutations.md](mutations.md) | Rules broken on purpose, and the tests that notice |
 | | [real-faults.md](real-faults.md) | What real processes found |
 | | [independent-check.md](independent-check.md) | A check written from the promises alone |
 | | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | A storm of retries |
