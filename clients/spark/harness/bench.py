@@ -1,33 +1,24 @@
-"""Times stock shuffle and Tagflow in turn, in network namespaces with equal link caps."""
+"""Times stock shuffle and Tagflow in turn, on the same links."""
 
 import argparse
 import json
+import os
 import random
-import statistics
+import signal
 import sys
-from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict, dataclass
+from contextlib import nullcontext
+from dataclasses import asdict
 from pathlib import Path
 
 from harness import install, network
 from harness.application import PLUGIN, Application, Job
-from harness.events import Stage
-from harness.testbed import Failure, Testbed, require, testbed
+from harness.report import Timing, report
+from harness.testbed import SECRET, Failure, Testbed, require, testbed
 
 SYSTEMS = {"stock": {}, "tagflow": PLUGIN}
 QUERIES: list[Job] = [("tpch", f"q{number}") for number in range(1, 23)]
 SORT_MEGABYTES = [[1200], [600, 600], [300] * 4]
-SMALL_STAGE_BYTES = 10e6
-
-
-@dataclass
-class Timing:
-    system: str
-    round: int
-    job: Job
-    seconds: float
-    stages: list[Stage]
 
 
 class Bench:
@@ -107,11 +98,15 @@ def congested(bed: Testbed, tpch: Path, rounds: int, seed: int) -> list[Timing]:
         ] + sorts
         for system in in_turn(round_):
             timings += bench.run(system, round_, lists)
+    alone = [timing.seconds for timing in bench.run("stock", 0, halves)]
+    print(
+        f"With no sorts, a query takes {sum(alone) / len(alone):.3f} s on stock shuffle."
+    )
     return timings
 
 
 def small(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
-    """One stage of 2 million small blocks. It prints what each run cost."""
+    """One stage of 2 million small blocks."""
     bench = Bench(bed, tpch, applications=1, cores=1)
     jobs: list[Job] = [("wide", 1000, 2000, 20_000_000)]
     bench.warm_up([jobs])
@@ -119,61 +114,23 @@ def small(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
     for round_ in range(1, rounds + 1):
         for system in in_turn(round_):
             cpu, control = bed.cpu_seconds(), bed.control_bytes()
-            timings += bench.run(system, round_, [jobs])
-            (stage,) = timings[-1].stages
-            print(
-                f"{system}: {stage.remote_bytes / 1e6:.0f} MB remote in {stage.seconds} s,"
-                f" {stage.task_cpu_seconds:.1f} CPU-seconds in the stage's tasks,"
-                f" {bed.cpu_seconds() - cpu:.1f} in all for the job,"
-                f" {(bed.control_bytes() - control) / 1e6:.1f} MB of control traffic"
-            )
+            (timing,) = bench.run(system, round_, [jobs])
+            timing.cpu_seconds = bed.cpu_seconds() - cpu
+            timing.control_bytes = bed.control_bytes() - control
+            timings.append(timing)
     return timings
-
-
-def report(timings: list[Timing]) -> None:
-    """Prints mean seconds over all rounds, and the ratio in each round."""
-    samples: defaultdict[str, list[tuple[str, int, float]]] = defaultdict(list)
-    for timing in timings:
-        kind = "queries" if timing.job[0] == "tpch" else "sorts"
-        name = timing.job[1] if kind == "queries" else f"sort {timing.job[1]} MB"
-        for row in (f"1 {name}", f"2 all {kind}"):
-            samples[row].append((timing.system, timing.round, timing.seconds))
-        for stage in timing.stages:
-            small = stage.remote_bytes + stage.local_bytes < SMALL_STAGE_BYTES
-            size = "under 10 MB" if small else "of larger queries"
-            for row in (
-                f"3 stages {'of sorts' if kind == 'sorts' else size}",
-                "4 all stages",
-            ):
-                samples[row].append((timing.system, timing.round, stage.seconds))
-
-    def mean(row: str, system: str, round_: int | None = None) -> float:
-        return statistics.mean(
-            seconds
-            for s, r, seconds in samples[row]
-            if s == system and round_ in (None, r)
-        )
-
-    print("| Mean seconds | Stock | Tagflow | Stock / Tagflow, by round |")
-    rounds = sorted({timing.round for timing in timings})
-    for row in sorted(samples, key=lambda row: (row[0], len(row), row)):
-        ratios = " ".join(
-            f"{mean(row, 'stock', r) / mean(row, 'tagflow', r):.2f}" for r in rounds
-        )
-        print(
-            f"| {row[2:]} | {mean(row, 'stock'):.3f} | {mean(row, 'tagflow'):.3f} | {ratios} |"
-        )
 
 
 LOADS = {"idle": (idle, 10), "congested": (congested, 0.2), "small": (small, 10)}
 
 
-def main() -> None:
+def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench", description=__doc__)
     parser.add_argument("load", choices=LOADS)
     parser.add_argument(
         "--link-gbps", type=float, help="[default: 0.2 congested, else 10]"
     )
+    parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--policy", default="fifo-tiers")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
@@ -181,24 +138,48 @@ def main() -> None:
     parser.add_argument("--spark", default=install.VERSIONS[0])
     install.add_tagflow_option(parser)
     parser.add_argument("--json", type=Path, help="write every timing here")
+    apart = parser.add_argument_group(
+        "separate machines",
+        f"Run the same command from the same path on each, with the same ${SECRET}, and cap"
+        " their links yourself. The first runs the drivers and reports. The others are"
+        " workers until they are stopped.",
+    )
+    apart.add_argument("--machines", help="their IP addresses, with commas between")
+    apart.add_argument("--machine", type=int, default=0, help="this one's position")
     args = parser.parse_args()
+    if args.machines and SECRET not in os.environ:
+        parser.error(f"--machines needs ${SECRET}")
+    if args.machines and args.load == "small":
+        parser.error("small counts the CPU time of one machine")
+    return args
+
+
+def main() -> None:
+    args = arguments()
     load, gbps = LOADS[args.load]
     gbps = args.link_gbps or gbps
     spark, tagflow = install.spark(args.spark), install.tagflow(args.tagflow)
     tpch = install.tpch(args.scale)
+    links = (
+        nullcontext(network.machines(args.machines.split(","), args.machine))
+        if args.machines
+        else network.capped(5, gbps, args.mtu)
+    )
+    options = ["--policy", args.policy, "--datagram-bytes", str(args.mtu - 28)]
+    # As an installed daemon has it. A local cluster does not by default.
+    options += ["--set", "link.realtime=true"]
     try:
-        with network.capped(5, gbps) as hosts, testbed(spark, tagflow, hosts) as bed:
-            # As an installed daemon has it. A local cluster does not by default.
-            realtime = ["--set", "link.realtime=true"]
-            bed.start_tagflow(gbps, "--policy", args.policy, *realtime)
+        with links as hosts, testbed(spark, tagflow, hosts) as bed:
+            bed.start_tagflow(gbps, *options)
             bed.start_spark()
+            while not hosts[0].here:
+                signal.pause()
             timings = load(bed, tpch, args.rounds, args.seed)
     except Failure as failure:
         sys.exit(f"FAILED: {failure}")
     if args.json:
         args.json.write_text(json.dumps([asdict(timing) for timing in timings]))
-    if load is not small:
-        report(timings)
+    report(timings)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""The hosts of a test bed: loopback addresses, or network namespaces with capped links."""
+"""The hosts of a test bed: loopback addresses, network namespaces with capped links, or machines."""
 
 import os
 import subprocess
@@ -11,6 +11,8 @@ from dataclasses import dataclass
 class Host:
     address: str
     namespace: str | None = None
+    # Otherwise another machine runs it.
+    here: bool = True
 
     @property
     def enter(self) -> list[str]:
@@ -24,8 +26,12 @@ def loopback(count: int) -> list[Host]:
     return [Host(f"127.{second}.{third}.{n + 2}") for n in range(count)]
 
 
+def machines(addresses: list[str], own: int) -> list[Host]:
+    return [Host(address, here=n == own) for n, address in enumerate(addresses)]
+
+
 @contextmanager
-def capped(count: int, gbps: float) -> Iterator[list[Host]]:
+def capped(count: int, gbps: float, mtu: int) -> Iterator[list[Host]]:
     """Hosts on one switch, with the same cap and drop-tail queue on each link, each way."""
 
     def run(command: str) -> None:
@@ -41,12 +47,12 @@ def capped(count: int, gbps: float) -> Iterator[list[Host]]:
         for name in [switch, *(host.namespace for host in hosts)]:
             run(f"ip netns add {name}")
             cleanup.callback(run, f"ip netns delete {name}")
-        run(f"ip -n {switch} link add name switch up mtu 9000 type bridge")
+        run(f"ip -n {switch} link add name switch up mtu {mtu} type bridge")
         for n, host in enumerate(hosts):
             inside = host.namespace
-            peer = f"peer name eth0 mtu 9000 netns {inside}"
+            peer = f"peer name eth0 mtu {mtu} netns {inside}"
             run(
-                f"ip -n {switch} link add name port{n} up mtu 9000 master switch type veth {peer}"
+                f"ip -n {switch} link add name port{n} up mtu {mtu} master switch type veth {peer}"
             )
             run(f"ip -n {inside} address add {host.address}/24 dev eth0")
             run(f"ip -n {inside} link set lo up")

@@ -22,6 +22,9 @@ from harness.network import Host
 
 T = TypeVar("T")
 
+# Separate machines derive their daemons' keys from this variable.
+SECRET = "TAGFLOW_CLUSTER_SECRET"
+
 
 class Failure(Exception):
     pass
@@ -62,7 +65,8 @@ class Testbed:
         self.java_options = ""
         self.tagflow = tagflow
         self._cleanup = cleanup
-        self._sockets: list[str] = []
+        self._own = [n for n, host in enumerate(hosts) if host.here]
+        self._sockets: dict[int, str] = {}
         self._worker_pids: dict[int, int] = {}
         self.logs.mkdir()
 
@@ -95,7 +99,7 @@ class Testbed:
         return (self.logs / f"{name}.log").read_text()
 
     def start_tagflow(self, gbps: float, *options: str) -> None:
-        """On loopback the fabric caps the links. In namespaces the kernel does."""
+        """On loopback the fabric caps the links. Elsewhere the network does."""
         start = [
             "start",
             "--hosts",
@@ -105,23 +109,19 @@ class Testbed:
             *options,
         ]
         start += ["--root", str(self.folder), "--data-root", str(self.folder)]
-        numbers = range(len(self.hosts))
-        if self.hosts[0].namespace:
+        if self.hosts[0].namespace or len(self._own) < len(self.hosts):
             machines = ",".join(host.address for host in self.hosts)
-            start += [
-                "--no-fabric",
-                "--machines",
-                machines,
-                "--secret",
-                secrets.token_hex(16),
-            ]
-            for host in numbers:
+            secret = os.environ.get(SECRET) or secrets.token_hex(16)
+            start += ["--no-fabric", "--machines", machines, "--secret", secret]
+            for host in self._own:
                 self._cleanup.callback(self._cluster, host, "stop")
                 self._cluster(host, *start, "--machine", str(host))
         else:
             self._cleanup.callback(self._cluster, 0, "stop")
             self._cluster(0, *start)
-        self._sockets = [self.daemon("socket", host).strip() for host in numbers]
+        self._sockets = {
+            host: self.daemon("socket", host).strip() for host in self._own
+        }
 
     def daemon(self, action: str, host: int) -> str:
         """Runs `tagflow cluster ACTION HOST`."""
@@ -188,8 +188,8 @@ class Testbed:
         return int(self.host_info(0)["counters"]["control_bytes_sent"])
 
     def cpu_seconds(self) -> float:
-        """Of the daemons, and of Spark's processes, which all work in this folder."""
-        pids = {str(self.host_info(host)["pid"]) for host in range(len(self.hosts))}
+        """Of this machine's daemons, and of Spark's processes, which all work in this folder."""
+        pids = {str(self.host_info(host)["pid"]) for host in self._own}
         ticks = 0
         for process in Path("/proc").glob("[0-9]*"):
             with suppress(OSError):
@@ -228,9 +228,13 @@ class Testbed:
             ]
             return self.spawn(name, host, command, {}).pid
 
-        start("master", 0, "master.Master", "--host", self.hosts[0].address)
-        await_true("Spark's master", lambda: "elected leader" in self.log("master"))
-        for host in self.workers:
+        def registered() -> bool:
+            return self.log("master").count("Registering worker") >= len(self.workers)
+
+        if self.hosts[0].here:
+            start("master", 0, "master.Master", "--host", self.hosts[0].address)
+            await_true("Spark's master", lambda: "elected leader" in self.log("master"))
+        for host in filter(self._own.__contains__, self.workers):
             # Enough to offer: each application says how much it takes.
             options = [
                 "--cores",
@@ -244,10 +248,8 @@ class Testbed:
             self._worker_pids[host] = start(
                 f"worker-{host}", host, "worker.Worker", *options
             )
-        await_true(
-            "Spark's workers",
-            lambda: self.log("master").count("Registering worker") == len(self.workers),
-        )
+        if self.hosts[0].here:
+            await_true("Spark's workers", registered)
 
     def start_shuffle_service(self) -> None:
         jars = f"{self.spark.home}/jars/*:{self.spark.job_classes}"
