@@ -65,8 +65,8 @@ final class Daemon implements AutoCloseable {
             throw new SocketTimeoutException("silent");
           }
         };
-    try (var response = succeed(http.send("GET", "/v1/host", null, new byte[0], timeout))) {
-      JsonNode host = JSON.readTree(response.finish());
+    try (var response = http.send("GET", "/v1/host", null, new byte[0], timeout)) {
+      JsonNode host = JSON.readTree(succeed(response.await(timeout)).finish());
       goneAtNanos = System.nanoTime() + patience.toNanos();
       lastTrouble = null;
       return host;
@@ -117,13 +117,6 @@ final class Daemon implements AutoCloseable {
     return UTF_8.decode(bytes.flip()).toString();
   }
 
-  /** Returns about how many bytes of JSON the coflow's batches come to, if they are like this. */
-  long add(Batch batch) throws Unserved {
-    byte[] json = encode(batch.manifest());
-    JsonNode status = call("PUT", batch.coflow(), "/batches/" + batch.number(), json);
-    return status.path("flows").asLong() * json.length / batch.flows().size();
-  }
-
   /** Waits briefly for a sealed coflow's verdict, and gives its state. */
   String awaitVerdict(Coflow coflow) throws Unserved {
     return call("GET", coflow, "?wait_ms=" + VERDICT_WAIT_MS, null).path("state").asText();
@@ -142,42 +135,83 @@ final class Daemon implements AutoCloseable {
 
   /** Makes a call that should be quick, as often as the patience allows. It may have no body. */
   JsonNode call(String method, Coflow coflow, String suffix, Object body) throws Unserved {
-    long start = System.nanoTime();
-    UnixSocket.Watch deadline =
-        () -> {
-          if (passed(start, patience)) {
-            throw new SocketTimeoutException("late");
-          }
-        };
-    return persist(
-        () -> {
-          if (passed(start, patience)) {
-            throw new Unserved("Tagflow left a call unanswered for " + patience.toSeconds() + " s");
-          }
-          try (var response = send(method, coflow, suffix, body, deadline)) {
-            return JSON.readTree(response.finish());
-          }
-        });
+    return new Call(method, coflow, suffix, body).answer();
+  }
+
+  /** Sends such a call now, so that the caller can work while the daemon does. */
+  Call begin(String method, Coflow coflow, String suffix, Object body) throws Unserved {
+    requirePresent();
+    var call = new Call(method, coflow, suffix, body);
+    try {
+      call.sent = request(method, coflow, suffix, call.json, deadline(System.nanoTime()));
+    } catch (IOException e) {
+      LOG.debug("A call to Tagflow will be repeated when its answer is needed", e);
+    }
+    return call;
+  }
+
+  final class Call implements AutoCloseable {
+    final byte[] json;
+    private final String method;
+    private final Coflow coflow;
+    private final String suffix;
+    private Http.Response sent;
+
+    private Call(String method, Coflow coflow, String suffix, Object body) {
+      this.method = method;
+      this.coflow = coflow;
+      this.suffix = suffix;
+      json = encode(body);
+    }
+
+    JsonNode answer() throws Unserved {
+      long start = System.nanoTime();
+      return persist(() -> attempt(start));
+    }
+
+    private JsonNode attempt(long start) throws IOException, Unserved {
+      if (passed(start, patience)) {
+        throw new Unserved("Tagflow left a call unanswered for " + patience.toSeconds() + " s");
+      }
+      UnixSocket.Watch watch = deadline(start);
+      try (var response = sent != null ? sent : request(method, coflow, suffix, json, watch)) {
+        sent = null;
+        return JSON.readTree(succeed(response.await(guarded(watch))).finish());
+      }
+    }
+
+    @Override
+    public void close() {
+      if (sent != null) {
+        sent.close();
+        sent = null;
+      }
+    }
+  }
+
+  private UnixSocket.Watch deadline(long startNanos) {
+    return () -> {
+      if (passed(startNanos, patience)) {
+        throw new SocketTimeoutException("late");
+      }
+    };
   }
 
   /** Makes a call once, and leaves the body of a successful answer to the caller. */
   Http.Response send(
-      String method, Coflow coflow, String suffix, Object body, UnixSocket.Watch callersWatch)
+      String method, Coflow coflow, String suffix, Object body, UnixSocket.Watch watch)
       throws IOException, Unserved {
-    byte[] json = encode(body);
+    return succeed(request(method, coflow, suffix, encode(body), watch).await(guarded(watch)));
+  }
+
+  private Http.Response request(
+      String method, Coflow coflow, String suffix, byte[] json, UnixSocket.Watch watch)
+      throws IOException {
     String target = "/v1/coflows/" + coflow.id() + suffix;
-    UnixSocket.Watch both =
-        () -> {
-          watch();
-          callersWatch.check();
-        };
-    return succeed(http.send(method, target, coflow.key(), json, both));
+    return http.send(method, target, coflow.key(), json, guarded(watch));
   }
 
   private static byte[] encode(Object body) {
-    if (body instanceof byte[] json) {
-      return json;
-    }
     try {
       return body == null ? new byte[0] : JSON.writeValueAsBytes(body);
     } catch (IOException e) {
@@ -241,11 +275,15 @@ final class Daemon implements AutoCloseable {
     }
   }
 
-  private void watch() throws IOException {
-    stopIfKilled();
-    if (whyGone() != null) {
-      throw new SocketTimeoutException("silent");
-    }
+  /** Also ends a wait if the task is killed or the daemon has gone. */
+  private UnixSocket.Watch guarded(UnixSocket.Watch callers) {
+    return () -> {
+      stopIfKilled();
+      if (whyGone() != null) {
+        throw new SocketTimeoutException("silent");
+      }
+      callers.check();
+    };
   }
 
   /** Sleeps, unless the task is killed. */

@@ -122,6 +122,10 @@ final class DriverAgent implements DriverPlugin {
   }
 
   private Serializable join(Join join) {
+    if (join.shuffle() == null
+        && (executors.hosts() < 2 || listener.shufflesRead(join.stage()).isEmpty())) {
+      return null;
+    }
     Stage stage = running(join.stage());
     if (stage == null) {
       return new Declined(Messages.ENDED);
@@ -177,7 +181,9 @@ final class DriverAgent implements DriverPlugin {
       throw new Unserved(FAILURES_PER_STAGE_MAX + " coflows of this stage have failed");
     }
     Set<Integer> shuffles = new HashSet<>(listener.shufflesRead(join.stage()));
-    shuffles.add(join.shuffle());
+    if (join.shuffle() != null) {
+      shuffles.add(join.shuffle());
+    }
     var estimate = Estimate.of(shuffles, stage.tasksLeft(), join.partitions(), executors.hosts());
     Coflow coflow = Coflow.create();
     // The name goes last, as it may be cut.

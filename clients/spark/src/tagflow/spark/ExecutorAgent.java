@@ -59,6 +59,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   private final Map<String, Site> sites = new ConcurrentHashMap<>();
   private final ScheduledExecutorService prober = Threads.named("probe");
   private final ScheduledExecutorService reassurer = Threads.named("progress");
+  private final ScheduledExecutorService joiner = Threads.named("join");
   private final Packer packer = new Packer(this::reportPack);
   private volatile long sitesSeen;
   private volatile Site own;
@@ -171,20 +172,48 @@ final class ExecutorAgent implements ExecutorPlugin {
     Membership stage = stages.computeIfAbsent(attempt, a -> new Membership());
     synchronized (stage) {
       if (stage.answer == null || stage.failure != null || stage.batchesAdded == Batch.PER_SEAT) {
-        int partitions = read.task().numPartitions();
-        int shuffle = read.dependency().shuffleId();
-        stage.answer = ask(new Join(attempt, partitions, shuffle, stage.failure, sitesSeen));
-        stage.failure = null;
-        stage.batchesAdded = 0;
-        if (stage.answer instanceof Joined joined) {
-          learn(joined);
-        }
+        join(stage, read.task(), read.dependency().shuffleId());
       }
       if (stage.answer instanceof Joined joined) {
         int batch = Batch.number(joined.seat(), stage.batchesAdded++);
         return new Slot(joined.coflow(), batch, joined.avoided());
       }
       throw new Unserved(((Declined) stage.answer).reason());
+    }
+  }
+
+  /** A task takes about as long to load as its stage's coflow takes to open, so the two overlap. */
+  @Override
+  public void onTaskStart() {
+    TaskContext task = TaskContext.get();
+    var stage = new Membership();
+    Site site = own;
+    if (site != null
+        && site.host() != null
+        && stages.putIfAbsent(StageAttempt.of(task), stage) == null) {
+      joiner.execute(() -> joinEarly(stage, task));
+    }
+  }
+
+  private void joinEarly(Membership stage, TaskContext task) {
+    synchronized (stage) {
+      try {
+        if (stage.answer == null) {
+          join(stage, task, null);
+        }
+      } catch (Unserved e) {
+        LOG.debug("The stage's first read will ask again: {}", e.getMessage());
+      }
+    }
+  }
+
+  private void join(Membership stage, TaskContext task, Integer shuffle) throws Unserved {
+    var attempt = StageAttempt.of(task);
+    stage.answer = ask(new Join(attempt, task.numPartitions(), shuffle, stage.failure, sitesSeen));
+    stage.failure = null;
+    stage.batchesAdded = 0;
+    if (stage.answer instanceof Joined joined) {
+      learn(joined);
     }
   }
 
@@ -244,6 +273,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     current = null;
     prober.shutdownNow();
     reassurer.shutdownNow();
+    joiner.shutdownNow();
     packer.stop();
     daemon.close();
   }

@@ -18,6 +18,10 @@ final class Http implements AutoCloseable {
 
   private record Connection(UnixSocket socket, DefaultBHttpClientConnection http) {}
 
+  private interface Step {
+    void take(DefaultBHttpClientConnection http) throws IOException, HttpException;
+  }
+
   private final Path path;
   private final String token;
   private final BlockingDeque<Connection> idle = new LinkedBlockingDeque<>(IDLE_CONNECTIONS_MAX);
@@ -27,6 +31,7 @@ final class Http implements AutoCloseable {
     this.token = token;
   }
 
+  /** Sends a request. Its answer is not waited for until it is needed. */
   Response send(String method, String target, String key, byte[] json, UnixSocket.Watch watch)
       throws IOException {
     var request = new BasicHttpEntityEnclosingRequest(method, target);
@@ -41,27 +46,15 @@ final class Http implements AutoCloseable {
     }
     request.setEntity(new ByteArrayEntity(json));
 
-    Connection connection = take();
-    Response answer = null;
-    try {
-      connection.socket.watchWith(watch);
-      connection.http.sendRequestHeader(request);
-      connection.http.sendRequestEntity(request);
-      connection.http.flush();
-      HttpResponse response = connection.http.receiveResponseHeader();
-      connection.http.receiveResponseEntity(response);
-      int status = response.getStatusLine().getStatusCode();
-      answer = new Response(status, response.getEntity().getContent(), connection);
-      return answer;
-    } catch (HttpException e) {
-      throw new IOException(e);
-    } finally {
-      if (answer == null) {
-        connection.socket.close();
-        // After a restart of the daemon the idle ones are dead too.
-        close();
-      }
-    }
+    var response = new Response(take());
+    response.connection.socket.watchWith(watch);
+    response.step(
+        http -> {
+          http.sendRequestHeader(request);
+          http.sendRequestEntity(request);
+          http.flush();
+        });
+    return response;
   }
 
   private Connection take() throws IOException {
@@ -83,14 +76,43 @@ final class Http implements AutoCloseable {
   }
 
   final class Response implements AutoCloseable {
-    final int status;
-    final InputStream body;
+    /** Both are set by {@link #await}. */
+    int status;
+
+    InputStream body;
     private Connection connection;
 
-    private Response(int status, InputStream body, Connection connection) {
-      this.status = status;
-      this.body = body;
+    private Response(Connection connection) {
       this.connection = connection;
+    }
+
+    /** Reads the answer up to its body. */
+    Response await(UnixSocket.Watch watch) throws IOException {
+      connection.socket.watchWith(watch);
+      step(
+          http -> {
+            HttpResponse head = http.receiveResponseHeader();
+            http.receiveResponseEntity(head);
+            status = head.getStatusLine().getStatusCode();
+            body = head.getEntity().getContent();
+          });
+      return this;
+    }
+
+    private void step(Step step) throws IOException {
+      boolean done = false;
+      try {
+        step.take(connection.http);
+        done = true;
+      } catch (HttpException e) {
+        throw new IOException(e);
+      } finally {
+        if (!done) {
+          close();
+          // After a restart of the daemon the idle ones are dead too.
+          Http.this.close();
+        }
+      }
     }
 
     /** Reads the rest of the body, which frees the connection for another call. */

@@ -75,10 +75,12 @@ final class Messages {
    * An executor asks for a stage's coflow. The answer is a {@link Joined} or a {@link Declined}.
    *
    * @param partitions of the stage, which may have tasks for only some
+   * @param shuffle that a task is reading. Null if none is yet, and then so is the answer unless
+   *     the driver expects one to
    * @param failure of the coflow that the executor had, or null
    * @param sitesSeen {@link Joined#sitesVersion} of the executor's last answer
    */
-  record Join(StageAttempt stage, int partitions, int shuffle, Failure failure, long sitesSeen)
+  record Join(StageAttempt stage, int partitions, Integer shuffle, Failure failure, long sitesSeen)
       implements Serializable {}
 
   /**

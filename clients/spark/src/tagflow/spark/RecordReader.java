@@ -44,7 +44,9 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
     if (dependency.keyOrdering().isDefined()) {
       records = sorter().insertAllAndUpdateMetrics(records);
     }
-    return new InterruptibleIterator<>(read.task(), records);
+    return records instanceof InterruptibleIterator
+        ? records
+        : new InterruptibleIterator<>(read.task(), records);
   }
 
   /** Spark 4.1 added a parameter, whose default Java cannot leave out. */

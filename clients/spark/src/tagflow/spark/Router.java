@@ -103,9 +103,6 @@ final class Router {
       return read.fetch(stock);
     }
     var batch = new Batch(slot.coflow(), slot.batch(), receiver, flows);
-    if (agent.daemon().add(batch) > agent.settings().manifestBytes()) {
-      agent.noteFailure(read.task(), Failure.full(slot.coflow()));
-    }
     Rescue rescue = (cause, left) -> fetchAfter(batch.coflow(), cause, left);
     var saved = new FlowBlocks(flows, new SavedFlows(this, batch), true, read, rescue);
     return new Chain<>(read.fetch(stock), saved);

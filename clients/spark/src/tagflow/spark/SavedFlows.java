@@ -7,16 +7,20 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import tagflow.spark.Messages.Failure;
 
 /**
- * The bytes of a batch's flows, in the order that this host's daemon saves them. If the daemon
- * restarts, reading goes on from the same byte, if the flow still has the same checksum.
+ * Adds a batch, and gives its flows' bytes in the order that this host's daemon saves them. If the
+ * daemon restarts, reading goes on from the same byte, if the flow still has the same checksum.
  */
 final class SavedFlows implements Flows {
   private final Daemon daemon;
   private final Router router;
   private final Batch batch;
   private final BitSet unstarted = new BitSet();
+
+  /** Null once it is answered. Until then the task can start other reads, or its local blocks. */
+  private Daemon.Call adding;
 
   private Http.Response response;
 
@@ -28,11 +32,12 @@ final class SavedFlows implements Flows {
   private long crc32c;
   private long position;
 
-  SavedFlows(Router router, Batch batch) {
+  SavedFlows(Router router, Batch batch) throws Unserved {
     daemon = router.agent.daemon();
     this.router = router;
     this.batch = batch;
     unstarted.set(0, batch.flows().size());
+    adding = daemon.begin("PUT", batch.coflow(), "/batches/" + batch.number(), batch.manifest());
   }
 
   @Override
@@ -40,7 +45,24 @@ final class SavedFlows implements Flows {
     if (position != length) {
       throw new Unserved("flow " + flow + " is longer than its index entries say");
     }
+    if (adding != null) {
+      awaitAdded();
+    }
     return persist(this::readHeader);
+  }
+
+  private void awaitAdded() throws Unserved {
+    long start = System.nanoTime();
+    try (var call = adding) {
+      adding = null;
+      // About what the coflow's batches come to, if the others are like this one.
+      long json = call.answer().path("flows").asLong() * call.json.length / batch.flows().size();
+      if (json > router.agent.settings().manifestBytes()) {
+        router.agent.noteFailure(router.read.task(), Failure.full(batch.coflow()));
+      }
+    } finally {
+      router.countWait(start);
+    }
   }
 
   /** Why no other flow can be expected, or null while one of their senders is in use. */
@@ -143,6 +165,9 @@ final class SavedFlows implements Flows {
 
   @Override
   public void close() {
+    if (adding != null) {
+      adding.close();
+    }
     if (response != null) {
       response.close();
       response = null;
