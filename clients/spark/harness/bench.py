@@ -1,11 +1,11 @@
 """Times stock shuffle and Tagflow in turn, on the same links."""
 
-import argparse
 import json
 import os
 import random
 import signal
 import sys
+from argparse import ArgumentParser, Namespace
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext
 from dataclasses import asdict
@@ -31,6 +31,7 @@ class Bench:
             ]
             for system, settings in SYSTEMS.items()
         }
+        self._workers = len(bed.workers)
         self._digests: dict[Job, str] = {}
 
     def run(self, system: str, round_: int, lists: list[list[Job]]) -> list[Timing]:
@@ -58,6 +59,10 @@ class Bench:
             self._digests.setdefault(job, outcome.digest) == outcome.digest,
             f"{job} differs",
         )
+        hosts = events.hosts_joined
+        require(
+            len(hosts) in (0, self._workers), f"{app.name} has executors on {hosts}"
+        )
         wanted = events.remote_bytes if system == "tagflow" else 0
         require(events.tagflow_bytes == wanted, f"{job} fell back: {outcome.fallbacks}")
         return Timing(system, round_, job, outcome.seconds, events.shuffle_stages)
@@ -67,34 +72,35 @@ def in_turn(number: int) -> list[str]:
     return sorted(SYSTEMS, reverse=number % 2 == 1)
 
 
-def idle(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
+def idle(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
     """One job at a time."""
     bench = Bench(bed, tpch, applications=1, cores=2)
-    jobs = [*QUERIES, ("bulk_sort", 1200)]
+    jobs = [*QUERIES, ("bulk_sort", 1200 * args.sort_scale)]
     bench.warm_up([jobs])
     return [
         timing
-        for round_ in range(1, rounds + 1)
+        for round_ in range(1, args.rounds + 1)
         for position, job in enumerate(jobs)
         for system in in_turn(round_ + position)
         for timing in bench.run(system, round_, [[job]])
     ]
 
 
-def congested(bed: Testbed, tpch: Path, rounds: int, seed: int) -> list[Timing]:
+def congested(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
     """Two applications share the 22 queries, while three others sort."""
     sorts: list[list[Job]] = [
-        [("bulk_sort", size) for size in each] for each in SORT_MEGABYTES
+        [("bulk_sort", size * args.sort_scale) for size in each]
+        for each in SORT_MEGABYTES
     ]
     bench = Bench(bed, tpch, applications=2 + len(sorts), cores=2)
-    queries = random.Random(seed).sample(QUERIES, len(QUERIES))
+    queries = random.Random(args.seed).sample(QUERIES, len(QUERIES))
     halves = [queries[:11], queries[11:]]
     small_sort: list[Job] = [("bulk_sort", 100)]
     bench.warm_up(halves + [small_sort] * len(sorts))
     timings = []
-    for round_ in range(1, rounds + 1):
+    for round_ in range(1, args.rounds + 1):
         lists = [
-            random.Random(seed + round_).sample(half, 11) for half in halves
+            random.Random(args.seed + round_).sample(half, 11) for half in halves
         ] + sorts
         for system in in_turn(round_):
             timings += bench.run(system, round_, lists)
@@ -105,13 +111,13 @@ def congested(bed: Testbed, tpch: Path, rounds: int, seed: int) -> list[Timing]:
     return timings
 
 
-def small(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
+def small(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
     """One stage of 2 million small blocks."""
     bench = Bench(bed, tpch, applications=1, cores=1)
     jobs: list[Job] = [("wide", 1000, 2000, 20_000_000)]
     bench.warm_up([jobs])
     timings = []
-    for round_ in range(1, rounds + 1):
+    for round_ in range(1, args.rounds + 1):
         for system in in_turn(round_):
             cpu, control = bed.cpu_seconds(), bed.control_bytes()
             (timing,) = bench.run(system, round_, [jobs])
@@ -124,8 +130,8 @@ def small(bed: Testbed, tpch: Path, rounds: int, _seed: int) -> list[Timing]:
 LOADS = {"idle": (idle, 10), "congested": (congested, 0.2), "small": (small, 10)}
 
 
-def arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="bench", description=__doc__)
+def arguments() -> Namespace:
+    parser = ArgumentParser(prog="bench", description=__doc__)
     parser.add_argument("load", choices=LOADS)
     parser.add_argument(
         "--link-gbps", type=float, help="[default: 0.2 congested, else 10]"
@@ -135,6 +141,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1, help="of the TPC-H data")
+    parser.add_argument("--sort-scale", type=int, default=1, help="of the sorts' data")
     parser.add_argument("--spark", default=install.VERSIONS[0])
     install.add_tagflow_option(parser)
     parser.add_argument("--json", type=Path, help="write every timing here")
@@ -174,7 +181,7 @@ def main() -> None:
             bed.start_spark()
             while not hosts[0].here:
                 signal.pause()
-            timings = load(bed, tpch, args.rounds, args.seed)
+            timings = load(bed, tpch, args)
     except Failure as failure:
         sys.exit(f"FAILED: {failure}")
     if args.json:

@@ -134,7 +134,7 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
 
 
 ISOLATED_GROUPS: list[Group] = [
-    ("packaged", {}, [isolation.separate_users]),
+    ("packaged", {}, [isolation.separate_users, isolation.unreadable_outputs]),
     ("unlisted", {}, [isolation.unlisted_user]),
     ("token", isolation.WITH_TOKEN, [isolation.tenants_token]),
     ("unmapped", isolation.WITHOUT_MOUNTS, [isolation.unmapped_paths]),

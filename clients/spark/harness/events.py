@@ -23,6 +23,7 @@ class Events:
     stages: list[Stage] = field(default_factory=list)
     task_ends: Counter[str] = field(default_factory=Counter)
     speculative_tasks: int = 0
+    hosts_joined: set[str] = field(default_factory=set)
 
     @property
     def remote_bytes(self) -> int:
@@ -60,6 +61,8 @@ def parse(lines: list[str]) -> Events:
                 stage.task_cpu_seconds += (
                     event["Task Metrics"]["Executor CPU Time"] / 1e9
                 )
+        elif event["Event"] == "SparkListenerExecutorAdded":
+            events.hosts_joined.add(event["Executor Info"]["Host"])
         elif event["Event"] == "SparkListenerStageCompleted":
             info = event["Stage Info"]
             if "Submission Time" not in info:

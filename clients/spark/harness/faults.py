@@ -5,6 +5,7 @@ import re
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from harness.application import Job, Outcome
@@ -71,16 +72,28 @@ def daemon_restarts_inside_a_block(judge: Judge) -> None:
 def labels(judge: Judge) -> None:
     """An operator sees the application and the stage, however awkward the application's name."""
 
+    def shown_by(*command: str) -> None:
+        said = "".join(judge.bed.command(host, *command) for host in judge.bed.workers)
+        label = f"{newest_stage(judge)}: nightly etl"
+        require(label in said, f"{command[0]} does not show '{label}': {said}")
+
     def look() -> None:
-        stage, coflow = re.findall(r"Stage (\S+) is coflow (\S+),", judge.app.log())[-1]
-        label = f"{judge.app.id} stage {stage}: nightly etl"
+        coflow = judge.app.coflows()[-1]
         for command in (["status", coflow], ["why", coflow], ["list"]):
-            said = "".join(
-                judge.bed.command(host, *command) for host in judge.bed.workers
-            )
-            require(label in said, f"{command[0]} does not show '{label}': {said}")
+            shown_by(*command)
+
+    def watch() -> None:
+        judge.await_transfer()
+        shown_by("top", "--once")
 
     judge.on_tagflow(at_gate(judge, look))
+    judge.on_tagflow(judge.run(("bulk_sort", 200), watch))
+
+
+def newest_stage(judge: Judge) -> str:
+    """How its coflow's label starts."""
+    stage = re.findall(r"Stage (\S+) is coflow", judge.app.log())[-1]
+    return f"{judge.app.id} stage {stage}"
 
 
 def strangers_and_cancellation(judge: Judge) -> None:
@@ -244,10 +257,29 @@ def daemon_drains(judge: Judge) -> None:
     await_return(judge)
 
 
+def drain_waits_for_a_stage(judge: Judge) -> None:
+    """It names the stage, and ends when that does."""
+    with ThreadPoolExecutor(1) as thread:
+        drains = []
+
+        def drain() -> None:
+            drains.append(thread.submit(judge.bed.command, 2, "drain", "--wait"))
+            await_true("the drain", lambda: judge.bed.host_info(2)["draining"])
+            time.sleep(1)
+            require(not drains[0].done(), "the drain ended before the stage")
+
+        judge.on_tagflow(at_gate(judge, drain))
+        said = drains[0].result()
+    require(newest_stage(judge) in said and "is drained" in said, f"it said: {said}")
+    judge.bed.command(2, "drain", "--cancel")
+    await_return(judge)
+
+
 FALLBACKS: list[Callable[[Judge], None]] = [
     executors_pause,
     quota_refuses,
     daemon_drains,
+    drain_waits_for_a_stage,
     one_daemon_dies,
     daemon_dies_inside_a_block,
     daemons_freeze,

@@ -5,6 +5,7 @@ Each of Spark's processes also has its own view of the files, as in a container.
 
 import json
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -13,7 +14,7 @@ from pathlib import Path
 from harness.driver_side import said_once
 from harness.faults import REREAD, at_gate, fell_back
 from harness.judge import Judge
-from harness.testbed import Testbed, require
+from harness.testbed import Testbed, await_true, require
 
 DAEMON, EXECUTOR, DRIVER, UNLISTED, NEIGHBOUR = range(61000, 61005)
 TOKEN = "the-token-of-the-tenant-pods"
@@ -113,6 +114,31 @@ def separate_users(judge: Judge) -> None:
         require("another application" in said, f"cancelling with no key: {said}")
 
     judge.on_tagflow(at_gate(judge, cancel_as_a_task))
+
+
+def unreadable_outputs(judge: Judge) -> None:
+    """`tagflow check` notices a daemon that lacks the right to read Spark's closed folders."""
+    bed = judge.bed
+    config = ["--config", str(bed.config_file(1))]
+
+    def finding() -> str:
+        done = subprocess.run(
+            [bed.tagflow, "check", *config], capture_output=True, text=True, check=False
+        )
+        return "\n".join(re.findall(r"(?m)^\w+ +root .*", done.stdout))
+
+    judge.on_tagflow(judge.run(REREAD))
+    said = finding()
+    require(said.startswith("ok") and "cannot" not in said, f"as packaged: {said}")
+    bed.daemon("kill", 1)
+    command = [*as_user(DAEMON), str(bed.tagflow), "daemon", *config]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as daemon:
+        try:
+            pattern = "FAIL .* cannot be read"
+            await_true("the check to fail", lambda: re.search(pattern, finding()), 30)
+        finally:
+            daemon.kill()
+    bed.daemon("restart", 1)
 
 
 def unlisted_user(judge: Judge) -> None:

@@ -15,17 +15,36 @@ import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Read.Block;
 
-/** The flows of one read, one from each executor that holds some of its blocks. */
+/** Some flows of one read, which has a flow from each executor that holds some of its blocks. */
 record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
-  static final int SEATS = 1 << 16;
-  static final int PER_SEAT = 1 << 15;
+  static final int JOINERS = 1 << 16;
+  static final int READS_PER_JOINER = 1 << 13;
+
+  private static final int PER_READ = 4;
+  private static final long BYTES_WORTH_A_BATCH = 4 << 20;
 
   /**
    * Tagflow serves a coflow's lower batch numbers first. These numbers put each executor's earlier
    * reads first, so that one task computes while the next one's input moves.
    */
-  static int number(int seat, int batchesBefore) {
-    return batchesBefore * SEATS + seat;
+  static int firstNumber(int joiner, int readsBefore) {
+    return readsBefore * PER_READ * JOINERS + joiner;
+  }
+
+  /**
+   * A batch's flows tend to end together, and none can be read before its end. So a large read is
+   * several batches, and the task works on one while the next moves.
+   */
+  static List<Batch> cut(Coflow coflow, int firstNumber, int receiver, List<Flow> flows) {
+    long bytes = flows.stream().mapToLong(Flow::bytes).sum();
+    int most = Math.min(PER_READ, flows.size());
+    int count = (int) Math.max(1, Math.min(most, bytes / BYTES_WORTH_A_BATCH));
+    List<Batch> batches = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      var share = flows.subList(i * flows.size() / count, (i + 1) * flows.size() / count);
+      batches.add(new Batch(coflow, firstNumber + i * JOINERS, receiver, share));
+    }
+    return batches;
   }
 
   /** What Spark calls a map's two files, without their endings. */
@@ -54,6 +73,11 @@ record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
       }
       return new Flow(
           sender, pack, List.copyOf(runs.values()), partitions.getMin(), partitions.getMax() + 1);
+    }
+
+    /** As Spark estimates it. */
+    long bytes() {
+      return runs.stream().flatMap(List::stream).mapToLong(Block::size).sum();
     }
 
     int indexBytes() {

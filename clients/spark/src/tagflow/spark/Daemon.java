@@ -139,12 +139,12 @@ final class Daemon implements AutoCloseable {
   }
 
   /** Sends such a call now, so that the caller can work while the daemon does. */
-  Call begin(String method, Coflow coflow, String suffix, Object body) throws Unserved {
-    requirePresent();
+  Call begin(String method, Coflow coflow, String suffix, Object body) {
     var call = new Call(method, coflow, suffix, body);
     try {
+      requirePresent();
       call.sent = request(method, coflow, suffix, call.json, deadline(System.nanoTime()));
-    } catch (IOException e) {
+    } catch (IOException | Unserved e) {
       LOG.debug("A call to Tagflow will be repeated when its answer is needed", e);
     }
     return call;

@@ -137,15 +137,15 @@ final class DriverAgent implements DriverPlugin {
         stage.declined = e.getMessage();
       }
     }
-    if (stage.seatsTaken == Batch.SEATS) {
-      stage.declined = "executors have joined this stage " + Batch.SEATS + " times";
+    if (stage.joiners == Batch.JOINERS) {
+      stage.declined = "executors have joined this stage " + Batch.JOINERS + " times";
     }
     if (stage.declined != null) {
       return new Declined(stage.declined);
     }
     return new Joined(
         stage.coflow,
-        stage.seatsTaken++,
+        stage.joiners++,
         stage.avoided,
         health.shunned(),
         executors.changedSince(join.sitesSeen()),
@@ -213,7 +213,7 @@ final class DriverAgent implements DriverPlugin {
       stage.retired.put(stage.coflow, stage.runningTasks().getMax());
     }
     stage.coflow = next;
-    stage.seatsTaken = 0;
+    stage.joiners = 0;
   }
 
   /** The scheduler says which stages have ended, since the events that tell of it can be lost. */

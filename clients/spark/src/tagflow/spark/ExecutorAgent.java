@@ -46,13 +46,13 @@ final class ExecutorAgent implements ExecutorPlugin {
   /** This executor's share of a stage's coflow, fetched once for all its tasks. */
   private static final class Membership {
     Object answer;
-    int batchesAdded;
+    int reads;
     Failure failure;
     final Map<Pack, Set<String>> packed = new HashMap<>();
   }
 
-  /** Where one batch goes, and the hosts that it must leave out. */
-  record Slot(Coflow coflow, int batch, Map<Integer, String> avoided) {}
+  /** Where one read's batches go, and the hosts that it must leave out. */
+  record Slot(Coflow coflow, int firstBatch, Map<Integer, String> avoided) {}
 
   private final Map<StageAttempt, Membership> stages =
       Collections.synchronizedMap(new Newest<>(STAGES_REMEMBERED));
@@ -171,11 +171,11 @@ final class ExecutorAgent implements ExecutorPlugin {
     StageAttempt attempt = StageAttempt.of(read.task());
     Membership stage = stages.computeIfAbsent(attempt, a -> new Membership());
     synchronized (stage) {
-      if (stage.answer == null || stage.failure != null || stage.batchesAdded == Batch.PER_SEAT) {
+      if (stage.answer == null || stage.failure != null || stage.reads == Batch.READS_PER_JOINER) {
         join(stage, read.task(), read.dependency().shuffleId());
       }
       if (stage.answer instanceof Joined joined) {
-        int batch = Batch.number(joined.seat(), stage.batchesAdded++);
+        int batch = Batch.firstNumber(joined.joiner(), stage.reads++);
         return new Slot(joined.coflow(), batch, joined.avoided());
       }
       throw new Unserved(((Declined) stage.answer).reason());
@@ -211,7 +211,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     var attempt = StageAttempt.of(task);
     stage.answer = ask(new Join(attempt, task.numPartitions(), shuffle, stage.failure, sitesSeen));
     stage.failure = null;
-    stage.batchesAdded = 0;
+    stage.reads = 0;
     if (stage.answer instanceof Joined joined) {
       learn(joined);
     }

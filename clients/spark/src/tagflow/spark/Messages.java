@@ -84,12 +84,12 @@ final class Messages {
       implements Serializable {}
 
   /**
-   * @param seat the executor numbers its batches with this and {@link Batch#number(int, int)}
+   * @param joiner the executor numbers its batches with this and {@link Batch#firstNumber}
    * @param avoided hosts that have failed a coflow of this stage, each with the reason
    */
   record Joined(
       Coflow coflow,
-      int seat,
+      int joiner,
       Map<Integer, String> avoided,
       Shunned shunned,
       List<Site> changedSites,

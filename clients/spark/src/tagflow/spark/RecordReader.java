@@ -75,6 +75,7 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
   /** The records of each stream in turn. */
   private final class Records extends AbstractIterator<Object> {
     private final SerializerInstance serializer = dependency.serializer().newInstance();
+    private final Rows rows = Rows.decoderFor(serializer);
     private final java.util.Iterator<InputStream> streams;
     private Iterator<?> current = Option.empty().iterator();
     private boolean done;
@@ -87,7 +88,11 @@ final class RecordReader<K, C> implements ShuffleReader<K, C> {
     public boolean hasNext() {
       while (!done && !current.hasNext()) {
         if (streams.hasNext()) {
-          current = serializer.deserializeStream(streams.next()).asKeyValueIterator();
+          InputStream stream = streams.next();
+          current =
+              rows != null
+                  ? rows.of(stream)
+                  : serializer.deserializeStream(stream).asKeyValueIterator();
         } else {
           done = true;
           read.task().taskMetrics().mergeShuffleReadMetrics();

@@ -2,6 +2,7 @@ package tagflow.spark;
 
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -102,9 +103,11 @@ final class Router {
     if (flows.isEmpty()) {
       return read.fetch(stock);
     }
-    var batch = new Batch(slot.coflow(), slot.batch(), receiver, flows);
-    Rescue rescue = (cause, left) -> fetchAfter(batch.coflow(), cause, left);
-    var saved = new FlowBlocks(flows, new SavedFlows(this, batch), true, read, rescue);
+    // Each receiver starts with the next host, so that they do not all want the same one.
+    flows.sort(Comparator.comparingInt(flow -> (flow.sender().host() - receiver) & 0xffff));
+    var batches = Batch.cut(slot.coflow(), slot.firstBatch(), receiver, flows);
+    Rescue rescue = (cause, left) -> fetchAfter(slot.coflow(), cause, left);
+    var saved = new FlowBlocks(flows, new SavedFlows(this, batches), true, read, rescue);
     return new Chain<>(read.fetch(stock), saved);
   }
 

@@ -4,40 +4,58 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Failure;
 
 /**
- * Adds a batch, and gives its flows' bytes in the order that this host's daemon saves them. If the
- * daemon restarts, reading goes on from the same byte, if the flow still has the same checksum.
+ * Adds a read's batches, and gives their flows' bytes in the order that this host's daemon saves
+ * them. If it restarts, reading goes on from the same byte, if the flow still has the same checksum.
  */
 final class SavedFlows implements Flows {
+  private record Id(int batch, int index) {
+    @Override
+    public String toString() {
+      return batch + "/" + index;
+    }
+  }
+
   private final Daemon daemon;
   private final Router router;
-  private final Batch batch;
-  private final BitSet unstarted = new BitSet();
+  private final Coflow coflow;
+  private final int receiver;
+  private final List<Batch.Flow> flows = new ArrayList<>();
 
-  /** Null once it is answered. Until then the task can start other reads, or its local blocks. */
-  private Daemon.Call adding;
+  /** Each with its place in {@link #flows}. */
+  private final Map<Id, Integer> unstarted = new LinkedHashMap<>();
+
+  /** Their answers wait, so that the task can first start other reads and use its local blocks. */
+  private final List<Daemon.Call> adds = new ArrayList<>();
 
   private Http.Response response;
 
   /** Whether more flows follow the current one in {@link #response}. */
   private boolean framed;
 
-  private int flow;
+  private Id flow;
   private long length;
   private long crc32c;
   private long position;
 
-  SavedFlows(Router router, Batch batch) throws Unserved {
+  SavedFlows(Router router, List<Batch> batches) {
     daemon = router.agent.daemon();
     this.router = router;
-    this.batch = batch;
-    unstarted.set(0, batch.flows().size());
-    adding = daemon.begin("PUT", batch.coflow(), "/batches/" + batch.number(), batch.manifest());
+    coflow = batches.get(0).coflow();
+    receiver = batches.get(0).receiver();
+    for (Batch batch : batches) {
+      adds.add(daemon.begin("PUT", coflow, "/batches/" + batch.number(), batch.manifest()));
+      for (int i = 0; i < batch.flows().size(); i++) {
+        unstarted.put(new Id(batch.number(), i), flows.size());
+        flows.add(batch.flows().get(i));
+      }
+    }
   }
 
   @Override
@@ -45,33 +63,38 @@ final class SavedFlows implements Flows {
     if (position != length) {
       throw new Unserved("flow " + flow + " is longer than its index entries say");
     }
-    if (adding != null) {
-      awaitAdded();
+    if (!adds.isEmpty()) {
+      awaitAdds();
     }
     return persist(this::readHeader);
   }
 
-  private void awaitAdded() throws Unserved {
+  private void awaitAdds() throws Unserved {
     long start = System.nanoTime();
-    try (var call = adding) {
-      adding = null;
-      // About what the coflow's batches come to, if the others are like this one.
-      long json = call.answer().path("flows").asLong() * call.json.length / batch.flows().size();
-      if (json > router.agent.settings().manifestBytes()) {
-        router.agent.noteFailure(router.read.task(), Failure.full(batch.coflow()));
+    long json = 0;
+    long flowsInAll = 0;
+    try {
+      for (Daemon.Call add : adds) {
+        json += add.json.length;
+        flowsInAll = Math.max(flowsInAll, add.answer().path("flows").asLong());
       }
     } finally {
       router.countWait(start);
+    }
+    adds.clear();
+    // The coflow's other flows are taken to be like these.
+    if (flowsInAll * json / flows.size() > router.agent.settings().manifestBytes()) {
+      router.agent.noteFailure(router.read.task(), Failure.full(coflow));
     }
   }
 
   /** Why no other flow can be expected, or null while one of their senders is in use. */
   private String hopeless() {
     String reason = null;
-    for (int i = unstarted.nextSetBit(0); i >= 0; i = unstarted.nextSetBit(i + 1)) {
-      reason = router.agent.whyShunned(batch.flows().get(i).sender().host());
+    for (int i : unstarted.values()) {
+      reason = router.agent.whyShunned(flows.get(i).sender().host());
       if (reason == null) {
-        return router.agent.whyShunned(batch.receiver());
+        return router.agent.whyShunned(receiver);
       }
     }
     return reason;
@@ -90,28 +113,27 @@ final class SavedFlows implements Flows {
         throw new Unserved(reason);
       }
       List<Object> wanted = new ArrayList<>();
-      unstarted.stream().forEach(i -> wanted.add(Map.of("batch", batch.number(), "index", i)));
+      unstarted.keySet().forEach(id -> wanted.add(Map.of("batch", id.batch, "index", id.index)));
       var request = Map.of("flows", wanted, "any_order", true, "checksums", true);
-      response = daemon.send("POST", batch.coflow(), "/read", request, this::stopIfHopeless);
+      response = daemon.send("POST", coflow, "/read", request, this::stopIfHopeless);
       framed = true;
     }
     var header = new DataInputStream(response.body);
-    int number = header.readInt();
-    int index = header.readInt();
+    var id = new Id(header.readInt(), header.readInt());
     long size = header.readLong();
     int identity = header.readInt();
     if (size == -1) {
       throw Daemon.refusal(response.body.readAllBytes());
     }
-    if (number != batch.number() || index < 0 || !unstarted.get(index)) {
-      throw new Unserved("the daemon sent flow " + number + "/" + index + " unasked");
+    Integer place = unstarted.remove(id);
+    if (place == null) {
+      throw new Unserved("the daemon sent flow " + id + " unasked");
     }
-    unstarted.clear(index);
-    flow = index;
+    flow = id;
     length = size;
     crc32c = Integer.toUnsignedLong(identity);
     position = 0;
-    return index;
+    return place;
   }
 
   @Override
@@ -134,9 +156,8 @@ final class SavedFlows implements Flows {
 
   private int readBody(byte[] into, int offset, int count) throws IOException, Unserved {
     if (response == null) {
-      String rest =
-          "/flows/" + batch.number() + "/" + flow + "?offset=" + position + "&crc32c=" + crc32c;
-      response = daemon.send("GET", batch.coflow(), rest, null, () -> {});
+      String rest = "/flows/" + flow + "?offset=" + position + "&crc32c=" + crc32c;
+      response = daemon.send("GET", coflow, rest, null, () -> {});
       framed = false;
     }
     int read = response.body.read(into, offset, count);
@@ -165,9 +186,7 @@ final class SavedFlows implements Flows {
 
   @Override
   public void close() {
-    if (adding != null) {
-      adding.close();
-    }
+    adds.forEach(Daemon.Call::close);
     if (response != null) {
       response.close();
       response = null;

@@ -25,7 +25,7 @@ final class Stage {
   Coflow coflow;
 
   int failures;
-  int seatsTaken;
+  int joiners;
   String declined;
 
   private final TaskSchedulerImpl scheduler;
