@@ -48,6 +48,10 @@ def sort(judge: Judge) -> None:
     judge.on_tagflow(judge.run(("sort",)))
 
 
+def row_sizes(judge: Judge) -> None:
+    judge.on_tagflow(judge.run(("row_sizes",)))
+
+
 def adaptive_execution(judge: Judge) -> None:
     forced: list[tuple[Job, str]] = [
         (("skewed_join",), "AQEShuffleRead coalesced and skewed"),
@@ -95,6 +99,7 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
     main: list[Scenario] = [
         queries(SHORT_QUERIES if short else list(range(1, 23))),
         sort,
+        row_sizes,
         adaptive_execution,
         rdds,
         metrics_and_verdicts,
@@ -117,7 +122,11 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
     fallbacks.append(versions.block_changes_before_fallback)
     return [
         ("main", faults.AWKWARD_NAME, main),
-        ("encrypted", encrypted, [adaptive_execution, rdds, width.uneven_packs]),
+        (
+            "encrypted",
+            encrypted,
+            [row_sizes, adaptive_execution, rdds, width.uneven_packs],
+        ),
         ("wide", {}, [width.uneven_packs, width.packed_output_is_lost, width.widest]),
         ("serial", width.SMALL_COFLOWS, [width.coflows_in_turn, width.many_batches]),
         ("jars", driver_side.by_jars(spark), [driver_side.loaded_by_jars]),

@@ -91,6 +91,15 @@ class Jobs:
         with self._sql_settings({"shuffle.partitions": "2500"}):
             return sorted(self._collect(self._facts().groupBy("k").count()))
 
+    def row_sizes(self) -> list[str]:
+        """Rows of no columns, and of lengths from nothing to far more than a decoder's buffer."""
+        numbers = self.spark.range(0, 3000, 1, 6)
+        repeats = f.when(f.col("id") % 100 == 0, f.col("id")).otherwise(f.col("id") % 7)
+        text = f.call_function("repeat", f.sha1(f.hex("id")), repeats.cast("int"))
+        texts = numbers.select("id", text.alias("text")).repartition(5, "id")
+        empty = numbers.select().repartition(5).select(f.spark_partition_id())
+        return [*sorted(self._collect(texts)), str(len(self._collect(empty)))]
+
     def bulk_sort(self, megabytes: int) -> list[str]:
         """Sorts rows that do not compress, and returns their count and a sum of their hashes."""
         columns = [f.xxhash64("id", f.lit(n)).alias(f"c{n}") for n in range(11)]

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.network.shuffle.ExecutorDiskUtils;
@@ -15,13 +16,16 @@ import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Read.Block;
 
-/** Some flows of one read, which has a flow from each executor that holds some of its blocks. */
+/** Some of a read's flows. Each is from one executor. */
 record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
   static final int JOINERS = 1 << 16;
   static final int READS_PER_JOINER = 1 << 13;
 
   private static final int PER_READ = 4;
-  private static final long BYTES_WORTH_A_BATCH = 4 << 20;
+  private static final long BYTES_WORTH_A_FLOW = 2 << 20;
+
+  /** A batch has this many if it can, so that one slow path does not leave the link idle. */
+  private static final int SENDERS_AT_ONCE = 3;
 
   /**
    * Tagflow serves a coflow's lower batch numbers first. These numbers put each executor's earlier
@@ -36,15 +40,33 @@ record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
    * several batches, and the task works on one while the next moves.
    */
   static List<Batch> cut(Coflow coflow, int firstNumber, int receiver, List<Flow> flows) {
+    // Every sender's first part, then every sender's second, and so on.
+    List<List<Flow>> parts = flows.stream().map(Flow::parts).toList();
+    List<Flow> all = new ArrayList<>();
+    for (int i = 0; i < PER_READ; i++) {
+      for (List<Flow> each : parts) {
+        if (i < each.size()) {
+          all.add(each.get(i));
+        }
+      }
+    }
+    int most = Math.min(PER_READ, all.size() / Math.min(flows.size(), SENDERS_AT_ONCE));
     long bytes = flows.stream().mapToLong(Flow::bytes).sum();
-    int most = Math.min(PER_READ, flows.size());
-    int count = (int) Math.max(1, Math.min(most, bytes / BYTES_WORTH_A_BATCH));
+    var shares = divide(all, Math.min(most, bytes / BYTES_WORTH_A_FLOW));
     List<Batch> batches = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      var share = flows.subList(i * flows.size() / count, (i + 1) * flows.size() / count);
-      batches.add(new Batch(coflow, firstNumber + i * JOINERS, receiver, share));
+    for (List<Flow> share : shares) {
+      batches.add(new Batch(coflow, firstNumber + batches.size() * JOINERS, receiver, share));
     }
     return batches;
+  }
+
+  /** Into that many even runs, or as near as there are items for. */
+  private static <T> List<List<T>> divide(List<T> items, long wanted) {
+    int size = items.size();
+    int count = (int) Math.max(1, Math.min(wanted, size));
+    return IntStream.range(0, count)
+        .mapToObj(i -> items.subList(i * size / count, (i + 1) * size / count))
+        .toList();
   }
 
   /** What Spark calls a map's two files, without their endings. */
@@ -78,6 +100,13 @@ record Batch(Coflow coflow, int number, int receiver, List<Flow> flows) {
     /** As Spark estimates it. */
     long bytes() {
       return runs.stream().flatMap(List::stream).mapToLong(Block::size).sum();
+    }
+
+    private List<Flow> parts() {
+      var shares = divide(runs, Math.min(PER_READ, bytes() / BYTES_WORTH_A_FLOW));
+      return shares.size() == 1
+          ? List.of(this)
+          : shares.stream().map(share -> of(sender, pack, Router.flatten(share))).toList();
     }
 
     int indexBytes() {

@@ -107,8 +107,9 @@ final class Router {
     flows.sort(Comparator.comparingInt(flow -> (flow.sender().host() - receiver) & 0xffff));
     var batches = Batch.cut(slot.coflow(), slot.firstBatch(), receiver, flows);
     Rescue rescue = (cause, left) -> fetchAfter(slot.coflow(), cause, left);
-    var saved = new FlowBlocks(flows, new SavedFlows(this, batches), true, read, rescue);
-    return new Chain<>(read.fetch(stock), saved);
+    var saved = new SavedFlows(this, batches);
+    var blocks = new FlowBlocks(saved.flows, saved, true, read, rescue);
+    return new Chain<>(read.fetch(stock), blocks);
   }
 
   /**

@@ -12,7 +12,7 @@ import tagflow.spark.Messages.Failure;
 
 /**
  * Adds a read's batches, and gives their flows' bytes in the order that this host's daemon saves
- * them. If it restarts, reading goes on from the same byte, if the flow still has the same checksum.
+ * them. If it restarts, reading goes on from the same byte, if the flow's checksum is the same.
  */
 final class SavedFlows implements Flows {
   private record Id(int batch, int index) {
@@ -22,11 +22,12 @@ final class SavedFlows implements Flows {
     }
   }
 
+  final List<Batch.Flow> flows = new ArrayList<>();
+
   private final Daemon daemon;
   private final Router router;
   private final Coflow coflow;
   private final int receiver;
-  private final List<Batch.Flow> flows = new ArrayList<>();
 
   /** Each with its place in {@link #flows}. */
   private final Map<Id, Integer> unstarted = new LinkedHashMap<>();
