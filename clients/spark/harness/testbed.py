@@ -259,8 +259,8 @@ class Testbed:
         await_true("the shuffle service", lambda: "listening" in self.log("service"))
 
     def executors(self, host: int) -> list[str]:
-        """Their process IDs."""
-        return re.findall(rf"(\d+) +{self._worker_pids[host]}\n", processes())
+        """Their process IDs. A worker can also have a dead shell of Spark's launcher as a child."""
+        return re.findall(rf"(\d+) +{self._worker_pids[host]} +java\n", processes())
 
     def kill_executors(self, host: int) -> None:
         """Kills a worker's executors and deletes their map outputs. The worker starts new ones."""
@@ -273,7 +273,7 @@ class Testbed:
 
 
 def processes() -> str:
-    return subprocess.check_output(["ps", "-e", "-o", "pid=,ppid="], text=True)
+    return subprocess.check_output(["ps", "-e", "-o", "pid,ppid,comm"], text=True)
 
 
 def kill_group(process: subprocess.Popen[str]) -> None:
