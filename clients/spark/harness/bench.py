@@ -73,9 +73,10 @@ def in_turn(number: int) -> list[str]:
 
 
 def idle(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
-    """One job at a time."""
+    """One job at a time: the queries and a sort, or only the sort."""
     bench = Bench(bed, tpch, applications=1, cores=2)
-    jobs = [*QUERIES, ("bulk_sort", 1200 * args.sort_scale)]
+    queries = QUERIES if args.load == "idle" else []
+    jobs = [*queries, ("bulk_sort", 1200 * args.sort_scale)]
     bench.warm_up([jobs])
     return [
         timing
@@ -127,7 +128,12 @@ def small(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
     return timings
 
 
-LOADS = {"idle": (idle, 10), "congested": (congested, 0.2), "small": (small, 10)}
+LOADS = {
+    "idle": (idle, 10),
+    "sort": (idle, 10),
+    "congested": (congested, 0.2),
+    "small": (small, 10),
+}
 
 
 def arguments() -> Namespace:
