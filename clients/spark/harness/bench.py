@@ -11,7 +11,7 @@ from contextlib import nullcontext
 from dataclasses import asdict
 from pathlib import Path
 
-from harness import install, network
+from harness import install, links, network
 from harness.application import PLUGIN, Application, Job
 from harness.report import Timing, report
 from harness.testbed import SECRET, Failure, Testbed, require, testbed
@@ -91,20 +91,22 @@ def congested(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
     """Two applications share the 22 queries, while three others sort."""
     sorts: list[list[Job]] = [
         [("bulk_sort", size * args.sort_scale) for size in each]
-        for each in SORT_MEGABYTES
+        for each in SORT_MEGABYTES * args.sort_copies
     ]
     bench = Bench(bed, tpch, applications=2 + len(sorts), cores=2)
     queries = random.Random(args.seed).sample(QUERIES, len(QUERIES))
     halves = [queries[:11], queries[11:]]
     small_sort: list[Job] = [("bulk_sort", 100)]
     bench.warm_up(halves + [small_sort] * len(sorts))
+    watched = [] if args.machines else list(bed.worker_pids.values())
     timings = []
     for round_ in range(1, args.rounds + 1):
         lists = [
             random.Random(args.seed + round_).sample(half, 11) for half in halves
         ] + sorts
         for system in in_turn(round_):
-            timings += bench.run(system, round_, lists)
+            with links.watch(watched, args.link_gbps, f"Round {round_}, {system}"):
+                timings += bench.run(system, round_, lists)
     alone = [timing.seconds for timing in bench.run("stock", 0, halves)]
     print(
         f"With no sorts, a query takes {sum(alone) / len(alone):.3f} s on stock shuffle."
@@ -148,6 +150,10 @@ def arguments() -> Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1, help="of the TPC-H data")
     parser.add_argument("--sort-scale", type=int, default=1, help="of the sorts' data")
+    parser.add_argument(
+        "--sort-copies", type=int, default=1, help="of the applications that sort"
+    )
+    parser.add_argument("--workers", type=int, default=4, help="on one machine")
     parser.add_argument("--spark", default=install.VERSIONS[0])
     install.add_tagflow_option(parser)
     parser.add_argument("--json", type=Path, help="write every timing here")
@@ -170,19 +176,19 @@ def arguments() -> Namespace:
 def main() -> None:
     args = arguments()
     load, gbps = LOADS[args.load]
-    gbps = args.link_gbps or gbps
+    gbps = args.link_gbps = args.link_gbps or gbps
     spark, tagflow = install.spark(args.spark), install.tagflow(args.tagflow)
     tpch = install.tpch(args.scale)
-    links = (
+    site = (
         nullcontext(network.machines(args.machines.split(","), args.machine))
         if args.machines
-        else network.capped(5, gbps, args.mtu)
+        else network.capped(1 + args.workers, gbps, args.mtu)
     )
     options = ["--policy", args.policy, "--datagram-bytes", str(args.mtu - 28)]
     # As an installed daemon has it. A local cluster does not by default.
     options += ["--set", "link.realtime=true"]
     try:
-        with links as hosts, testbed(spark, tagflow, hosts) as bed:
+        with site as hosts, testbed(spark, tagflow, hosts) as bed:
             bed.start_tagflow(gbps, *options)
             bed.start_spark()
             while not hosts[0].here:

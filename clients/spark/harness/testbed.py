@@ -67,7 +67,7 @@ class Testbed:
         self._cleanup = cleanup
         self._own = [n for n, host in enumerate(hosts) if host.here]
         self._sockets: dict[int, str] = {}
-        self._worker_pids: dict[int, int] = {}
+        self.worker_pids: dict[int, int] = {}
         self.logs.mkdir()
 
     def wrapper(self, name: str, host: int) -> list[str]:
@@ -245,7 +245,7 @@ class Testbed:
                 self.hosts[host].address,
             ]
             options += ["--work-dir", str(self.logs / f"executors-{host}"), self.master]
-            self._worker_pids[host] = start(
+            self.worker_pids[host] = start(
                 f"worker-{host}", host, "worker.Worker", *options
             )
         if self.hosts[0].here:
@@ -260,7 +260,7 @@ class Testbed:
 
     def executors(self, host: int) -> list[str]:
         """Their process IDs. A worker can also have a dead shell of Spark's launcher as a child."""
-        return re.findall(rf"(\d+) +{self._worker_pids[host]} +java\n", processes())
+        return re.findall(rf"(\d+) +{self.worker_pids[host]} +java\n", processes())
 
     def kill_executors(self, host: int) -> None:
         """Kills a worker's executors and deletes their map outputs. The worker starts new ones."""
