@@ -66,12 +66,14 @@ class IsolatedTestbed(Testbed):
             # Hadoop wants a name for the user.
             users = range(DAEMON, NEIGHBOUR + 1)
             passwd.write_text("".join(f"u{n}:x:{n}:{n}::/:/bin/sh\n" for n in users))
+        # The folder, because a daemon that restarts makes a new socket.
+        run = self.socket(host).parent
+        run.chmod(0o711)
         steps = [
             ["mount", "-t", "tmpfs", "none", inside],
-            ["mkdir", inside / "local"],
-            ["touch", inside / "api.sock"],
+            ["mkdir", inside / "local", inside / "run"],
             ["mount", "--bind", local, inside / "local"],
-            ["mount", "--bind", self.socket(host), inside / "api.sock"],
+            ["mount", "--bind", run, inside / "run"],
             ["mount", "--bind", passwd, "/etc/passwd"],
         ]
         script = " && ".join(shlex.join(map(str, step)) for step in steps)
@@ -80,7 +82,7 @@ class IsolatedTestbed(Testbed):
             *as_user(uid),
             "env",
             f"SPARK_LOCAL_DIRS={inside / 'local'}",
-            f"TAGFLOW_SOCKET={inside / 'api.sock'}",
+            f"TAGFLOW_SOCKET={inside / 'run' / self.socket(host).name}",
             f"TAGFLOW_MOUNTS={inside / 'local'}={local}",
         ]
 
