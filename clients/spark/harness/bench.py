@@ -19,14 +19,17 @@ from harness.testbed import SECRET, Failure, Testbed, require, testbed
 SYSTEMS = {"stock": {}, "tagflow": PLUGIN}
 QUERIES: list[Job] = [("tpch", f"q{number}") for number in range(1, 23)]
 SORT_MEGABYTES = [[1200], [600, 600], [300] * 4]
+SORTS_IN_A_ROUND = 6
 
 
 class Bench:
-    def __init__(self, bed: Testbed, tpch: Path, applications: int, cores: int) -> None:
+    def __init__(
+        self, bed: Testbed, tpch: Path, applications: int, cores: int, suffix: str = ""
+    ) -> None:
         """Both systems' applications stay up, so that neither starts a round cold."""
         self.apps = {
             system: [
-                Application(bed, f"{system}-{n}", tpch, cores, settings)
+                Application(bed, f"{system}-{n}{suffix}", tpch, cores, settings)
                 for n in range(applications)
             ]
             for system, settings in SYSTEMS.items()
@@ -51,6 +54,11 @@ class Bench:
         with ThreadPoolExecutor() as pool:
             list(pool.map(lambda system: self.run(system, 0, lists), SYSTEMS))
 
+    def stop(self) -> None:
+        for apps in self.apps.values():
+            for app in apps:
+                app.stop()
+
     def _time(self, system: str, round_: int, app: Application, job: Job) -> Timing:
         outcome = app.run(job)
         events = outcome.events
@@ -73,10 +81,9 @@ def in_turn(number: int) -> list[str]:
 
 
 def idle(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
-    """One job at a time: the queries and a sort, or only the sort."""
+    """One job at a time: the queries and a sort."""
     bench = Bench(bed, tpch, applications=1, cores=2)
-    queries = QUERIES if args.load == "idle" else []
-    jobs = [*queries, ("bulk_sort", 1200 * args.sort_scale)]
+    jobs = [*QUERIES, ("bulk_sort", 1200 * args.sort_scale)]
     bench.warm_up([jobs])
     return [
         timing
@@ -85,6 +92,23 @@ def idle(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
         for system in in_turn(round_ + position)
         for timing in bench.run(system, round_, [[job]])
     ]
+
+
+def sort(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
+    """The large sort alone.
+
+    Each round has new JVMs, because one set can stay several percent faster than another.
+    """
+    jobs: list[Job] = [("bulk_sort", 1200 * args.sort_scale)]
+    timings = []
+    for round_ in range(1, args.rounds + 1):
+        bench = Bench(bed, tpch, applications=1, cores=2, suffix=f"-{round_}")
+        bench.warm_up([jobs * 2])
+        for position in range(SORTS_IN_A_ROUND):
+            for system in in_turn(round_ + position):
+                timings += bench.run(system, round_, [jobs])
+        bench.stop()
+    return timings
 
 
 def congested(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
@@ -132,7 +156,7 @@ def small(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
 
 LOADS = {
     "idle": (idle, 10),
-    "sort": (idle, 10),
+    "sort": (sort, 10),
     "congested": (congested, 0.2),
     "small": (small, 10),
 }
@@ -194,6 +218,8 @@ def main() -> None:
             while not hosts[0].here:
                 signal.pause()
             timings = load(bed, tpch, args)
+    except KeyboardInterrupt:
+        sys.exit("Stopped.")
     except Failure as failure:
         sys.exit(f"FAILED: {failure}")
     if args.json:
