@@ -104,7 +104,7 @@ impl Chaos<'_> {
                 {
                     match self.rng.u32(..4) {
                         0 => replica.damaged = replica.held.prefix() > 0,
-                        1 => replica.held.truncate(self.rng.u64(..=replica.meta.length)),
+                        1 => replica.truncate(self.rng.u64(..=replica.meta.length)),
                         _ => {}
                     }
                 }

@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, VecDeque};
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Piece, StoredFlow};
+use tagflow_protocol::transport::Ranges;
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket};
 
-use super::ranges::Ranges;
 use super::{NEVER, Origin};
 
 /// How long a journal entry that nobody waits for may stay unsynced.
@@ -39,6 +39,13 @@ pub struct Replica {
     pub version: Option<u32>,
     /// A bit has flipped, which the next read will notice.
     pub damaged: bool,
+}
+
+impl Replica {
+    /// Forgets everything from the first gap on, and from `end` on.
+    pub fn truncate(&mut self, end: u64) {
+        self.held = Ranges::up_to(self.held.prefix().min(end));
+    }
 }
 
 /// A piece and where its bytes were read. An empty flow has no origin.
@@ -263,7 +270,7 @@ impl Image {
         let mut found = Vec::new();
         for (&ticket, flows) in &mut self.flows {
             for (&flow, replica) in flows {
-                replica.held.truncate(u64::MAX);
+                replica.truncate(u64::MAX);
                 found.push(StoredFlow {
                     key: FlowKey { ticket, flow },
                     meta: replica.meta,
@@ -298,11 +305,16 @@ impl Image {
         if (replica.version, replica.meta) != (version, meta) {
             replica.version = None;
         }
-        let fresh = replica.held.insert(offset, offset + u64::from(length));
+        let range = offset..offset + u64::from(length);
+        let fresh = match length {
+            0 => first,
+            _ => replica.held.first_gap(range.clone()) == Some(range.clone()),
+        };
+        replica.held.insert(range);
         Written {
             append,
             acknowledged,
-            fresh: fresh && (first || length > 0),
+            fresh,
             whole: replica.held.prefix() == meta.length,
         }
     }

@@ -4,7 +4,6 @@ mod calendar;
 mod disk;
 mod network;
 mod node;
-mod ranges;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
