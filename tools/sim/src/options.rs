@@ -117,6 +117,7 @@ impl Options {
             listed: hosts.clone(),
             hosts,
             shards: threads.clamp(1, workload.hosts) as u16,
+            in_step: false,
             window,
             wire,
             disk: DiskSpeed {

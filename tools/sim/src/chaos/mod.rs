@@ -92,7 +92,7 @@ pub fn run(workload: &Workload, options: &Options, trace: bool) -> Run {
 fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug>) -> Run {
     let mut rng = Rng::with_seed(options.seed);
     let mut setup = options.setup(workload);
-    (setup.shards, setup.bug) = (1, bug);
+    (setup.shards, setup.in_step, setup.bug) = (1, true, bug);
     let operator = Operator::new(&mut rng, &mut setup, workload.stages.len());
     let plan = Plan::draw(
         rng.u64(..),

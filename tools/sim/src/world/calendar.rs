@@ -1,4 +1,7 @@
 //! Pending events, in a ring with one bucket for each window of time.
+//!
+//! A window's events come out group by group, and in order of time within a group. Groups must not
+//! affect each other within a window. Each is then brought into the cache only once.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -10,8 +13,8 @@ use super::NEVER;
 /// Enough to hold a full queue of the coarsest chunks. Later events wait in a heap.
 const BUCKETS: usize = 2048;
 
-/// A time, a number that breaks ties, and where the event is kept.
-type Key = (Nanos, u64, u32);
+/// A group, a time, a number that breaks ties, and where the event is kept.
+type Key = (u16, Nanos, u64, u32);
 
 pub struct Calendar<T> {
     /// The length of a window, and the number of the open one.
@@ -21,7 +24,7 @@ pub struct Calendar<T> {
     open: Vec<Key>,
     /// Events that were added to the window after it opened.
     heap: BinaryHeap<Reverse<Key>>,
-    far: BinaryHeap<Reverse<Key>>,
+    far: BinaryHeap<Reverse<(u64, Key)>>,
     buckets: Vec<Vec<Key>>,
     occupied: [u64; BUCKETS / 64],
     /// Emptied buckets and slots are reused at once, while they are still in the cache.
@@ -46,13 +49,13 @@ impl<T> Calendar<T> {
         }
     }
 
-    pub fn push(&mut self, at: Nanos, order: u64, event: T) {
+    pub fn push(&mut self, group: u16, at: Nanos, order: u64, event: T) {
         let slot = self.spare_slots.pop().unwrap_or_else(|| {
             self.events.push(None);
             self.events.len() as u32 - 1
         });
         self.events[slot as usize] = Some(event);
-        let (key, window) = ((at, order, slot), at / self.span);
+        let (key, window) = ((group, at, order, slot), at / self.span);
         if window <= self.window {
             self.heap.push(Reverse(key));
         } else if window - self.window < BUCKETS as u64 {
@@ -64,7 +67,7 @@ impl<T> Calendar<T> {
             }
             bucket.push(key);
         } else {
-            self.far.push(Reverse(key));
+            self.far.push(Reverse((window, key)));
         }
     }
 
@@ -78,21 +81,20 @@ impl<T> Calendar<T> {
             let emptied = std::mem::replace(&mut self.open, bucket);
             self.spare_buckets.push(emptied);
         }
-        while let Some(&Reverse(key)) = self.far.peek().filter(|key| key.0.0 / self.span <= window)
-        {
+        while let Some(&Reverse((_, key))) = self.far.peek().filter(|far| far.0.0 <= window) {
             self.far.pop();
             self.open.push(key);
         }
         // Fetched together, the events cost one wait for memory instead of one each.
         for key in &self.open {
-            std::hint::black_box(self.events[key.2 as usize].is_some());
+            std::hint::black_box(self.events[key.3 as usize].is_some());
         }
         self.open.sort_unstable_by(|a, b| b.cmp(a));
     }
 
-    /// The open window's earliest event.
+    /// The open window's next event.
     pub fn pop(&mut self) -> Option<(Nanos, T)> {
-        let (at, _, slot) = match (self.open.last(), self.heap.peek()) {
+        let (_, at, _, slot) = match (self.open.last(), self.heap.peek()) {
             (Some(sorted), Some(added)) if added.0 < *sorted => self.heap.pop()?.0,
             (Some(_), _) => self.open.pop()?,
             (None, _) => self.heap.pop()?.0,
@@ -103,7 +105,7 @@ impl<T> Calendar<T> {
 
     /// The next window with an event, once the open one is empty.
     pub fn next_window(&self) -> u64 {
-        let far = self.far.peek().map_or(NEVER, |key| key.0.0 / self.span);
+        let far = self.far.peek().map_or(NEVER, |far| far.0.0);
         let mut window = self.window + 1;
         while window < far && window < self.window + BUCKETS as u64 {
             let index = window as usize % BUCKETS;
@@ -126,7 +128,7 @@ mod tests {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut calendar, mut model) = (Calendar::new(50_000), BinaryHeap::new());
         let (mut window, mut pushed) = (0, 1);
-        calendar.push(0, 0, 0);
+        calendar.push(0, 0, 0, 0);
         model.push(Reverse((0, 0)));
         while window != NEVER {
             calendar.open(window);
@@ -136,7 +138,7 @@ mod tests {
                 for _ in 0..(20_000 - pushed).min(2) {
                     let scale = rng.u32(..32);
                     let at = now + rng.u64(..1 << scale);
-                    calendar.push(at, pushed, pushed);
+                    calendar.push(0, at, pushed, pushed);
                     model.push(Reverse((at, pushed)));
                     pushed += 1;
                 }

@@ -36,6 +36,9 @@ pub struct Setup {
     /// Those that are in the host list at first.
     pub listed: Arc<[HostId]>,
     pub shards: u16,
+    /// The scenario may act on any host at any time, so all events must run in order of time.
+    /// Otherwise each rack runs a whole window at once, which is faster and changes no result.
+    pub in_step: bool,
     /// The delay between any two hosts, and so the span that shards can run without each other.
     pub window: Nanos,
     pub wire: Wire,
@@ -122,7 +125,7 @@ pub enum Notice {
     Crashed,
 }
 
-/// The clients and their files. In a world of several shards, it may act only on the host that a
+/// The clients and their files. Unless the world runs in step, it may act only on the host that a
 /// notice is about.
 pub trait Scenario {
     fn notice(&mut self, world: &mut World, host: HostId, notice: Notice);
@@ -223,8 +226,17 @@ impl World {
 
     /// Takes an event from another shard.
     pub fn accept(&mut self, event: Event) {
-        self.calendar
-            .push(event.at, event.order, (event.host, event.action));
+        let Event {
+            at,
+            order,
+            host,
+            action,
+        } = event;
+        let group = match self.setup.in_step {
+            true => 0,
+            false => host / self.setup.rack_size(),
+        };
+        self.calendar.push(group, at, order, (host, action));
     }
 
     /// Events for other shards, by shard.
