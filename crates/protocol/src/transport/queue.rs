@@ -93,7 +93,8 @@ struct Backlog {
     listed: Option<u64>,
     /// Unfinished flows, waiting or not.
     flows: u32,
-    bytes_left: u64,
+    /// Wide, because a million sparse files can each claim 2^48 bytes.
+    bytes_left: u128,
     bytes_moved: u64,
     last_served: Nanos,
     /// Since when it has been watched for starvation, and when it is next looked at.
@@ -177,7 +178,7 @@ impl Queue {
     pub fn join(&mut self, place: &Place, bytes_left: u64) {
         let backlog = self.backlog_mut(place.slot);
         backlog.flows += 1;
-        backlog.bytes_left += bytes_left;
+        backlog.bytes_left += u128::from(bytes_left);
         if backlog.flows == 1 {
             self.reseat(place.slot);
         }
@@ -187,7 +188,7 @@ impl Queue {
         self.remove(place);
         let backlog = self.backlog_mut(place.slot);
         backlog.flows -= 1;
-        backlog.bytes_left -= bytes_left;
+        backlog.bytes_left -= u128::from(bytes_left);
         if backlog.flows == 0 {
             // An emptied tree keeps its root, and idle coflows are many.
             backlog.waiting.clear();
@@ -363,7 +364,7 @@ impl Queue {
         self.longest_wait = self.longest_wait.max(wait);
         let backlog = self.backlog_mut(slot);
         backlog.last_served = now;
-        backlog.bytes_left -= new_bytes;
+        backlog.bytes_left -= u128::from(new_bytes);
         backlog.bytes_moved += new_bytes;
     }
 
@@ -425,7 +426,7 @@ impl Queue {
             rank: backlog.rank.time,
             seated: backlog.seated,
             flows: backlog.flows,
-            bytes_left: backlog.bytes_left,
+            bytes_left: u64::try_from(backlog.bytes_left).unwrap_or(u64::MAX),
             bytes_moved: backlog.bytes_moved,
             last_served: backlog.last_served,
         };

@@ -438,3 +438,17 @@ fn flows_past_the_allowance_store_nothing_until_it_grows() {
     net.run_until(net.now + 50 * MILLISECOND);
     net.assert_each_byte_stored_once();
 }
+
+#[test]
+fn flows_may_add_up_to_more_bytes_than_a_count_holds() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    let profile = net.start(&[0], &[1], wire::FIELD_MASK);
+    let (mut flow, sender) = (net.flows[0], &mut net.hosts[0]);
+    for index in 1..70_000 {
+        flow.key.flow.index = index;
+        sender.send(0, flow);
+    }
+    assert_eq!(sender.uplink(1)[0].bytes_left, u64::MAX);
+    sender.close(profile.ticket);
+    assert!(sender.uplink(1).is_empty());
+}
