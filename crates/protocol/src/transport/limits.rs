@@ -86,6 +86,8 @@ struct Path {
 pub(super) struct Limits {
     downlink: Limit,
     paths: FxHashMap<HostId, Path>,
+    /// When to look again for senders that have gone quiet.
+    sweep_at: Nanos,
     /// The bytes that came since a path's limit last fell: in all, and by paths that have a limit.
     arrived: u64,
     arrived_lossy: u64,
@@ -96,6 +98,7 @@ impl Default for Limits {
         Self {
             downlink: Limit::NONE,
             paths: FxHashMap::default(),
+            sweep_at: 0,
             arrived: 0,
             arrived_lossy: 0,
         }
@@ -118,13 +121,16 @@ impl Limits {
 
     /// Raises the limits. A path's ends once it passes `most`.
     pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64, most: u64) {
+        if now >= self.sweep_at {
+            self.sweep(now);
+        }
         self.downlink.grow(bytes);
         self.arrived += bytes;
         if let Some(path) = self.paths.get_mut(&sender) {
             self.arrived_lossy += bytes;
             path.limit.grow(bytes);
-            if std::mem::replace(&mut path.active_at, now) + MEMORY < now || path.limit.bytes > most
-            {
+            path.active_at = now;
+            if path.limit.bytes > most {
                 self.paths.remove(&sender);
             }
         }
@@ -133,7 +139,7 @@ impl Limits {
     pub fn lost(&mut self, now: Nanos, sender: HostId, loss: Loss, bounds: Bounds) {
         let is_newcomer = !self.paths.contains_key(&sender);
         if is_newcomer {
-            self.paths.retain(|_, path| now <= path.active_at + MEMORY);
+            self.sweep(now);
         }
         if !is_newcomer || self.paths.len() < MOST_PATHS {
             let path = self.paths.entry(sender).or_insert(Path {
@@ -150,6 +156,11 @@ impl Limits {
         if self.paths.len() > 1 && (is_newcomer || most_lose) {
             self.downlink.cut(now, loss, bounds);
         }
+    }
+
+    fn sweep(&mut self, now: Nanos) {
+        self.paths.retain(|_, path| now <= path.active_at + MEMORY);
+        self.sweep_at = now + MEMORY / 8;
     }
 
     /// What seemed lost was only late.
@@ -189,6 +200,22 @@ mod tests {
         }
         assert!(limits.of_path(0) < Some(2 * BOUNDS.least) && limits.of_path(4).is_none());
         limits.of_downlink()
+    }
+
+    #[test]
+    fn the_limit_of_a_sender_that_has_finished_ends_while_others_send() {
+        let mut limits = Limits::default();
+        let loss = Loss {
+            granted_at: 0,
+            round_trip: 1,
+            used: 2 << 20,
+            link_was_full: false,
+        };
+        limits.lost(1, 0, loss, BOUNDS);
+        limits.arrived(MEMORY / 2, 1, 1000, BOUNDS.most);
+        assert!(limits.lowest() < 2 << 20);
+        limits.arrived(2 * MEMORY, 1, 1000, BOUNDS.most);
+        assert_eq!(limits.lowest(), u64::MAX);
     }
 
     #[test]

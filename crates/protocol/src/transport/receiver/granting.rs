@@ -56,7 +56,8 @@ impl Receiver {
                 .0;
             self.window.limits.of_path(sender).is_none_or(|limit| {
                 let on_path = |credit: &Credit| credit.sender == sender;
-                self.outstanding.cost(&common.config, on_path) + common.config.quantum() <= limit
+                let cost = self.outstanding.cost(&common.config, on_path);
+                cost <= limit.saturating_sub(common.config.quantum())
             })
         };
         (common.coflows.downlink.in_order().take(MOST_PASSED)).find(has_room)
