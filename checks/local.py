@@ -53,7 +53,7 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
         probes.crowd(client, str(root))
         rationed = Client(apis, client.recorder, TOKEN)
         rationed.give_up = client.give_up
-        probes.fill_quota(rationed, str(root))
+        probes.fill_quota(cluster, rationed, str(root))
         probes.slow_reader(client, str(root))
         probes.lone_receiver(cluster, client, str(root))
         probes.touched_source(faults, client, str(root))

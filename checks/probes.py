@@ -120,8 +120,11 @@ def dead_receiver(cluster: Cluster, client: Client, root: str) -> None:
     story.finish()
 
 
-def fill_quota(client: Client, root: str) -> None:
-    """Sends twice a tenant's quota at once, with sizes left out or understated."""
+def fill_quota(cluster: Cluster, client: Client, root: str) -> None:
+    """Sends twice a tenant's quota at once, with sizes left out or understated.
+
+    It does so again as soon as the receiver has restarted.
+    """
 
     def push(story: Story, sender: int, declared: dict[str, int]) -> None:
         flow = {"from": sender, "to": 1, "path": story.make.path(sender, "map")}
@@ -129,12 +132,20 @@ def fill_quota(client: Client, root: str) -> None:
         if story.admitted:
             story.wait()
 
-    stories = [Story(client, root, "probe") for _ in range(16)]
-    together(
-        *[
-            partial(push, story, n % len(client.hosts), {"bytes": 1} if n % 3 else {})
-            for n, story in enumerate(stories)
-        ]
-    )
-    for story in stories:
+    def wave() -> list[Story]:
+        stories = [Story(client, root, "probe") for _ in range(16)]
+        together(
+            *[
+                partial(
+                    push, story, n % len(client.hosts), {"bytes": 1} if n % 3 else {}
+                )
+                for n, story in enumerate(stories)
+            ]
+        )
+        return stories
+
+    first, start = wave(), time.time()
+    cluster("restart", 1)
+    client.recorder.write("fault", Fault("down", [1], start, time.time(), "kill"))
+    for story in first + wave():
         story.finish()
