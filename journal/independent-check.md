@@ -84,3 +84,34 @@ Each existing test that changed since 0.1.0 in the control plane, the transport,
 | Two lease tests | They now set `complete_lease`, with the same assertions. `leases.rs` covers the new default. |
 | The soak | More faults: cut links, racks and careless rollouts. But it always sets `complete_lease`, so never runs the default. And it records a cut link as a partition, which excuses `host_lost` for any host meanwhile. |
 | Fuzzing, transport, sealing, paths, membership | Follow the new interfaces, with the same assertions, limits and seeds. |
+
+## Before the release of 0.2.0
+
+By then 21 local runs (74fef54 to 5e7327b) and two with power cuts (1cc40cf) had broken no promise. Six things changed afterwards,
+and the check's faults and load reached few of them. This time the changes were read first, to aim at them. The rules still come
+from the documents alone.
+
+| Change | Why the check would have missed a bug | Added |
+|---|---|---|
+| Short frames, and a flow's name in three bytes | Datagrams were reordered by 5 ms at most, and only for a few seconds of a run | `--network` for the whole load, an MTU of 1,500, and a delay of up to 600 ms that ends at once, so that new datagrams pass old ones |
+| Light coflows pass the disk's backlog | No disk was slower than its link. Only small flows had brief sources, so a refetch hid the loss of a large one | Slow disks, with a kill or a failed sync while the backlog stands. Large flows that end in a brief source. Releases in mid-write |
+| Checksums on receipt, and uncopied reads | A bad copy showed only to someone who searched the log. Readers stalled only on an idle host | `copies_stay_sound`, and stalled readers under load |
+| Flows are queued a slice at a time | No batch had over 200 flows, and a slice is 512 | `--wide` |
+| Strain | No host was ever slow, only stopped. Nothing timed a deadline | Hosts that run a tenth of the time, and `dead_hosts_are_given_up` after the load |
+| Racks, clocks, quotas after a restart, the upgrade | Not tried | `--rack-hosts`, clock jumps, a second wave in the quota probe, and `checks.upgrade` |
+
+One rule was too kind. Time under 8% loss counted towards a host's silence, so with a timeout of 4 s it excused `host_lost` for
+any host. Loss, delay, slowness and wrong clocks now excuse nothing.
+
+At 67c700a none of this broke a promise: 25 local runs, one on six machines with 21 power cuts, and two upgrades.
+
+### The test of narrow paths
+
+d41c2c4 asks about a path's MTU only while bytes are being repeated, and changed `datagrams_shrink_to_fit_a_path…` in `seal/tests.rs`
+to mark its second and third tries as repeats. The sizes, the three tries and both assertions are as before. The test no longer
+demands that a narrow path is found with no repeat, so its input is easier. But it sends the same range three times, which the real
+sender marks just so, and a path that drops a burst always causes a repeat. For what can happen, it is as strict.
+
+The risk was that small datagrams keep vouching for a path that drops large ones. Real daemons were tried behind a relay that drops
+anything over 1,472 or 1,400 bytes, with one flow of 2 or 9.5 kB, 500 of mixed sizes, and 2,000 that fit beside one that does not. None took
+more than 0.1 s longer than on a wide path. The two other edits to that file (d71917c, 1c38e27) follow a header's new length and a field's new name.

@@ -49,3 +49,40 @@ roots. Both are fixed in f6dac11.
 The replay was also too lenient in three places: it excused an expired lease after long outages, a
 stage with no verdict when asked again, and a submission that was never answered. 52ce287 makes each a
 broken promise, and the same 20 seeds still pass.
+
+## Earlier figures
+
+At 0.1.0 (08e0b7a) the 20 seeds passed, each alone on 8 cores: 7,282 stages complete, 467 failed and 371 refused. During the
+work on 0.2.0, on a machine overloaded four to five times, 16 passed. The other four, whose host timeout is 4 s, fell into a
+storm of retries and were stopped. [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) has the cause and the fix.
+
+A stalled sender's link passed on in 44 ms at 100 Mbps, until the longer timeout of slow links made it about 56 ms.
+
+In one of four runs of 0.1.0, stages that did not involve four paused hosts were slower during the outage: 1.39x in the mean and
+2.89x at p99. The slow stage took 3 s, which is how long the replay's client waits before it tries another host. So that client had
+probably called a paused one. A killed host refuses the connection at once.
+
+## One flow between separate machines
+
+This has not been repeated since. Two four-core virtual machines moved 200 or 300 MB at commit 1cc40cf, with default settings but for `link.gbps`. Tagflow is timed from
+the submission to the verdict. TCP is one BBR connection of 200 MB to 1 GB, with `sendfile`, whose receiver discards the bytes.
+The path is a tunnel with a round trip of about 3 ms, which carries far less than `link.gbps`, at a rate that drifts.
+So this tests how Tagflow finds a slower path's rate, and not its top speed. Each cell is the median and range of three runs, in
+Mbps. The target is 85%.
+
+| MTU | `link.gbps` | Tagflow | TCP | Share |
+|---|---|---|---|---|
+| 9,000 | 1 | 321 (314-322) | 310 (306-327) | 104% |
+| 9,000 | 3 | 321 (320-322) | The same runs | 104% |
+| 9,000 | 25 | 313 (300-319) | 416 (308-425) | **75%** |
+| 9,000 | 25, again | 347 (342-356) | 361 (360-361) | 96% |
+| 9,000 | 25, again | 357 (347-364) | 355 (354-356) | 101% |
+| 60,000 | 1 | 545 (534-547) | 586 (543-588) | 93% |
+| 60,000 | 3 | 550 (508-566) | 591 (562-613) | 93% |
+| 60,000 | 25 | 568 (532-576) | 601 (568-614) | 95% |
+
+One row misses. TCP's rate rose by a third between its own runs there, and the two repeats did not show the gap. At the
+larger MTU, Tagflow kept its datagrams of 8,972 bytes.
+
+With `link.gbps = 25`, the first flow after a start put 1.72 and 1.35 times its size on the wire. Later ones put 1.02 to 1.08
+times, and with 1 or 3 none put over 1.03 times.
