@@ -63,6 +63,32 @@ is also what keeps a busy link full. These tried to have both; their switches ar
 
 All lie on one line between the median and the largest stages. The best of them gained nothing once the disk's backlog was short.
 
+## Fresh seeds found the rest
+
+Six seeds were too few. At `67c700a`, `fifo-lm` passed 1% on 6 of seeds 61 to 90 (1.05% at worst). With MTU 1500 and four
+batches, the hardest case, it did on half, and the default once in ten. Each cell is the mean in ms over seeds 1 to 7, then
+the worst share in that hardest case.
+
+| Change | `fifo-tiers` | `fifo-lm` |
+|---|---|---|
+| None | 522.5, 1.01 | 979, 1.15 |
+| Offers from 2 quanta, not 2.5 | 525.7 | 978, 1.07 |
+| From 1.5 | 532.4 | 983, 0.97 |
+| Demand falls from 6 quanta, not 3 | 521.7 | 980, 1.18 |
+| Hold 16 quanta, not 10 | 522.2, 0.99 | 1,009, 1.12 |
+| Three 9 kB datagrams to a quantum | 531.9 | 975, 1.10 |
+| 18 small datagrams to a quantum, not 16 | 522.5, 0.97 | |
+| Window and hold 12 | | 970, 1.11 |
+| The same, with offers from 1.75 | | 972, 1.01 |
+| One set for all: window 12, hold 13, offers from 2, 18 datagrams | 529.8, 0.92 | 972, 0.97 |
+
+We guessed that flows were parked too eagerly, but parking them later saved nothing. Early offers were the cost under `fifo-lm`,
+while the default needs them: one set for both costs it 1.4%. So all policies got 18 datagrams and a hold of 12, and `fifo-lm`
+its own window and offer margin. 5 to 30 of a run's 800,000 grants now lapse while they are held.
+
+On seeds 91 to 120, which no one had run, the worst share was then 0.91%, and the means were 0.5% (default), 0.7% (`fifo-lm`)
+and 4.2% (`fair`) below 0.1.0's.
+
 ## Wrong guesses
 
 - *The coarser quantum costs the 2%.* With one datagram to a quantum the mean was still 541.5.

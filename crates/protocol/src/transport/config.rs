@@ -65,7 +65,7 @@ const QUANTA: [(Nanos, u64); 3] = [
     // One full call to the kernel costs little more than a part of one.
     (520 * MICROSECOND, OFFLOAD_BYTES as u64),
     // With less, its messages would pass 1% of the link.
-    (1_900 * MICROSECOND, 23_750),
+    (2_120 * MICROSECOND, 26_500),
 ];
 const SMALL_QUANTUM_BYTES: u32 = 32 << 10;
 /// What the kernel takes in one call, and the most such calls in a burst.
@@ -145,6 +145,7 @@ impl Config {
 
     pub(super) fn margins(&self) -> &'static Margins {
         match self.quantum_bytes < SMALL_QUANTUM_BYTES {
+            true if self.policy == Policy::FifoLm => &Margins::SLOW_SHARED,
             true => &Margins::SLOW,
             false => &Margins::FAST,
         }

@@ -41,8 +41,16 @@ impl Margins {
         grant_lead: 0.5,
         pace_slack: 0.015,
         offer_below: 2.5,
-        hold: 10,
+        hold: 12,
         timeout: 24,
         send_lead: (100 * MICROSECOND, 100 * MICROSECOND),
+    };
+
+    /// The same where coflows share a link. Their order then changes with each grant, so an early
+    /// offer costs more messages, and gains less.
+    pub const SLOW_SHARED: Self = Self {
+        window: 12,
+        offer_below: 1.75,
+        ..Self::SLOW
     };
 }

@@ -188,14 +188,16 @@ fn on_busy_links_each_policy_clearly_beats_the_one_before() {
 
 #[test]
 fn under_limited_multiplexing_stale_views_make_hosts_disagree() {
-    let workload = busy_rack().generate(1);
+    // One workload has too few sampled pairs to tell.
+    let workloads: Vec<Workload> = (1..=8).map(|seed| busy_rack().generate(seed)).collect();
     let [fresh, stale] = [0.0, 500.0].map(|stale_ms| {
         let options = Options {
             policy: Policy::FifoLm,
             stale_ms,
             ..Options::default()
         };
-        run(&workload, &options).figures["order_disagreement_share"]
+        let share = |workload| run(workload, &options).figures["order_disagreement_share"];
+        workloads.iter().map(share).sum::<f64>()
     });
     assert!(0.0 < fresh && fresh < stale, "{fresh} and {stale}");
 }
