@@ -11,7 +11,7 @@ use super::namespace::Namespace;
 
 pub const STANDARD_QUEUE_MS: f64 = 1.3;
 
-const HOSTS_SUBNET: &str = "10.77.0.0/16";
+const HOSTS_SUBNET: &str = "10.80.0.0/16";
 const GATEWAY: &str = "10.78.0.1";
 
 /// Source and destination addresses and ports, and the protocol. The kernel's ready-made policy
@@ -126,7 +126,7 @@ impl Network {
     }
 
     pub fn address(host: HostId) -> Ipv4Addr {
-        Ipv4Addr::from_bits(Ipv4Addr::new(10, 77, 0, 1).to_bits() + u32::from(host))
+        Ipv4Addr::from_bits(Ipv4Addr::new(10, 80, 0, 1).to_bits() + u32::from(host))
     }
 
     pub fn host(&self, host: HostId) -> &Namespace {
