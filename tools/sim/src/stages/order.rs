@@ -202,6 +202,15 @@ fn under_limited_multiplexing_stale_views_make_hosts_disagree() {
     assert!(0.0 < fresh && fresh < stale, "{fresh} and {stale}");
 }
 
+/// At 25 Gbps each packet is one of the daemon's bursts, and credit and queues are real.
+fn in_bursts(round_trip_us: u32) -> Options {
+    Options {
+        round_trip_us,
+        grain: Grain::Chunks(256 << 10),
+        ..Options::default()
+    }
+}
+
 #[test]
 fn a_long_path_costs_fast_links_little() {
     let shape = Shape {
@@ -212,15 +221,33 @@ fn a_long_path_costs_fast_links_little() {
         seconds: 1.0,
         ..busy_rack()
     };
-    let [short, long] = [100, 2000].map(|round_trip_us| {
-        let options = Options {
-            round_trip_us,
-            grain: Grain::Chunks(256 << 10),
-            ..Options::default()
-        };
-        run(&shape.generate(1), &options).summary().mean_ms
-    });
+    let [short, long] =
+        [100, 2000].map(|round_trip_us| run(&shape.generate(1), &in_bursts(round_trip_us)));
+    let returned = long.figures["grants_returned"] / long.figures["grants"];
+    assert!(returned < 0.14, "{returned:.3} of the grants came back");
+    let [short, long] = [short, long].map(|report| report.summary().mean_ms);
     assert!(long < 1.09 * short, "{long:.0} ms against {short:.0} ms");
+}
+
+#[test]
+fn a_flow_within_the_sender_does_not_hide_that_the_path_is_long() {
+    let [with, without] = [0, 1].map(|first| {
+        let receiver = |host| Receiver {
+            host,
+            bytes: 500_000,
+        };
+        let scatter = Stage {
+            receivers: (first..65).map(receiver).collect(),
+            ..mesh(1, 0.0, 1)
+        };
+        let workload = Workload {
+            hosts: 65,
+            link_gbps: 25.0,
+            stages: vec![scatter],
+        };
+        run(&workload, &in_bursts(2000)).summary().mean_ms
+    });
+    assert!(with < 1.1 * without, "{with:.0} ms against {without:.0} ms");
 }
 
 /// Any change to the protocol's timing moves these a little. If one is meant to move them more,

@@ -5,6 +5,7 @@
 //! watches it for starvation. The receiver grants lost bytes again, so nothing here waits for an
 //! acknowledgement of data.
 
+mod recent;
 mod spending;
 
 use std::cmp::Reverse;
@@ -12,6 +13,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
+use self::recent::Recent;
 use super::coflows::unlist;
 use super::common::Common;
 use super::config::{Config, PATIENCE};
@@ -45,6 +47,8 @@ struct Flow {
     demand: Demand,
     /// Bursts since the demand last moved, as bytes. It moves once for each quantum.
     unsettled: u32,
+    /// It is to this host itself.
+    local: bool,
     /// When its latest offer was made, until that is answered.
     offered_at: Option<Nanos>,
     /// When it was last offered or granted.
@@ -106,8 +110,9 @@ pub(super) struct Sender {
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     next_refresh: Option<Nanos>,
     pub timeout: Timeout,
-    /// From an offer to its answer.
+    /// From an offer to another host's answer.
     round_trip: RoundTrip,
+    recent: Recent,
     pacer: Pacer,
     /// Something has changed that may call for another offer.
     stirred: bool,
@@ -127,6 +132,7 @@ impl Sender {
             next_refresh: None,
             timeout: Timeout::new(config),
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
+            recent: Recent::default(),
             pacer: Pacer::new(config),
             stirred: false,
             last_served: 0,
@@ -167,6 +173,7 @@ impl Sender {
                 sent,
                 demand,
                 unsettled: 0,
+                local: spec.to == common.host,
                 offered_at: None,
                 active_at: now,
                 turn: false,
@@ -228,10 +235,9 @@ impl Sender {
         } else if let Some(set_aside) = self.stalled.get_mut(&flow.spec.source.token) {
             return set_aside.push(handle);
         }
-        let local = flow.spec.to == common.host;
         flow.demand = Demand {
             epoch: flow.demand.epoch.wrapping_add(1),
-            quanta: if local { LOCAL_QUANTA } else { quanta },
+            quanta: if flow.local { LOCAL_QUANTA } else { quanta },
         };
         (flow.offered_at, flow.active_at) = (Some(now), now);
         flow.turn |= turn;
@@ -314,7 +320,9 @@ impl Sender {
             self.stirred = true;
             let took = now.saturating_sub(offered_at);
             self.timeout.sample(took.min(2 * self.timeout.get()));
-            self.round_trip.sample(now, took);
+            if !flow.local {
+                self.round_trip.sample(now, took);
+            }
         }
         Some(flow)
     }

@@ -2,6 +2,7 @@
 //! what would wait, and says how much more each flow wants.
 
 use super::Sender;
+use super::recent::Sent;
 use crate::transport::common::Common;
 use crate::transport::config::Config;
 use crate::transport::pieces::Burst;
@@ -12,8 +13,9 @@ use crate::transport::types::Outgoing;
 use crate::transport::wire::{DataHeader, Demand, ENVELOPE_BYTES, Grant, More, News};
 use crate::{HostId, Nanos};
 
-/// With fewer quanta ahead of it than this, the link could take more of a flow, and it asks for
-/// another grant at a time. From `SHRINK_FROM` its credit would only wait, and it asks for one less.
+/// With fewer quanta expected ahead of it than this, the link could take more of a flow, and it asks
+/// for another grant at a time. From `SHRINK_FROM` in hand its credit would only wait, and it asks
+/// for one less.
 const GROW_BELOW: u64 = 1;
 const SHRINK_FROM: u64 = 3;
 
@@ -182,7 +184,12 @@ impl Sender {
         let (uplink, length) = (&mut common.coflows.uplink, flow.spec.meta.length);
         uplink.charge(&mut flow.place, spent.length.into());
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
-        let ahead = self.hand.ahead_of(&common.config, key, spent.sender) / common.config.quantum();
+        let config = &common.config;
+        let ahead = self.hand.ahead_of(config, key, spent.sender);
+        self.recent.advance(now, config, self.round_trip.get());
+        let offers = self.unanswered.iter().filter(|offer| offer.key.0 <= key.0);
+        let expected = self.recent.expected(config, key.0, offers.count());
+        let soon = ahead.saturating_add_signed(expected);
         let Config {
             quantum_bytes,
             burst_bytes,
@@ -191,14 +198,23 @@ impl Sender {
         flow.unsettled += burst_bytes;
         let settles = flow.unsettled >= quantum_bytes;
         flow.unsettled %= quantum_bytes;
-        flow.demand.quanta = match flow.demand.quanta {
+        let before = flow.demand.quanta;
+        flow.demand.quanta = match before {
             quanta if quanta == 0 || !settles => quanta,
-            quanta if ahead < GROW_BELOW => quanta.saturating_add(1),
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= SHRINK_FROM => (quanta - 1).max((flow.sent == length).into()),
+            quanta if ahead >= SHRINK_FROM * config.quantum() => {
+                (quanta - 1).max((flow.sent == length).into())
+            }
+            quanta if soon < GROW_BELOW * config.quantum() => quanta.saturating_add(1),
             quanta => quanta,
         };
         let demand = flow.demand;
+        self.recent.add(Sent {
+            at: now,
+            key: key.0,
+            bytes: spent.length,
+            raised: demand.quanta > before,
+        });
         if demand.quanta == 0 {
             self.withdraw(now, common, spent.sender);
         }
