@@ -20,6 +20,7 @@ mod index;
 mod journal;
 mod queue;
 mod read;
+mod recent;
 mod records;
 mod recover;
 mod segment;

@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use bytes::Bytes;
 use tagflow_protocol::FlowKey;
@@ -64,6 +65,7 @@ pub struct Reader {
 }
 
 /// An extent that must be read and checked whole, for the part of it that is wanted.
+#[derive(Clone)]
 struct Need {
     key: FlowKey,
     extent: Extent,
@@ -188,7 +190,41 @@ impl Reader {
         outcome
     }
 
+    /// From the frames that are still in memory, and the rest from the disk.
     fn fetch(&self, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
+        let kept = self.find_kept(needs);
+        if kept.iter().all(Option::is_none) {
+            return self.load(needs);
+        }
+        let missed = needs.iter().zip(&kept).filter(|(_, kept)| kept.is_none());
+        let missed: Vec<Need> = missed.map(|(need, _)| need.clone()).collect();
+        let mut loaded = self.load(&missed)?.into_iter();
+        let (mut chunks, mut rest) = (Vec::new(), Bytes::new());
+        for (need, kept) in needs.iter().zip(kept) {
+            chunks.push(kept.unwrap_or_else(|| {
+                if rest.is_empty() {
+                    rest = loaded.next().expect("a load returns every need");
+                }
+                rest.split_to(need.wanted.len())
+            }));
+        }
+        Ok(chunks)
+    }
+
+    fn find_kept(&self, needs: &[Need]) -> Vec<Option<Bytes>> {
+        let (now, mut recent) = (Instant::now(), self.storage.recent.lock());
+        let find = |need: &Need| recent.read(now, &need.extent, need.wanted.len());
+        let frames: Vec<_> = needs.iter().map(find).collect();
+        drop(recent);
+        let checked = |(need, found): (&Need, Option<(Bytes, usize)>)| {
+            let (frame, start) = found?;
+            Some(frame.slice(need.check(&frame, start).ok()?))
+        };
+        needs.iter().zip(frames).map(checked).collect()
+    }
+
+    /// No need is split between two chunks.
+    fn load(&self, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
         let mut order: Vec<usize> = (0..needs.len()).collect();
         order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
         let runs = join_neighbours(needs, &order);

@@ -1,7 +1,9 @@
 //! The state that a store's handle, its readers and its workers share.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use tagflow_protocol::io::Piece;
@@ -11,6 +13,7 @@ use crate::buffer::Pool;
 use crate::catalog::{Catalog, Change, Frame};
 use crate::disk::Disk;
 use crate::queue::Queue;
+use crate::recent::Recent;
 use crate::{Error, Event, Options};
 
 /// Flow data leaves this much of the file system for the journal to grow into.
@@ -37,8 +40,11 @@ pub struct Written {
 }
 
 impl Written {
-    /// Lets go of the batch's buffer.
-    pub fn new(frame: Frame, batch: Batch) -> Self {
+    /// Leaves the batch's buffer to `recent`.
+    pub fn new(frame: Frame, batch: Batch, recent: &mut Recent) -> Self {
+        if let Some(body) = Arc::into_inner(batch.body) {
+            recent.offer(Instant::now(), &frame, body.into_inner().buffer);
+        }
         Self {
             frame,
             pieces: batch.pieces,
@@ -143,6 +149,7 @@ pub struct Storage {
     pub options: Options,
     pub disk: Box<dyn Disk>,
     pub pool: Pool,
+    pub recent: Mutex<Recent>,
     pub queue: Mutex<Queue>,
     /// Wakes workers. The last of them to leave a stopped store signals it too.
     pub wake: Condvar,

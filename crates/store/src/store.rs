@@ -140,6 +140,7 @@ impl Store {
             options,
             disk,
             pool,
+            recent: Mutex::default(),
             queue: Mutex::new(queue),
             wake: Condvar::new(),
             next_segment: ledger.catalog.next_segment.into(),

@@ -135,7 +135,7 @@ impl Worker {
                 .meters
                 .bytes_written
                 .fetch_add((frame.end - frame.start).into(), Relaxed);
-            written.push(Written::new(frame, batch));
+            written.push(Written::new(frame, batch, &mut storage.recent.lock()));
             if written.len() < FRAMES_PER_SYNC && !storage.stopped.load(Relaxed) {
                 let mut queue = storage.queue.lock();
                 next = queue.take_more(written[0].frame.first_piece);
@@ -337,6 +337,7 @@ impl Worker {
             .disk
             .available_bytes()
             .is_ok_and(|bytes| bytes < LOW_SPACE);
+        storage.recent.lock().expire(Instant::now());
         if storage.pool.trim() || holes || low {
             storage.queue.lock().tidy_soon();
         }

@@ -6,6 +6,7 @@ mod damage;
 mod directory;
 mod memory;
 mod ordering;
+mod recent;
 mod space;
 
 use std::ops::Range;
@@ -177,7 +178,7 @@ impl Host {
     }
 }
 
-fn eventually(what: &str, done: impl Fn() -> bool) {
+fn eventually(what: &str, mut done: impl FnMut() -> bool) {
     let deadline = Instant::now() + PATIENCE;
     while !done() {
         assert!(Instant::now() < deadline, "never saw that {what}");
