@@ -91,3 +91,74 @@ fn a_healed_path_is_used_again_though_traffic_never_pauses() {
     keep_calling(&mut cluster, SECOND);
     assert_eq!(keep_calling(&mut cluster, 100 * MILLISECOND), 0);
 }
+
+/// Has these hosts take up the cluster's list.
+fn reload(cluster: &mut Cluster, hosts: impl IntoIterator<Item = HostId>) {
+    let list = cluster.list.clone();
+    for host in hosts {
+        let reload = cluster.on(host, |host, now| host.set_hosts(now, list.clone()));
+        reload.unwrap();
+    }
+}
+
+/// Adds host 8, and has all but host 1 list it. Daemons would pass nothing between those two.
+fn add_a_host_unknown_to_one(cluster: &mut Cluster) {
+    cluster.list = (0..9).collect();
+    reload(cluster, (0..8).filter(|&host| host != 1));
+    cluster.network.cuts.extend([(1, 8), (8, 1)]);
+    cluster.boot(8);
+}
+
+#[test]
+fn a_flow_waits_for_a_host_list_however_long_its_ends_have_been_idle() {
+    for idle in [0, 20, 45, 70] {
+        let mut cluster = Cluster::new(8);
+        crate::membership::load(&mut cluster);
+        add_a_host_unknown_to_one(&mut cluster);
+        cluster.sleep((10 + idle) * SECOND);
+        let id = cluster.submit(0, shuffle(&[1], &[2, 8]));
+        cluster.sleep(300 * SECOND);
+        assert_eq!(cluster.ok(0, id, Call::Status).verdict, None, "{idle} s");
+
+        reload(&mut cluster, [1]);
+        cluster.network.cuts.clear();
+        let verdict = cluster.ok(0, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+    }
+}
+
+#[test]
+fn a_cut_is_noticed_once_both_ends_have_the_list() {
+    let mut cluster = Cluster::new(8);
+    add_a_host_unknown_to_one(&mut cluster);
+    let id = cluster.submit(0, shuffle(&[1], &[8]));
+    cluster.sleep(100 * SECOND);
+    reload(&mut cluster, [1]);
+    cluster.sleep(150 * SECOND);
+    let verdict = cluster.ok(0, id, Call::Status).verdict;
+    assert!(matches!(verdict, Some(Verdict::Failed(_))), "{verdict:?}");
+}
+
+#[test]
+fn hosts_started_long_before_the_others_list_them_blame_no_one() {
+    const OLD: HostId = 200;
+    let mut cluster = Cluster::new(OLD);
+    cluster.list = (0..OLD + 10).collect();
+    (OLD..OLD + 10).for_each(|host| cluster.boot(host));
+    // Clients keep calling one, so it has tried most hosts in vain for longer than the timeout.
+    let mut calls = Vec::new();
+    for sender in (0..OLD).cycle().take(400) {
+        let (id, call) = (cluster.id(), whole(shuffle(&[sender], &[OLD])));
+        cluster.start(OLD, id, call.clone());
+        cluster.sleep(250 * MILLISECOND);
+        calls.push((id, call));
+    }
+    reload(&mut cluster, (0..OLD).step_by(2));
+    cluster.sleep(100 * SECOND);
+    reload(&mut cluster, 0..OLD);
+    for (id, call) in calls {
+        cluster.ok(OLD, id, call);
+        let verdict = cluster.ok(OLD, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+    }
+}

@@ -58,6 +58,8 @@ pub struct Path {
     pub via: Option<HostId>,
     /// For how long the direct path has been known not to work.
     pub cut_ticks: u32,
+    /// At the last detour, one end did not list the other. A host list on its way is no cut.
+    awaits_list: bool,
     /// Ticks until another host may be tried, and how many have been.
     rest: u32,
     tries: u32,
@@ -110,8 +112,8 @@ impl Link {
             Hop::From { host, listed } if host != self.detours.own => {
                 let reading = self.take(now, host, rest)?;
                 let path = &mut self.peers.get_mut(&host)?.path;
-                // A host list that is still on its way is no cut.
-                if !listed || !self.detours.lists(host) {
+                path.awaits_list = !listed || !self.detours.lists(host);
+                if path.awaits_list {
                     path.cut_ticks = 0;
                 }
                 if path.proven == 0 && path.via.replace(by).is_none() {
@@ -192,7 +194,8 @@ impl Link {
             peer.path.rest = peer.path.rest.saturating_sub(1);
             peer.path.proven = peer.path.proven.saturating_sub(1);
             if peer.path.via.is_some() {
-                peer.path.cut_ticks = peer.path.cut_ticks.saturating_add(1);
+                let is_cut = !peer.path.awaits_list;
+                peer.path.cut_ticks = peer.path.cut_ticks.saturating_add(is_cut.into());
                 all.push(host, Hop::Knock, &[]);
             } else if peer.boot.is_some() && peer.retries == 0 {
                 all.sound.push(host);

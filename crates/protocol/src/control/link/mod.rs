@@ -39,6 +39,8 @@ const LINGER_TICKS: u32 = 12;
 /// is there, so they are short, and those to all peers share a budget.
 const EAGER_REPEATS: u32 = 2;
 const SHORT_REPEAT_BYTES: u64 = 32;
+/// With fewer silent peers than this, detours to all of them are found within seconds.
+const MANY_PEERS: usize = 16;
 /// A role's timer outlasts the strain that it was set under, so it follows the tick only this far.
 const LONGEST_TICK_FOR_TIMERS: Nanos = SECOND;
 
@@ -134,6 +136,8 @@ pub struct Link {
     wronged: BTreeSet<HostId>,
     /// Until then a peer may be repeating what it sent before this host started.
     young_until: Nanos,
+    /// Whether silences have been counted afresh. That delays verdicts, so it is done once.
+    recounted: bool,
     /// A tick without strain. Silence is reckoned in these, however long the ticks really were.
     tick: Nanos,
     strain: Strain,
@@ -169,6 +173,7 @@ impl Link {
             fresh_offset: 0,
             wronged: BTreeSet::new(),
             young_until: now + 2 * host_timeout,
+            recounted: false,
             tick: 0,
             strain: Strain::default(),
             strained_tick: 0,
@@ -320,7 +325,9 @@ impl Link {
             return None;
         }
         let (ack_delay, boot) = (self.pace.ack_delay(), Some(header.boot));
-        self.peer(now, from);
+        if self.peer(now, from).boot.is_none() {
+            self.recount_if_let_in(from);
+        }
         let peer = self.peers.get_mut(&from)?;
         // A late datagram from before a restart looks like another restart. Heed it only if the
         // boot that we took for the newer one has gone quiet.
@@ -362,6 +369,22 @@ impl Link {
         self.on_heard(now, from);
         self.schedule(now, from);
         Some(u32::from_le_bytes(header.clock))
+    }
+
+    /// If many peers have never answered and then one does, this host was probably shut out, as by a
+    /// host list that lacked it. Finding detours to the others takes time, so their silence starts again.
+    fn recount_if_let_in(&mut self, by: HostId) {
+        let is_unmet = |host: &HostId| self.is_gone(*host) && self.peers[host].boot.is_none();
+        if self.recounted || !is_unmet(&by) {
+            return;
+        }
+        let unmet = Vec::from_iter(self.peers.keys().copied().filter(is_unmet));
+        if unmet.len() >= MANY_PEERS {
+            self.recounted = true;
+            for host in unmet {
+                self.peers.entry(host).and_modify(|peer| peer.silent = 0);
+            }
+        }
     }
 
     /// A silent peer that is heard from is alive, and its answer is late. When nearly everything is
