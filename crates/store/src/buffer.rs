@@ -7,8 +7,12 @@ use std::sync::Arc;
 use memmap2::{Advice, MmapMut, MmapRaw};
 use parking_lot::Mutex;
 
-/// The size of pooled buffers, and so of the largest frame of flow data: one huge page.
+/// One huge page: the main part of a pooled buffer, and so the largest frame of flow data.
 pub const BUFFER_BYTES: usize = 2 << 20;
+
+/// Small pages after that, for the padding that makes a read of [`BUFFER_BYTES`] whole blocks.
+const TAIL_BYTES: usize = 128 << 10;
+pub const POOLED_BYTES: usize = BUFFER_BYTES + TAIL_BYTES;
 
 /// The most buffers of each kind kept for reuse.
 const SPARE_LIMIT: usize = 64;
@@ -23,19 +27,19 @@ pub struct Pool {
 
 #[derive(Default)]
 struct Spares {
-    maps: Vec<MmapRaw>,
+    maps: Vec<Map>,
     /// How many of `maps` have not been needed since the last trim.
     unneeded: usize,
 }
 
 impl Spares {
-    fn pop(&mut self) -> Option<MmapRaw> {
+    fn pop(&mut self) -> Option<Map> {
         let map = self.maps.pop();
         self.unneeded = self.unneeded.min(self.maps.len());
         map
     }
 
-    fn take_unneeded(&mut self) -> Vec<MmapRaw> {
+    fn take_unneeded(&mut self) -> Vec<Map> {
         let unneeded = self.maps.drain(..self.unneeded).collect();
         self.unneeded = self.maps.len();
         unneeded
@@ -47,10 +51,10 @@ impl Pool {
     /// likely be used.
     pub fn take(&self, bytes: usize, filled: bool) -> Buffer {
         let spares = if filled { &self.huge } else { &self.small };
-        let spare = (bytes <= BUFFER_BYTES)
+        let spare = (bytes <= POOLED_BYTES)
             .then(|| spares.lock().pop())
             .flatten();
-        let map = spare.unwrap_or_else(|| allocate(bytes.max(BUFFER_BYTES), filled));
+        let map = spare.unwrap_or_else(|| Map::new(bytes.max(POOLED_BYTES), filled));
         Buffer {
             map: Some(map),
             spares: spares.clone(),
@@ -71,22 +75,32 @@ impl Pool {
     }
 }
 
-fn allocate(bytes: usize, huge: bool) -> MmapRaw {
-    let Ok(map) = MmapMut::map_anon(bytes) else {
-        handle_alloc_error(Layout::array::<u8>(bytes).unwrap_or(Layout::new::<u8>()))
-    };
-    // Only advice: a kernel without huge pages refuses it, and the buffer works as well.
-    let _ = map.advise(if huge {
-        Advice::HugePage
-    } else {
-        Advice::NoHugePage
-    });
-    map.into()
+/// Memory that starts where a huge page can. Only recent kernels place a mapping so by themselves.
+struct Map {
+    raw: MmapRaw,
+    start: usize,
+    bytes: usize,
+}
+
+impl Map {
+    fn new(bytes: usize, huge: bool) -> Self {
+        let Ok(map) = MmapMut::map_anon(bytes + BUFFER_BYTES) else {
+            handle_alloc_error(Layout::array::<u8>(bytes).unwrap_or(Layout::new::<u8>()))
+        };
+        let start = map.as_ptr().align_offset(BUFFER_BYTES);
+        // Only advice: a kernel without huge pages refuses it, and the buffer works as well.
+        let _ = map.advise(Advice::NoHugePage);
+        if huge {
+            let _ = map.advise_range(Advice::HugePage, start, bytes - bytes % BUFFER_BYTES);
+        }
+        let raw = map.into();
+        Self { raw, start, bytes }
+    }
 }
 
 /// Page-aligned memory that returns to its pool when dropped.
 pub struct Buffer {
-    map: Option<MmapRaw>,
+    map: Option<Map>,
     spares: Arc<Mutex<Spares>>,
 }
 
@@ -94,7 +108,7 @@ impl Buffer {
     /// The memory, for threads that fill separate parts of it. Nobody may borrow it meanwhile.
     pub fn place(&self) -> *mut [u8] {
         let map = self.map.as_ref().expect("only `drop` takes it");
-        std::ptr::slice_from_raw_parts_mut(map.as_mut_ptr(), map.len())
+        std::ptr::slice_from_raw_parts_mut(map.raw.as_mut_ptr().wrapping_add(map.start), map.bytes)
     }
 }
 
@@ -123,8 +137,25 @@ impl AsRef<[u8]> for Buffer {
 impl Drop for Buffer {
     fn drop(&mut self) {
         let mut spares = self.spares.lock();
-        if self.len() == BUFFER_BYTES && spares.maps.len() < SPARE_LIMIT {
+        if self.len() == POOLED_BYTES && spares.maps.len() < SPARE_LIMIT {
             spares.maps.extend(self.map.take());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn buffers_start_on_a_huge_page_and_only_those_of_the_pooled_size_are_kept() {
+        let pool = Pool::default();
+        for (bytes, kept) in [(POOLED_BYTES + 1, 0), (1, 1), (POOLED_BYTES, 1)] {
+            let mut buffer = pool.take(bytes, true);
+            assert!(buffer.len() >= bytes && buffer.as_ptr().addr().is_multiple_of(BUFFER_BYTES));
+            buffer.fill(1);
+            drop(buffer);
+            assert_eq!(pool.huge.lock().maps.len(), kept);
         }
     }
 }

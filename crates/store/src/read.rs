@@ -9,7 +9,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use tagflow_protocol::FlowKey;
 
-use crate::buffer::{BUFFER_BYTES, Buffer, Pool};
+use crate::buffer::{BUFFER_BYTES, Buffer, POOLED_BYTES, Pool};
 use crate::disk::{BLOCK, File};
 use crate::index::{Extent, Index, SegmentId};
 use crate::storage::Storage;
@@ -310,10 +310,10 @@ impl<'a> Answer<'a> {
         }
         if bytes > self.room {
             self.buffers
-                .push(self.pool.take(BUFFER_BYTES, self.unread >= LEAST_HUGE));
-            self.room = BUFFER_BYTES;
+                .push(self.pool.take(POOLED_BYTES, self.unread >= LEAST_HUGE));
+            self.room = POOLED_BYTES;
         }
-        let (number, start) = (self.buffers.len() - 1, BUFFER_BYTES - self.room);
+        let (number, start) = (self.buffers.len() - 1, POOLED_BYTES - self.room);
         for (i, found) in run.read(
             file,
             self.needs,
