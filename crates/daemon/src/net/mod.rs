@@ -1,10 +1,10 @@
 //! The sockets, and the work of moving bytes through them.
 
+mod count;
 mod reader;
 mod shipper;
 mod socket;
 mod steering;
-mod tally;
 
 pub use reader::Reader;
 pub use shipper::{Job, Route, Shipper};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use quinn_udp::RecvMeta;
 
 use super::Sockets;
-use super::tally::Tally;
+use super::count::Count;
 use crate::engine::tuning;
 use crate::seal::{Inbound, Unsealer};
 
@@ -51,13 +51,13 @@ impl Reader {
         let datagrams = buffers.iter().zip(&meta[..filled]);
         let datagrams =
             datagrams.flat_map(|(all, meta)| all[..meta.len].chunks(meta.stride.max(1)));
-        let mut tally = Tally::default();
+        let mut counted = Count::default();
         let count = |bytes, flow_bytes| match flow_bytes {
-            0 => tally.message(bytes),
-            _ => tally.data(1, bytes, flow_bytes),
+            0 => counted.message(bytes),
+            _ => counted.data(1, bytes, flow_bytes),
         };
         self.unsealer.open(datagrams, &mut self.batch, count);
-        self.sockets.count_received(tally);
+        self.sockets.count_received(counted);
         filled == BUFFERS
     }
 

@@ -12,7 +12,7 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 
-use super::tally::{Tallies, Tally};
+use super::count::{Count, Totals};
 use super::{Route, steering};
 use crate::config::{HostList, Link};
 use crate::engine::{Traffic, clock};
@@ -89,8 +89,8 @@ pub struct Sockets {
     /// The most datagrams in one send.
     segments: AtomicUsize,
     receive_buffer_bytes: usize,
-    sent: Mutex<Tallies>,
-    received: Mutex<Tallies>,
+    sent: Mutex<Totals>,
+    received: Mutex<Totals>,
 }
 
 impl Sockets {
@@ -128,8 +128,8 @@ impl Sockets {
             listening,
             sending,
             segments: AtomicUsize::new(segments),
-            sent: Mutex::new(Tallies::new(link.bytes_per_s())),
-            received: Mutex::new(Tallies::new(link.bytes_per_s())),
+            sent: Mutex::new(Totals::new(link.bytes_per_s())),
+            received: Mutex::new(Totals::new(link.bytes_per_s())),
         })
     }
 
@@ -160,7 +160,7 @@ impl Sockets {
 
     /// What was sent, and what was received.
     pub fn traffic(&self) -> (Traffic, Traffic) {
-        let read = |tallies: &Mutex<Tallies>| tallies.lock().unwrap().read();
+        let read = |tallies: &Mutex<Totals>| tallies.lock().unwrap().read();
         (read(&self.sent), read(&self.received))
     }
 
@@ -168,9 +168,9 @@ impl Sockets {
     pub fn send_message(&self, to: SocketAddr, datagram: &[u8]) {
         match self.listening[0].send(to, datagram, None) {
             Ok(()) => {
-                let mut tally = Tally::default();
-                tally.message(datagram.len());
-                self.sent.lock().unwrap().add(clock::now(), tally);
+                let mut counted = Count::default();
+                counted.message(datagram.len());
+                self.sent.lock().unwrap().add(clock::now(), counted);
             }
             Err(error) => tracing::debug!(%to, %error, "cannot send a message"),
         }
@@ -212,9 +212,9 @@ impl Sockets {
     }
 
     pub(super) fn count_sent(&self, batch: &[u8], size: usize, flow_bytes: usize) {
-        let mut tally = Tally::default();
-        tally.data(batch.len().div_ceil(size), batch.len(), flow_bytes);
-        self.sent.lock().unwrap().add(clock::now(), tally);
+        let mut counted = Count::default();
+        counted.data(batch.len().div_ceil(size), batch.len(), flow_bytes);
+        self.sent.lock().unwrap().add(clock::now(), counted);
     }
 
     /// Fills some of `buffers` without waiting, and says how many.
@@ -228,8 +228,8 @@ impl Sockets {
         state.recv(io.into(), buffers, meta).unwrap_or(0)
     }
 
-    pub(super) fn count_received(&self, tally: Tally) {
-        self.received.lock().unwrap().add(clock::now(), tally);
+    pub(super) fn count_received(&self, counted: Count) {
+        self.received.lock().unwrap().add(clock::now(), counted);
     }
 
     pub(super) fn listening(&self, socket: usize) -> BorrowedFd<'_> {

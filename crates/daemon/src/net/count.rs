@@ -9,13 +9,13 @@ use crate::seal::DATA_OVERHEAD;
 
 /// Datagrams that were sent or received together.
 #[derive(Clone, Copy, Default)]
-pub struct Tally {
+pub struct Count {
     datagrams: u64,
     bytes: u64,
     spent: Spent,
 }
 
-impl Tally {
+impl Count {
     /// Adds a datagram without flow bytes.
     pub fn message(&mut self, bytes: usize) {
         self.datagrams += 1;
@@ -34,15 +34,15 @@ impl Tally {
     }
 }
 
-/// All the tallies of one direction.
-pub struct Tallies {
+/// All the counts of one direction.
+pub struct Totals {
     link_bytes_per_s: u64,
     datagrams: u64,
     bytes: u64,
     meter: Meter,
 }
 
-impl Tallies {
+impl Totals {
     pub fn new(link_bytes_per_s: u64) -> Self {
         Self {
             link_bytes_per_s,
@@ -52,10 +52,10 @@ impl Tallies {
         }
     }
 
-    pub fn add(&mut self, now: Nanos, tally: Tally) {
-        self.datagrams += tally.datagrams;
-        self.bytes += tally.bytes;
-        self.meter.add(now, tally.spent);
+    pub fn add(&mut self, now: Nanos, counted: Count) {
+        self.datagrams += counted.datagrams;
+        self.bytes += counted.bytes;
+        self.meter.add(now, counted.spent);
     }
 
     pub fn read(&self) -> Traffic {
