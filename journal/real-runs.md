@@ -1,0 +1,62 @@
+# Real runs: choices, mistakes and earlier figures
+
+Today's figures are in [real-runs.md](../docs/performance/real-runs.md) and [racks.md](../docs/performance/racks.md).
+
+## How far to scale the links at 4,000 hosts
+
+Scaling shrinks flows but not their offers, grants and handshakes, so the least scaling that the machines can carry
+is the most faithful. We rehearsed on four machines, and watched their CPU in the burst.
+
+| Hosts | On a machine | Link scale | Mean over ideal Sincronia | Busiest machine | Commit |
+|---|---|---|---|---|---|
+| 500 | 125 | 0.0002 | 1.16 | 80% or more | 67c700a |
+| 264 | 66 | 0.0006 | 1.05 | 75% | 098be79 |
+| 4,000 | 66 | 0.0002 | 1.24 | 71% | 6e6da9f |
+| 4,000 | 66 | 0.0004 | 1.16 | 84% | 6e6da9f |
+
+0.0006 left too little room for the slowest of 61 machines, so both policies ran at 0.0002, as 0.1.0 had. That gave a gain of
+4.20. We then ran 0.0004 once, hoping for 4.5, and got 4.49. No other run was made at this size, and none failed.
+
+## Changing racks
+
+**The first try measured the test machines.** `tagflow init` turns `link.realtime` on, and we left it so with up to 120 daemons
+on 8 cores. The machines' network is a tunnel in user space, which those threads starved. After 240 hosts were added, one
+machine passed 3,700 datagrams a second and dropped 85,000, hosts had up to 300 silent peers, and `reload --wait` had not returned after 200 s.
+Removing a rack had already slowed stages for a minute. We first suspected a storm of handovers. But with the running
+daemons put back to normal priority the tunnel passed 100,000 a second, and most silent peers were back within 12 s.
+The configuration's manual already says to turn it off where daemons share a machine.
+
+**The second try found two bugs** (6e6da9f). A rack was started 90 s before any old host listed it, and half the old hosts got the
+list 90 s later still. 61 coflows failed with `host_lost`, naming live hosts. The earlier tests had lists that disagreed for seconds.
+
+| Coflows | Cause | Rule since c29289e |
+|---|---|---|
+| 58 | Time on a detour counts as a cut. A datagram between hosts that do not list each other reset the count, but a sender probes only every 30 s, and skips a probe if another receiver took bytes. | The path remembers that it awaits a list, and does not count. |
+| 3 | A new host had found every old one silent for 90 s. Once let in, it failed coflows after 10 s, before its rationed detours had reached the hosts that still lacked the list. | When a peer answers that never had, and 16 or more are in that state, their silences start again. This happens once in a boot. |
+
+Our first fix for the second started silences again at the first datagram of a boot. It passed a test with one new host, and would
+not have helped a rack, whose hosts hear each other from the start. Doing it whenever any silent peer returns would let one flapping
+host put off a dead one's verdict for ever.
+
+**Left as it is.** A removed rack counts as down under the previous list for the retention time, so a second rack's death in
+that hour holds up some bystanders. Dropping the old list sooner needs every host to know that every other has finished its
+handover, and nothing tells it so.
+
+## Figures of version 0.1.0
+
+Gain is over ideal fair sharing, or under faults over the `fair` run in the same row.
+
+| Run | `fair` | `fifo-lm` | `fifo-tiers` | Gain |
+|---|---|---|---|---|
+| Rack, seed 1, one machine of 32 cores | 1.743 s | 1.097 s | 0.627 s | 2.52 |
+| The same on four machines | 1.79 s | | 0.654 s | |
+| With 1% loss | 1.98 s | 1.38 s | 0.692 s | 2.9 |
+| With disks at half the link's rate | 8.77 s | 5.03 s | 2.09 s | 4.2 |
+| With racks of 12, oversubscribed 4:1 | 14.8 s | 9.19 s | 3.65 s | 4.1 |
+| The Facebook trace, time scaled by 0.1 and links by 0.02 | 5.75 s | | 2.41 s | 2.31 |
+| Fleet, seed 1, 4,000 hosts, links scaled by 0.0002 | | | 7.71 s | 3.2 |
+| The same, with 40 hosts killed in the burst for 10 s | | | 8.14 s | 3.0 |
+
+At 4,000 hosts control was 9% of all bytes and 26% of the worst link, and a host sent 6.7 MB of it and used 9.5 s of CPU.
+At 500, 1,000 and 2,000 hosts the means were 6.41, 7.64 and 7.44 s. One machine of 32 cores ran 1,000 hosts at 3 Mbit/s,
+none over 13 MiB. [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) has the runs that failed.
