@@ -17,7 +17,7 @@ Json = dict[str, Any]
 LINK_GBPS = 25
 LINK_BYTES_PER_S = LINK_GBPS * 125_000_000
 JUMBO, STANDARD = 8972, 1472
-# The real unit of credit at this rate, so that no credit traffic has to be estimated.
+# Chunks within the real unit of credit leave it as it is, so no credit traffic has to be estimated.
 REAL_QUANTUM = ["--chunk-kib", "122"]
 
 
