@@ -12,6 +12,9 @@ use super::types::{Profile, Stake};
 use super::wire::Report;
 use crate::{FlowId, HostId};
 
+/// In an open coflow, one flow in this many is a pilot.
+const OPEN_STRIDE: u32 = 4;
+
 /// The direction in which a host takes part in a coflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Side {
@@ -138,10 +141,15 @@ impl Progress {
         }
     }
 
-    /// In a whole coflow of unknown size, some flows run first, so that its size shows early. In a
+    /// In a coflow of unknown size, some flows run first, so that its size shows early. In a whole
     /// mesh they are the diagonals, and every host has some. Both ends can tell without a word.
     pub fn is_pilot(&self, flow: FlowId) -> bool {
         let piloted = self.tiers && self.profile.size.is_none();
+        if piloted && self.profile.senders == 0 && self.blind && self.spread {
+            // An open coflow has no shape yet, so the golden ratio scatters them.
+            let index = self.queued_as(flow).index;
+            return index.wrapping_mul(0x9E37_79B9) <= u32::MAX / OPEN_STRIDE;
+        }
         let (senders, receivers) = (self.profile.senders, self.profile.receivers.max(1));
         let stride = senders.clamp(1, receivers);
         !piloted || flow.index / receivers % stride == flow.index % receivers % stride

@@ -134,8 +134,10 @@ fn width_counts_against_a_stage_but_less_than_its_bottleneck() {
 fn pilots_tell_two_undeclared_stages_apart_early() {
     let stages = [mesh(8, 0.0, 1500), mesh(8, 0.0, 1000)].map(undeclared);
     // Served by bytes moved alone, they would share the links until the smaller ends at 2,000 ms.
-    let [_, smaller] = ends_ms(stages, &Options::default());
-    assert!(smaller < 1450.0, "{smaller} ms");
+    for stages in [stages.clone(), stages.map(open)] {
+        let [_, smaller] = ends_ms(stages, &Options::default());
+        assert!(smaller < 1450.0, "{smaller} ms");
+    }
 }
 
 #[test]
