@@ -115,3 +115,11 @@ sender marks just so, and a path that drops a burst always causes a repeat. For 
 The risk was that small datagrams keep vouching for a path that drops large ones. Real daemons were tried behind a relay that drops
 anything over 1,472 or 1,400 bytes, with one flow of 2 or 9.5 kB, 500 of mixed sizes, and 2,000 that fit beside one that does not. None took
 more than 0.1 s longer than on a wide path. The two other edits to that file (d71917c, 1c38e27) follow a header's new length and a field's new name.
+
+### The test of disagreement under stale views
+
+7e0005e made `under_limited_multiplexing_stale_views_make_hosts_disagree` sum eight workloads, where it took one. The old form does
+fail on that commit's code: 0.065 fresh and 0.058 stale. But it tested luck. Over workloads 1 to 32, stale views gave no more
+disagreement on 7 before the commit, and on 5 after it. The sum keeps the comparison and the first workload, and still fails if
+`--stale-ms` does nothing, so it is as strict about the mechanism. It is not free of luck either: of four such sums, all have the right
+sign now, and three had before.
