@@ -31,7 +31,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [mutations.md](mutations.md) | Rules broken on purpose, and the tests that notice |
 | | [real-faults.md](real-faults.md) | What real processes found |
 | | [independent-check.md](independent-check.md) | A check written from the promises alone |
-| | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | A storm of retries |
+| | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | Why retries outlived a shortage of CPU, and how strain ends that |
 | | [probes-at-scale.md](probes-at-scale.md) | Why real hosts were slower than simulated ones |
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
