@@ -72,7 +72,7 @@ so it now lingers for 20 ms, and only a flow's last byte hurries it. Two traps f
 - A flow within one host outruns its link, and would stall on the transport's cap on unsynced bytes
   until the timer fired. So a batch also goes once it holds 16 ms of the link.
 
-Unsynced bytes queue first in, first out, so when the disk is the limit a small stage waits behind
+Unsynced bytes first queued first in, first out, so when the disk was the limit a small stage waited behind
 all of them. On a busy 8-core virtual machine, beside a giant (median of three runs):
 
 | Cap on unsynced bytes | 1 MiB stage, p50 and p99 | Bulk rate, as a share of the disk's |
@@ -81,7 +81,34 @@ all of them. On a busy 8-core virtual machine, beside a giant (median of three r
 | 32 MiB, chosen | 23 ms, 40 ms | 81% |
 | 20 MiB | 22 ms, 37 ms | 73% |
 
-A lane for urgent pieces would do better, but breaks the order that deletions rely on.
+## Passing the backlog
+
+Once the link outran the disk, that wait doubled ([against-the-last-release.md](against-the-last-release.md)), and
+a smaller cap gave back only part of it. A queue for urgent pieces had been ruled out, because deletions rely on the
+order of the pieces' numbers. But a piece needs no number until it is written, or until a deletion must cover it.
+
+| Commit | Change |
+|---|---|
+| `59c914e` | Pieces are numbered when their write begins. A buffer with any of a coflow's first 8 MiB passes up to 16 others. The format is unchanged. |
+| `74768a6` | Two writers on a device in place of four, because each of a stage's syncs waits in the device's queue. |
+| `87e6c54` | The receiving thread takes the checksum, while the bytes are in its cache. The disk used to wait for a writer to do it. |
+| `83c0665` | Receiving lanes give up their 3 MiB of buffers at rest. |
+
+They were not timed one by one. Together they took a small stage beside a giant from 1.2 times 0.1.0's median to
+0.8 times. Passing is safe because a deletion first numbers every buffer up to the last that it covers, a flow's
+version never changes without a deletion, and the transport counts only the saved bytes that have no gap before them.
+`c8d72ee` crashes the store while buffers pass.
+
+`74768a6` said that two writers keep the disk as busy as four. That is nearly so. On a quiet 32-core machine, in six
+runs each, in turn:
+
+| Writers, frames a sync | To disk, Gbps | Beside a giant: p50, ms | p99 |
+|---|---|---|---|
+| **2, 4** | 24.5 (21.2-27.5) | 11.4 (10.2-13.0) | 17 (15-24) |
+| 3, 4 | 25.9 (22.1-28.3) | 14.7 (13.6-17.9) | 23 (21-29) |
+| 3, 2 | 24.5 (22.1-26.7) | 12.2 (11.7-13.4) | 20 (17-24) |
+
+The disk's own rate was 35 Gbps, so a third writer does not reach 90% of it either, and every small stage would pay.
 
 ## Faults
 

@@ -28,15 +28,43 @@ seeds. Confined to long flows, runs took extents from 94 kB only to 126-158 kB w
 since several flows still share the window. Neither was kept. Sorting each frame by flow would cost
 a copy, and was not built.
 
-## A wrong turn, still open
+## A wrong turn
 
 `77ebeec` lowered the size under which reads use the cache from 160 to 96 KiB, because direct reads
 had given 17 Gbps and cached ones 12. Those runs were ten minutes apart on a machine that drifted by
 more than that. The benchmark's own check also held reads to about 18 Gbps, until `5b0c1b8`. Run in
 turn afterwards, a limit of 400 KiB gave 13.5 Gbps against 6.4 on the 8-core machine, whose disk read
-at 15, and made no difference on a busy 32-core one. Reads are slower than at `first-working`, which
-also read through gaps of 64 KiB and not 16. Raising `LEAST_DIRECT_READ` and `MOST_GAP` is the first
-thing to try.
+at 15, and made no difference on a busy 32-core one.
+
+## Small pages
+
+We had blamed the count of operations, and the larger cause was the memory that they read into. Eight threads of a
+script, reading a 1 GiB file at random, on a shared 32-core virtual machine (ranges of three or four runs):
+
+| Each read | Gbps |
+|---|---|
+| 4 MiB, direct, into huge pages | 38-50 |
+| 256 KiB, the same | 32-40 |
+| 64 KiB, the same | 19-22 |
+| 256 KiB, direct, into small pages | 15-16 |
+| 256 KiB or 4 MiB, through the page cache | 18-23 |
+
+- `c1c13c1` reads extents of 60 to 500 kB end to end into huge pages, and hands them to the socket uncopied.
+- `21a9ae5` gives a long read its own thread, since the API's one thread copied at about 20 Gbps at most.
+
+With both, four calls read 18.6 Gbps (18.2-18.7) where 0.1.0 read 12.6 (12.4-13.5), in three runs each, in turn.
+
+A load of 2 MiB is a little longer in whole blocks, so its last read still spilled into small pages. We expected a
+fifth from giving each buffer a tail for that. It gave little: 52% of the disk's rate (45-53) against 47% (41-51) in nine
+runs each, and the same 20 Gbps. It stays because it also aligns the buffers by hand. Reading through gaps of 64 or
+128 KiB gave nothing, and took 20 to 50 MiB more.
+
+What is left is the length of an extent. A trace shows about ten reads in the disk's queue at all times, 14,000 a
+second, of 230 kB on average: one burst of the transport. Longer ones would need an open buffer for each flow, which
+the cap on unsynced bytes does not allow.
+
+The last row of the table is also about the rate of sources that are not cached. Reading them directly could be faster,
+but several receivers may want the same bytes, and it was not built.
 
 ## Freeing space
 
