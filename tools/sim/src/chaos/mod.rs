@@ -31,7 +31,7 @@ use calls::{Pending, content};
 use job::{Ask, Job, Phase};
 use operator::{Operator, Task};
 use recorder::Recorder;
-pub use soak::{Tally, small_case, soak};
+pub use soak::{Totals, small_case, soak};
 
 /// A run is stuck once it is healed and nothing has been saved for this many host timeouts.
 const STALL_TIMEOUTS: u64 = 30;

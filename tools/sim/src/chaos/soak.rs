@@ -15,7 +15,7 @@ use crate::{Grain, Options};
 
 /// What a soak went through, to show that it tested something.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
+pub struct Totals {
     pub seeds: u64,
     pub broken_seeds: u64,
     pub fault_steps: u64,
@@ -26,8 +26,12 @@ pub struct Tally {
 }
 
 /// Runs each seed's [`small_case`], and tells `broken` of those that break a promise.
-pub fn soak(seeds: Range<u64>, threads: usize, broken: impl Fn(u64, &[Violation]) + Sync) -> Tally {
-    let shared = Mutex::new((seeds, Tally::default()));
+pub fn soak(
+    seeds: Range<u64>,
+    threads: usize,
+    broken: impl Fn(u64, &[Violation]) + Sync,
+) -> Totals {
+    let shared = Mutex::new((seeds, Totals::default()));
     let lock = || shared.lock().expect("no run panicked");
     let next_seed = || lock().0.next();
     let work = || {
@@ -51,7 +55,7 @@ pub fn soak(seeds: Range<u64>, threads: usize, broken: impl Fn(u64, &[Violation]
     lock().1
 }
 
-impl Tally {
+impl Totals {
     fn add(&mut self, run: &Run) {
         self.seeds += 1;
         self.broken_seeds += u64::from(!run.violations.is_empty());
