@@ -115,7 +115,7 @@ def congested(bed: Testbed, tpch: Path, args: Namespace) -> list[Timing]:
     """Two applications share the 22 queries, while three others sort."""
     sorts: list[list[Job]] = [
         [("bulk_sort", size * args.sort_scale) for size in each]
-        for each in SORT_MEGABYTES * args.sort_copies
+        for each in SORT_MEGABYTES
     ]
     bench = Bench(bed, tpch, applications=2 + len(sorts), cores=2)
     queries = random.Random(args.seed).sample(QUERIES, len(QUERIES))
@@ -168,16 +168,15 @@ def arguments() -> Namespace:
     parser.add_argument(
         "--link-gbps", type=float, help="[default: 0.2 congested, else 10]"
     )
+    parser.add_argument(
+        "--share", type=float, default=1, help="of each link that the daemons may use"
+    )
     parser.add_argument("--mtu", type=int, default=9000)
     parser.add_argument("--policy", default="fifo-tiers")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1, help="of the TPC-H data")
     parser.add_argument("--sort-scale", type=int, default=1, help="of the sorts' data")
-    parser.add_argument(
-        "--sort-copies", type=int, default=1, help="of the applications that sort"
-    )
-    parser.add_argument("--workers", type=int, default=4, help="on one machine")
     parser.add_argument("--spark", default=install.VERSIONS[0])
     install.add_tagflow_option(parser)
     parser.add_argument("--json", type=Path, help="write every timing here")
@@ -206,14 +205,14 @@ def main() -> None:
     site = (
         nullcontext(network.machines(args.machines.split(","), args.machine))
         if args.machines
-        else network.capped(1 + args.workers, gbps, args.mtu)
+        else network.capped(5, gbps, args.mtu)
     )
     options = ["--policy", args.policy, "--datagram-bytes", str(args.mtu - 28)]
     # As an installed daemon has it. A local cluster does not by default.
     options += ["--set", "link.realtime=true"]
     try:
         with site as hosts, testbed(spark, tagflow, hosts) as bed:
-            bed.start_tagflow(gbps, *options)
+            bed.start_tagflow(gbps * args.share, *options)
             bed.start_spark()
             while not hosts[0].here:
                 signal.pause()
