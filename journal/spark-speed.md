@@ -67,7 +67,7 @@ A strict order was expected to leave the last receiver without a free sender, wh
 No such cost showed on four hosts, so the simpler rule stayed. It is untested on many hosts. Cutting
 still gained nothing, and each listed flow costs the daemons memory, so `86d4bc5` removed it.
 
-## What is left
+## What was left in 0.1.0
 
 Under congestion the mean stage time is 1.17 times better than stock shuffle's, where the aim was 2.
 The mix of jobs was fixed before the first run, and was not changed to suit. Seven sort stages are 70%
@@ -79,3 +79,52 @@ was the suspect, but it could not be shown. With the same sort repeated back to 
 after a warm-up both on the disk (2.20 s against 2.12 s) and on tmpfs (1.94 s against 2.05 s). The
 benchmark runs the sort only once in a round, among the queries. The cause is open, and the worse
 figure is the one published.
+
+## Bringing the idle sort level
+
+On the new transport the sort was still slower than stock shuffle: by 12 to 24% on separate machines, as
+remembered from runs whose output was lost. The transport's limit for each lossy sender (`0813224`) and
+three changes to the plugin came before the next measurement, so their shares are not known:
+
+- The coflow opens while the stage's first task loads, and a task adds its batches without waiting.
+- A large read is cut into up to four batches, of three senders each. Cutting had gained nothing
+  above, because the pieces were one batch and ended together. With one sender to a batch, a slow
+  path left the link idle.
+- SQL rows are decoded without the locks of Spark's decoder. That saves the tasks about 8% of their
+  CPU, which pays for part of the daemons'. It has nothing to do with the network, and stock shuffle
+  could do the same.
+
+Separate machines were then level. One machine, where five daemons share the tasks' 8 cores and one disk,
+was not.
+
+**More sorts did not settle the figure.** Three runs of 50 sorts gave 0.92 (0.89 to 0.96), 1.02 (0.99 to
+1.06) and 0.96 (0.93 to 1.00). The map stage is the same code on both sides, and yet it stayed 8% faster
+for one set of JVMs throughout a run, in either direction. So `bench sort` now starts new JVMs for each round.
+
+**The rest was reading back.** A task reads each flow as soon as it is saved, and `O_DIRECT` made that a
+second trip to the disk. The store now keeps the frames that it has just written (`16e687a`).
+
+| Reads come from | Rounds | Whole sort | Its stage | Fetch wait of all tasks |
+|---|---|---|---|---|
+| The disk | 21 | 0.96 (0.94 to 0.99) | 0.93 (0.91 to 0.96) | 1.71 s |
+| Kept frames, in the trial | 21 | 0.99 (0.96 to 1.01) | 0.98 (0.95 to 1.01) | 1.08 s |
+| Kept frames, in new runs | 30 | 1.00 (0.98 to 1.02) | 0.99 (0.96 to 1.01) | 1.26 s |
+
+It costs at most 64 MiB, and only on a host that is being read. In the widest stage a daemon's peak rose
+from 35 to 90 MiB, because even a frame of a few bytes holds a whole buffer. When all 32 places are taken,
+new frames are left out: readers take the oldest first, so one that lags would never find a frame if old
+ones made way. Writing through the page cache was not tried.
+
+## Why congested queries do not gain twice
+
+The gain is bounded by what the sorts cost the queries under stock shuffle. At 200 Mbit/s a query takes 3.87 s
+among them and 1.93 s alone, so even a perfect order gives 2.0. At 1 Gbps it takes 1.75 and 1.52 s, and the
+bound is 1.15: the sorts are short of CPU before they fill the links. With 16 workers it is 1.23. So the
+mix was also run with more data. At 1 Gbps one size was tried, which gave 1.49 on seed 1 (two rounds) and
+1.37 on seed 2, where the bound was 1.52. The unchanged mix gave 1.17 on those machines, on seed 1.
+
+At 200 Mbit/s Tagflow's queries stay 0.8 s above their time alone. Broadcasts, task launches and results
+still use TCP, beside a transport that keeps the link full. On separate machines, keeping a tenth of each link
+from the daemons took the queries from 3.08 to 2.69 s (2.30 alone), and the sorts from 13.8 to 14.6 s. It is
+advice and not a default, since it wastes that tenth where there is no other traffic. Spark's plugin interfaces
+have no place to carry broadcasts.
