@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator
 
-from .record import RATIONED, Call, Json, Record
+from .record import RATIONED, Call, Fault, Json, Record
 from .sources import BRIEF_S, SMALL_BYTES, flows_of
 
 NEVER = float("inf")
 # Between the clocks of the clients' machine and the senders'.
 SKEW_S = 0.5
+# For the trial write that ends a disk's rest, and the recovery after it.
+TRIAL_S = 5
 STATUS_OPS = ("submit", "add", "seal", "status", "wait", "cancel", "release")
 Finding = tuple[Call | None, str]
 Findings = Iterator[Finding]
@@ -66,6 +68,22 @@ class Coflow:
             if fault.kind == "cut" or host in fault.hosts and fault.kind != "nuisance"
         ]
         return sum(spans) >= 0.9 * patience
+
+    def disk_may_be_given_up(self, error: Json, at: float) -> bool:
+        """Whether the error names a host whose syncs lately failed as often as storage.md allows."""
+        timeout = self.record.host_timeout
+        streak: list[Fault] = []
+        for fault in self.record.faults:
+            if fault.how != "failed sync" or error.get("host") not in fault.hosts:
+                continue
+            if streak and fault.start - streak[-1].end > timeout / 4:
+                streak = []
+            streak.append(fault)
+            broken = len(streak) >= 5 and fault.end - streak[0].start >= timeout / 2
+            lasts = fault.start < at and self.born < fault.end + timeout / 2 + TRIAL_S
+            if broken and lasts and "cannot write its disk" in error["message"]:
+                return True
+        return False
 
     def source_may_be_gone(self, at: float, sender: int | None = None) -> bool:
         for call in self.tries("submit", "add"):

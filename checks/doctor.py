@@ -170,6 +170,15 @@ def busy_host_blamed(record: Record) -> None:
     record.faults = [Fault("nuisance", list(range(99)), 0, NEVER)]
 
 
+def disk_given_up_too_soon(record: Record) -> None:
+    coflow = plain(record)
+    starts = [coflow.born - n * record.host_timeout / 5 for n in (3, 2, 1, 0)]
+    record.faults = [Fault("down", [0], at, at, "failed sync") for at in starts]
+    failure = {"code": "no_space", "host": 0, "message": "cannot write its disk"}
+    for call in coflow.verdicts:
+        call.answer |= {"state": "failed", "failure": failure}
+
+
 def dead_host_awaited(record: Record) -> None:
     answer = {"failure": {"code": "host_lost", "host": 1}}
     end = record.host_timeout + 7
@@ -247,7 +256,12 @@ FORGERIES: dict[str, list[Forgery]] = {
     ],
     "one_admission": [second_ticket, both_manifests_accepted, label_changed],
     "never_forgotten": [coflow_forgotten],
-    "failures_have_causes": [live_host_blamed, busy_host_blamed, bystander_blamed],
+    "failures_have_causes": [
+        live_host_blamed,
+        busy_host_blamed,
+        bystander_blamed,
+        disk_given_up_too_soon,
+    ],
     "dead_hosts_are_given_up": [dead_host_awaited],
     "copies_stay_sound": [bad_copy_hidden],
     "release_is_final": [release_undone, released_early, complete_coflow_expired],

@@ -179,6 +179,9 @@ def clear_refusals(coflow: Coflow) -> Findings:
         )
         if not call.answer["message"]:
             yield call, "a refusal without a reason"
+        # A host that takes no bytes at all does not look at the size.
+        if hopeless and coflow.disk_may_be_given_up(call.answer, call.end):
+            continue
         if bool(call.answer.get("retry_after_ms")) == hopeless:
             yield call, "a retry hint must come exactly when a retry can succeed"
     for call in coflow.verdicts:
@@ -254,6 +257,8 @@ def failures_have_causes(coflow: Coflow) -> Findings:
             fair = any(
                 other.request != call.request for other in coflow.tries("submit")
             )
+        elif code == "no_space" and coflow.disk_may_be_given_up(failure, at):
+            fair = True
         elif code == "over_quota":
             fair = coflow.rationed()
         elif code in SOURCE_CODES:
