@@ -123,3 +123,18 @@ fail on that commit's code: 0.065 fresh and 0.058 stale. But it tested luck. Ove
 disagreement on 7 before the commit, and on 5 after it. The sum keeps the comparison and the first workload, and still fails if
 `--stale-ms` does nothing, so it is as strict about the mechanism. It is not free of luck either: of four such sums, all have the right
 sign now, and three had before.
+
+### What the frozen code showed
+
+All at c7f9269. None gave a wrong byte or a second verdict.
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| Seed 204 of the check: 57 coflows failed with `no_space`, on a host that had six syncs fail in 33 s | The page said "five failures in a row". The daemon also counts failures that are close together, though writes succeed between them, and that is meant | The page was corrected. The judge allows exactly that, and passes the same record |
+| Soak seed 51909: a coflow stood still after the healing | A steward dropped a receiver's request for flows because it held their sender lost. The sender returned before the verdict, and nobody asks again for 30 s or more | Open |
+| Soak seed 146552: the same symptom, also at 67c700a | The link repeated a share and an added batch to a receiver that had restarted on an old disk. It asked again for the share's flows, but not for the batch's | Open |
+
+The first 10,000 seeds show neither stall. They were 2 in 200,000.
+
+On one machine, `stalled_senders` twice stopped at 1 Gbps because the first coflow did not have the link to itself beforehand. On a busy
+machine 67c700a passes that threshold too, so it looks like noise and not a change.
