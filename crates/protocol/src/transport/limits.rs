@@ -18,6 +18,8 @@ const OWN_KEPT_PERCENT: u64 = 94;
 const GROWTH_BYTES: u64 = 48_000;
 /// The downlink is to blame if the senders that lose bytes bring this much of its data.
 const BLAMED_PERCENT: u64 = 75;
+/// The least for a path whose queue does not hold the usual least.
+const NARROW_BYTES: u64 = 128 << 10;
 /// A sender's limit ends after this long without data or loss.
 const MEMORY: Nanos = SECOND;
 const MOST_PATHS: usize = 256;
@@ -31,6 +33,9 @@ pub(super) struct Loss {
     pub used: u64,
     /// Whether this host's own flows kept the link full all the same.
     pub link_was_full: bool,
+    /// Whether the least limit fills under half of a round trip. If not, the path is not slow, and
+    /// loss that goes on at that limit has some other cause.
+    pub took_long: bool,
 }
 
 /// What a limit moves between.
@@ -58,7 +63,7 @@ impl Limit {
     fn cut(&mut self, now: Nanos, loss: Loss, bounds: Bounds) -> bool {
         let is_new = loss.granted_at >= self.cut_at;
         if is_new {
-            let is_lone = loss.granted_at >= self.cut_at + loss.round_trip;
+            let is_lone = self.is_lone(loss);
             (self.cut_at, self.before_cut) = (now, self.bytes);
             let kept = match is_lone && loss.link_was_full {
                 true => self.bytes.min(bounds.most) * OWN_KEPT_PERCENT / 100,
@@ -67,6 +72,18 @@ impl Limit {
             self.bytes = kept.max(bounds.least);
         }
         is_new
+    }
+
+    /// Whether the round trip before this loss lost nothing.
+    fn is_lone(&self, loss: Loss) -> bool {
+        loss.granted_at >= self.cut_at + loss.round_trip
+    }
+
+    /// Whether the path has shown that it cannot take `least`: it is already below that, or is slow
+    /// and loses in every round trip with hardly more.
+    fn is_narrow(&self, loss: Loss, least: u64) -> bool {
+        let overflows = loss.took_long && !self.is_lone(loss);
+        self.bytes < least || (overflows && self.bytes < least + least / 8)
     }
 
     fn undo_cut(&mut self) {
@@ -147,7 +164,11 @@ impl Limits {
                 active_at: now,
             });
             path.active_at = now;
-            if !path.limit.cut(now, loss, bounds) {
+            let least = match path.limit.is_narrow(loss, bounds.least) {
+                true => bounds.least.min(NARROW_BYTES),
+                false => bounds.least,
+            };
+            if !path.limit.cut(now, loss, Bounds { least, ..bounds }) {
                 return;
             }
         }
@@ -194,6 +215,7 @@ mod tests {
                     round_trip: 1,
                     used: 100 << 20,
                     link_was_full: false,
+                    took_long: false,
                 };
                 limits.lost(now, sender, loss, BOUNDS);
             }
@@ -210,6 +232,7 @@ mod tests {
             round_trip: 1,
             used: 2 << 20,
             link_was_full: false,
+            took_long: false,
         };
         limits.lost(1, 0, loss, BOUNDS);
         limits.arrived(MEMORY / 2, 1, 1000, BOUNDS.most);

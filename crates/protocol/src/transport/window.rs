@@ -120,6 +120,14 @@ impl Window {
         has_room.then(|| self.idle_at.saturating_sub(lead))
     }
 
+    /// The most in one grant to a sender whose limit is too low for whole quanta.
+    pub fn narrow_grant(&self, config: &Config, sender: HostId) -> Option<u64> {
+        let is_narrow = |limit: &u64| *limit < self.sizes.least;
+        let part = self.limits.of_path(sender).filter(is_narrow)? / LEAST_BURSTS;
+        let bytes = config.bytes_of(part as u32 / config.payload_bytes());
+        Some(config.quantum().min(bytes.into()))
+    }
+
     /// Turns have room of their own, so that they never wait for the window.
     pub fn has_room_for_turn(&self) -> bool {
         let spare = self.sizes.spare;
@@ -172,6 +180,7 @@ impl Window {
             round_trip: self.round_trip.get(),
             used: issue.granted.max(self.granted),
             link_was_full: self.brought - issue.brought > full,
+            took_long: self.in_flight() > 2 * self.sizes.least,
         };
         let bounds = Bounds {
             least: self.sizes.least,

@@ -50,14 +50,12 @@ impl Receiver {
     /// The best waiting flow whose path can take more.
     fn next_flow(&self, common: &Common) -> Option<Handle> {
         let has_room = |handle: &Handle| {
-            let sender = self.flows[handle]
-                .sender
-                .expect("a waiting flow was offered")
-                .0;
+            let sender = self.flows[handle].offerer();
             self.window.limits.of_path(sender).is_none_or(|limit| {
                 let on_path = |credit: &Credit| credit.sender == sender;
                 let cost = self.outstanding.cost(&common.config, on_path);
-                cost <= limit.saturating_sub(common.config.quantum())
+                let narrow = self.window.narrow_grant(&common.config, sender);
+                cost <= limit.saturating_sub(narrow.unwrap_or(common.config.quantum()))
             })
         };
         (common.coflows.downlink.in_order().take(MOST_PASSED)).find(has_room)
@@ -78,7 +76,9 @@ impl Receiver {
         let opens_at = self.window.opens_at(flow.granted, left)?;
         self.next_grant = Some(opens_at).filter(|&at| at > now);
         // A flow's last bytes go with those before them, which saves short flows a round trip.
-        (opens_at <= now).then_some(if left <= 2 * quantum { left } else { quantum })
+        let usual = if left <= 2 * quantum { left } else { quantum };
+        let narrow = self.window.narrow_grant(&common.config, flow.offerer());
+        (opens_at <= now).then_some(narrow.unwrap_or(usual))
     }
 
     /// Grants up to `most` bytes, or else a turn, and books the link for them from `since`.

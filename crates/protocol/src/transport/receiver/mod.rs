@@ -243,6 +243,10 @@ impl Flow {
         report.unless_told(&mut self.told)
     }
 
+    fn offerer(&self) -> HostId {
+        self.sender.expect("a waiting flow was offered").0
+    }
+
     fn is_from(&self, host: HostId) -> bool {
         self.sender.is_some_and(|sender| sender.0 == host)
     }

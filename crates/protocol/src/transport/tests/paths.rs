@@ -56,6 +56,17 @@ fn a_slow_path_leaves_the_rest_of_the_link_to_other_senders() {
     assert!(took.iter().all(|&ms| ms < 1_200), "{took:?}");
 }
 
+#[test]
+fn a_path_far_slower_than_the_link_is_filled_and_not_flooded() {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, 25 * GIGABIT, 8972), 2, 1);
+    net.network.narrow.insert(0, SECOND / GIGABIT);
+    let profile = net.start(&[0], &[1], GIGABIT);
+    net.run_until(30 * SECOND);
+    net.assert_each_byte_stored_once();
+    let (took, sent) = (net.finish_ms(profile), net.hosts[0].counters().bytes_sent);
+    assert!(took < 1_150 && sent < GIGABIT * 5 / 4, "{took} ms, {sent}");
+}
+
 /// Has a receiver take each step's frames, and gives the sender's handles that it then grants to.
 fn granted_after(steps: &[&dyn Fn(Offer, Handle) -> Frame]) -> Vec<Handle> {
     let (mut net, _) = one_flow();
