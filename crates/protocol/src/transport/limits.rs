@@ -27,6 +27,7 @@ const MOST_PATHS: usize = 256;
 /// Bytes that did not come.
 #[derive(Clone, Copy)]
 pub(super) struct Loss {
+    pub bytes: u64,
     pub granted_at: Nanos,
     pub round_trip: Nanos,
     /// The credit that was outstanding.
@@ -98,6 +99,8 @@ impl Limit {
 struct Path {
     limit: Limit,
     active_at: Nanos,
+    /// Bytes that were given up on since the limit last fell, and have not come after all.
+    missing: u64,
 }
 
 pub(super) struct Limits {
@@ -162,8 +165,10 @@ impl Limits {
             let path = self.paths.entry(sender).or_insert(Path {
                 limit: Limit::NONE,
                 active_at: now,
+                missing: 0,
             });
             path.active_at = now;
+            path.missing += loss.bytes;
             let least = match path.limit.is_narrow(loss, bounds.least) {
                 true => bounds.least.min(NARROW_BYTES),
                 false => bounds.least,
@@ -171,6 +176,7 @@ impl Limits {
             if !path.limit.cut(now, loss, Bounds { least, ..bounds }) {
                 return;
             }
+            path.missing = loss.bytes;
         }
         let most_lose = self.arrived_lossy >= self.arrived / 100 * BLAMED_PERCENT;
         (self.arrived, self.arrived_lossy) = (0, 0);
@@ -184,11 +190,15 @@ impl Limits {
         self.sweep_at = now + MEMORY / 8;
     }
 
-    /// What seemed lost was only late.
-    pub fn undo_cut(&mut self, sender: HostId) {
-        self.downlink.undo_cut();
-        if let Some(path) = self.paths.get_mut(&sender) {
-            path.limit.undo_cut();
+    /// Bytes that seemed lost were only late. Once that holds for all of them, their cut is undone.
+    /// A path that overflows reorders too, so some of them prove nothing.
+    pub fn came_late(&mut self, sender: HostId, bytes: u64) {
+        if let Some(path) = self.paths.get_mut(&sender).filter(|path| path.missing > 0) {
+            path.missing = path.missing.saturating_sub(bytes);
+            if path.missing == 0 {
+                path.limit.undo_cut();
+                self.downlink.undo_cut();
+            }
         }
     }
 }
@@ -211,6 +221,7 @@ mod tests {
             for sender in 0..lossy {
                 (0..4).for_each(|from| limits.arrived(now, from, 250_000, BOUNDS.most));
                 let loss = Loss {
+                    bytes: 1000,
                     granted_at: now - 1,
                     round_trip: 1,
                     used: 100 << 20,
@@ -228,6 +239,7 @@ mod tests {
     fn the_limit_of_a_sender_that_has_finished_ends_while_others_send() {
         let mut limits = Limits::default();
         let loss = Loss {
+            bytes: 1000,
             granted_at: 0,
             round_trip: 1,
             used: 2 << 20,
@@ -238,6 +250,24 @@ mod tests {
         limits.arrived(MEMORY / 2, 1, 1000, BOUNDS.most);
         assert!(limits.lowest() < 2 << 20);
         limits.arrived(2 * MEMORY, 1, 1000, BOUNDS.most);
+        assert_eq!(limits.lowest(), u64::MAX);
+    }
+
+    #[test]
+    fn a_cut_is_undone_only_when_all_that_seemed_lost_has_come() {
+        let mut limits = Limits::default();
+        let loss = Loss {
+            bytes: 1000,
+            granted_at: 0,
+            round_trip: 1,
+            used: 2 << 20,
+            link_was_full: false,
+            took_long: false,
+        };
+        (1..3).for_each(|now| limits.lost(now, 0, loss, BOUNDS));
+        limits.came_late(0, 1999);
+        assert!(limits.lowest() < 2 << 20);
+        limits.came_late(0, 1);
         assert_eq!(limits.lowest(), u64::MAX);
     }
 

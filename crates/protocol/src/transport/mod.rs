@@ -301,8 +301,8 @@ impl Transport {
                     sending.timeout.back_off();
                     receiving.timeout.back_off();
                 }
-                if let Some(grant) = silent.lapsed.filter(|_| silent.pings <= 2) {
-                    receiving.window.lost(now, from, grant);
+                if let Some((issue, bytes)) = silent.lapsed.filter(|_| silent.pings <= 2) {
+                    receiving.window.lost(now, from, issue, bytes);
                 }
                 silent
                     .outgoing

@@ -31,8 +31,8 @@ const HASTENED_PER_ANSWER: usize = 2;
 pub(super) struct Silent {
     pub outgoing: Vec<Handle>,
     pub incoming: Vec<Handle>,
-    /// Credit that lapsed. If the peer answers one of the first two pings, it was lost on the way.
-    pub lapsed: Option<Issue>,
+    /// Credit that lapsed, and its bytes. If the peer answers one of the first two pings, it was lost on the way.
+    pub lapsed: Option<(Issue, u64)>,
     pub pings: u32,
     next_ping: Nanos,
     /// Its next ping was put off because so many peers are silent.

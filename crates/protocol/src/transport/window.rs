@@ -173,9 +173,10 @@ impl Window {
         self.limits.arrived(now, sender, bytes, self.most());
     }
 
-    pub fn lost(&mut self, now: Nanos, sender: HostId, issue: Issue) {
+    pub fn lost(&mut self, now: Nanos, sender: HostId, issue: Issue, bytes: u64) {
         let full = self.bytes_in(now.saturating_sub(issue.at)) * OWN_PERCENT / 100;
         let loss = Loss {
+            bytes,
             granted_at: issue.at,
             round_trip: self.round_trip.get(),
             used: issue.granted.max(self.granted),

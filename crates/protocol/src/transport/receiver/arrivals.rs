@@ -44,12 +44,12 @@ impl Receiver {
                 self.window.round_trip.sample(now, took);
                 self.timeout.sample(took.max(sighting.quiet));
             }
-        } else if let Some(cause) = flow.given_up.take() {
-            // The bytes were only late.
-            self.window.limits.undo_cut(from);
-            match cause {
-                Cause::Overtaken => self.outstanding.allow_more_reordering(),
-                Cause::Silence => {
+        } else {
+            self.window.limits.came_late(from, length.into());
+            match flow.given_up.take() {
+                None => {}
+                Some(Cause::Overtaken) => self.outstanding.allow_more_reordering(),
+                Some(Cause::Silence) => {
                     self.timeout.back_off();
                     common.silence.get(from).map(|silent| silent.lapsed.take());
                 }

@@ -164,11 +164,11 @@ impl Receiver {
             common.counters.bytes_lost += bytes;
             match cause {
                 Cause::Overtaken if bytes == 0 => {}
-                Cause::Overtaken => self.window.lost(now, credit.sender, credit.issue),
+                Cause::Overtaken => self.window.lost(now, credit.sender, credit.issue, bytes),
                 Cause::Silence => {
                     flow.lapsed = true;
                     common.counters.grants_lapsed += 1;
-                    common.silence.suspect(now, credit.sender).lapsed = Some(credit.issue);
+                    common.silence.suspect(now, credit.sender).lapsed = Some((credit.issue, bytes));
                 }
             }
             self.settle(now, common, credit.handle);
