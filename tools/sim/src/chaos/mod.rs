@@ -461,6 +461,17 @@ mod tests {
         );
     }
 
+    /// In the first, a sender returns after its receiver was told that it is lost. In the second, a
+    /// batch is replayed to a receiver that has lost its disk.
+    #[test]
+    fn rare_returns_stall_no_flow() {
+        for seed in [51_909, 146_552] {
+            let (workload, options) = small_case(seed);
+            let violations = run(&workload, &options, false).violations;
+            assert!(violations.is_empty(), "seed {seed}: {}", violations[0]);
+        }
+    }
+
     #[test]
     fn a_slow_disk_is_a_wait_though_no_link_is_busy() {
         let text = r#"{"hosts": 6, "link_gbps": 0.1}

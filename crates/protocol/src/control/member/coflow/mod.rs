@@ -60,6 +60,8 @@ pub struct Member {
     fetching: bool,
     /// An earlier boot may have acknowledged flows that this one lacks.
     unsure: bool,
+    /// An earlier boot may have had this share, and so also the batches that follow it.
+    replayed: bool,
     check_at: Nanos,
     /// Whether a flow was delivered since the last check, and the bytes stored by then.
     delivered: bool,
@@ -95,6 +97,7 @@ impl Member {
             fetch_at: None,
             fetching: false,
             unsure: false,
+            replayed: false,
             check_at: Nanos::MAX,
             delivered: false,
             stored_bytes: 0,
@@ -192,6 +195,7 @@ impl Member {
         }
         // A new steward changes nothing between members, unless a request died with the old one.
         self.unsure |= fresh && (brief.again || cx.link().is_young(cx.now()));
+        self.replayed = self.unsure && brief.replayed && !brief.again;
         if (self.unsure && (brief.again || brief.replayed)) || self.fetching {
             self.unsure = false;
             self.fetch_missing(cx);
@@ -222,7 +226,9 @@ impl Member {
                     Ok(()) => {
                         let grows = demand.charge.bytes() > had.bytes();
                         self.room.in_doubt |= grows && !all.unowned.is_empty();
+                        let doubted = self.perhaps_acknowledged(cx, &share);
                         self.take_on(cx, all, net, share, self.verdict.is_none());
+                        self.fetch_unsaved(cx, doubted);
                     }
                     Err(error) => self.fail(error),
                 }

@@ -3,7 +3,7 @@
 use super::Member;
 use crate::control::context::{Context, Flows};
 use crate::control::member::Resources;
-use crate::control::message::{Message, ToSteward};
+use crate::control::message::{Message, Share, ToSteward};
 use crate::control::steward::host_lost;
 use crate::control::tally::Tally;
 use crate::io::Output;
@@ -39,6 +39,24 @@ impl Member {
         if self.lacks_flows() {
             let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
             self.fetch(cx, missing.map(|(flow, _)| *flow).collect());
+        }
+    }
+
+    /// The flows of an added batch that an earlier boot may have saved.
+    pub(super) fn perhaps_acknowledged(&self, cx: &Context, share: &Share) -> Vec<FlowId> {
+        let doubt = self.replayed && cx.link().is_young(cx.now());
+        let parts = share.parts.iter().filter(|_| doubt);
+        let flows = parts.flat_map(|part| {
+            let batch = part.batch;
+            part.incoming().map(move |index| FlowId { batch, index })
+        });
+        flows.collect()
+    }
+
+    pub(super) fn fetch_unsaved(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {
+        flows.retain(|flow| self.incoming.get(flow) == Some(&None));
+        if !flows.is_empty() {
+            self.fetch(cx, flows);
         }
     }
 

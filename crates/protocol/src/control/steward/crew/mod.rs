@@ -360,12 +360,12 @@ impl Crew {
             };
             member.sending = true;
             if cx.is_lost(sender) {
-                cx.tell_member(
-                    receiver,
-                    ticket,
-                    ToMember::Lost(flows, host_lost(cx, sender)),
-                );
-                continue;
+                let lost = ToMember::Lost(flows.clone(), host_lost(cx, sender));
+                cx.tell_member(receiver, ticket, lost);
+                // Before the verdict the receiver does not soon ask again, and the sender may return.
+                if chosen.is_some_and(|record| record.verdict.is_some()) {
+                    continue;
+                }
             }
             chosen.inspect(|record| member.tell_verdict(cx, record));
             member.order(cx, ticket, Order::Resend(flows));
