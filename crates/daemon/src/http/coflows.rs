@@ -100,14 +100,20 @@ pub async fn status(
     Path(id): Path<CoflowId>,
     Query(Patience { wait_ms }): Query<Patience>,
 ) -> Answer {
-    if wait_ms > 0 {
-        let limit = Duration::from_millis(wait_ms.min(limits::WAIT_MS));
-        let verdict = answer(&app, id, &caller, Call::Wait);
-        if let Ok(verdict) = tokio::time::timeout(limit, verdict).await {
-            return verdict;
-        }
+    let status = answer(&app, id, &caller, Call::Status);
+    if wait_ms == 0 {
+        return status.await;
     }
-    answer(&app, id, &caller, Call::Status).await
+    let progress = async {
+        tokio::time::sleep(Duration::from_millis(wait_ms.min(limits::WAIT_MS))).await;
+        status.await
+    };
+    // The wait goes on beside the status. On a slow cluster its answer may be nearly here.
+    tokio::select! {
+        biased;
+        verdict = answer(&app, id, &caller, Call::Wait) => verdict,
+        progress = progress => progress,
+    }
 }
 
 /// Fail a coflow, unless it already has a verdict

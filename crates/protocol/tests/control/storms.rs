@@ -132,3 +132,44 @@ fn credit_is_waited_for_when_every_answer_takes_seconds() {
         assert!(counters.grants_lapsed < counters.grants / 4, "{counters:?}");
     }
 }
+
+#[test]
+fn a_status_does_not_wait_long_for_a_member_when_every_answer_takes_seconds() {
+    let mut cluster = Cluster::new(12);
+    let id = wait_for_sender(&mut cluster, 0);
+    // The steward comes to expect round trips of several seconds.
+    for step in 1..=20 {
+        cluster.network.delay = step * 100 * MILLISECOND;
+        cluster.ok(0, id, Call::Status);
+    }
+    cluster.network.delay = MILLISECOND;
+    cluster.kill(1);
+    let start = cluster.now;
+    let status = cluster.ok(0, id, Call::Status);
+    assert_eq!(status.holdups[0].0, 1);
+    assert!(cluster.now - start < 2 * SECOND, "{}", cluster.now - start);
+}
+
+#[test]
+fn a_member_is_not_polled_again_before_it_answers() {
+    let bytes_for = |calls: u64| {
+        let mut cluster = Cluster::new(40);
+        cluster.network.delay = 400 * MILLISECOND;
+        let mut batch = shuffle(&[1], &Vec::from_iter(2..40));
+        batch.groups[0].senders[0].late = true;
+        cluster.files.insert("data-1".into(), None);
+        let id = cluster.submit(0, batch);
+        for _ in 0..20 {
+            cluster.ok(0, id, Call::Status);
+        }
+        let before = cluster.total(|stats| stats.bytes_sent);
+        for _ in 0..calls {
+            cluster.start(0, id, Call::Status);
+            cluster.sleep(700 * MILLISECOND / calls);
+        }
+        cluster.sleep(SECOND);
+        cluster.total(|stats| stats.bytes_sent) - before
+    };
+    let (one, ten) = (bytes_for(1), bytes_for(10));
+    assert!(ten < 3 * one, "{ten} bytes for ten calls, {one} for one");
+}

@@ -208,7 +208,7 @@ impl Link {
     }
 
     /// The silence after which a peer is suspect.
-    fn suspect_after(&self) -> Nanos {
+    pub fn suspect_after(&self) -> Nanos {
         2 * self.tick + self.pace.queue_time()
     }
 

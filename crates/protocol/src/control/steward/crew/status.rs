@@ -22,15 +22,18 @@ impl Crew {
     /// Asks the busy members how they stand, unless that would take 1% of the link. Returns when
     /// their answers are due.
     pub fn poll(&mut self, cx: &mut Context) -> Nanos {
-        let answer_by = cx.now() + cx.link().pace().timeout().max(50 * MILLISECOND);
+        // Under overload the link's timeout can outgrow the call's. Old progress beats no answer.
+        let wait = cx.link().pace().timeout().min(cx.link().suspect_after());
+        let answer_by = cx.now() + wait.max(50 * MILLISECOND);
         let (ticket, bytes) = (self.ticket(), 100 * self.members.len() as u64);
         let interval = cx.link().pace().time_of(200 * bytes).max(50 * MILLISECOND);
         if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
             self.polled_at = Some(cx.now());
             for member in self.members.iter_mut().filter(|member| !member.is_done()) {
-                if !cx.link().is_suspect(member.host) {
+                // A second poll would only queue behind the first.
+                if member.answer_by.is_none() && !cx.link().is_suspect(member.host) {
                     member.order(cx, ticket, Order::Poll);
-                    member.answer_by.get_or_insert(answer_by);
+                    member.answer_by = Some(answer_by);
                 }
             }
         }
