@@ -4,7 +4,7 @@ pub use crate::control::Fingerprint;
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
 pub use crate::transport::{Burst, ENVELOPE_BYTES, Fresh, Piece, SourceRef, StoredFlow};
-use crate::{FlowKey, Nanos, Ticket};
+use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
 
 /// The first byte of an unsealed datagram without flow bytes.
 pub mod kind {
@@ -42,6 +42,11 @@ pub enum Output {
     Reply {
         id: RequestId,
         response: Response,
+    },
+    /// For the log: this host proposes to fail a coflow because `host` is silent.
+    Blame {
+        coflow: CoflowId,
+        host: HostId,
     },
 }
 

@@ -196,6 +196,10 @@ impl Node {
                     self.sources.open(ticket, wanted);
                 }
                 Output::CloseSource { token } => self.sources.close(token),
+                Output::Blame { coflow, host } => {
+                    let coflow = tagflow_api::CoflowId::from_bytes(coflow.0);
+                    tracing::warn!(%coflow, silent = host, "giving up on a host");
+                }
                 Output::Reply { id, response } => {
                     if let Some(caller) = self.calls.remove(&id) {
                         let _ = caller.send(response);

@@ -370,7 +370,7 @@ impl Cluster {
                         .handle_source(self.now, token, result);
                 }
             }
-            Output::OpenSource { .. } | Output::CloseSource { .. } => {}
+            Output::OpenSource { .. } | Output::CloseSource { .. } | Output::Blame { .. } => {}
         }
     }
 }

@@ -424,6 +424,7 @@ impl World {
                 };
                 Notice::OpenSource(Box::new(request))
             }
+            Output::Blame { .. } => return,
             Output::Reply { id, response } => Notice::Reply(id, Box::new(response)),
         };
         self.notices.push_back((id, notice));

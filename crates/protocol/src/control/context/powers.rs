@@ -15,8 +15,8 @@ use crate::control::placement::Placement;
 use crate::control::roster::Roster;
 use crate::control::stewarded::Stewarded;
 use crate::io::Output;
-use crate::request::{RequestId, Response, Verdict};
-use crate::{HostId, Ticket};
+use crate::request::{Code, RequestId, Response, Verdict};
+use crate::{CoflowId, HostId, Ticket};
 
 /// The requests whose clients are still waiting.
 pub trait Clients {
@@ -58,7 +58,7 @@ impl Clients for Context {
 pub trait Stewardship {
     fn issue_ticket(&mut self) -> Ticket;
     fn count_admission(&mut self);
-    fn count_verdict(&mut self, verdict: &Verdict);
+    fn count_verdict(&mut self, coflow: CoflowId, verdict: &Verdict);
     fn stewarded(&self) -> &Stewarded;
     fn stewarded_mut(&mut self) -> &mut Stewarded;
 }
@@ -76,10 +76,15 @@ impl Stewardship for Context {
         self.stats.admitted += 1;
     }
 
-    fn count_verdict(&mut self, verdict: &Verdict) {
+    fn count_verdict(&mut self, coflow: CoflowId, verdict: &Verdict) {
         match verdict {
             Verdict::Complete => self.stats.completed += 1,
-            Verdict::Failed(_) => self.stats.failed += 1,
+            Verdict::Failed(error) => {
+                self.stats.failed += 1;
+                if let (Code::HostLost, Some(host)) = (error.code, error.host) {
+                    self.outputs.push_back(Output::Blame { coflow, host });
+                }
+            }
         }
     }
 

@@ -194,7 +194,7 @@ impl Steward {
             .as_ref()
             .is_some_and(|r| r.verdict.is_none())
         {
-            cx.count_verdict(&verdict);
+            cx.count_verdict(self.id, &verdict);
             if verdict == Verdict::Complete {
                 // It may be a shorter lease that starts now.
                 self.renewed_at = self.renewed_at.max(cx.now());
