@@ -60,6 +60,7 @@ pub fn run(args: Args) -> Result<()> {
             name: format!("demo, seed {}", args.seed),
             scale: Scale::default(),
             chaos_seed: None,
+            starved: false,
             at_peak: None,
             check_at_once: false,
             start_ms: None,

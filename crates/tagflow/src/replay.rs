@@ -23,6 +23,9 @@ pub struct Args {
     /// Inject the faults that this seed draws
     #[arg(long, value_name = "SEED", conflicts_with = "machines")]
     chaos: Option<u64>,
+    /// With --chaos: the daemons are short of CPU on purpose, so expect slow answers
+    #[arg(long, requires = "chaos")]
+    starved: bool,
     /// Kill this share of the hosts at peak load, and restart them 10 s later
     #[arg(long, value_name = "SHARE", value_parser = share, conflicts_with = "chaos")]
     kill_at_peak: Option<f64>,
@@ -68,6 +71,7 @@ pub fn run(args: Args) -> Result<()> {
         name: args.workload.name(),
         scale,
         chaos_seed: args.chaos,
+        starved: args.starved,
         at_peak: kill.or(cut),
         check_at_once: args.check_at_once,
         start_ms: args.start_at.map(|seconds| u64::from(seconds) * 1000),

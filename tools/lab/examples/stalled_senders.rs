@@ -176,6 +176,7 @@ async fn run(
         name: name.clone(),
         scale: Scale::default(),
         chaos_seed: None,
+        starved: false,
         // The replay kills nothing itself, but its clients are ready for faults.
         at_peak: Some(replay::Outage::Kill { share: 0.0 }),
         check_at_once: false,

@@ -81,12 +81,12 @@ impl Chaos {
 }
 
 /// Follows `plan` from `start`, and returns when every fault is mended. Steps for hosts on other
-/// machines are only recorded.
+/// machines are only recorded. `record` also gets how late the step is.
 pub fn inject(
     cluster: &Cluster,
     plan: &Plan,
     start: Instant,
-    record: impl Fn(Fault),
+    record: impl Fn(Fault, Duration),
 ) -> Result<()> {
     let mut rng = Rng::with_seed(cluster.options().seed);
     for step in &plan.steps {
@@ -95,7 +95,7 @@ pub fn inject(
         // A restart would hide a crash of the daemon's own.
         cluster.check()?;
         // A fault is on record before anyone can feel it.
-        record(step.fault.clone());
+        record(step.fault.clone(), due.elapsed());
         apply(cluster, &step.fault, &mut rng).with_context(|| format!("{step:?}"))?;
     }
     Ok(())

@@ -8,7 +8,7 @@ use tagflow_measure::history::{Cause, Content, Event, Flow};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
-use super::context::{Clients, Context, PATIENCE, cause, unless_silent};
+use super::context::{Clients, Context, cause, unless_silent};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -156,7 +156,7 @@ impl Checker {
             }
             match attempt {
                 Ok(()) => {}
-                Err(error) if error.is_transient() && advanced.elapsed() < PATIENCE => {
+                Err(error) if error.is_transient() && advanced.elapsed() < context.patience() => {
                     sleep(RETRY_PAUSE).await
                 }
                 Err(Error::Refused(problem)) if results.len() < flows.len() => {

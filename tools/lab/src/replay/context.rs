@@ -15,7 +15,11 @@ use super::sources::Sources;
 use crate::cluster::Cluster;
 
 /// How long a call is repeated, at one host after another, before the run gives it up.
-pub const PATIENCE: Duration = Duration::from_secs(150);
+const PATIENCE: Duration = Duration::from_secs(150);
+/// How long a host gets to answer while faults are injected, before the next is asked.
+const PROMPT_ANSWER: Duration = Duration::from_secs(3);
+/// The same for starved hosts: the default `call_timeout_ms`, and time to get a core.
+const STARVED_ANSWER: Duration = Duration::from_secs(25);
 /// A read that is silent for this long is begun again.
 const READ_SILENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -30,6 +34,9 @@ pub struct Context {
     pub start_ms: u64,
     /// Faults are being injected, so a host that does not answer soon is passed over.
     pub faulty: bool,
+    pub starved: bool,
+    /// How far the faults are behind their plan.
+    pub fault_lag: Mutex<Duration>,
     /// The hosts that the run's plan kills or cuts off.
     pub victims: BTreeSet<HostId>,
     pub history: Mutex<History>,
@@ -116,6 +123,15 @@ impl Context {
         }
     }
 
+    /// How long a client waits for anything. Starved processes are slow to die, which draws the
+    /// faults out. That must not use up the time that the plan leaves for recovery.
+    pub fn patience(&self) -> Duration {
+        match self.starved {
+            true => PATIENCE + *self.fault_lag.lock().expect("no task panics"),
+            false => PATIENCE,
+        }
+    }
+
     /// Makes a call that any host can answer, and moves `host` on while the outcome is unknown.
     /// `takes` is how long the call may rightly block.
     pub async fn call<T, F: Future<Output = Result<T, Error>>>(
@@ -126,17 +142,17 @@ impl Context {
     ) -> Result<T, Error> {
         let begun = Instant::now();
         let limit = takes
-            + if self.faulty {
-                Duration::from_secs(3)
-            } else {
-                PATIENCE
+            + match (self.faulty, self.starved) {
+                (true, false) => PROMPT_ANSWER,
+                (true, true) => STARVED_ANSWER,
+                (false, _) => PATIENCE,
             };
         loop {
             match tokio::time::timeout(limit, attempt(*host))
                 .await
                 .unwrap_or_else(|_| Err(silent(*host)))
             {
-                Err(error) if error.is_transient() && begun.elapsed() < PATIENCE => {}
+                Err(error) if error.is_transient() && begun.elapsed() < self.patience() => {}
                 outcome => return outcome,
             }
             *host = self.after(*host);

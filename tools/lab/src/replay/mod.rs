@@ -1,6 +1,7 @@
 //! Replays a workload on a cluster of real daemons, as a client of their public API, and checks
 //! every byte. `docs/workloads.md` is the manual.
 
+mod blames;
 mod census;
 mod check;
 mod context;
@@ -48,6 +49,8 @@ pub struct Options {
     pub name: String,
     pub scale: Scale,
     pub chaos_seed: Option<u64>,
+    /// The daemons are short of CPU on purpose, so they are held to their documented times.
+    pub starved: bool,
     pub at_peak: Option<Outage>,
     /// Check and release each stage as it ends, even if the disk could hold it until all have.
     pub check_at_once: bool,
@@ -109,6 +112,8 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         start: Instant::now() + Duration::from_millis(start_ms - now_ms),
         workload: workload.clone(),
         faulty: options.chaos_seed.is_some() || options.at_peak.is_some(),
+        starved: options.starved,
+        fault_lag: Mutex::default(),
         victims: faults::victims(&plan).collect(),
         history: Mutex::new(History {
             patience_ms: chaos.as_ref().map_or(HOST_PATIENCE_MS, Chaos::patience_ms),
@@ -146,7 +151,10 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     Run::new(&cluster, context.clone(), put_off, machine.cores)?.play(&mut report, healed)?;
     cluster.check()?;
 
-    let history = std::mem::take(&mut *context.history.lock().expect("no task panics"));
+    let mut history = std::mem::take(&mut *context.history.lock().expect("no task panics"));
+    if options.starved {
+        blames::add_to(&mut history, &cluster, &context)?;
+    }
     let broken = history::check(&history);
     report
         .violations
@@ -170,7 +178,10 @@ fn plan(workload: &Workload, options: &Options) -> Plan {
 fn inject(cluster: &Cluster, plan: Plan, context: Arc<Context>) -> Result<JoinHandle<Result<()>>> {
     let cluster = Cluster::open(cluster.options().name.as_deref().unwrap_or_default())?;
     Ok(std::thread::spawn(move || {
-        let record = |fault| context.record([Event::Fault(fault)]);
+        let record = |fault, lag| {
+            *context.fault_lag.lock().expect("no task panics") = lag;
+            context.record([Event::Fault(fault)]);
+        };
         chaos::inject(&cluster, &plan, context.start.into_std(), record)
     }))
 }
@@ -188,7 +199,8 @@ fn conditions(workload: &Workload, options: &Options, machine: Machine) -> Condi
         ..Conditions::new(&options.name, workload, options.scale)
     };
     let nonzero = |share: f64| (share > 0.0).then(|| share.into());
-    let others: [(&str, Option<serde_json::Value>); 11] = [
+    let others: [(&str, Option<serde_json::Value>); 12] = [
+        ("starved", options.starved.then(|| true.into())),
         ("cores", Some(machine.cores.into())),
         (
             "data_root",

@@ -7,7 +7,7 @@ use tagflow_api::{Batch, Code, Error, Estimate, HostId, State, Status, Submissio
 use tagflow_measure::history::Event;
 use tagflow_measure::report::Outcome;
 
-use super::context::{Clients, Context, PATIENCE};
+use super::context::{Clients, Context};
 
 /// Outlasts any run, so that stages whose check is put off need no renewal.
 pub const LEASE_MS: u64 = 6 * 3_600_000;
@@ -137,7 +137,7 @@ async fn fill(
     context.call(&mut host, Duration::ZERO, seal).await
 }
 
-/// Gives up on a stage that has all its data and saves nothing for [`PATIENCE`].
+/// Gives up on a stage that has all its data and saves nothing for [`Context::patience`].
 async fn await_verdict(
     context: &Context,
     clients: &Clients,
@@ -162,7 +162,7 @@ async fn await_verdict(
         if status.bytes_saved + status.flows_saved > most_saved {
             most_saved = status.bytes_saved + status.flows_saved;
             advanced_ms = advanced_ms.max(context.now_ms());
-        } else if context.now_ms() - advanced_ms > PATIENCE.as_millis() as f64 {
+        } else if context.now_ms() - advanced_ms > context.patience().as_millis() as f64 {
             let Status {
                 flows_saved,
                 flows,
@@ -170,7 +170,8 @@ async fn await_verdict(
                 ..
             } = status;
             return Err(format!(
-                "stuck for {PATIENCE:?} with {flows_saved} of {flows} flows saved, held up by {holdups:?}"
+                "stuck for {:.0?} with {flows_saved} of {flows} flows saved, held up by {holdups:?}",
+                context.patience()
             ));
         }
         let answer = context

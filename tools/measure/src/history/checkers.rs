@@ -346,6 +346,8 @@ struct Excuses {
     /// The sender and receiver of each flow.
     pairs: BTreeSet<(Coflow, Host, Host)>,
     outages: Outages,
+    /// Whether the latest logged blame of a host for a coflow was fair when it was made.
+    blames: BTreeMap<(Coflow, Host), bool>,
 }
 
 impl Excuses {
@@ -369,6 +371,10 @@ impl Excuses {
             Event::SourceSpoiled { coflow } => _ = self.spoiled.insert(*coflow),
             Event::Limited { coflow, .. } => _ = self.limited.insert(*coflow),
             Event::Impossible { coflow } => _ = self.impossible.insert(*coflow),
+            &Event::Blamed { coflow, host } => {
+                let fair = self.may_blame(at, coflow, Some(host));
+                self.blames.insert((coflow, host), fair);
+            }
             Event::Rationed => self.short_of_room = true,
             Event::Fault(fault) => match *fault {
                 Fault::FillDisk(_) => self.short_of_room = true,
@@ -395,6 +401,10 @@ impl Excuses {
         self.inside || host.is_none_or(lately)
     }
 
+    fn may_blame(&self, now: f64, coflow: Coflow, host: Option<Host>) -> bool {
+        self.out_of_reach(now, coflow, host) && self.was_lately_out(now, host)
+    }
+
     fn may_end(&self, coflow: Coflow) -> bool {
         [&self.left, &self.lapsed, &self.cancelled, &self.spoiled]
             .iter()
@@ -405,7 +415,8 @@ impl Excuses {
         let left = self.left.contains(&coflow);
         match *cause {
             Cause::HostLost(host) => {
-                self.out_of_reach(now, coflow, host) && self.was_lately_out(now, host)
+                let logged = host.and_then(|host| self.blames.get(&(coflow, host)).copied());
+                logged.unwrap_or_else(|| self.may_blame(now, coflow, host))
             }
             Cause::Source | Cause::NoSpace if self.impossible.contains(&coflow) => true,
             Cause::OverQuota => self.limited.contains(&coflow),
@@ -448,6 +459,35 @@ mod tests {
             check(&history).len()
         };
         assert_eq!([blamed_at(10_400.0), blamed_at(10_600.0)], [0, 1]);
+    }
+
+    #[test]
+    fn a_logged_blame_is_judged_as_of_the_last_time_that_it_was_made() {
+        let is_excused = |blames: &[(f64, Coflow, Host)], heard_ms| {
+            let mut history = History {
+                patience_ms: 1000.0,
+                ..History::default()
+            };
+            history.record(0.0, Event::Fault(Fault::Pause(1)));
+            history.record(1500.0, Event::Fault(Fault::Resume(1)));
+            let verdict = Event::Verdict {
+                coflow: 0,
+                host: 0,
+                outcome: Outcome::Failed(Cause::HostLost(Some(1))),
+            };
+            history.record(heard_ms, verdict);
+            for &(at_ms, coflow, host) in blames {
+                history.insert(at_ms, Event::Blamed { coflow, host });
+            }
+            check(&history).is_empty()
+        };
+        let (early, fair, late) = ((900.0, 0, 1), (1200.0, 0, 1), (3600.0, 0, 1));
+        assert!(is_excused(&[fair], 60_000.0));
+        assert!(!is_excused(&[], 60_000.0));
+        assert!(!is_excused(&[late], 60_000.0));
+        assert!(!is_excused(&[late, fair], 60_000.0));
+        assert!(!is_excused(&[(1200.0, 7, 1), (1200.0, 0, 2)], 60_000.0));
+        assert!(is_excused(&[], 1600.0) && !is_excused(&[early], 1600.0));
     }
 
     #[test]

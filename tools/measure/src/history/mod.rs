@@ -112,6 +112,12 @@ pub enum Event {
         host: Host,
         outcome: Outcome,
     },
+    /// By its log, a steward proposed to fail the coflow for this host's silence. Such a verdict
+    /// is judged as of the last proposal before it was heard.
+    Blamed {
+        coflow: Coflow,
+        host: Host,
+    },
     /// A host said that no such coflow exists, to a call made after `Admitted` was recorded.
     Denied {
         coflow: Coflow,
@@ -205,6 +211,12 @@ pub struct History {
 impl History {
     pub fn record(&mut self, at_ms: f64, event: Event) {
         self.entries.push(Entry { at_ms, event });
+    }
+
+    /// Adds an event that was learnt of later, in its place.
+    pub fn insert(&mut self, at_ms: f64, event: Event) {
+        let place = self.entries.partition_point(|entry| entry.at_ms <= at_ms);
+        self.entries.insert(place, Entry { at_ms, event });
     }
 
     fn events(&self) -> impl Iterator<Item = (f64, &Event)> {

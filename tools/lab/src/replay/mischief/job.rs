@@ -12,7 +12,7 @@ use tagflow_measure::history::{self, Content, Event};
 use tokio::time::Instant;
 
 use super::Mischief;
-use crate::replay::context::{Context, PATIENCE, cause};
+use crate::replay::context::{Context, cause};
 use crate::replay::timed::LEASE_MS;
 
 const POLL: Duration = Duration::from_secs(3);
@@ -195,7 +195,10 @@ impl<'a> Job<'a> {
             if status.state.is_verdict() {
                 return Ok(status.state == State::Complete);
             }
-            ensure!(begun.elapsed() < PATIENCE, "waiting for its verdict");
+            ensure!(
+                begun.elapsed() < self.context.patience(),
+                "waiting for its verdict"
+            );
         }
     }
 

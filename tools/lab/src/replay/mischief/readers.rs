@@ -8,7 +8,7 @@ use tagflow_measure::history::Event;
 use tokio::time::{Instant, sleep};
 
 use super::job::{Job, content};
-use crate::replay::context::{PATIENCE, cause, unless_silent};
+use crate::replay::context::{cause, unless_silent};
 
 /// Well past what a socket and the daemon hold for a reader, so that a stall reaches the store.
 const LONGEST_FLOW: usize = 4 << 20;
@@ -48,7 +48,10 @@ pub async fn read(job: &mut Job<'_>, index: usize, mut stalls: u32) -> Result<()
             Err(Error::Refused(problem)) => break Err(cause(&problem)),
             Err(error) => return Err(error.into()),
         }
-        ensure!(advanced.elapsed() < PATIENCE, "reading flow {index}");
+        ensure!(
+            advanced.elapsed() < job.context.patience(),
+            "reading flow {index}"
+        );
         sleep(RETRY_PAUSE).await;
     };
     let flow = job.flow(index);
