@@ -1,7 +1,7 @@
 //! A network that falls behind for a while must not be kept behind by the reactions to it.
 
 use tagflow_protocol::control::Config;
-use tagflow_protocol::request::{Call, Code, Verdict};
+use tagflow_protocol::request::{Call, Code, Holdup, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 use crate::cluster::*;
@@ -172,4 +172,20 @@ fn a_member_is_not_polled_again_before_it_answers() {
     };
     let (one, ten) = (bytes_for(1), bytes_for(10));
     assert!(ten < 3 * one, "{ten} bytes for ten calls, {one} for one");
+}
+
+#[test]
+fn a_member_that_restarts_with_a_poll_unanswered_is_polled_again() {
+    let mut cluster = Cluster::new(12);
+    let id = wait_for_sender(&mut cluster, 0);
+    let worst = |cluster: &mut Cluster| cluster.ok(0, id, Call::Status).holdups[0];
+    for restart in [Cluster::boot, Cluster::replace, Cluster::boot] {
+        // Only a fresh poll can show this.
+        cluster.kill(1);
+        assert_eq!(worst(&mut cluster), (1, Holdup::NoAnswer));
+        restart(&mut cluster, 1);
+        cluster.sleep(10 * SECOND);
+        assert_eq!(worst(&mut cluster), (1, Holdup::LateSource));
+        cluster.sleep(SECOND);
+    }
 }
