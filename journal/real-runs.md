@@ -42,6 +42,19 @@ host put off a dead one's verdict for ever.
 that hour holds up some bystanders. Dropping the old list sooner needs every host to know that every other has finished its
 handover, and nothing tells it so.
 
+## Which commit gave what
+
+| Runs | Commit |
+|---|---|
+| The rack workload, and the cut with seed 14 | c7f9269 |
+| The changes of racks | c29289e |
+| 4,000 hosts | 6e6da9f |
+| 500 hosts, and the other cuts | 67c700a |
+
+Two figures look worse than earlier ones, on other seeds, and we have not looked for the causes. With an oversubscribed core 23% of the bytes
+are sent again, against about 6% in 0.1.0, at the same gain. The rack's longest wait in a queue is 1.0 s on four machines, against 0.3 s on one.
+The trace, the 40 killed hosts and the 1,000 hosts on one machine have not been run for real since 0.1.0.
+
 ## Figures of version 0.1.0
 
 Gain is over ideal fair sharing, or under faults over the `fair` run in the same row.
