@@ -52,7 +52,7 @@ handover, and nothing tells it so.
 | 500 hosts, and the other cuts | 67c700a |
 
 Two figures look worse than earlier ones, on other seeds, and we have not looked for the causes. With an oversubscribed core 23% of the bytes
-are sent again, against about 6% in 0.1.0, at the same gain. The rack's longest wait in a queue is 1.0 s on four machines, against 0.3 s on one.
+are sent again, against about 6% in 0.1.0, at the same gain; the limits on lossy paths changed after that run, by a4cd56e. The rack's longest wait in a queue is 1.0 s on four machines, against 0.3 s on one.
 The trace, the 40 killed hosts and the 1,000 hosts on one machine have not been run for real since 0.1.0.
 
 ## Figures of version 0.1.0
