@@ -115,6 +115,9 @@ from 35 to 90 MiB, because even a frame of a few bytes holds a whole buffer. Whe
 new frames are left out: readers take the oldest first, so one that lags would never find a frame if old
 ones made way. Writing through the page cache was not tried.
 
+An earlier run of small blocks, before this change and on a machine that ran stock shuffle 2.6 times as fast, gave
+2.69 for the stage, 1.76 for the job and 2.03 for CPU. The later and lower figures are the ones published.
+
 ## Why congested queries do not gain twice
 
 The gain is bounded by what the sorts cost the queries under stock shuffle. At 200 Mbit/s a query takes 3.87 s
