@@ -15,7 +15,8 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | Transport | [fast-links.md](fast-links.md) | Paced credit against matching, over UDP and over TCP |
 | | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
-| | [loss-limits.md](loss-limits.md) | A limit for each lossy path |
+| | [loss-limits.md](loss-limits.md) | A limit for each lossy path, and how low it may fall |
+| | [long-paths.md](long-paths.md) | Round trips of 1 and 2 ms, simulated with the daemon's own window |
 | | [credit.md](credit.md) | Offers, one small window, and handing credit back |
 | | [carrier.md](carrier.md) | UDP against framed TCP |
 | | [sealing.md](sealing.md) | The handshake and the envelope |
@@ -33,6 +34,7 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [independent-check.md](independent-check.md) | A check written from the promises alone |
 | | [collapse-at-4000-hosts.md](collapse-at-4000-hosts.md) | Why retries outlived a shortage of CPU, and how strain ends that |
 | | [probes-at-scale.md](probes-at-scale.md) | Why real hosts were slower than simulated ones |
+| | [real-runs.md](real-runs.md) | Scaling 4,000 hosts, and changing racks under load |
 | | [assumptions.md](assumptions.md) | What the code assumes of the kernel and its libraries |
 | Clients | [client-api.md](client-api.md) | The HTTP API |
 | | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |
