@@ -78,15 +78,54 @@ that waits for one batch, so it now holds only for batches that go to one host.
 A width exponent of 0.5 would gain 0.7% on ragged rack and 2% on ragged crowd, and lose 0.2 to 0.7% on
 rack, the trace and fleet. It stays at 0.4.
 
-## Where it ended
+### Pilots in open coflows
 
-Simulated, on seeds used for no choice above: four of ragged rack and one of ragged crowd.
+An open coflow has no shape from which to pick diagonals, so at first all its flows crept forward together and its
+size showed late. Of two undeclared open stages that start together, the one of 1,000 ms ended at 1,900. Now one
+flow in four is a pilot, picked by the golden ratio from its number, and it ends at 1,322 (`ed755df`).
 
-| Mean over the ideal's | rack, whole | rack, four batches | crowd, whole | crowd, four batches |
+| Undeclared in four batches, mean over Aalo's | No pilots | **One in 4** | One in 6 | One in 8 |
 |---|---|---|---|---|
-| Declared, over Sincronia | 1.14 | 1.16 | 1.12 | 1.13 |
-| Undeclared, over Aalo | 0.74 | 0.77 | 0.66 | 0.64 |
+| Ragged rack, seeds 1 to 18 | 0.820 | 0.799 | 0.807 | |
+| Rack, seeds 7 to 10 | 0.809 | 0.769 | | 0.764 |
+| 16 hosts at 100 Mbit/s, the same seeds | 0.912 | 0.875 | | 0.878 |
+| 8 hosts at 500 Mbit/s, ragged, the same seeds | 1.059 | 1.072 | | 1.091 |
+| Ragged crowd, seeds 1 and 2 | 0.612 | 0.633 | | |
 
-We wanted 1.15 at worst when declared, and rack in batches misses it (1.17 on the six seeds that we
-tuned on). Plain rack, with the mesh's bounds, is at 1.12, and an exact bottleneck did no better than
-the marks on ragged rack. So what remains is the cost of the transport and of the calls, not the rank.
+The last two rows lose. We kept it for the rack, where the gain is larger and the load is ordinary. A fallback for hosts
+that draw no pilot changed the means by under 1%, and was left out.
+
+## What is left
+
+At first ragged rack in batches took 1.16 times Sincronia when declared, and we wanted 1.15. The work on
+[slow links](control-bytes.md) brought it to 1.13, with no change to the rank. We then looked for the 10% that would
+reach 1.03, and did not find it. Each row here removes one cost, on ragged rack in four batches, seeds 1 to 6 or 1 to 8.
+
+| What if | Change in the mean |
+|---|---|
+| Control datagrams never wait in a downlink's queue | -4.5% |
+| Nor in an uplink's | -5.3% together |
+| Every stage is four times as long, so that fixed delays count less | -5.4% |
+| Headers, messages and pacing take nothing of the link (fluid model, 2.5%) | -3.5% |
+| The disk is ten times as fast as the link | -1.3% |
+
+So the rank is not the cost: with exact state the fluid model gives it 0.99. A stage that takes 5 ms alone takes 31 whole
+and 46 in batches, because each hop waits behind data at some busy host. A network that let control datagrams pass would
+give 1.07, but ours has only FIFO queues. That queue is also what keeps a busy link full, and every attempt to shorten it
+gave back as much as it gained:
+
+| Tried, and not kept | Change in the mean |
+|---|---|
+| Slow the grants while the measured queue is above a target, in ten settings | -0.1 to +2.1%, with p99 slowdown down from 9.3 to between 7.2 and 8.7 |
+| A window of 2 to 5 quanta for 15 to 30 ms after a call or a small stage's share | 0 to +0.6% |
+| A smaller backlog at the disk for flows within a host, or for all | -0.1 to +0.4% |
+| Bursts of one datagram | -0.4%, and control at 0.99% |
+| Flows in order of the share that is left, not the bytes | -0.3% on 16 other seeds, and +0.2% on ragged crowd |
+| Bytes left rounded to an octave or down to an eighth of one, for steadier pairs | +0.3 to +1.2% |
+| No offers while better coflows have lately filled the uplink | -0.3 to +0.3% |
+| A coflow yields on the links that are not its bottleneck (fluid model) | +1.4% at best |
+
+A regression over 746 runs with 16 margins and exponents drawn at random found no setting worth more than 0.4%. One run
+varies by 0.8% with any small change, so single sweeps had shown several gains of 0.5% that were not there.
+
+[The current figures](../docs/performance/ragged.md) are from seeds that were used for none of this.
