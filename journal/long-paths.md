@@ -31,6 +31,8 @@ and 239, on a busy machine. At 100 µs the difference was within the noise.
 | The sender's round trip ignores flows within the host | `16a332e` | 1.100 | 28% |
 | Demand counts the credit on its way | `16a332e` | 1.074 | 22% |
 
+At full scale, seed 41 took 1.064 times Sincronia at 1 ms and 1.077 at 2 ms before the last two steps (`67c700a`).
+
 **A wrong round trip.** The sender takes the least time from an offer to its answer. A flow to itself answers in
 microseconds, so one such flow made a long path look short for up to half a second. A scatter of 64 small flows took 34 ms
 with one, and 26 without. We found it only because settings that scale with the round trip had no effect at all.
