@@ -24,6 +24,7 @@ ROUTES = {
     "read": "GET /v1/coflows/{id}/flows/{batch}/{index}?offset={offset}",
     "read_many": "POST /v1/coflows/{id}/read",
     "host": "GET /v1/host?queue=100",
+    "health": "GET /healthz",
 }
 UNREADABLE = 2**64 - 1
 
@@ -117,7 +118,7 @@ class Client:
         if response.status == 200 and call.op == "read":
             call.got.append([call.batch, place["index"], len(data), digest(data)])
             call.crcs.append(int(response.getheader("Tagflow-Crc32c", "-1")))
-        elif data:
+        elif data and call.op != "health":
             call.answer = json.loads(data)
 
     @staticmethod

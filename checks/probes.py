@@ -104,6 +104,9 @@ def touched_source(faults: Faults, client: Client, root: str) -> None:
 def dead_receiver(cluster: Cluster, client: Client, root: str) -> None:
     """Pauses a receiver for good, once the load is over. No strain may be left to delay the verdict."""
     story, patient = Story(client, root, "probe"), partial(client.settle, roam=False)
+    # A steward whose disk was given up restarts when it mends, and counts silence afresh.
+    while patient(Call("health", 0)).http != 200 and time.time() < client.give_up:
+        time.sleep(0.5)
     never = story.make.path(0, f"late-{int(time.time()) + 3600}")
     manifest = LONG_LEASE | {
         "flows": [{"from": 0, "to": 1, "path": never, "late": True}]
