@@ -131,10 +131,15 @@ All at c7f9269. None gave a wrong byte or a second verdict.
 | Finding | Cause | Outcome |
 |---|---|---|
 | Seed 204 of the check: 57 coflows failed with `no_space`, on a host that had six syncs fail in 33 s | The page said "five failures in a row". The daemon also counts failures that are close together, though writes succeed between them, and that is meant | The page was corrected. The judge allows exactly that, and passes the same record |
-| Soak seed 51909: a coflow stood still after the healing | A steward dropped a receiver's request for flows because it held their sender lost. The sender returned before the verdict, and nobody asks again for 30 s or more | Open |
-| Soak seed 146552: the same symptom, also at 67c700a | The link repeated a share and an added batch to a receiver that had restarted on an old disk. It asked again for the share's flows, but not for the batch's | Open |
+| Soak seed 51909: a coflow stood still after the healing | A steward dropped a receiver's request for flows because it held their sender lost. The sender returned before the verdict, and nobody asks again for 30 s or more | Fixed in 111e1bb: before the verdict, the request is queued all the same |
+| Soak seed 146552: the same symptom, also at 67c700a | The link repeated a share and an added batch to a receiver that had restarted on an old disk. It asked again for the share's flows, but not for the batch's | Fixed in 111e1bb: it asks for those too |
 
 The first 10,000 seeds show neither stall. They were 2 in 200,000.
 
-On one machine, `stalled_senders` twice stopped at 1 Gbps because the first coflow did not have the link to itself beforehand. On a busy
-machine 67c700a passes that threshold too, so it looks like noise and not a change.
+Everything was then repeated at a4cd56e, where the 200,000 seeds are clean. Seed 204 failed again, another way. The probe of the deadline
+began while host 0 was still resting its disk. The disk mended 10 s later, the host restarted, and as steward it counted the silence afresh: 70.5 s
+in all, against 66. The guarantees now say so. The probe waits for a healthy steward, with the same limit, and that seed was run once more: 62.6 s.
+
+On 8 cores, `stalled_senders` stopped at 1 Gbps three times of three, because the first coflow did not have the link to itself beforehand. It
+had finished at 67c700a, so this looked like a change in the order. But alternating the two on one machine, the other coflows passed the
+tool's threshold in 1 start of 30 with the old code and 2 of 30 with the new, and a run makes 20 starts.

@@ -62,6 +62,9 @@ In one of four runs of 0.1.0, stages that did not involve four paused hosts were
 2.89x at p99. The slow stage took 3 s, which is how long the replay's client waits before it tries another host. So that client had
 probably called a paused one. A killed host refuses the connection at once.
 
+At c7f9269, on 8 cores, one of four such runs missed too: with four hosts killed, 1.20x in the mean over the whole run, and 1.59x, and 3.14x
+at p99, during the outage. The other three lay between 0.57x and 1.02x. The cause was not found.
+
 ## One flow between separate machines
 
 This has not been repeated since. Two four-core virtual machines moved 200 or 300 MB at commit 1cc40cf, with default settings but for `link.gbps`. Tagflow is timed from
