@@ -1,12 +1,58 @@
 # Against the last release
 
-The transport was rewritten for fast links, on the condition that nothing else got slower. This is the
-check: 0.1.0 (`bbe36f4`) against `ee1907f`. The condition holds for most figures, but not for a small
-stage beside a giant on a link faster than the disk, and the rack's mean lost 1 to 3%.
+The transport was rewritten for fast links, on the condition that nothing else got slower. The first check, of
+`ee1907f`, found a small stage beside a giant twice as slow, and the rack's mean 1 to 3% worse. Both were mended.
+What remains worse than 0.1.0 (`bbe36f4`) is memory, CPU into tmpfs, and the time that a slow link takes to pass on.
 
-## Real
+## The final check
 
-A 32-core AMD EPYC virtual machine. The versions took turns, three times each, and each ran its own
+0.1.0 against `c7f9269`, real, on a 32-core AMD EPYC virtual machine. The versions took turns three times, and each ran its own
+
+    tagflow bench --only small-flows,small-stage --mtu 9000 --runs 2
+    tagflow bench --only memory,duplex,incast,durable --mtu 9000 --runs 1 --scale 0.5
+    tagflow replay rack.jsonl
+
+Cells are the median and range.
+
+| | 0.1.0 | New |
+|---|---|---|
+| Into memory, Gbps | 15.5 (15.3-18.3) | 38.6 (35.2-38.6) |
+| Both ways, each | 12.4 (11.9-17.9) | 24.9 (19.3-26.6) |
+| From 32 senders | 12.9 (12.8-18.4) | 33.1 (31.2-34.8) |
+| To disk | 14.2 (13.9-16.8) | 17.1 (16.0-21.6) |
+| Reading back | 12.4 (12.2-13.8) | 20.7 (18.9-20.8) |
+| CPU-seconds a GB, to disk | 2.19 (1.77-2.21) | 1.97 (1.80-2.03) |
+| The same, into memory | 2.61 (2.39-2.70) | **2.68** (2.68-2.83) |
+| Small flows a second | 23,500 (21,100-26,000) | 30,900 (27,900-35,200) |
+| The same, listed | 21,200 (19,900-26,000) | 27,900 (26,800-32,700) |
+| Admitting them as a shuffle, ms | 24 (18-27) | 26 (13-62) |
+| Their peak memory, MiB | 113 (113-121) | **211** (207-212) |
+| 1 MiB stage, p50, ms | 5.0 (4.6-5.7) | 4.4 (4.1-4.6) |
+| The same, p99 | 7.2 (6.2-7.9) | 6.7 (5.6-7.7) |
+| Beside a giant, p50 | 18 (15-25) | 14 (12-17) |
+| Beside a giant, p99 | 48 (34-68) | 33 (30-61) |
+| A killed sender's link passes on, ms, at 100 Mbps (ten trials) | 43 (42-45) | **57** (55-58) |
+| The same at 1 Gbps | 31 (28-32) | 31 (25-34) |
+
+Small flows peaked at 134 MiB before `16e687a` kept frames for readers. The slow link waits longer because its timeout is
+now 24 quanta.
+
+The rack, on seeds 54, 55 and 56, which were not tuned on. The last two rows took turns with each other, on another
+machine of the same kind.
+
+| | Mean, ms | Median | p99, s | Control, % |
+|---|---|---|---|---|
+| 0.1.0 | 549, 633, 570 | 114, 138, 129 | 7.72, 9.20, 6.90 | 1.54, 1.63, 1.49 |
+| `c7f9269` | 547, 629, 572 | 108, 135, 127 | **7.83, 9.29, 7.08** | 0.72, 0.70, 0.70 |
+| The first working version, `99c106d`, with `--check-at-end` | 549, 634, 571 | 117, 137, 131 | 7.71, 9.21, 6.94 | 1.51, 1.65, 1.46 |
+| `a4cd56e` | 544, 624, 571 | 112, 132, 127 | **7.78, 9.29, 7.04** | 0.68, 0.75, 0.70 |
+
+An earlier round, at `8d74ebf` on seeds 51 to 53, gave means of 455, 495 and 480 ms against 482, 501 and 489.
+Neighbours took CPU from 0.1.0's first run there.
+
+## The first check, real
+
+0.1.0 against `ee1907f`. A 32-core AMD EPYC virtual machine. The versions took turns, three times each, and each ran its own
 `tagflow bench` at MTU 9000. Cells are the median and range. The disk's own rate drifted from 34 to
 19 Gbps over the runs.
 
@@ -35,7 +81,7 @@ A 32-core AMD EPYC virtual machine. The versions took turns, three times each, a
 Neighbours took CPU from 0.1.0's run of seed 5; the simulator gives it 568 ms. The last row is ten trials
 of each version, on different machines of that kind.
 
-## Simulated
+## The first check, simulated
 
 | | 0.1.0 | New |
 |---|---|---|
@@ -49,7 +95,7 @@ of each version, on different machines of that kind.
 | Longest wait of 1,000 coflows, ms | 320 | 321 |
 | What dead senders cost a link, ms | 21 | **39** |
 
-## What the first round found
+## The rack, before that
 
 At `74fef54` the simulated rack's median stage was 11 to 18% slower, and control took 1.01 to 1.05% on
 seeds 4 to 6. Over 3,000 grants lapsed in a run with no loss, and we guessed that they were the cause.
@@ -83,7 +129,8 @@ One frame for each sync, in place of four, made it worse: 18 ms at 25 Gbps.
 
 We kept two windows and 24 MiB. Taking turns with 0.1.0 at 50 Gbps and `--scale 0.4`, that gives a p50 of
 18.2 ms (16.9-20.6) against 14.7 (14.6-15.4), and a p99 of 30 (25-32) against 27 (26-30). The smaller scale
-has shorter giants and fewer stages, so compare it only with its own 0.1.0. Bulk rates were not measured again.
+has shorter giants and fewer stages, so compare it only with its own 0.1.0. The rest came from letting small
+stages pass the backlog ([store-layout.md](store-layout.md#passing-the-backlog)).
 
 `ee1907f` also uses fewer lanes. Before it, bulk rates were 46 Gbps one way, 27 each way at once and 44
 from 32 senders, for about the same CPU a byte. Those were measured on another machine of the same kind.
