@@ -147,12 +147,91 @@ At 123f1d4, on other machines, the four seeds at 0.9 of a core all ended, but th
 150 s for an answer, or a stage "failed, wrongly, with HostLost", long after that host's outage.
 
 The second would be serious, so the last eight runs logged every blame as a daemon made it. None came after the last injected fault. The
-clients had heard those verdicts 30 to 150 s late: under `--chaos` they give a call 3 s and then ask another host, and a starved status call,
-which polls the members, often takes longer. The same load without faults blamed no one in four runs. The clients' limit and the checker were
-left as they are, so `--chaos` needs a machine that is not starved.
+clients had heard those verdicts 30 to 150 s late. The first explanation blamed the test alone: its clients give a call 3 s and then
+ask another host. That was only part of it. The daemon had a bug, the fabric adds delays of its own, and **plain `--chaos` still fails on a
+starved machine**.
+
+In all these runs, seeds up to 16 replay rack, and the others the generated workload in [overload.md](../docs/performance/overload.md#a-short-host-timeout).
+
+### A real client would have failed too
+
+The shipped clients wait for the daemon's answer, which takes at most the call timeout of 20 s. So the test's clients were made to wait 25 s.
+Seed 20 then passed, but seed 4 did not: with every host up, half or more of its polls ended in `unavailable`, "too few of the coflow's keepers
+answered". By their code, the Rust client's `wait` ends on that by default, Python's after 30 s of it, and the command's after 60 s.
+Under seed 20, Rust's `wait` ran beside the test's clients for 45 stages. Nine in ten verdicts reached it within 18 s of being chosen, against 52 s for them.
+
+A status waited for its members as long as the link's timeout, which has no cap and reached 79 s. Each new status also polled
+the members that had yet to answer the last. And when `wait_ms` ran out, the daemon dropped the wait, whose answer might be nearly there.
+
+Seed 4 at 0.6 of a core, from 10 s after the last fault to the end of the starving. Each figure is one run, and machines differ.
+
+| Daemon | Polls that ended in `unavailable` | Median time of the others | Stages left with no answer |
+|---|---|---|---|
+| Before, twice | 67% and 49% | 16.5 and 10.0 s | 125 and 68 |
+| No second poll of a member that owes an answer | 20% | 7.0 s | 26 |
+| The wait for members capped | 32% | 9.1 s | 31 |
+| **Both, and the wait kept open (adbb33a)** | 3% | 7.6 s | 2 |
+
+Later runs of that seed with the fix left 15 and 5 stages with no answer. The last change was not measured alone.
+
+### Where the test misjudges a starved run
+
+- **It dates a verdict by when it is heard.** A steward may propose a failure just before a power cut, and a later term finds it. Even patient
+  clients heard such verdicts, proposed by 19 s, at 111 to 274 s. The checker allows 6 s of calm.
+- **It gives a call 3 s.** Of 2,304 polls after the last fault of one run, 82 were answered in time. A submission that is dropped starts again at the next host.
+- **Its faults overrun.** Each kill waits for a starved process to die, so a power cut takes up to 10 s, and a plan of at most 48 s took up to 215 s.
+  A client's 150 s can run out before the hosts are back.
+
+`--starved` (1610fb3) changes those three things, and [overload.md](../docs/performance/overload.md#with-faults-as-well) says how. It was meant as a
+replacement. Its reviewer found it **not as strict**, so it is an extra test, and plain `--chaos` is unchanged:
+
+- A fair verdict need no longer be heard soon.
+- Clients no longer repeat every 3 s, which is the load that fed the first storms.
+- It trusts the daemons' logs. A fair proposal that was never chosen would excuse a later unfair one whose line was lost in a crash.
+
+Dating a verdict from outside, as somewhere between the last undecided answer and the first decided one, needs no log. It was not built,
+because on a starved machine that span would excuse nearly any blame.
+
+Two daemons were broken on purpose, and each ran seeds 4 and 20 at 0.6 of a core. One blamed live host 0 for an eighth of the coflows, from 15 s after
+each restart. `--starved` rejected 25 and 17 verdicts, among them every one that was made after the last fault. The other never answered a status for one
+coflow in 32, and both of its runs failed with "no answer".
+
+### The same seeds again
+
+No run had a wrong byte.
+
+| Test | Cores | Passed | Failed |
+|---|---|---|---|
+| Plain | 0.9 | 8 | 4, 12, 16 |
+| Plain | 0.6 | None | All eight |
+| `--starved` | 0.9 | 4, 8, 16 | 12 |
+| `--starved` | 0.6 | 8, 12 | 4, 16, 20, 24, 28, 32 |
+| `--starved`, a second time | 0.6 | 8, 12, 24, 28, 32 | 4, 16, 20 |
+
+The plain test did worse than in the earlier runs, which were on other machines. So 67c700a ran it on these, at 0.9 of a core: seed 4 passed, and 12 and 16
+failed. So few runs show neither a gain nor a loss from the fix under the plain test.
+
+The runs that the plain test failed worst completed only 10 to 71 of 374 stages. Four also left bytes or coflows on a few hosts. Each of those had
+submissions that the clients gave up on and could not release, which were probably admitted later.
+
+Nine of the ten failures under `--starved` are waits: a call, a read or a stage that got nowhere in its time. **The tenth is a wrong verdict.** Under seed 32, four stages
+blamed hosts 0 and 4, which were running, 120 s after the last fault. Logged dates are what told it from the false alarms.
+
+The first suspect was the fabric, which is starved with the daemons. It reads at most 16 batches from each host in a pass, so the busiest hosts' datagrams wait in its
+sockets. Those held up to 7 MB each and 127 MB in all, where a link's queue is 262 kB. In the second run of seed 32 the longest included those of hosts 0 and 4. A few late
+hosts cause no strain, so their peers take them for dead.
+
+To isolate it, seeds 4, 16, 24 and 32 ran with the fabric on a core of its own, and all daemons beside one spinner on the other. The plain test passed
+seed 32 only, and `--starved` passed 24 and 32. There seeds 4 and 16 had no overlong wait, but **66 and 91 stages blamed a running host**, two hosts in each run, 50 to 90 s after the last
+fault. So the fabric is not the whole cause. Why those hosts fell silent is not known, and the code before the fix was not run this way.
+
+One run of the mute daemon also broke P3: a read at a host that had lost its disk gave `host_lost` for a sender that was down, but was not that flow's.
+[guarantees.md](../docs/guarantees.md) allows a read to fail for another flow's sake, and the checker does not. Whether that was the cause was not confirmed.
 
 ## What is still true
 
 - Strain needs late answers from a quarter of a host's peers. One machine that all but stops for the whole host timeout is taken for dead.
+- With a host timeout of 4 s, a few running hosts of a starved cluster have been taken for dead too. The cause is open.
+- `replay --chaos` fails on a starved machine, and with `--starved` it often does.
 - Strain stops growing at a tick of 16 s, and nothing refuses new coflows for lack of CPU.
 - No cluster of 4,000 hosts has been starved, and the 125 hosts a machine of the first collapse have not been tried again.
