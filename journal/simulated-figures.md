@@ -1,0 +1,57 @@
+# Remeasuring the simulated figures
+
+The published figures came from seed 1, on which the defaults were chosen, and half of them from 0.1.0. They were all run again on
+seeds from 61 up, beside 0.1.0 (`bbe36f4`) on the same workloads.
+
+## Against 0.1.0
+
+Means in seconds under `fifo-tiers`, unless stated. The standard error of each change is at most 0.2 points, or 0.6 where marked *.
+
+| Case | Seeds | 0.1.0 | Now | Change |
+|---|---|---|---|---|
+| rack | 91-120 | 0.574 | 0.571 | -0.5% |
+| under `fifo-lm` | 91-120 | 1.068 | 1.059 | -0.7% |
+| under `fair` | 91-120 | 1.788 | 1.713 | -4.2% |
+| trace | | 22.15 | 21.83 | -1.4% |
+| fleet | 61, 62 | 4.721 | 4.722 | 0.0% |
+| crowd | 61-70 | 1.200 | 1.194 | -0.5% |
+| crowd, 50 ms stale | 61-70 | 1.209 | 1.204 | -0.4% |
+| fleet, 50 ms stale | 61 | 4.860 | 4.866 | +0.1% |
+| rack, undeclared | 61-70 | 0.689 | 0.607 | -11% |
+| crowd, undeclared | 61-70 | 1.689 | 1.297 | -23% |
+| rack at MTU 1500 | 61-70 | 0.615 | 0.597 | -2.6%* |
+| rack's stages at 200 Mbit/s | 61-70 | 0.293 | 0.290 | -1.0% |
+| at 500 Mbit/s | 61-70 | 0.119 | 0.120 | +0.6% |
+| Control with 50,000 IDs, worst case | | 1.08% | 0.51% | |
+| Longest wait of 1,000 coflows | | 320 ms | 321 ms | |
+
+## What got worse
+
+| Case | 0.1.0 | Now | Why |
+|---|---|---|---|
+| rack's stages at 1 Gbps, mean | 61.8 ms | 67.7 ms | Quanta of 62 kB are coarse for such small flows ([control-bytes.md](control-bytes.md)) |
+| rack at MTU 1500, median and p99 slowdown | | +20% and +96% | A quantum is 18 datagrams, which took control from 6% to under 1% |
+| trace, undeclared | 22.8 s | 23.5 s | The power of the share left: see below |
+| trace, p99 | 531 s | 543 s | Not looked into |
+| trace under `fair` | 56.8 s | 58.1 s | Not looked into |
+| What dead senders cost a link | 21 ms | 33 ms | The target is 100 ms |
+| A million flows of 1 MiB | 349 ms | 365 ms | Each flow is two uneven grants. With a quantum that holds it, 343 ms |
+| Bytes sent again, `--rack-hosts 12` | 7% | 36 to 38% | See below. The mean is no worse: 4.16 s then, and 4.10 now |
+
+**The undeclared trace.** With the share's power at 0.5, not 0.6, it takes 22.07 s. Undeclared ragged rack then loses 1.4%, and declared
+0.2%. Since 0.4 gives the same 22.0 s, the step looks like one pair of giants changing places, so we did not tune to it.
+
+**An oversubscribed core on slow links.** The loss limit is sized for fast links. At 100 Mbit/s it never falls below 71 kB and regrows by 48 kB a
+round trip, where 0.1.0 had 9 kB for both. Twelve receivers at that floor hold three times the core's queue. Simulated control stays at 0.6%, so
+the real run's 2.5% arises in the daemon, probably from the full-size probes of the MTU that loss sets off.
+
+## Which code each figure is from
+
+The default's headline means on trace, crowd and rack, rack's three policies with their control shares, and `scripts/scale.py` but
+for `coarse` ran at `a4cd56e`. Each was the same, to the digits shown, as at `c7f9269`, which gave the rest, with these exceptions. Fleet
+under `fair` and `fifo-lm`, its lower loads, its picture and the 10,000 hosts are from before `16a332e`. The default's means moved
+by 0.3% at most from there on.
+
+We dropped fleet with views 500 ms stale and with skewed clocks. Each run takes over an hour of CPU, and crowd is the harder test.
+
+The simulator needs 1.5 times the CPU for the trace that it did in 0.1.0, and 1.7 times for fleet, though those ran on different machines.
