@@ -15,6 +15,7 @@ pub mod io;
 pub mod manifest;
 pub mod meter;
 pub mod request;
+mod small_map;
 pub mod transport;
 
 pub use host::{Config, Host};

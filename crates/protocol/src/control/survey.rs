@@ -15,7 +15,7 @@ pub struct Survey {
     /// The receivers' work in an open coflow's batches so far.
     line: Option<Line>,
     /// The hosts that send and receive in those batches, if the profile does not give the width.
-    hosts: [FxHashSet<HostId>; 2],
+    hosts: Option<Box<[FxHashSet<HostId>; 2]>>,
 }
 
 impl Survey {
@@ -55,9 +55,10 @@ impl Survey {
     /// Every host's stake in the log's next batch.
     pub fn stakes(&mut self, batch: &Batch) -> BTreeMap<HostId, Stake> {
         if self.profile.width().is_none() {
-            list_hosts(batch, &mut self.hosts);
+            list_hosts(batch, self.hosts.get_or_insert_default());
         }
-        let width = self.hosts[0].len().min(self.hosts[1].len()) as u32;
+        let width =
+            (self.hosts.as_ref()).map_or(0, |hosts| hosts[0].len().min(hosts[1].len()) as u32);
         let (loads, whole) = (loads(batch), self.profile.senders > 0);
         let spread = (loads.values().filter(|[_, load]| load.flows > 0)).count() > 1;
         // News cannot pass between hosts that no chain of flows joins, so each island of a whole

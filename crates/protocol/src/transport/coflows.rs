@@ -11,19 +11,19 @@ use super::queue::{Place, Queue, Slot};
 use super::rank::{self, Rank};
 use super::types::Profile;
 use super::wire::{Handle, Report};
+use crate::small_map::SmallMap;
 use crate::{FlowId, HostId, Nanos, Ticket};
 
 /// Reports held back by `Config::progress_delay`; more are dropped.
 const MOST_DELAYED: usize = 1 << 16;
 
 pub(super) struct Coflow {
-    pub profile: Profile,
     pub progress: Progress,
     rank: Rank,
     pub outgoing: FxHashMap<FlowId, Handle>,
     pub incoming: FxHashMap<FlowId, Handle>,
     /// The lengths of the flows that are wholly durable here.
-    pub saved: FxHashMap<FlowId, crate::FlowMeta>,
+    pub saved: SmallMap<FlowId, crate::FlowMeta>,
     /// Durable bytes, those of unfinished flows included.
     pub saved_bytes: u64,
     /// The whole lengths of the flows that are offered, begun or saved here, and the most that
@@ -77,12 +77,11 @@ impl Coflows {
         let progress = Progress::new(&profile, self.config.policy);
         let rank = rank::rank(&self.config, &profile, progress.view());
         let slot = self.all.insert(Coflow {
-            profile,
             progress,
             rank,
             outgoing: FxHashMap::default(),
             incoming: FxHashMap::default(),
-            saved: FxHashMap::default(),
+            saved: SmallMap::default(),
             saved_bytes: 0,
             offered_bytes: 0,
             allowance: u64::MAX,
@@ -96,7 +95,8 @@ impl Coflows {
 
     /// Removes a coflow, all of whose flows have left the queues.
     pub fn close(&mut self, slot: Slot) {
-        self.slots.remove(&self.all.remove(slot).profile.ticket);
+        self.slots
+            .remove(&self.all.remove(slot).progress.profile().ticket);
         self.uplink.close(slot);
         self.downlink.close(slot);
         if self.all.is_empty() {
@@ -145,7 +145,7 @@ impl Coflows {
         if self.config.progress_delay == 0 {
             self.update(slot, |progress| progress.hear(peer, side, report));
         } else if self.delayed.len() < MOST_DELAYED {
-            let ticket = self.all[slot].profile.ticket;
+            let ticket = self.all[slot].progress.profile().ticket;
             self.delayed
                 .push_back((now + self.config.progress_delay, ticket, peer, side, report));
         }
@@ -170,7 +170,7 @@ impl Coflows {
         if view == before {
             return;
         }
-        let rank = rank::rank(&self.config, &coflow.profile, view);
+        let rank = rank::rank(&self.config, coflow.progress.profile(), view);
         if std::mem::replace(&mut coflow.rank, rank) != rank {
             self.uplink.rerank(slot, rank);
             self.downlink.rerank(slot, rank);

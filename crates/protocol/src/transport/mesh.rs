@@ -5,10 +5,9 @@
 //! upper bound for all senders, now and later; likewise the other way. Upper bounds merge by taking
 //! the least, and the best-informed host's bound spreads to the rest.
 
-use rustc_hash::FxHashMap;
-
 use super::level::Level;
 use crate::HostId;
+use crate::small_map::SmallMap;
 
 /// What is known of the hosts on one side of a mesh.
 #[derive(Debug)]
@@ -16,7 +15,7 @@ pub(super) struct Bound {
     hosts: u32,
     /// No host on this side has more left.
     pub most: Level,
-    latest: FxHashMap<HostId, Level>,
+    latest: SmallMap<HostId, Level>,
     /// The highest level in `latest` and how many hosts are at it, once every host is there.
     top: (Level, u32),
 }
@@ -26,14 +25,14 @@ impl Bound {
         Self {
             hosts,
             most: Level::of(most_declared),
-            latest: FxHashMap::default(),
+            latest: SmallMap::default(),
             top: (Level::UNKNOWN, 0),
         }
     }
 
     /// Notes the most that `host` has left.
     pub fn hear(&mut self, host: HostId, left: Level) {
-        let latest = self.latest.entry(host).or_insert(Level::UNKNOWN);
+        let latest = self.latest.get_or_insert(host, Level::UNKNOWN);
         if left >= *latest {
             return;
         }
@@ -41,8 +40,9 @@ impl Bound {
             self.top.1 = self.top.1.saturating_sub(1);
         }
         if self.top.1 == 0 && self.latest.len() >= self.hosts as usize {
-            let top = self.latest.values().copied().max().unwrap_or_default();
-            let at_top = self.latest.values().filter(|&&level| level == top);
+            let levels = || self.latest.iter().map(|(_, &level)| level);
+            let top = levels().max().unwrap_or_default();
+            let at_top = levels().filter(|&level| level == top);
             self.top = (top, at_top.count() as u32);
             self.most = self.most.min(top);
         }

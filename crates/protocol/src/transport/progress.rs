@@ -168,6 +168,10 @@ impl Progress {
         }
     }
 
+    pub fn profile(&self) -> &Profile {
+        &self.profile
+    }
+
     pub fn view(&self) -> View {
         let bound = (self.bounds.as_ref()).map(|[sent, received]| sent.most.max(received.most));
         View { bound, ..self.view }

@@ -6,13 +6,14 @@
 //! once it has all its flows, and they sum to that again. The store has the checksums anyway, so no
 //! byte is read for this.
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::Resources;
 use super::coflow::Member;
 use crate::control::context::Context;
 use crate::control::tally::Tally;
 use crate::request::{Code, Error};
+use crate::small_map::SmallMap;
 use crate::transport::Transport;
 use crate::{FlowId, FlowMeta, Nanos};
 
@@ -27,7 +28,7 @@ pub fn doubted(stamp: u64) -> u64 {
 
 #[derive(Default)]
 pub struct Content {
-    checksums: FxHashMap<FlowId, u32>,
+    checksums: SmallMap<FlowId, u32>,
     tally: Tally,
     /// What the verdict says that the tally was.
     pub recorded: Option<u32>,

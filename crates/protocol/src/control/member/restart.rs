@@ -37,15 +37,15 @@ impl Members {
                 continue;
             };
             let flows = all.stored.get(ticket).into_iter().flatten();
-            member.room.restored = Some(Charge {
+            member.room.restored = Some(Box::new(Charge {
                 declared: promise.declared,
                 allowed: all.unowned.remove(ticket).unwrap_or(0),
                 forecast: 0,
                 written: flows.map(|flow| flow.durable).sum(),
                 flows: promise.flows,
                 source_bytes: promise.source_bytes,
-            });
-            (all.ledger).update(*ticket, &member.tenant, None, member.room.restored);
+            }));
+            (all.ledger).update(*ticket, &member.tenant, None, member.room.restored());
         }
     }
 }

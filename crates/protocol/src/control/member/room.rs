@@ -38,12 +38,16 @@ pub struct Room {
     /// What is stored of the charge.
     pub promise: Option<Promise>,
     /// What the ledger holds for it from a restart until its share comes.
-    pub restored: Option<Charge>,
+    pub restored: Option<Box<Charge>>,
     /// It has room that may not fit its tenant's quota, and gets no credit until that is known.
     pub in_doubt: bool,
 }
 
 impl Room {
+    pub fn restored(&self) -> Option<Charge> {
+        self.restored.as_deref().copied()
+    }
+
     /// What the coflow would need with these parts added.
     pub fn with<'a>(&self, parts: impl Iterator<Item = &'a Part>) -> Demand {
         let (mut charge, mut receives) = (self.charge, false);
@@ -91,7 +95,7 @@ impl Member {
         self.room.charge.allowed = net.offered(self.ticket).1;
         self.room.charge.written = net.saved(self.ticket).1;
         let charge = Some(self.room.charge);
-        let restored = self.room.restored.take();
+        let restored = self.room.restored.take().map(|restored| *restored);
         all.ledger
             .update(self.ticket, &self.tenant, restored, charge);
         all.unowned.remove(&self.ticket);

@@ -3,8 +3,6 @@
 mod repair;
 mod report;
 
-use rustc_hash::FxHashMap;
-
 use self::repair::refetch_interval;
 use super::Resources;
 use super::content::Content;
@@ -22,6 +20,7 @@ use crate::control::shares::{Part, Receives};
 use crate::control::tally::Tally;
 use crate::io::{Output, SourceInfo};
 use crate::request::{Error, Verdict};
+use crate::small_map::SmallMap;
 use crate::transport::Transport;
 use crate::{CoflowId, FlowId, FlowKey, FlowMeta, Nanos, Ticket};
 
@@ -40,7 +39,7 @@ pub struct Member {
     pub lease: Lease,
     pub verdict: Option<Box<Verdict>>,
     /// The flows that this host receives, with what it has saved of each.
-    pub incoming: FxHashMap<FlowId, Option<FlowMeta>>,
+    pub incoming: SmallMap<FlowId, Option<FlowMeta>>,
     saved: Tally,
     /// By batch, the entries whose declared sizes have yet to be compared with what came.
     declared: Vec<(u32, Receives)>,
@@ -82,7 +81,7 @@ impl Member {
             label: Box::default(),
             lease: Lease::default(),
             verdict: None,
-            incoming: FxHashMap::default(),
+            incoming: SmallMap::default(),
             saved: Tally::default(),
             declared: Vec::new(),
             content: Content::default(),
@@ -107,7 +106,7 @@ impl Member {
 
     /// What the ledger holds for it, if anything.
     pub fn charge(&self) -> Option<Charge> {
-        self.term.map(|_| self.room.charge).or(self.room.restored)
+        self.term.map(|_| self.room.charge).or(self.room.restored())
     }
 
     /// Returns how many things it looked at.
@@ -156,7 +155,7 @@ impl Member {
         brief: Brief,
         share: Share,
     ) {
-        let (fresh, restored) = (self.term.is_none(), self.room.restored);
+        let (fresh, restored) = (self.term.is_none(), self.room.restored());
         if fresh {
             self.tenant = brief.tenant;
             net.open(cx.now(), brief.profile);
