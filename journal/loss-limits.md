@@ -36,13 +36,13 @@ cubic's rate. Three guesses came before the counters were read, and each cost a 
 | Stripes are held to the slowest of unequal paths | Plain UDP from 1 and from 16 ports | One pair gives TCP 0.65 or 1.05 Gbps by its port, and any UDP 0.70. Nothing to mend there |
 | The least limit, 1.5 MB at 25 Gbps, is more than the queue holds | `links --set link.gbps=25` on 1 Gbps | True there, but on the tunnels it was the smaller cause |
 
-The counters showed a quarter to a third of all bytes sent being dropped. Two lanes reorder their bursts on a slow path, and any
+The counters showed a fifth to a third of all bytes sent being dropped. Two lanes reorder their bursts on a slow path, and any
 one late byte undid the last cut, though the rest of its bytes were really lost.
 
 | | Before | A lower least (`84d64e3`) | And undoing only when all has come (`b892f7d`) |
 |---|---|---|---|
 | 1 Gbps with a queue of 256 KiB: share of the path, and drops | 75 to 84%; 5,300 to 11,500 | 94 to 98%; 450 to 1,050 | |
-| Tunnels: share of the bytes sent that were dropped | 19 to 38% | 9 to 24% | 4 to 9% |
+| Tunnels: share of the bytes sent that were dropped | 19 to 38% | 10 to 25% | 5 to 9% |
 | The fastest pair, over cubic, at MTU 9000 and 1500 | 0.89, 0.74 | 0.98, 0.78 | 1.05, 0.92 |
 
 The lower least needs both a long round trip and loss in successive round trips. With either alone, random loss or a TCP
