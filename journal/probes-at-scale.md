@@ -45,3 +45,10 @@ The simulator gives 5.03 s for the last row too. A flow on a path that narrows t
 
 The run of 4,000 hosts uses ×0.0004, at which these machines were still a third idle at the peak. A larger factor is nearer the
 real thing, and would have needed more machines.
+
+## Padding behind a full core
+
+On the real rack with a core oversubscribed 4:1, control traffic was 2.5% of the worst link, where the simulator had 0.6%. A full queue
+drops all of a burst, which looks like a small MTU, and each doubt cost a datagram of padding. A ration for all padding would take
+minutes to mend 47 paths that really had shrunk at 100 Mbit/s. So only padding that proved needless is charged, and only the start of
+a new doubt waits. The share fell to 0.86%, and the mean from 4.18 to 4.07 s, in one run each.

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use tagflow_protocol::{MILLISECOND, Nanos};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::Session;
 use crate::config::MIN_DATAGRAM_BYTES;
@@ -19,6 +19,32 @@ const ASK_INTERVAL: Nanos = 10 * MILLISECOND;
 const TRUST: Nanos = 100 * MILLISECOND;
 /// Large datagrams that must be lost in a row, while small ones pass, before the size is lowered.
 const STRIKES: u8 = 6;
+
+/// Padding on paths that prove sound takes about one part in this many of the link.
+const NEEDLESS_PARTS: u64 = 1_000;
+/// It delays the check of a path that is not sound by at most this.
+const LONGEST_REST: Nanos = 800 * MILLISECOND;
+
+/// When a host may next put a path in doubt. A full queue also drops all of a burst, and padding would
+/// only add to that.
+pub struct Doubts {
+    link_bytes_per_s: u64,
+    allowed_at: Nanos,
+}
+
+impl Doubts {
+    pub fn new(link_bytes_per_s: u64) -> Self {
+        Self {
+            link_bytes_per_s,
+            allowed_at: 0,
+        }
+    }
+
+    fn charge(&mut self, now: Nanos, needless_bytes: usize) {
+        let rest = needless_bytes as u64 * NEEDLESS_PARTS * SECOND / self.link_bytes_per_s;
+        self.allowed_at = (self.allowed_at.max(now) + rest).min(now + LONGEST_REST);
+    }
+}
 
 #[derive(Default)]
 pub struct PathCheck {
@@ -46,16 +72,27 @@ impl PathCheck {
     }
 
     /// Takes the peer's answer. Returns a size to try before asking again, if one is in doubt.
-    pub fn answered(&mut self, now: Nanos, session: &Session, largest: usize) -> Option<usize> {
+    pub fn answered(
+        &mut self,
+        now: Nanos,
+        session: &Session,
+        largest: usize,
+        doubts: &mut Doubts,
+    ) -> Option<usize> {
         if self.unproven == 0 {
             return None;
         }
         self.unproven = self.unproven.min(session.datagram_bytes());
         if largest >= self.unproven || self.unproven <= MIN_DATAGRAM_BYTES as usize {
+            doubts.charge(now, usize::from(self.strikes) * self.unproven);
             *self = Self {
                 next_ask: now + TRUST,
                 ..Self::default()
             };
+            return None;
+        }
+        if self.strikes == 0 && now < doubts.allowed_at {
+            self.next_ask = now + TRUST;
             return None;
         }
         self.strikes += 1;

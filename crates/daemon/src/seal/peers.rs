@@ -14,7 +14,7 @@ use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 use super::envelope::{DATA_OVERHEAD, Kind};
 use super::handshake::{Identity, Initiation, Message};
 use super::inbound::{Signal, Unsealer};
-use super::path::PathCheck;
+use super::path::{Doubts, PathCheck};
 use super::session::Session;
 use crate::config::{HostList, PrivateKey};
 use crate::engine::SealingCounters;
@@ -41,6 +41,7 @@ const HANDSHAKES_PER_S: u32 = 4_000;
 pub struct Settings {
     pub host: HostId,
     pub datagram_bytes: usize,
+    pub link_bytes_per_s: u64,
     pub rotate_datagrams: u64,
     /// How many datagrams may overtake one that is still accepted.
     pub replay_span: usize,
@@ -52,6 +53,7 @@ impl Settings {
         Self {
             host,
             datagram_bytes,
+            link_bytes_per_s,
             rotate_datagrams: ROTATE_BYTES / datagram_bytes as u64,
             replay_span: datagrams_in_20_ms.clamp(448, 8_128),
         }
@@ -89,6 +91,7 @@ pub struct Peers {
     held: usize,
     /// A second of the clock, and the handshakes that peers caused in it.
     budget: (u64, u32),
+    doubts: Doubts,
     next_sweep: Nanos,
     counters: SealingCounters,
 }
@@ -110,6 +113,7 @@ impl Peers {
             ready: VecDeque::new(),
             held: 0,
             budget: (0, 0),
+            doubts: Doubts::new(settings.link_bytes_per_s),
             next_sweep: 0,
             counters: SealingCounters::default(),
         }
@@ -245,7 +249,7 @@ impl Peers {
             Signal::Largest(from, largest) => {
                 if let Some(peer) = self.peers.get_mut(&from)
                     && let Some(session) = peer.sessions.last().cloned()
-                    && let Some(size) = peer.path.answered(now, &session, largest)
+                    && let Some(size) = peer.path.answered(now, &session, largest, &mut self.doubts)
                 {
                     self.seal(&session, Kind::Padding, &vec![0; size - ENVELOPE_BYTES]);
                     self.seal(&session, Kind::Ask, &[]);

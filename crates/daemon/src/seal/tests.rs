@@ -297,6 +297,26 @@ fn a_sound_path_is_asked_about_only_after_a_loss_and_gets_no_padding() {
 }
 
 #[test]
+fn a_full_queue_draws_little_padding() {
+    let mut pair = Pair::new(1_000);
+    assert!(pair.say(0, b"offer"));
+    let mut padding = 0;
+    for _ in 0..20 {
+        pair.now += 200 * MILLISECOND;
+        // A whole burst is dropped, and then the queue has room again.
+        for (mtu, repeating) in [(0, false), (9_000, true)] {
+            (pair.mtu, pair.repeating) = (mtu, repeating);
+            pair.recorded.clear();
+            pair.burst(0, if repeating { 2_000 } else { 8_000 });
+        }
+        let large = pair.recorded.iter().filter(|(_, d)| d.len() > 8_000);
+        padding += large.count();
+    }
+    assert!((1..=5).contains(&padding), "{padding}");
+    assert_eq!(pair.hosts[0].narrowest_path(), None);
+}
+
+#[test]
 fn repeated_bytes_reveal_at_once_that_a_trusted_path_has_narrowed() {
     let mut pair = Pair::new(1_000);
     assert!(pair.say(0, b"offer"));
