@@ -42,7 +42,8 @@ The first commit that did the whole job is tagged `first-working`: 99c106d17c56a
 | | [operator-tools.md](operator-tools.md) | Installing, watching and maintaining |
 | | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
 | | [spark-width.md](spark-width.md), [spark-bad-hosts.md](spark-bad-hosts.md) | Wide stages and small blocks, and going round a bad host |
-| Tools | [simulator-speed.md](simulator-speed.md) | Sharding the simulator |
+| Tools | [simulated-figures.md](simulated-figures.md) | The simulated results on fresh seeds, against 0.1.0, and what got worse |
+| | [simulator-speed.md](simulator-speed.md) | Sharding the simulator |
 | | [relay-timing.md](relay-timing.md) | How the fabric keeps time |
 | | [replay-checking-bytes.md](replay-checking-bytes.md) | Checking every byte without changing the timing |
 | | [measuring-against-tcp.md](measuring-against-tcp.md) | Links that the kernel enforces, and delay without `netem` |

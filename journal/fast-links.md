@@ -24,7 +24,7 @@ slower. The order was right. The transport had been tuned in a simulator whose h
 ## The comparison
 
 One fresh seed, one run each, on 32 cores with every byte checked. A is `ee1907f`. Its first three runs had some other
-load beside them, and B's had none. The other two seeds are in [docs/performance/tcp.md](../docs/performance/tcp.md).
+load beside them, and B's had none. With the other two seeds, A's medians were 1.9, 2.3, 2.8, 4.2, 1.9 and 2.1.
 
 | Mean stage time in ms (CPU-s/GB) | Cubic | A | B |
 |---|---|---|---|
@@ -143,6 +143,24 @@ and the median back to within 10%.
 So the floor still cost the simulated rack 1 to 2.5%. At MTU 1500 it was missed, because the handle on every datagram is 0.41% by
 itself. [control-bytes.md](control-bytes.md) has how both were mended. A search over 15 settings found nothing better. Counting a small
 offer as small, not as half a quantum, took the p99 slowdown from 9.5 back to 7.
+
+## The machine decides the figure at 25 Gbps
+
+All of the tuning was on Zen 5. On `fast`, for seeds 311 to 313:
+
+| Mean stage time, ms (CPU-s/GB) | Cubic | 0.1.0 | `f46b6af` | `a4cd56e` |
+|---|---|---|---|---|
+| Zen 5, Linux 7.3 | 73, 103, 131 (1.5 to 1.9) | | | 51, 47, 57 (2.5) |
+| Zen 3, Linux 6.18, alternated with 0.1.0 | 115, 90, 105 (1.4 to 2.0) | 360, 158, 153 (2.8 to 6.7) | | 78, 100, 86 (3.1) |
+| The same kind, alternated with `f46b6af` | | | 388, 95, 72 (3.1 to 7.0) | 107, 112, 86 (3.2 to 3.7) |
+
+The first run on each Zen 3 machine also paid for touching its memory. An hour and a half earlier, the Zen 5 machine had given `67c700a`
+2.5, 2.8, 3.1, 2.2 and 2.3 on seed 301 of fast, MTU 1500, pod, beside and busy, at 1.7 CPU-s/GB on fast. Run again beside `a4cd56e`,
+that commit was no quicker (111 and 44 ms against 67 and 47), so we put the difference down to the other tenants.
+
+On Zen 3, AES-GCM is 24% of the data threads' time, against 7% on Zen 5. The processor has 256-bit VAES, but the library ran its
+128-bit code. Two things are untried: a library that uses those instructions, and choosing the number of lanes from the measured speed
+of sealing in place of one for each 9 Gbps.
 
 ## Wrong guesses
 
