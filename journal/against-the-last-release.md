@@ -37,10 +37,12 @@ Cells are the median and range.
 Small flows peaked at 134 MiB before `16e687a` kept frames for readers. The slow link waits longer because its timeout is
 now 24 quanta.
 
-A host that is the steward, a keeper and the receiver of 50,000 coflows now passes the target of 256 MiB. In one run each on
+A host that is the steward, a keeper and the receiver of 50,000 coflows came to pass the target of 256 MiB. In one run each on
 8-core machines, it held 214 MiB under 0.1.0, 261 at `67c700a` and 262 at `a4cd56e`, and peaked about 8 higher. The
-growth is in the heap, at 1 kB a coflow. The likely cause is what a coflow has gained: checksums of its flows, a stored
-charge, and the state of its room. It was not profiled, and is not mended.
+growth is in the heap, at 1 kB a coflow. No one thing caused it: a coflow has gained checksums of its flows, a stored
+charge, the state of its room and a sharper rank. `a03a7ce` gives back about half, mostly by keeping a map's lone entry in
+place, which helps only where a host has one flow of the coflow. On 32 cores, what is held fell from 265 to 237 MiB, and
+the peak from 275 to 258. Simulated runs gave the same time for every stage before and after.
 
 The rack, on seeds 54, 55 and 56, which were not tuned on. The last two rows took turns with each other, on another
 machine of the same kind.
