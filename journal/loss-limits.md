@@ -47,3 +47,22 @@ one late byte undid the last cut, though the rest of its bytes were really lost.
 
 The lower least needs both a long round trip and loss in successive round trips. With either alone, random loss or a TCP
 neighbour would also bring the limit down, and the least exists for those.
+
+## An oversubscribed core on slow links
+
+With 100 Mbit/s hosts in racks of 12, oversubscribed 4:1, a third of the bytes were sent again, where 0.1.0 had 7%. We blamed
+the least limit, since twelve receivers at four quanta hold three times the core's queue. It was mostly the growth: 48 kB is
+a quarter of the window there. Simulated, on rack seed 1; the last column is one flow's time at 10% loss over its time without, at MTU 9000 and 1500.
+
+| Least, quanta | Growth, kB | Mean, s | Sent again | At 10% loss |
+|---|---|---|---|---|
+| 4 | 48 | 3.45 | 36% | 1.3, 1.3 |
+| **4** | **9** | 3.38 | 16% | 1.3, 1.3 |
+| 3 | 9 | 3.40 | 14% | 1.4, 1.4 |
+| 2 | 9 | 3.55 | 13% | 2.4, 2.9 |
+| 1 | 9 | 3.45 | 12% | 9.0, 18 |
+| 3 | 4 | 3.46 | 9% | 1.4, 1.4 |
+
+A growth of 4 kB cost the rack 3.5% at 1% random loss, and 9 kB under 1%. On seeds 91 to 94, the kept row took the bytes sent again from 35 to 17%,
+and the mean from 2.68 to 2.69 s; 0.1.0 gives 7% and 2.87 s. It applies only where a quantum is under 32 KiB. We did not measure
+what it does to such a link's share beside TCP.

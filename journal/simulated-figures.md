@@ -36,18 +36,14 @@ Means in seconds under `fifo-tiers`, unless stated. The standard error of each c
 | trace under `fair` | 56.8 s | 58.1 s | Not looked into |
 | What dead senders cost a link | 21 ms | 33 ms | The target is 100 ms |
 | A million flows of 1 MiB | 349 ms | 365 ms | Each flow is two uneven grants. With a quantum that holds it, 343 ms |
-| Bytes sent again, `--rack-hosts 12` | 7% | 36 to 38% | See below. The mean is no worse: 4.16 s then, and 4.10 now |
+| Bytes sent again, `--rack-hosts 12` | 7% | 17% | [loss-limits.md](loss-limits.md#an-oversubscribed-core-on-slow-links) |
 
 **The undeclared trace.** With the share's power at 0.5, not 0.6, it takes 22.07 s. Undeclared ragged rack then loses 1.4%, and declared
 0.2%. Since 0.4 gives the same 22.0 s, the step looks like one pair of giants changing places, so we did not tune to it.
 
-**An oversubscribed core on slow links.** The loss limit is sized for fast links. At 100 Mbit/s it never falls below 71 kB and regrows by 48 kB a
-round trip, where 0.1.0 had 9 kB for both. Twelve receivers at that floor hold three times the core's queue. Simulated control stays at 0.6%, so
-the real run's 2.5% arises in the daemon, probably from the full-size probes of the MTU that loss sets off.
-
 ## Which code each figure is from
 
-The default's headline means on trace, crowd and rack, rack's three policies with their control shares, and `scripts/scale.py` but
+The default's headline means on all four workloads, rack's three policies with their control shares, and `scripts/scale.py` but
 for `coarse` ran at `a4cd56e`. Each was the same, to the digits shown, as at `c7f9269`, which gave the rest, with these exceptions. Fleet
 under `fair` and `fifo-lm`, its lower loads, its picture and the 10,000 hosts are from before `16a332e`. The default's means moved
 by 0.3% at most from there on.

@@ -13,9 +13,6 @@ const KEPT_TENTHS: u64 = 7;
 /// their credit at once, so more is kept. Traffic that wants the link causes more losses, until they
 /// follow each other or the link is no longer full.
 const OWN_KEPT_PERCENT: u64 = 94;
-/// A limit regrows by this in each round trip. All of a host's flows then push about as hard as
-/// a few TCP connections, which is less than they did as TCP.
-const GROWTH_BYTES: u64 = 48_000;
 /// The downlink is to blame if the senders that lose bytes bring this much of its data.
 const BLAMED_PERCENT: u64 = 75;
 /// The least for a path whose queue does not hold the usual least.
@@ -39,11 +36,12 @@ pub(super) struct Loss {
     pub took_long: bool,
 }
 
-/// What a limit moves between.
+/// What a limit moves between, and what it regrows by in a round trip.
 #[derive(Clone, Copy)]
 pub(super) struct Bounds {
     pub least: u64,
     pub most: u64,
+    pub growth: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -91,8 +89,8 @@ impl Limit {
         self.bytes = self.bytes.max(self.before_cut);
     }
 
-    fn grow(&mut self, arrived: u64) {
-        self.bytes = (self.bytes).saturating_add(arrived * GROWTH_BYTES / self.bytes);
+    fn grow(&mut self, arrived: u64, bounds: Bounds) {
+        self.bytes = (self.bytes).saturating_add(arrived * bounds.growth / self.bytes);
     }
 }
 
@@ -139,18 +137,18 @@ impl Limits {
         paths.fold(self.downlink.bytes, u64::min)
     }
 
-    /// Raises the limits. A path's ends once it passes `most`.
-    pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64, most: u64) {
+    /// Raises the limits. A path's ends once it passes the most.
+    pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64, bounds: Bounds) {
         if now >= self.sweep_at {
             self.sweep(now);
         }
-        self.downlink.grow(bytes);
+        self.downlink.grow(bytes, bounds);
         self.arrived += bytes;
         if let Some(path) = self.paths.get_mut(&sender) {
             self.arrived_lossy += bytes;
-            path.limit.grow(bytes);
+            path.limit.grow(bytes, bounds);
             path.active_at = now;
-            if path.limit.bytes > most {
+            if path.limit.bytes > bounds.most {
                 self.paths.remove(&sender);
             }
         }
@@ -211,6 +209,7 @@ mod tests {
     const BOUNDS: Bounds = Bounds {
         least: 1 << 20,
         most: 1 << 30,
+        growth: 48_000,
     };
 
     /// The downlink's limit after 100 ms in which each of four senders brings a megabyte every
@@ -219,7 +218,7 @@ mod tests {
         let mut limits = Limits::default();
         for now in (1..100).map(|ms| ms * MILLISECOND) {
             for sender in 0..lossy {
-                (0..4).for_each(|from| limits.arrived(now, from, 250_000, BOUNDS.most));
+                (0..4).for_each(|from| limits.arrived(now, from, 250_000, BOUNDS));
                 let loss = Loss {
                     bytes: 1000,
                     granted_at: now - 1,
@@ -247,9 +246,9 @@ mod tests {
             took_long: false,
         };
         limits.lost(1, 0, loss, BOUNDS);
-        limits.arrived(MEMORY / 2, 1, 1000, BOUNDS.most);
+        limits.arrived(MEMORY / 2, 1, 1000, BOUNDS);
         assert!(limits.lowest() < 2 << 20);
-        limits.arrived(2 * MEMORY, 1, 1000, BOUNDS.most);
+        limits.arrived(2 * MEMORY, 1, 1000, BOUNDS);
         assert_eq!(limits.lowest(), u64::MAX);
     }
 

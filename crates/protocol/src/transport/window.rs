@@ -55,6 +55,7 @@ struct Sizes {
     quantum: u64,
     lead: u64,
     least: u64,
+    growth: u64,
     spare: u64,
     disk_buffer: u64,
     nanos_per_byte: f64,
@@ -72,6 +73,7 @@ impl Sizes {
             quantum,
             lead: config.quanta(margins.grant_lead),
             least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
+            growth: margins.growth_bytes,
             spare: spare.max(quantum),
             disk_buffer: disk_buffer.max(2 * spare),
             nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
@@ -170,7 +172,7 @@ impl Window {
     /// Raises the limits for bytes that came over the link.
     pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64) {
         self.brought += bytes;
-        self.limits.arrived(now, sender, bytes, self.most());
+        self.limits.arrived(now, sender, bytes, self.bounds());
     }
 
     pub fn lost(&mut self, now: Nanos, sender: HostId, issue: Issue, bytes: u64) {
@@ -183,11 +185,15 @@ impl Window {
             link_was_full: self.brought - issue.brought > full,
             took_long: self.in_flight() > 2 * self.sizes.least,
         };
-        let bounds = Bounds {
+        self.limits.lost(now, sender, loss, self.bounds());
+    }
+
+    fn bounds(&self) -> Bounds {
+        Bounds {
             least: self.sizes.least,
             most: self.most(),
-        };
-        self.limits.lost(now, sender, loss, bounds);
+            growth: self.sizes.growth,
+        }
     }
 
     fn bytes_in(&self, time: Nanos) -> u64 {

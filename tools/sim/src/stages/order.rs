@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU16;
 
+use tagflow_fabric::model::Racks;
 use tagflow_measure::report::{Conditions, Report};
 use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
 use tagflow_protocol::transport::Policy;
@@ -250,6 +251,24 @@ fn a_flow_within_the_sender_does_not_hide_that_the_path_is_long() {
         run(&workload, &in_bursts(2000)).summary().mean_ms
     });
     assert!(with < 1.1 * without, "{with:.0} ms against {without:.0} ms");
+}
+
+#[test]
+fn slow_links_do_not_flood_an_oversubscribed_core() {
+    let shape = Shape {
+        hosts: 24,
+        ..busy_rack()
+    };
+    let options = Options {
+        racks: Some(Racks {
+            hosts_per_rack: 12,
+            oversubscription: 4.0,
+        }),
+        ..Options::default()
+    };
+    let report = run(&shape.generate(1), &options);
+    let again = report.figures["sent_bytes"] / report.summary().bytes as f64 - 1.0;
+    assert!(again < 0.1, "{again}");
 }
 
 /// Any change to the protocol's timing moves these a little. If one is meant to move them more,
