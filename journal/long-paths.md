@@ -32,6 +32,7 @@ and 239, on a busy machine. At 100 µs the difference was within the noise.
 | Demand counts the credit on its way | `16a332e` | 1.074 | 22% |
 
 At full scale, seed 41 took 1.064 times Sincronia at 1 ms and 1.077 at 2 ms before the last two steps (`67c700a`).
+After them it takes 1.029 at 2 ms, with 18% of grants returned in place of 27%. The run at 1 ms was not repeated.
 
 **A wrong round trip.** The sender takes the least time from an offer to its answer. A flow to itself answers in
 microseconds, so one such flow made a long path look short for up to half a second. A scatter of 64 small flows took 34 ms
