@@ -154,13 +154,17 @@ All of the tuning was on Zen 5. On `fast`, for seeds 311 to 313:
 | Zen 3, Linux 6.18, alternated with 0.1.0 | 115, 90, 105 (1.4 to 2.0) | 360, 158, 153 (2.8 to 6.7) | | 78, 100, 86 (3.1) |
 | The same kind, alternated with `f46b6af` | | | 388, 95, 72 (3.1 to 7.0) | 107, 112, 86 (3.2 to 3.7) |
 
-The first run on each Zen 3 machine also paid for touching its memory. An hour and a half earlier, the Zen 5 machine had given `67c700a`
+On another Zen 3 machine, seeds 321 to 323 gave cubic 89, 65 and 67 ms, `30aff91` 87, 109 and 74, and 0.1.0 156, 121 and 780. Its
+cores waited up to 45 s for their host in our runs, and 206 s in the last of 0.1.0. A lane or the holder of the engine's lock that loses its
+core stops the whole link, where TCP loses one connection; that is a guess at the cause, and was not traced.
+
+The first run on the first two Zen 3 machines also paid for touching their memory. An hour and a half earlier, the Zen 5 machine had given `67c700a`
 2.5, 2.8, 3.1, 2.2 and 2.3 on seed 301 of fast, MTU 1500, pod, beside and busy, at 1.7 CPU-s/GB on fast. Run again beside `a4cd56e`,
 that commit was no quicker (111 and 44 ms against 67 and 47), so we put the difference down to the other tenants.
 
 On Zen 3, AES-GCM is 24% of the data threads' time, against 7% on Zen 5. The processor has 256-bit VAES, but the library ran its
-128-bit code. Two things are untried: a library that uses those instructions, and choosing the number of lanes from the measured speed
-of sealing in place of one for each 9 Gbps.
+128-bit code. A library that uses those instructions is untried. More lanes are not the answer. On a calm Zen 3 machine, three gave
+48, 60 and 67 ms at 3.0 CPU-s/GB, and five gave 55, 72 and 88 at 3.6.
 
 ## Wrong guesses
 

@@ -51,4 +51,4 @@ real thing, and would have needed more machines.
 On the real rack with a core oversubscribed 4:1, control traffic was 2.5% of the worst link, where the simulator had 0.6%. A full queue
 drops all of a burst, which looks like a small MTU, and each doubt cost a datagram of padding. A ration for all padding would take
 minutes to mend 47 paths that really had shrunk at 100 Mbit/s. So only padding that proved needless is charged, and only the start of
-a new doubt waits. The share fell to 0.86%, and the mean from 4.18 to 4.07 s, in one run each.
+a new doubt waits. The share fell to 0.86%, and the mean from 4.18 to 4.07 s, in one run each. With slower regrowth (`30aff91`) it is 0.55%.
