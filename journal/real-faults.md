@@ -63,7 +63,8 @@ In one of four runs of 0.1.0, stages that did not involve four paused hosts were
 probably called a paused one. A killed host refuses the connection at once.
 
 At c7f9269, on 8 cores, one of four such runs missed too: with four hosts killed, 1.20x in the mean over the whole run, and 1.59x, and 3.14x
-at p99, during the outage. The other three lay between 0.57x and 1.02x. The cause was not found.
+at p99, during the outage. The other three lay between 0.57x and 1.02x. At a4cd56e all four met the target, between 0.49x and 1.09x. At 30aff91 the same
+workload and fault missed again. The cause was not found.
 
 ## One flow between separate machines
 
