@@ -143,3 +143,12 @@ in all, against 66. The guarantees now say so. The probe waits for a healthy ste
 On 8 cores, `stalled_senders` stopped at 1 Gbps three times of three, because the first coflow did not have the link to itself beforehand. It
 had finished at 67c700a, so this looked like a change in the order. But alternating the two on one machine, the other coflows passed the
 tool's threshold in 1 start of 30 with the old code and 2 of 30 with the new, and a run makes 20 starts.
+
+### The last run
+
+At 30aff91 everything ran a third time, and the page of results has those figures. Seed 207 broke `resumes`: a second after the receiver's restart it reported
+1,208,651,776 bytes stored for a flow of 1 GiB, which is 0.7 MB past the allowance of an eighth. No byte came twice: it had 514 MB left to save at the last look before the
+kill, and received 510 MB after it. The excess is about one segment. The guess is a segment of the previous probe's flow, which had been released and counted as free
+but not yet removed when the kill came, so that recovery counted it again. That was not confirmed. The hosts ended empty. The rule is unchanged, and the seed was not run again.
+
+`stalled_senders` stopped at 1 Gbps once more, on 32 cores beside other tests, and finished at the next try.
