@@ -1,10 +1,9 @@
-//! Reliable, ordered messages between two hosts, and whether a peer is alive.
+//! Reliable, ordered messages between two hosts.
 //!
-//! A link needs no handshake, and is forgotten when idle. Liveness is per peer, however many
-//! coflows depend on it. Silence is counted in this host's own ticks, so a host that was paused
-//! does not wake to find everyone else dead. Under overload the ticks grow longer: see [`strain`].
+//! A link needs no handshake, and is forgotten when idle. [`liveness`] tells whether its peer is alive.
 
 mod detour;
+mod liveness;
 mod pace;
 mod strain;
 mod stream;
@@ -15,13 +14,14 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use self::detour::{Detours, HOP_BYTES, Hop, Path};
+pub use self::liveness::Watch;
 pub use self::pace::Pace;
 use self::strain::Strain;
 use self::stream::{Inbound, Outbound, WINDOW_BYTES};
 use super::clock::Clock;
 use super::timers::Timers;
 use crate::io::{ENVELOPE_BYTES, kind};
-use crate::{HostId, MILLISECOND, Nanos, SECOND};
+use crate::{HostId, Nanos};
 
 const WIRE_VERSION: u8 = 2;
 /// The most that is queued for one peer, and for one that has stopped answering.
@@ -32,17 +32,10 @@ const CONGESTED_BYTES: usize = 1 << 20;
 /// Frames of the link's own, which no message encodes to.
 const PROBE: &[u8] = &[];
 const GAP: &[u8] = &[0xff];
-/// Ticks between probes for each kind of [`Watch`].
-const PROBE_TICKS: [u32; 2] = [2, 10];
-const LINGER_TICKS: u32 = 12;
 /// After this many repeats, loss is unlikely to be the cause. Further ones only ask whether the peer
 /// is there, so they are short, and those to all peers share a budget.
 const EAGER_REPEATS: u32 = 2;
 const SHORT_REPEAT_BYTES: u64 = 32;
-/// With fewer silent peers than this, detours to all of them are found within seconds.
-const MANY_PEERS: usize = 16;
-/// A role's timer outlasts the strain that it was set under, so it follows the tick only this far.
-const LONGEST_TICK_FOR_TIMERS: Nanos = SECOND;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -56,13 +49,6 @@ pub enum Event {
     Reset(HostId),
     /// A tick has passed, and some peer is suspect.
     Silence,
-}
-
-/// How soon a peer's death must be noticed.
-#[derive(Clone, Copy, Debug)]
-pub enum Watch {
-    Close,
-    Loose,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -188,67 +174,12 @@ impl Link {
         link
     }
 
-    pub fn set_host_timeout(&mut self, host_timeout: Nanos) {
-        self.tick = (host_timeout / 30).clamp(10 * MILLISECOND, 500 * MILLISECOND);
-        self.strained_tick = self.tick;
-        self.forget_ticks = (2 * host_timeout / self.tick) as u32;
-    }
-
     pub fn is_young(&self, now: Nanos) -> bool {
         now < self.young_until
     }
 
     pub fn pace(&self) -> &Pace {
         &self.pace
-    }
-
-    /// How long a live peer can take to answer, through full queues and under the present strain.
-    pub fn patience(&self) -> Nanos {
-        2 * self.strained_tick.min(LONGEST_TICK_FOR_TIMERS) + self.pace.queue_time()
-    }
-
-    /// The silence after which a peer is suspect.
-    pub fn suspect_after(&self) -> Nanos {
-        2 * self.tick + self.pace.queue_time()
-    }
-
-    /// How long flows should wait for an answer under the present strain, or 0 if there is none.
-    /// Like a role's timer, such a wait outlasts the strain, so it is capped.
-    pub fn strained_timeout(&self) -> Nanos {
-        if self.is_strained() {
-            self.longest_timeout().min(2 * self.patience())
-        } else {
-            0
-        }
-    }
-
-    fn is_strained(&self) -> bool {
-        self.strained_tick > self.tick
-    }
-
-    /// For how long the peer has left something unacknowledged, to within a tick. Under strain
-    /// this runs slower than the clock.
-    pub fn silence(&self, host: HostId) -> Nanos {
-        let ticks = self.peers.get(&host).map_or(0, |peer| peer.silent);
-        u64::from(ticks.saturating_sub(1)) * self.tick
-    }
-
-    pub fn is_suspect(&self, host: HostId) -> bool {
-        self.silence(host) >= self.suspect_after()
-    }
-
-    /// Whether the peer has missed a few repeats. That is reason to ask another, not to blame it.
-    pub fn is_doubtful(&self, host: HostId) -> bool {
-        self.peers.get(&host).is_some_and(|peer| peer.retries >= 2)
-    }
-
-    /// By when a peer that does not answer will be doubtful.
-    pub fn doubt_time(&self) -> Nanos {
-        self.timeout(2)
-    }
-
-    pub fn suspects(&self) -> usize {
-        self.peers.keys().filter(|&&h| self.is_suspect(h)).count()
     }
 
     /// Whether more than `bytes` are queued for peers that answer. A dead one must not stop new work.
@@ -265,28 +196,6 @@ impl Link {
     pub fn is_congested(&self, host: HostId) -> bool {
         let queued = self.peers.get(&host).map_or(0, |peer| peer.outbound.len());
         queued > CONGESTED_BYTES && !self.is_gone(host)
-    }
-
-    /// A peer that is only busy with a huge manifest must not be made to start again.
-    fn is_gone(&self, host: HostId) -> bool {
-        self.silence(host) >= 4 * self.suspect_after()
-    }
-
-    /// Probes the peer whenever it is quiet, until as many calls to [`Self::unwatch`].
-    pub fn watch(&mut self, now: Nanos, host: HostId, watch: Watch) {
-        self.peer(now, host).watchers[watch as usize] += 1;
-    }
-
-    pub fn unwatch(&mut self, host: HostId, watch: Watch) {
-        if let Some(peer) = self.peers.get_mut(&host) {
-            peer.watchers[watch as usize] -= 1;
-        }
-    }
-
-    pub fn probe(&mut self, now: Nanos, host: HostId) {
-        if self.peer(now, host).outbound.len() == 0 {
-            self.send(now, host, PROBE);
-        }
     }
 
     pub fn send(&mut self, now: Nanos, host: HostId, message: &[u8]) {
@@ -369,37 +278,6 @@ impl Link {
         self.on_heard(now, from);
         self.schedule(now, from);
         Some(u32::from_le_bytes(header.clock))
-    }
-
-    /// If many peers have never answered and then one does, this host was probably shut out, as by a
-    /// host list that lacked it. Finding detours to the others takes time, so their silence starts again.
-    fn recount_if_let_in(&mut self, by: HostId) {
-        let is_unmet = |host: &HostId| self.is_gone(*host) && self.peers[host].boot.is_none();
-        if self.recounted || !is_unmet(&by) {
-            return;
-        }
-        let unmet = Vec::from_iter(self.peers.keys().copied().filter(is_unmet));
-        if unmet.len() >= MANY_PEERS {
-            self.recounted = true;
-            for host in unmet {
-                self.peers.entry(host).and_modify(|peer| peer.silent = 0);
-            }
-        }
-    }
-
-    /// A silent peer that is heard from is alive, and its answer is late. When nearly everything is
-    /// lost, this is the only sign of overload.
-    fn on_heard(&mut self, now: Nanos, from: HostId) {
-        let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.silent >= 2) else {
-            return;
-        };
-        if let Some((_, sent_at)) = peer.timed {
-            self.strain.on_answer(now, from, now - sent_at);
-        }
-        // A repeat that rides on the acknowledgement costs no datagram.
-        if peer.ack_at.is_some() {
-            peer.outbound.rewind();
-        }
     }
 
     fn acknowledge(&mut self, now: Nanos, from: HostId, offset: u64, of_repeat: bool) {
@@ -523,14 +401,7 @@ impl Link {
             self.repeat_if_due(now, host);
             self.schedule(now, host);
         }
-        if self.review_at.is_some_and(|at| at <= now) {
-            self.review_strain(now);
-            if !self.is_strained() || now >= self.ticked_at + self.strained_tick {
-                self.ticked_at = now;
-                self.on_tick(now);
-            }
-            self.review_at = (!self.peers.is_empty()).then_some(now + self.tick);
-        }
+        self.review_if_due(now);
     }
 
     fn repeat_if_due(&mut self, now: Nanos, host: HostId) {
@@ -549,65 +420,6 @@ impl Link {
         }
         peer.retries += 1;
         peer.outbound.rewind();
-    }
-
-    fn review_strain(&mut self, now: Nanos) {
-        // Full queues are normal, and patience already allows for them.
-        let queue_time = self.pace.queue_time();
-        let excess = self.strain.delay(now).saturating_sub(queue_time);
-        let before = std::mem::replace(&mut self.strained_tick, self.tick.max(2 * excess));
-        if self.is_strained() {
-            // The end of a partition also brings late answers. Asking again tells the two apart.
-            for host in self.strain.later_than(now, queue_time + self.tick / 2) {
-                self.probe(now, host);
-            }
-        }
-        if self.strained_tick < before {
-            // Silence now counts faster, so peers must be tried sooner too.
-            let latest = now + self.longest_timeout();
-            for (&host, peer) in self.peers.iter_mut().filter(|(_, peer)| !peer.rationed) {
-                if let Some(at) = peer.retry_at.as_mut().filter(|at| **at > latest) {
-                    *at = latest;
-                    self.timers.hasten(host, latest);
-                }
-            }
-        }
-    }
-
-    fn on_tick(&mut self, now: Nanos) {
-        let (mut quiet, mut longest_silence) = (Vec::new(), (0, 0));
-        self.peers.retain(|&host, peer| {
-            peer.idle = peer.idle.saturating_add(1);
-            peer.unconfirmed = peer.unconfirmed.saturating_add(1);
-            peer.silent = peer.silent.saturating_add(peer.outbound.in_flight().into());
-            if let Some(kind) = peer.watchers.iter().position(|&count| count > 0) {
-                // Hearing a peer does not show that it hears us, so it only defers the probe.
-                if peer.idle >= PROBE_TICKS[kind] || peer.unconfirmed >= 2 * PROBE_TICKS[kind] {
-                    quiet.push(host);
-                }
-                longest_silence = longest_silence.max((peer.silent, host));
-                return true;
-            }
-            // A detour takes time to find, and flows fail by how long it has been needed.
-            let linger = peer.path.via.map_or(LINGER_TICKS, |_| self.forget_ticks);
-            let done = peer.outbound.len() == 0 && peer.idle > linger;
-            let keep = !done && peer.silent <= self.forget_ticks;
-            if !keep {
-                self.fresh_offset = self.fresh_offset.max(peer.outbound.end());
-                self.wronged.extend((!done).then_some(host));
-                self.backlog -= peer.outbound.len();
-                self.timers.set(host, None);
-            }
-            keep
-        });
-        if self.peers.len() < self.peers.capacity() / 4 {
-            self.peers.shrink_to_fit();
-        }
-        self.tick_paths();
-        quiet.into_iter().for_each(|host| self.probe(now, host));
-        if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {
-            self.events.push_back(Event::Silence);
-        }
     }
 
     fn peer(&mut self, now: Nanos, host: HostId) -> &mut Peer {
