@@ -212,6 +212,15 @@ mod tests {
         growth: 48_000,
     };
 
+    const LOSS: Loss = Loss {
+        bytes: 1000,
+        granted_at: 0,
+        round_trip: 1,
+        used: 2 << 20,
+        link_was_full: false,
+        took_long: false,
+    };
+
     /// The downlink's limit after 100 ms in which each of four senders brings a megabyte every
     /// millisecond, and the first `lossy` of them lose some of it.
     fn downlink_limit(lossy: HostId) -> u64 {
@@ -220,12 +229,9 @@ mod tests {
             for sender in 0..lossy {
                 (0..4).for_each(|from| limits.arrived(now, from, 250_000, BOUNDS));
                 let loss = Loss {
-                    bytes: 1000,
                     granted_at: now - 1,
-                    round_trip: 1,
                     used: 100 << 20,
-                    link_was_full: false,
-                    took_long: false,
+                    ..LOSS
                 };
                 limits.lost(now, sender, loss, BOUNDS);
             }
@@ -237,15 +243,7 @@ mod tests {
     #[test]
     fn the_limit_of_a_sender_that_has_finished_ends_while_others_send() {
         let mut limits = Limits::default();
-        let loss = Loss {
-            bytes: 1000,
-            granted_at: 0,
-            round_trip: 1,
-            used: 2 << 20,
-            link_was_full: false,
-            took_long: false,
-        };
-        limits.lost(1, 0, loss, BOUNDS);
+        limits.lost(1, 0, LOSS, BOUNDS);
         limits.arrived(MEMORY / 2, 1, 1000, BOUNDS);
         assert!(limits.lowest() < 2 << 20);
         limits.arrived(2 * MEMORY, 1, 1000, BOUNDS);
@@ -255,15 +253,7 @@ mod tests {
     #[test]
     fn a_cut_is_undone_only_when_all_that_seemed_lost_has_come() {
         let mut limits = Limits::default();
-        let loss = Loss {
-            bytes: 1000,
-            granted_at: 0,
-            round_trip: 1,
-            used: 2 << 20,
-            link_was_full: false,
-            took_long: false,
-        };
-        (1..3).for_each(|now| limits.lost(now, 0, loss, BOUNDS));
+        (1..3).for_each(|now| limits.lost(now, 0, LOSS, BOUNDS));
         limits.came_late(0, 1999);
         assert!(limits.lowest() < 2 << 20);
         limits.came_late(0, 1);
