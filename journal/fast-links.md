@@ -164,7 +164,7 @@ that commit was no quicker (111 and 44 ms against 67 and 47), so we put the diff
 
 On Zen 3, AES-GCM is 24% of the data threads' time, against 7% on Zen 5. The processor has 256-bit VAES, but the library ran its
 128-bit code. A library that uses those instructions is untried. More lanes are not the answer. On a calm Zen 3 machine, three gave
-48, 60 and 67 ms at 3.0 CPU-s/GB, and five gave 55, 72 and 88 at 3.6.
+48, 60 and 67 ms at 3.0 CPU-s/GB, and five gave 55, 72 and 88 at 3.6. That trial was `160bf01` with `GBPS_PER_LANE` at 5.
 
 ## Wrong guesses
 
