@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Has a released daemon write three hosts' disks, with every kind of record, for
-# `service/upgrade.rs` to open. An archive that is checked in is never written again.
+# `service/upgrade.rs` to open. An archive that is checked in is never written again. It needs root.
 #
 #     write.sh TAGFLOW ARCHIVE.tar.gz
 set -euo pipefail
@@ -14,13 +14,15 @@ call() { curl -sS --fail-with-body --unix-socket "host-$1/api.sock" -X "$2" "${@
 put() { call 0 PUT "coflows/$(id "$1")${3:-}" -d "$2" "${@:4}"; }
 finish() { call 0 GET "coflows/$(id "$1")?wait_ms=20000" "${@:2}"; }
 start() {
-    "$tagflow" daemon --config "host-$1/tagflow.toml" --log-level error &
+    "$tagflow" daemon --config "host-$1/tagflow.toml" --log-level error ${switches:-} &
     until call "$1" GET host >/dev/null 2>&1; do sleep 0.1; done
 }
 hosts() {
     seq -f '127.0.0.1:%g' 27400 $((27399 + $1)) >addresses
+    [ -z "${racks:-}" ] || sed -i '1,2s/$/ rack=r0/; 3s/$/ rack=r1/' addresses
     "$tagflow" init addresses --dir . --root in --in-place --gbps 1 >/dev/null
 }
+since_format() { [ "$(ls host-0/data | sed -n 's/^format-//p')" -ge "$1" ]; }
 offsets() { for offset; do printf "\\0\\0\\0\\0\\0\\0\\0\\x$(printf %02x "$offset")"; done; }
 
 mkdir in
@@ -38,6 +40,9 @@ start 0 && start 1
 put 1 "$one" && finish 1 && call 0 DELETE "coflows/$(id 1)"
 sleep 3
 
+if since_format 2; then
+    racks=1 switches=--fault-switches
+fi
 # Leaves a previous host list.
 hosts 3
 sed -i 's/^retention_ms = .*/retention_ms = 3600000/' host-*/tagflow.toml
@@ -70,9 +75,38 @@ put 7 "$one" && finish 7 && call 0 DELETE "coflows/$(id 7)"
 put 8 '{"open": true}' && call 0 DELETE "coflows/$(id 8)"
 # Refused.
 put 9 '{"flows": [{"from": 0, "to": 1, "path": "'$dir'/in/missing"}]}' || true
+if since_format 2; then
+    seq -f %0999g 3500 >in/lines
+    lines='{"from": 0, "to": 1, "path": "'$dir'/in/lines", "bytes": 3500000}'
+    # Complete, in many extents, between those of a released one.
+    put 11 '{"label": "kept", "flows": ['"$lines"']}' && put 12 '{"flows": ['"$lines"']}'
+    finish 11 && finish 12 && call 0 DELETE "coflows/$(id 12)"
+    # Failed on a wrong checksum.
+    put 13 '{"flows": [{"from": 0, "to": 1, "path": "'$dir'/in/wrong", "crc32c": 1, "late": true}]}'
+    cp in/letters in/draft && mv in/draft in/wrong && finish 13
+    # Complete, from a source that was read with a user's rights.
+    tee -a host-*/tagflow.toml >/dev/null <<<$'\n[[tenants]]\nname = "guests"\nusers = [65534]'
+    for host in 0 1 2; do call $host POST host/reload; done
+    chmod 755 . host-0
+    setpriv --reuid 65534 --regid 65534 --clear-groups curl -sS --fail-with-body -X PUT -d "$one" \
+        --unix-socket host-0/api.sock "http://localhost/v1/coflows/$(id 14)"
+    finish 14
+    # Running, with room reserved for a source that is late.
+    put 15 '{"flows": [{"from": 0, "to": 1, "path": "'$dir'/in/late", "late": true, "bytes": 1000000}]}' '' "${etl[@]}"
+    # Enough syncs that every journal starts again from a snapshot, and time to punch holes.
+    for number in $(seq 100 140); do put "$number" '{"open": true}' && call 0 DELETE "coflows/$(id "$number")"; done
+    sleep 6
+fi
 call 2 PUT host/drain
 sleep 2
 # The crash leaves this flow in its segment, and not yet in the journal's index.
 put 10 "$one" && finish 10
+if since_format 2; then
+    # Running, with a part of its flow saved.
+    mkdir -p host-0/data/faults && echo 8000000 >host-0/data/faults/slow
+    put 16 '{"flows": [{"from": 1, "to": 0, "path": "'$dir'/in/lines", "bytes": 3500000}]}'
+    until [ "$(du -sk host-0/data | cut -f1)" -gt 1000 ]; do sleep 0.01; done
+fi
 kill -9 $(jobs -p) && wait
+rm -rf host-*/data/faults
 tar --owner 0 --group 0 --numeric-owner -czf "$archive" host-*/data

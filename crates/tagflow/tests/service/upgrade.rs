@@ -16,8 +16,10 @@ fn id(number: u16) -> CoflowId {
     text.parse().unwrap()
 }
 
-fn site_with(archive: &str) -> Site {
-    let site = Site::new(3, 1.0);
+fn site_with(archive: &str, rack_hosts: Option<HostId>) -> Site {
+    let mut site = Site::new(3, 1.0);
+    site.rack_hosts = rack_hosts;
+    site.init("");
     let archive = format!("{}/tests/disks/{archive}", env!("CARGO_MANIFEST_DIR"));
     let mut tar = Command::new("tar");
     tar.args(["--no-same-owner", "-xzf", &archive, "-C"]);
@@ -87,9 +89,49 @@ async fn assert_whole(site: &Site) {
     }
 }
 
+/// What `write.sh` adds from format 2 on.
+async fn assert_later_states(site: &Site) {
+    let hosts = [0, 1, 2].map(|host| site.client(host));
+    let lines: String = (1..=3_500).map(|n| format!("{n:0999}\n")).collect();
+    assert!(read(&hosts[1], 11, 0, 0).await == lines.as_bytes());
+    assert_eq!(read(&hosts[1], 14, 0, 0).await, LETTERS);
+
+    for client in &hosts {
+        for (coflow, expected) in [
+            (11, (State::Complete, None, false)),
+            (12, (State::Complete, None, true)),
+            (13, (State::Failed, Some(Code::SourceChanged), false)),
+            (14, (State::Complete, None, false)),
+            (140, (State::Failed, Some(Code::Released), true)),
+        ] {
+            let s = client.status(id(coflow)).await.unwrap();
+            let found = (s.state, s.failure.map(|f| f.code), s.released);
+            assert_eq!(found, expected, "coflow {coflow}");
+        }
+        let label = client.status(id(11)).await.unwrap().label;
+        assert_eq!(label.as_deref(), Some("kept"));
+        // These were running, and their sources are gone.
+        for coflow in [15, 16] {
+            let status = client.wait(id(coflow)).await.unwrap();
+            assert_eq!((status.state, status.flows), (State::Failed, 1));
+        }
+    }
+}
+
 #[test]
 fn a_disk_of_format_1_opens_whole() {
-    let mut site = site_with("format-1.tar.gz");
+    assert_opens(site_with("format-1.tar.gz", None), assert_whole);
+}
+
+#[test]
+fn a_disk_of_format_2_opens_whole() {
+    assert_opens(site_with("format-2.tar.gz", Some(2)), async |site| {
+        assert_whole(site).await;
+        assert_later_states(site).await;
+    });
+}
+
+fn assert_opens(mut site: Site, assert_whole: impl AsyncFn(&Site)) {
     // The second start finds the records as the first rewrote them.
     for _ in 0..2 {
         site.start_all();
