@@ -37,4 +37,4 @@ pub use recover::Recovered;
 pub use store::{Event, Options, Stats, Store};
 
 /// The version of the on-disk format. Earlier ones are read too.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;

@@ -14,7 +14,7 @@ use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 pub const HEADER_BYTES: usize = 14;
 pub const TAG_BYTES: usize = 16;
 /// Where the kind and the stripe are.

@@ -5,30 +5,40 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CoflowId, FlowId, Ticket};
 
+/// Starts every key. Those of formats 1 and 2 start with a byte below 12.
+const KEY_MARK: u8 = 0x30;
+
 /// Names a record. The store's format version covers these and their values. Variants are stored
 /// by position, so new ones go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
-    HostsV1,
+    /// The current and previous host lists.
+    Hosts,
     Draining,
     /// The low-water mark of expired IDs.
     Mark,
-    SlotV1(CoflowId),
     /// One batch of a keeper's copy, under the hash of the log that ends with it.
     Batch(CoflowId, u64),
-    FinalV1(CoflowId),
-    /// The ID of a coflow that this host takes part in.
-    Member(Ticket),
-    /// The fingerprint of a source, under its first flow.
-    Stamp(Ticket, FlowId),
     /// A keeper's copy of an unreleased coflow's register.
     Slot(CoflowId),
     /// A released coflow's last record.
     Final(CoflowId),
-    /// The current and previous host lists.
-    Hosts,
+    /// The ID of a coflow that this host takes part in.
+    Member(Ticket),
+    /// The fingerprint of a source, under its first flow.
+    Stamp(Ticket, FlowId),
     /// The tenant of a coflow that this host takes part in, and the room promised to it.
     Charge(Ticket),
+}
+
+impl Key {
+    pub fn to_bytes(self) -> Vec<u8> {
+        encode(&(KEY_MARK, self))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        decode(bytes.strip_prefix(&[KEY_MARK])?)
+    }
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -66,7 +66,7 @@ fn a_restart_may_remove_no_more_hosts_than_a_reload() {
         current: Roster::new((0..9).collect(), &Racks::default()),
         previous: None,
     };
-    let records = [(disk::encode(&Key::Hosts), disk::encode(&lists))];
+    let records = [(Key::Hosts.to_bytes(), disk::encode(&lists))];
     let boot_with = |hosts| check_boot(&records, &(0..hosts).collect::<Vec<_>>()).is_ok();
     assert_eq!([12, 9, 7, 6].map(boot_with), [true, true, true, false]);
 }

@@ -110,11 +110,20 @@ pub trait Records {
     fn erase(&mut self, key: Key) {
         self.persist(key, None, None);
     }
+
+    /// Deletes a record of an earlier format.
+    fn erase_old(&mut self, key: Vec<u8>);
 }
 
 impl Records for Context {
     fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>) {
-        let key = disk::encode(&key);
+        let key = key.to_bytes();
+        self.outputs
+            .push_back(Output::Persist { key, value, token });
+    }
+
+    fn erase_old(&mut self, key: Vec<u8>) {
+        let (value, token) = (None, None);
         self.outputs
             .push_back(Output::Persist { key, value, token });
     }

@@ -23,7 +23,7 @@ use super::timers::Timers;
 use crate::io::{ENVELOPE_BYTES, kind};
 use crate::{HostId, Nanos};
 
-const WIRE_VERSION: u8 = 2;
+const WIRE_VERSION: u8 = 3;
 /// The most that is queued for one peer, and for one that has stopped answering.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
 const MAX_SILENT_BACKLOG_BYTES: usize = 1 << 20;

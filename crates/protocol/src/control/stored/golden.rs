@@ -143,7 +143,7 @@ pub fn hex_of(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-fn unhex(text: &str) -> Vec<u8> {
+pub fn unhex(text: &str) -> Vec<u8> {
     let byte = |at| u8::from_str_radix(&text[at..at + 2], 16).unwrap();
     (0..text.len()).step_by(2).map(byte).collect()
 }
@@ -163,7 +163,7 @@ pub fn assert_golden(found: &[(&str, String)], file: &str) {
 
 #[test]
 fn records_keep_their_bytes() {
-    let stored = |key: Key, value: String| format!("{}={value}", hex(&key));
+    let stored = |key: Key, value: String| format!("{}={value}", hex_of(&key.to_bytes()));
     let lists = Lists {
         current: roster(&[0, 1, 300]),
         previous: Some(roster(&[0, 1])),

@@ -3,8 +3,12 @@
 
 #[cfg(test)]
 pub(super) mod golden;
+#[cfg(test)]
+mod upgrades;
 mod v1;
+mod v2;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
@@ -23,8 +27,9 @@ use crate::request::{Code, Error};
 /// The store has checked these bytes, so a record that does not decode is not damage. Another
 /// version wrote it, and dropping it would forget a verdict or a vote.
 pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<(), Error> {
-    let unknown = |(key, value): &&(Vec<u8>, Vec<u8>)| {
-        !disk::decode(key).is_some_and(|key| is_understood(key, value))
+    let unknown = |(key, value): &&(Vec<u8>, Vec<u8>)| match Key::from_bytes(key) {
+        Some(key) => !is_understood(key, value),
+        None => upgrade(key, value).is_none(),
     };
     let Some((key, _)) = records.iter().find(unknown) else {
         return Ok(());
@@ -52,35 +57,41 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Member(_) => is::<CoflowId>(value),
         Key::Charge(_) => is::<(String, Promise)>(value),
         Key::Stamp(..) => is::<Tally>(value),
-        Key::HostsV1 | Key::SlotV1(_) | Key::FinalV1(_) => v1::upgrade(key, value).is_some(),
     }
+}
+
+/// A record of an earlier format, as it is stored now.
+fn upgrade(key: &[u8], value: &[u8]) -> Option<(Key, Vec<u8>)> {
+    v2::upgrade(disk::decode(key)?, value)
 }
 
 /// The host lists, unless the disk is empty.
 pub fn lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
-    let find = |key: Key| {
-        let key = disk::encode(&key);
-        Some(&records.iter().find(|record| record.0 == key)?.1)
-    };
-    match find(Key::Hosts) {
+    let find = |key: &[u8]| Some(&records.iter().find(|record| record.0 == key)?.1);
+    let old = |key: v2::Key| v2::upgrade(key, find(&disk::encode(&key))?);
+    match find(&Key::Hosts.to_bytes()) {
         Some(value) => disk::decode(value),
-        None => disk::decode(&v1::upgrade(Key::HostsV1, find(Key::HostsV1)?)?.1),
+        None => disk::decode(&old(v2::Key::Hosts).or_else(|| old(v2::Key::HostsV1))?.1),
     }
 }
 
 /// Names the records, and rewrites those of earlier formats. The new one is written before the old
 /// is deleted, so a crash may leave both, and then the new one counts.
-pub fn load(cx: &mut Context, records: Vec<(Vec<u8>, Vec<u8>)>) -> Vec<(Key, Vec<u8>)> {
-    let name = |(key, value): (Vec<u8>, _)| (disk::decode(&key).expect("it was checked"), value);
-    let mut records: BTreeMap<Key, Vec<u8>> = records.into_iter().map(name).collect();
-    let upgrade = |(&old, value): (&Key, &Vec<u8>)| Some((old, v1::upgrade(old, value)?));
-    for (old, (key, value)) in records.iter().filter_map(upgrade).collect::<Vec<_>>() {
-        records.entry(key).or_insert_with(|| {
+pub fn load(cx: &mut Context, mut records: Vec<(Vec<u8>, Vec<u8>)>) -> Vec<(Key, Vec<u8>)> {
+    // A later format's key for the same record starts with a higher byte.
+    records.sort_by_key(|(key, _)| Reverse(key.first().copied()));
+    let mut named = BTreeMap::new();
+    for (stored_key, value) in records {
+        if let Some(key) = Key::from_bytes(&stored_key) {
+            named.insert(key, value);
+            continue;
+        }
+        let (key, value) = upgrade(&stored_key, &value).expect("it was checked");
+        named.entry(key).or_insert_with(|| {
             cx.persist(key, Some(value.clone()), None);
             value
         });
-        records.remove(&old);
-        cx.erase(old);
+        cx.erase_old(stored_key);
     }
-    records.into_iter().collect()
+    named.into_iter().collect()
 }

@@ -1,4 +1,4 @@
-//! The bytes of wire format 2. A change to them needs a new `WIRE_VERSION`.
+//! The bytes of wire format 3. A change to them needs a new `WIRE_VERSION`.
 
 use super::super::wire::{Demand, Grant, More, Offer, Reoffer, Report};
 use super::*;
