@@ -8,6 +8,7 @@ pub mod http;
 pub mod log;
 mod net;
 pub mod ops;
+pub mod priority;
 mod seal;
 pub mod service;
 mod source;
