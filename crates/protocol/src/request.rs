@@ -49,6 +49,12 @@ pub enum Call {
     Status,
     /// Answered when there is a verdict.
     Wait,
+    /// Makes a submission or a seal, and goes on to wait for the verdict. Without one, it is
+    /// answered with the status `wait_ms` after it began, or once `first` is done if that is later.
+    ThenWait {
+        first: Box<Call>,
+        wait_ms: u64,
+    },
     Cancel,
     /// Cancel if undecided, and free the coflow's bytes everywhere.
     Release,

@@ -25,13 +25,36 @@ async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Answer 
     }
 }
 
-/// Admit a coflow, whole or open
-#[utoipa::path(put, path = "/v1/coflows/{id}", params(("id" = Uuid, Path)),
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Patience {
+    /// How long to wait for a verdict before answering with the progress so far.
+    #[serde(default)]
+    #[param(required = false)]
+    wait_ms: u64,
+}
+
+impl Patience {
+    fn after(self, call: Call) -> Call {
+        match self.wait_ms.min(limits::WAIT_MS) {
+            0 => call,
+            wait_ms => Call::ThenWait {
+                first: Box::new(call),
+                wait_ms,
+            },
+        }
+    }
+}
+
+/// Admit a coflow, whole or open, and perhaps wait for its verdict
+#[utoipa::path(put, path = "/v1/coflows/{id}", params(("id" = Uuid, Path), Patience),
     request_body = Submission, responses((status = 200, description = "Admitted", body = Status)))]
 pub async fn submit(
     State(app): State<App>,
     Author(caller, user): Author,
     Path(id): Path<CoflowId>,
+    Query(patience): Query<Patience>,
     body: Upload,
 ) -> Answer {
     let (mut call, label) = app
@@ -47,7 +70,7 @@ pub async fn submit(
     {
         batch.limit_to(user);
     }
-    answer(&app, id, &Caller { label, ..caller }, call).await
+    answer(&app, id, &Caller { label, ..caller }, patience.after(call)).await
 }
 
 /// Add a batch of flows to an open coflow
@@ -70,25 +93,16 @@ pub async fn add(
     answer(&app, id, &caller, Call::Add { number, batch }).await
 }
 
-/// Say that an open coflow has all of its batches
-#[utoipa::path(post, path = "/v1/coflows/{id}/seal", params(("id" = Uuid, Path)),
+/// Say that an open coflow has all of its batches, and perhaps wait for its verdict
+#[utoipa::path(post, path = "/v1/coflows/{id}/seal", params(("id" = Uuid, Path), Patience),
     responses((status = 200, description = "Sealed", body = Status)))]
 pub async fn seal(
     State(app): State<App>,
     Known(caller): Known,
     Path(id): Path<CoflowId>,
+    Query(patience): Query<Patience>,
 ) -> Answer {
-    answer(&app, id, &caller, Call::Seal).await
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct Patience {
-    /// How long to wait for a verdict before answering with the progress so far.
-    #[serde(default)]
-    #[param(required = false)]
-    wait_ms: u64,
+    answer(&app, id, &caller, patience.after(Call::Seal)).await
 }
 
 /// Get a coflow's status, or wait for its verdict

@@ -48,7 +48,9 @@ pub fn timed_name(call: &Call) -> Option<&'static str> {
         Call::Status => Some("status"),
         Call::Cancel => Some("cancel"),
         Call::Release => Some("release"),
-        Call::Wait | Call::Locate { .. } | Call::Hold | Call::List(_) => None,
+        Call::Wait | Call::ThenWait { .. } | Call::Locate { .. } | Call::Hold | Call::List(_) => {
+            None
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::context::{Clients, Timer};
+use super::context::{Clients, Context, Timer};
 use super::link::Watch;
 use super::message::{Answer, Ask, Message, Op, Route, Standing};
 use super::record::{Entry, Leases};
@@ -24,6 +24,8 @@ const EAGER_HOPS: u32 = 4;
 #[derive(Clone, Copy, Debug)]
 enum Origin {
     Client(RequestId),
+    /// A client that also wants the verdict, if it comes by this time.
+    Waiter(RequestId, Nanos),
     /// A reader, and those parked behind it.
     Reader(RequestId),
     Member(Ticket),
@@ -42,6 +44,21 @@ struct Pending {
     avoid: Option<Ballot>,
     hops: u32,
     deadline: Nanos,
+}
+
+impl Pending {
+    /// When its client stops waiting for the verdict, if that is what it now does.
+    fn waits_until(&self) -> Option<Nanos> {
+        match (self.origin, &self.op) {
+            (Origin::Waiter(_, until), Op::Wait) => Some(until),
+            _ => None,
+        }
+    }
+
+    fn renew_deadline(&mut self, cx: &Context) {
+        let timeout = cx.now() + cx.config().call_timeout;
+        self.deadline = timeout.min(self.waits_until().unwrap_or(timeout));
+    }
 }
 
 #[derive(Default)]
@@ -92,18 +109,22 @@ impl Control {
         } = call;
         self.cx.open_request(request);
         // These cost nothing beyond the connection that they stand for, and must work in overload.
-        let call = match call {
+        let (call, origin) = match call {
             Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
             Call::List(selection) => {
                 let found = self.list(selection);
                 return self.cx.reply(request, Response::Listed(found));
             }
-            call => call,
+            Call::ThenWait { first, wait_ms } => {
+                let until = self.cx.now() + wait_ms * MILLISECOND;
+                (*first, Origin::Waiter(request, until))
+            }
+            call => (call, Origin::Client(request)),
         };
         let checked = self.check_load(&call).and_then(|()| self.op_for(id, call));
         match checked {
             Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
-            Ok(op) => self.start_call(id, caller, op, Origin::Client(request)),
+            Ok(op) => self.start_call(id, caller, op, origin),
             Err(error) => self.cx.reply(request, Response::Error(error)),
         }
     }
@@ -172,7 +193,9 @@ impl Control {
             Call::Cancel => Op::Cancel,
             Call::Release => Op::Release,
             Call::Locate { flow } => Op::Locate(flow, Standing::Outside),
-            Call::Hold | Call::List(_) => unreachable!("these do not leave the host"),
+            Call::Hold | Call::List(_) | Call::ThenWait { .. } => {
+                unreachable!("these do not leave the host")
+            }
         })
     }
 
@@ -234,7 +257,7 @@ impl Control {
 
     fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
         self.front.last_call += 1;
-        let pending = Pending {
+        let mut pending = Pending {
             id,
             caller,
             op,
@@ -243,8 +266,9 @@ impl Control {
             via: self.members.steward_of(id),
             avoid: None,
             hops: 0,
-            deadline: self.cx.now() + self.cx.config().call_timeout,
+            deadline: 0,
         };
+        pending.renew_deadline(&self.cx);
         self.front
             .calls
             .insert(self.front.last_call, Box::new(pending));
@@ -305,7 +329,10 @@ impl Control {
             return;
         };
         let cleans_up = matches!(call.op, Op::Cancel | Op::Release);
-        if matches!(call.origin, Origin::Client(id) if !cleans_up && !self.cx.is_waiting(id)) {
+        if let Origin::Client(id) | Origin::Waiter(id, _) = call.origin
+            && !cleans_up
+            && !self.cx.is_waiting(id)
+        {
             // Its client may be asking elsewhere, and must not be surprised by this call later.
             self.take_call(number);
             return;
@@ -361,7 +388,8 @@ impl Control {
             Answer::Status(status) => self.end_call(net, number, Response::Status(status)),
             Answer::Error(error) if current => self.end_call(net, number, Response::Error(error)),
             Answer::Waiting if current => {
-                (call.hops, call.deadline) = (0, self.cx.now() + self.cx.config().call_timeout);
+                call.hops = 0;
+                call.renew_deadline(&self.cx);
                 self.retry_call(number);
             }
             Answer::Redirect(term) if current => {
@@ -389,6 +417,9 @@ impl Control {
         };
         match (call.origin, response) {
             (Origin::Client(request), response) => self.cx.reply(request, response),
+            (Origin::Waiter(request, until), response) => {
+                self.end_step(*call, (request, until), response)
+            }
             (Origin::Reader(request), response) => {
                 self.end_read(net, (number, call), request, response)
             }
@@ -402,6 +433,24 @@ impl Control {
                 let renewed = matches!(response, Response::Status(_));
                 self.members.end_renewal(&mut self.cx, ticket, renewed);
             }
+        }
+    }
+
+    /// A waiter's steps are its own call, the wait, and the status if there is no verdict in time.
+    fn end_step(&mut self, call: Pending, (request, until): (RequestId, Nanos), end: Response) {
+        let in_time = self.cx.now() < until;
+        let next = match (&call.op, end) {
+            (_, Response::Status(status)) if status.verdict.is_none() && in_time => Op::Wait,
+            (Op::Wait, Response::Error(_)) if !in_time => Op::Status,
+            // Any other code would tell the client that its own call was refused.
+            (Op::Wait | Op::Status, Response::Error(error)) => {
+                let error = Error::new(Code::Unavailable, error.message).retry_after(1_000);
+                return self.cx.reply(request, Response::Error(error));
+            }
+            (_, end) => return self.cx.reply(request, end),
+        };
+        if self.cx.is_waiting(request) {
+            self.start_call(call.id, call.caller, next, call.origin);
         }
     }
 

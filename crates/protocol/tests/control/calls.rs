@@ -267,3 +267,57 @@ fn status_names_the_coflow_that_starves_another_at_its_sender() {
         assert_eq!(holdups[0], (1, Holdup::Behind(first)));
     }
 }
+
+fn then_wait(first: Call, wait_ms: u64) -> Call {
+    let first = Box::new(first);
+    Call::ThenWait { first, wait_ms }
+}
+
+#[test]
+fn a_submission_that_waits_has_its_verdict_as_soon_as_a_wait_would() {
+    let time = |waits_itself| {
+        let mut cluster = Cluster::new(8);
+        let (id, start, submit) = (cluster.id(), cluster.now, whole(shuffle(&[2], &[3])));
+        let last = match waits_itself {
+            true => then_wait(submit, 1_000),
+            false => (cluster.ok(0, id, submit), Call::Wait).1,
+        };
+        assert_eq!(cluster.ok(0, id, last).verdict, Some(Verdict::Complete));
+        cluster.now - start
+    };
+    assert_eq!(time(true), time(false));
+}
+
+#[test]
+fn a_submission_that_waits_in_vain_has_the_progress_on_time() {
+    // These end before the admission, within one try of the wait, and after several.
+    for wait_ms in [1, 500, 65_000] {
+        let mut cluster = Cluster::new(8);
+        let mut batch = shuffle(&[1, 2], &[3]);
+        batch.groups[0].senders[1].late = true;
+        cluster.files.insert("data-2".into(), None);
+        let (id, due) = (cluster.id(), cluster.now + wait_ms * MILLISECOND);
+        let status = cluster.ok(0, id, then_wait(whole(batch), wait_ms));
+        assert!((due..due + 10 * MILLISECOND).contains(&cluster.now));
+        assert_eq!(status.verdict, None);
+        assert!(wait_ms == 1 || status.holdups.contains(&(2, Holdup::LateSource)));
+    }
+}
+
+#[test]
+fn a_submission_that_waits_is_refused_only_if_nothing_was_admitted() {
+    let mut cluster = Cluster::new(8);
+    cluster.files.insert("data-2".into(), None);
+    let (id, missing) = (cluster.id(), whole(shuffle(&[2], &[3])));
+    let refusal = cluster.refusal(0, id, then_wait(missing, 1_000));
+    assert_eq!(refusal.code, Code::SourceMissing);
+
+    let id = cluster.id();
+    let waiting = cluster.start(0, id, then_wait(open(), 100_000));
+    cluster.sleep(SECOND);
+    cluster.ok(1, id, Call::Cancel);
+    let Response::Status(status) = cluster.finish(waiting) else {
+        panic!("a failed coflow is no refusal");
+    };
+    assert!(matches!(status.verdict, Some(Verdict::Failed(_))));
+}
