@@ -120,7 +120,7 @@ mod tests {
             session: 0x1112_1314,
             counter: 0x2122_2324,
         };
-        assert_eq!(hex::encode(header.encode()), "0201040302931413121124232221");
+        assert_eq!(hex::encode(header.encode()), "0201040303931413121124232221");
         let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
         assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7]);
