@@ -23,6 +23,7 @@ mod queue;
 mod ranges;
 mod rank;
 mod receiver;
+mod reserve;
 mod sender;
 mod silence;
 #[cfg(test)]

@@ -7,6 +7,8 @@ use super::Receiver;
 
 use crate::transport::common::Common;
 use crate::transport::outstanding::{Cause, Credit};
+use crate::transport::queue::Pending;
+use crate::transport::reserve::{MOST_AT_ONCE, RESUME};
 use crate::transport::timing::catch_up;
 use crate::transport::wire::{Frame, Grant, Handle, More, Return};
 use crate::{HostId, Nanos};
@@ -18,10 +20,18 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
-        while let Some(handle) = self.next_flow(common) {
+        for count in 0.. {
+            self.call_up(now, common);
+            let Some(handle) = self.next_flow(common) else {
+                break;
+            };
             let Some(most) = self.room_for(now, common, handle) else {
                 break;
             };
+            if count == MOST_AT_ONCE {
+                self.next_grant = Some(now + RESUME);
+                break;
+            }
             self.grant(now, since, common, handle, Some(most));
         }
         while self.window.has_room_for_turn()
@@ -95,7 +105,10 @@ impl Receiver {
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         let (to, sender) = flow.sender.expect("a waiting flow was offered");
         if let Some(silent) = common.silence.get(to) {
-            silent.incoming.push(handle);
+            let (downlink, offset) = (&common.coflows.downlink, flow.claimed.prefix());
+            let key = downlink.key(&flow.place, offset, flow.meta.length, Pending::default());
+            let is_scout = self.reserve.set_aside((to, flow.place.slot), key.2, handle);
+            silent.incoming.extend(is_scout.then_some(handle));
             flow.asleep = true;
             return self.settle(now, common, handle);
         }

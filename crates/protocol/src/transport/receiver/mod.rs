@@ -17,6 +17,7 @@ use super::pieces::StoredFlow;
 use super::progress::Side;
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
+use super::reserve::Reserve;
 use super::timing::Timeout;
 use super::types::Event;
 use super::window::Window;
@@ -66,6 +67,7 @@ pub(super) struct Receiver {
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
     answers: Vec<Handle>,
+    reserve: Reserve,
     pub window: Window,
     pub timeout: Timeout,
     pub last_served: Slot,
@@ -79,6 +81,7 @@ impl Receiver {
             outstanding: Outstanding::default(),
             next_grant: None,
             answers: Vec::new(),
+            reserve: Reserve::default(),
             window: Window::new(config),
             timeout: Timeout::new(config),
             last_served: 0,
@@ -149,6 +152,9 @@ impl Receiver {
             &mut common.coflows.all[flow.place.slot].incoming,
             flow.key.flow,
         );
+        if let Some((from, _)) = flow.sender {
+            self.reserve.left((from, flow.place.slot), handle);
+        }
         if flow.granted > 0 {
             self.outstanding.void(handle, 0..u64::MAX);
             self.window.granted -= flow.granted;
@@ -199,6 +205,7 @@ impl Receiver {
         for handle in std::mem::take(&mut common.coflows.all[slot].incoming).into_values() {
             self.remove(common, handle);
         }
+        self.reserve.close(slot);
     }
 
     /// Brings the window and the downlink's queue up to date with a flow's credit and demand.
@@ -220,6 +227,19 @@ impl Receiver {
             );
         } else {
             downlink.remove(&mut flow.place);
+            if let Some((from, _)) = flow.sender.filter(|_| !flow.asleep) {
+                self.reserve.left((from, flow.place.slot), handle);
+            }
+        }
+    }
+
+    /// Wakes the flows of the reserve whose turn has come.
+    fn call_up(&mut self, now: Nanos, common: &mut Common) {
+        while let Some((party, handle)) = self.reserve.poll() {
+            if !self.flows.get(&handle).is_some_and(|f| f.is_from(party.0)) {
+                self.reserve.left(party, handle);
+            }
+            self.wake(now, common, handle);
         }
     }
 

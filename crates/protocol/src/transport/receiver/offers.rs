@@ -127,6 +127,8 @@ impl Receiver {
 
     fn owe_answer(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
         let flow = self.flows.get_mut(&handle).expect("the caller found it");
+        // Its sender is alive, and may be another host than the one that fell silent.
+        flow.asleep = false;
         if !std::mem::replace(&mut flow.owes_answer, true) {
             self.answers.push(handle);
         }

@@ -21,6 +21,7 @@ use super::hand::Hand;
 use super::handles::Handles;
 use super::progress::Side;
 use super::queue::{Key, Place, Slot};
+use super::reserve::{MOST_AT_ONCE, RESUME, Reserve};
 use super::timing::{Pacer, RoundTrip, Timeout};
 use super::types::{Event, Outgoing};
 use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer, Report};
@@ -107,6 +108,7 @@ pub(super) struct Sender {
     unanswered: Vec<Unanswered>,
     /// By the token of a source that cannot be read just now, its flows that are set aside.
     stalled: FxHashMap<u64, Vec<Handle>>,
+    reserve: Reserve,
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     next_refresh: Option<Nanos>,
     pub timeout: Timeout,
@@ -116,6 +118,8 @@ pub(super) struct Sender {
     pacer: Pacer,
     /// Something has changed that may call for another offer.
     stirred: bool,
+    /// When to look for offers again, though nothing has changed.
+    resume_at: Option<Nanos>,
     pub last_served: Slot,
 }
 
@@ -128,6 +132,7 @@ impl Sender {
             local: VecDeque::new(),
             unanswered: Vec::new(),
             stalled: FxHashMap::default(),
+            reserve: Reserve::default(),
             retries: BinaryHeap::new(),
             next_refresh: None,
             timeout: Timeout::new(config),
@@ -135,6 +140,7 @@ impl Sender {
             recent: Recent::default(),
             pacer: Pacer::new(config),
             stirred: false,
+            resume_at: None,
             last_served: 0,
         }
     }
@@ -189,6 +195,7 @@ impl Sender {
     fn remove(&mut self, common: &mut Common, handle: Handle) -> Option<Flow> {
         let mut flow = self.flows.remove(&handle)?;
         self.stirred = true;
+        self.reserve.left((flow.spec.to, flow.place.slot), handle);
         common
             .coflows
             .uplink
@@ -212,6 +219,7 @@ impl Sender {
         for handle in std::mem::take(&mut common.coflows.all[slot].outgoing).into_values() {
             self.remove(common, handle);
         }
+        self.reserve.close(slot);
     }
 
     /// Lets a flow wait to be offered.
@@ -230,9 +238,13 @@ impl Sender {
         let quanta = self.opening_quanta(common, self.flows[&handle].place.slot);
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         common.coflows.uplink.remove(&mut flow.place);
+        let party = (flow.spec.to, flow.place.slot);
         if let Some(silent) = common.silence.get(flow.spec.to) {
-            return silent.outgoing.push(handle);
-        } else if let Some(set_aside) = self.stalled.get_mut(&flow.spec.source.token) {
+            let is_scout = self.reserve.set_aside(party, key.2, handle);
+            return silent.outgoing.extend(is_scout.then_some(handle));
+        }
+        self.reserve.left(party, handle);
+        if let Some(set_aside) = self.stalled.get_mut(&flow.spec.source.token) {
             return set_aside.push(handle);
         }
         flow.demand = Demand {
@@ -279,13 +291,18 @@ impl Sender {
     pub fn make_offers(&mut self, now: Nanos, common: &mut Common) {
         while let Some(handle) = common.coflows.uplink.poll_turn(now, self.timeout.get()) {
             self.offer(now, common, (u64::MAX, 0, 0), handle, true);
+            self.stirred = true;
         }
-        if !std::mem::take(&mut self.stirred) {
+        let resumes = self.resume_at.take_if(|at| *at <= now).is_some();
+        if !(std::mem::take(&mut self.stirred) || resumes) {
             return;
         }
-        while self.unanswered.len() < MOST_UNANSWERED
-            && let Some(handle) = common.coflows.uplink.peek()
-        {
+        for _ in 0..MOST_AT_ONCE {
+            self.call_up(now, common);
+            let has_room = self.unanswered.len() < MOST_UNANSWERED;
+            let Some(handle) = common.coflows.uplink.peek().filter(|_| has_room) else {
+                return;
+            };
             let flow = &self.flows[&handle];
             let key = self.key_for(common, handle, flow.sent);
             let better = self.unanswered.iter().filter(|offer| offer.key <= key);
@@ -296,9 +313,21 @@ impl Sender {
             let round_trip = common.config.bytes_in(self.round_trip.get());
             let unfilled = round_trip.saturating_sub(flow.spec.meta.length - flow.sent);
             if in_sight >= common.config.quanta(common.config.margins().offer_below) + unfilled {
-                break;
+                return;
             }
             self.offer(now, common, key, handle, false);
+        }
+        self.call_up(now, common);
+        self.resume_at = Some(now + RESUME);
+    }
+
+    /// Parks the flows of the reserve whose turn has come.
+    fn call_up(&mut self, now: Nanos, common: &mut Common) {
+        while let Some((party, handle)) = self.reserve.poll() {
+            match self.flows.get(&handle) {
+                Some(flow) if flow.demand.quanta == 0 => self.park(now, common, handle),
+                _ => self.reserve.left(party, handle),
+            }
         }
     }
 
@@ -461,8 +490,9 @@ impl Sender {
         self.timeout.get()
     }
 
-    pub fn deadlines(&self) -> [Option<Nanos>; 3] {
+    pub fn deadlines(&self) -> [Option<Nanos>; 4] {
         [
+            self.resume_at,
             self.unanswered.iter().map(|offer| offer.due).min(),
             self.retries.peek().map(|retry| retry.0.0),
             self.next_refresh,

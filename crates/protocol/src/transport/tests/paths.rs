@@ -143,3 +143,19 @@ fn a_stalled_source_gives_up_both_links_until_it_can_be_read() {
     net.run_until(4 * SECOND);
     net.assert_each_byte_stored_once();
 }
+
+#[test]
+fn a_late_answer_wakes_few_flows_of_a_long_backlog_and_loses_none() {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, GIGABIT, 8972), 2, 1);
+    net.start(&[0], &[1; 5_000], 10_000);
+    for _ in 0..3 {
+        net.run_until(net.now + 20 * MILLISECOND);
+        net.dead = vec![1];
+        net.run_until(net.now + 30 * MILLISECOND);
+        let silent = net.hosts[0].common.silence.get(1).unwrap();
+        assert!(silent.outgoing.len() < 100, "{}", silent.outgoing.len());
+        net.dead.clear();
+    }
+    net.run_until(SECOND);
+    net.assert_each_byte_stored_once();
+}

@@ -1,0 +1,75 @@
+//! Flows that wait behind one of their own while their peer is silent.
+//!
+//! A late answer must not cost work for each flow of a long backlog. So of a coflow's flows with a
+//! silent peer only one, the *scout*, wakes with the peer. The others stay out of the link's queue, and
+//! each takes the scout's place once the one before has been served.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use rustc_hash::FxHashMap;
+
+use super::queue::Slot;
+use super::wire::Handle;
+use crate::{HostId, MICROSECOND, Nanos};
+
+/// The most flows that one poll sets aside. The rest wait so long, which lets other work in.
+pub(super) const MOST_AT_ONCE: usize = 256;
+pub(super) const RESUME: Nanos = 200 * MICROSECOND;
+
+type Party = (HostId, Slot);
+
+struct Waiting {
+    scout: Handle,
+    /// By their keys within the coflow.
+    rest: BinaryHeap<Reverse<(u64, Handle)>>,
+}
+
+#[derive(Default)]
+pub(super) struct Reserve {
+    parties: FxHashMap<Party, Waiting>,
+    /// Those whose scout has gone on.
+    vacant: Vec<Party>,
+}
+
+impl Reserve {
+    /// Takes a flow out of service. Returns whether it is the scout, which the caller must wake.
+    pub fn set_aside(&mut self, party: Party, key: u64, handle: Handle) -> bool {
+        let waiting = self.parties.entry(party).or_insert(Waiting {
+            scout: handle,
+            rest: BinaryHeap::new(),
+        });
+        if waiting.scout == handle {
+            self.vacant.retain(|&other| other != party);
+        } else {
+            waiting.rest.push(Reverse((key, handle)));
+        }
+        waiting.scout == handle
+    }
+
+    /// Notes that a flow no longer waits for the link.
+    pub fn left(&mut self, party: Party, handle: Handle) {
+        let is_scout = |waiting: &Waiting| waiting.scout == handle;
+        if self.parties.get(&party).is_some_and(is_scout) && !self.vacant.contains(&party) {
+            self.vacant.push(party);
+        }
+    }
+
+    /// A new scout to wake. If it then does not wait for the link, say that it has [`left`](Self::left).
+    pub fn poll(&mut self) -> Option<(Party, Handle)> {
+        loop {
+            let party = self.vacant.pop()?;
+            let waiting = self.parties.get_mut(&party)?;
+            if let Some(Reverse((_, handle))) = waiting.rest.pop() {
+                waiting.scout = handle;
+                return Some((party, handle));
+            }
+            self.parties.remove(&party);
+        }
+    }
+
+    pub fn close(&mut self, slot: Slot) {
+        self.parties.retain(|party, _| party.1 != slot);
+        self.vacant.retain(|party| party.1 != slot);
+    }
+}
