@@ -192,6 +192,9 @@ pub struct Tenant {
     /// The bearer token that stands for this tenant.
     #[serde(default, deserialize_with = "range::token")]
     pub token: Option<String>,
+    /// The token that `token` replaces, accepted while callers change over.
+    #[serde(default, deserialize_with = "range::token")]
+    pub previous_token: Option<String>,
     /// The user IDs that stand for this tenant on the Unix socket.
     #[serde(default)]
     pub users: Vec<u32>,
@@ -202,6 +205,12 @@ pub struct Tenant {
     pub operator: bool,
     pub max_bytes: Option<u64>,
     pub max_coflows: Option<u64>,
+}
+
+impl Tenant {
+    pub fn tokens(&self) -> impl Iterator<Item = &String> {
+        self.token.iter().chain(&self.previous_token)
+    }
 }
 
 impl Config {
@@ -264,15 +273,15 @@ impl Config {
             "limits.lease_ms is more than limits.max_lease_ms"
         );
         let (mut names, mut tokens) = (BTreeSet::new(), BTreeSet::new());
-        for Tenant { name, token, .. } in &self.tenants {
+        for tenant @ Tenant { name, .. } in &self.tenants {
             ensure!(names.insert(name), "tenant {name:?} is listed twice");
             // Every host knows this tenant, so one that did not list it would not confine it.
             ensure!(
-                name != DEFAULT_TENANT || token.is_none(),
+                name != DEFAULT_TENANT || tenant.tokens().next().is_none(),
                 "tenant {name:?} is root's own, and cannot have a token: choose another name"
             );
-            if token.as_ref().is_some_and(|token| !tokens.insert(token)) {
-                bail!("tenant {name:?} has the token of an earlier tenant");
+            if tenant.tokens().any(|token| !tokens.insert(token)) {
+                bail!("tenant {name:?} has a token that is listed earlier");
             }
         }
         ensure!(
@@ -341,6 +350,11 @@ mod tests {
             (
                 "[[tenants]]\nname='default'\ntoken='0123456789abcdef'",
                 "tenant \"default\" is root's",
+            ),
+            (
+                "[[tenants]]\nname='a'\ntoken='0123456789abcdef'\n\
+                 [[tenants]]\nname='b'\nprevious_token='0123456789abcdef'",
+                "tenant \"b\" has a token that",
             ),
             ("[api]\nlisten = '127.0.0.1:1'", "api.listen is set, but"),
         ] {

@@ -140,9 +140,7 @@ fn bearer(value: &[u8]) -> Option<&[u8]> {
 fn with_token<'a>(tenants: &'a [Tenant], token: &[u8]) -> Option<&'a Tenant> {
     let matches =
         |known: &String| constant_time::verify_slices_are_equal(known.as_bytes(), token).is_ok();
-    tenants
-        .iter()
-        .find(|tenant| tenant.token.as_ref().is_some_and(matches))
+    tenants.iter().find(|tenant| tenant.tokens().any(matches))
 }
 
 /// Includes the tenant, so that two tenants with the same key, or none, stay apart.
@@ -173,6 +171,7 @@ mod tests {
         let tenants = [Tenant {
             name: "etl".into(),
             token: Some("0123456789abcdef".into()),
+            previous_token: Some("the-previous-token".into()),
             users: vec![1001],
             ..Tenant::default()
         }];
@@ -203,7 +202,9 @@ mod tests {
             (by_token.tenant.as_str(), by_token.operator),
             ("etl", false)
         );
-        assert_eq!(who(user(1001), &[]), Ok(by_token));
+        assert_eq!(who(user(1001), &[]).as_ref(), Ok(&by_token));
+        let previous = [("authorization", "Bearer the-previous-token")];
+        assert_eq!(who(TCP, &previous), Ok(by_token));
     }
 
     #[test]
