@@ -15,8 +15,10 @@ pub mod io;
 pub mod manifest;
 pub mod meter;
 pub mod request;
+mod runs;
 mod small_map;
 pub mod transport;
 
 pub use host::{Config, Host};
 pub use ids::*;
+pub use runs::Run;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::Batch;
-use crate::{CoflowId, FlowId, FlowKey, HostId, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, HostId, Run, Ticket};
 
 /// The driver's name for a call in progress.
 pub type RequestId = u64;
@@ -49,12 +49,22 @@ pub enum Call {
     Status,
     /// Answered when there is a verdict.
     Wait,
+    /// The same, or as soon as a member is in trouble that the client does not know of.
+    Watch(Troubles),
     /// Makes a submission or a seal, and goes on to wait for the verdict. Without one, it is
     /// answered with the status `wait_ms` after it began, or once `first` is done if that is later.
     ThenWait {
         first: Box<Call>,
         wait_ms: u64,
     },
+    /// The same, with a [`Call::Watch`] for the wait.
+    ThenWatch {
+        first: Box<Call>,
+        wait_ms: u64,
+        known: Troubles,
+    },
+    /// Asks the receivers which flows they have saved.
+    Inventory,
     Cancel,
     /// Cancel if undecided, and free the coflow's bytes everywhere.
     Release,
@@ -103,6 +113,7 @@ pub enum Response {
     Status(Status),
     Located { key: FlowKey, length: u64 },
     Listed(Vec<Listed>),
+    Inventory(Vec<Inventory>),
     Error(Error),
 }
 
@@ -120,6 +131,32 @@ pub struct Status {
     pub bytes_saved: u64,
     /// Some of the hosts that the coflow is waiting for.
     pub holdups: Vec<(HostId, Holdup)>,
+    pub troubles: Troubles,
+}
+
+/// The members that an undecided coflow needs, and would do better without.
+pub type Troubles = Vec<(HostId, Trouble)>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    Silent,
+    /// It is far slower than the rest.
+    Slow,
+}
+
+/// One receiver's flows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    pub host: HostId,
+    pub flows: u32,
+    /// `None` if it did not answer.
+    pub stock: Option<Stock>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    pub saved: Vec<Run>,
+    pub missing: Vec<Run>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -48,9 +48,14 @@ pub fn timed_name(call: &Call) -> Option<&'static str> {
         Call::Status => Some("status"),
         Call::Cancel => Some("cancel"),
         Call::Release => Some("release"),
-        Call::Wait | Call::ThenWait { .. } | Call::Locate { .. } | Call::Hold | Call::List(_) => {
-            None
-        }
+        Call::Watch(_)
+        | Call::ThenWatch { .. }
+        | Call::Inventory
+        | Call::Wait
+        | Call::ThenWait { .. }
+        | Call::Locate { .. }
+        | Call::Hold
+        | Call::List(_) => None,
     }
 }
 

@@ -54,6 +54,9 @@ impl Control {
                 _ => 0,
             };
             self.take_over(id, avoided);
+            if let Route::Keeper { avoid: Some(term) } = ask.route {
+                self.cx.hear_rumour(term.host);
+            }
         }
         self.with_steward(id, |steward, cx| steward.on_ask(cx, from, ask, first));
     }

@@ -9,7 +9,7 @@ use super::record::{Entry, Leases};
 use super::register::Ballot;
 use super::{Control, shares};
 use crate::manifest::Batch;
-use crate::request::{Call, Caller, Code, Error, Request, RequestId, Response};
+use crate::request::{Call, Caller, Code, Error, Request, RequestId, Response, Troubles};
 use crate::transport::Transport;
 use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
@@ -37,6 +37,8 @@ struct Pending {
     caller: Caller,
     op: Op,
     origin: Origin,
+    /// The trouble that a waiter knows of, if it wants to hear of any other.
+    watch: Option<Troubles>,
     /// The host that has the call now.
     target: Option<HostId>,
     /// The term to try next, and one that was tried in vain.
@@ -50,8 +52,16 @@ impl Pending {
     /// When its client stops waiting for the verdict, if that is what it now does.
     fn waits_until(&self) -> Option<Nanos> {
         match (self.origin, &self.op) {
-            (Origin::Waiter(_, until), Op::Wait) => Some(until),
+            (Origin::Waiter(_, until), Op::Wait | Op::Watch(_)) => Some(until),
             _ => None,
+        }
+    }
+
+    /// A client that watches the members must also hear soon if the steward is the one to die.
+    fn closeness(&self) -> Watch {
+        match self.op {
+            Op::Watch(_) => Watch::Keen,
+            _ => Watch::Close,
         }
     }
 
@@ -108,23 +118,27 @@ impl Control {
             call,
         } = call;
         self.cx.open_request(request);
+        let now = self.cx.now();
+        let waiter = |wait_ms| Origin::Waiter(request, now + wait_ms * MILLISECOND);
         // These cost nothing beyond the connection that they stand for, and must work in overload.
-        let (call, origin) = match call {
+        let (call, origin, watch) = match call {
             Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
             Call::List(selection) => {
                 let found = self.list(selection);
                 return self.cx.reply(request, Response::Listed(found));
             }
-            Call::ThenWait { first, wait_ms } => {
-                let until = self.cx.now() + wait_ms * MILLISECOND;
-                (*first, Origin::Waiter(request, until))
-            }
-            call => (call, Origin::Client(request)),
+            Call::ThenWait { first, wait_ms } => (*first, waiter(wait_ms), None),
+            Call::ThenWatch {
+                first,
+                wait_ms,
+                known,
+            } => (*first, waiter(wait_ms), Some(known)),
+            call => (call, Origin::Client(request), None),
         };
         let checked = self.check_load(&call).and_then(|()| self.op_for(id, call));
         match checked {
             Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
-            Ok(op) => self.start_call(id, caller, op, origin),
+            Ok(op) => self.start_step(id, caller, op, origin, watch),
             Err(error) => self.cx.reply(request, Response::Error(error)),
         }
     }
@@ -190,10 +204,12 @@ impl Control {
             Call::Seal => Op::Seal,
             Call::Status => Op::Status,
             Call::Wait => Op::Wait,
+            Call::Watch(known) => Op::Watch(known),
+            Call::Inventory => Op::Inventory,
             Call::Cancel => Op::Cancel,
             Call::Release => Op::Release,
             Call::Locate { flow } => Op::Locate(flow, Standing::Outside),
-            Call::Hold | Call::List(_) | Call::ThenWait { .. } => {
+            Call::Hold | Call::List(_) | Call::ThenWait { .. } | Call::ThenWatch { .. } => {
                 unreachable!("these do not leave the host")
             }
         })
@@ -256,12 +272,24 @@ impl Control {
     }
 
     fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
+        self.start_step(id, caller, op, origin, None);
+    }
+
+    fn start_step(
+        &mut self,
+        id: CoflowId,
+        caller: Caller,
+        op: Op,
+        origin: Origin,
+        watch: Option<Troubles>,
+    ) {
         self.front.last_call += 1;
         let mut pending = Pending {
             id,
             caller,
             op,
             origin,
+            watch,
             target: None,
             via: self.members.steward_of(id),
             avoid: None,
@@ -307,7 +335,7 @@ impl Control {
             return;
         };
         self.cx
-            .rewatch(call.target.replace(target), Some(target), Watch::Close);
+            .rewatch(call.target.replace(target), Some(target), call.closeness());
         // Any keeper will do, so one that may be dead is not waited for.
         let choice = route != Route::Steward && target != self.cx.host();
         let review = choice.then(|| self.cx.now() + self.cx.link().doubt_time());
@@ -340,7 +368,7 @@ impl Control {
             return self.send_call(number);
         }
         let cx = &mut self.cx;
-        cx.rewatch(call.target.take(), None, Watch::Close);
+        cx.rewatch(call.target.take(), None, call.closeness());
         let most = (MILLISECOND << call.hops.min(20)).min(cx.link().patience());
         let at = cx.now() + cx.rng().u64(most / 4..most);
         cx.set_timer(Timer::Call(number), at.min(call.deadline));
@@ -386,6 +414,7 @@ impl Control {
         let current = call.target == Some(from);
         match answer {
             Answer::Status(status) => self.end_call(net, number, Response::Status(status)),
+            Answer::Inventory(all) => self.end_call(net, number, Response::Inventory(all)),
             Answer::Error(error) if current => self.end_call(net, number, Response::Error(error)),
             Answer::Waiting if current => {
                 call.hops = 0;
@@ -406,7 +435,7 @@ impl Control {
 
     fn take_call(&mut self, number: u64) -> Option<Box<Pending>> {
         let call = self.front.calls.remove(&number)?;
-        self.cx.rewatch(call.target, None, Watch::Close);
+        self.cx.rewatch(call.target, None, call.closeness());
         self.cx.set_timer(Timer::Call(number), None);
         Some(call)
     }
@@ -439,18 +468,23 @@ impl Control {
     /// A waiter's steps are its own call, the wait, and the status if there is no verdict in time.
     fn end_step(&mut self, call: Pending, (request, until): (RequestId, Nanos), end: Response) {
         let in_time = self.cx.now() < until;
-        let next = match (&call.op, end) {
-            (_, Response::Status(status)) if status.verdict.is_none() && in_time => Op::Wait,
-            (Op::Wait, Response::Error(_)) if !in_time => Op::Status,
+        let known = |trouble| (call.watch.as_ref()).is_none_or(|known| known.contains(trouble));
+        let next = match (&call.op, &end) {
+            (_, Response::Status(status))
+                if status.verdict.is_none() && in_time && status.troubles.iter().all(known) =>
+            {
+                call.watch.clone().map_or(Op::Wait, Op::Watch)
+            }
+            (Op::Wait | Op::Watch(_), Response::Error(_)) if !in_time => Op::Status,
             // Any other code would tell the client that its own call was refused.
-            (Op::Wait | Op::Status, Response::Error(error)) => {
-                let error = Error::new(Code::Unavailable, error.message).retry_after(1_000);
+            (Op::Wait | Op::Watch(_) | Op::Status, Response::Error(error)) => {
+                let error = Error::new(Code::Unavailable, &error.message).retry_after(1_000);
                 return self.cx.reply(request, Response::Error(error));
             }
-            (_, end) => return self.cx.reply(request, end),
+            _ => return self.cx.reply(request, end),
         };
         if self.cx.is_waiting(request) {
-            self.start_call(call.id, call.caller, next, call.origin);
+            self.start_step(call.id, call.caller, next, call.origin, call.watch);
         }
     }
 

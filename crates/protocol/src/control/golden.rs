@@ -12,11 +12,18 @@ use super::register::{Keepers, Memory};
 use super::shares;
 use super::stored::golden::*;
 use super::survey::Survey;
-use crate::request::{Caller, Holdup, Status, Verdict};
-use crate::{MILLISECOND, SECOND};
+use crate::request::{Caller, Holdup, Inventory, Status, Stock, Trouble, Verdict};
+use crate::{MILLISECOND, Run, SECOND};
 
 fn all<T: Serialize, const N: usize>(values: [T; N]) -> String {
     values.map(|value| hex(&value)).join(" ")
+}
+
+fn stock() -> Stock {
+    Stock {
+        saved: Run::cover([FLOW]),
+        missing: Vec::new(),
+    }
 }
 
 fn calls() -> [(&'static str, String); 4] {
@@ -38,6 +45,8 @@ fn calls() -> [(&'static str, String); 4] {
         Op::Locate(FLOW, Standing::Receives),
         Op::Rejoin(TICKET),
         Op::Renew,
+        Op::Watch(vec![(71, Trouble::Slow)]),
+        Op::Inventory,
     ];
     let ask = |route| Ask {
         call: 50,
@@ -55,6 +64,7 @@ fn calls() -> [(&'static str, String); 4] {
     let asks = [Route::Steward, Route::Keeper { avoid }].map(|r| Message::Ask(ID, ask(r)));
     let status = Status {
         holdups: vec![(51, Holdup::Silent)],
+        troubles: vec![(72, Trouble::Silent)],
         ..record().status()
     };
     let answers = [
@@ -63,6 +73,11 @@ fn calls() -> [(&'static str, String); 4] {
         Answer::Waiting,
         Answer::Redirect(BALLOT),
         Answer::NotSteward,
+        Answer::Inventory(vec![Inventory {
+            host: 73,
+            flows: 74,
+            stock: Some(stock()),
+        }]),
     ];
     let holdups = [
         Holdup::Silent,
@@ -125,6 +140,13 @@ fn votes() -> [(&'static str, String); 2] {
         sending: true,
         holdup: Some(Holdup::Silent),
         fault: Some(error().into()),
+        silent: vec![75],
+        pulse: Some(Pulse {
+            at: 76,
+            link_bytes_per_s: 77,
+            left: [78, 79],
+            carried: [80, 81],
+        }),
     };
     let (memory, promised) = (Memory::Sure, Default::default());
     let to_steward = [
@@ -135,6 +157,7 @@ fn votes() -> [(&'static str, String); 2] {
         ToSteward::Refused { ballot, promised },
         ToSteward::Report(TICKET, report),
         ToSteward::Fetch(TICKET, vec![FLOW]),
+        ToSteward::Stock(82, stock()),
     ];
     [
         ("keeper", all(to_keeper.map(|m| Message::Keeper(ID, m)))),
@@ -176,6 +199,7 @@ fn orders() -> [(&'static str, String); 2] {
         Order::Resend(vec![FLOW]),
         Order::Confirm([0xee; 16]),
         Order::Decided(decision),
+        Order::TakeStock,
     ];
     [
         ("member", all(to_member.map(|m| Message::Member(TICKET, m)))),

@@ -14,9 +14,11 @@ use super::register::{Ballot, Keepers, Memory, Slot, Version};
 use super::roster::Roster;
 use super::shares::Part;
 use super::tally::Tally;
-use crate::request::{Caller, Error, Estimate, Holdup, Status, Verdict};
+use crate::request::{
+    Caller, Error, Estimate, Holdup, Inventory, Status, Stock, Troubles, Verdict,
+};
 use crate::transport::Profile;
-use crate::{CoflowId, FlowId, Ticket};
+use crate::{CoflowId, FlowId, HostId, Nanos, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -123,6 +125,8 @@ pub enum Op {
     Rejoin(Ticket),
     /// The asking host has a reader.
     Renew,
+    Watch(Troubles),
+    Inventory,
 }
 
 /// How much a host knows of a flow that a reader wants.
@@ -145,6 +149,7 @@ pub enum Answer {
     /// Ask the host of this ballot.
     Redirect(Ballot),
     NotSteward,
+    Inventory(Vec<Inventory>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -188,6 +193,8 @@ pub enum ToSteward {
     Report(Ticket, Report),
     /// A receiver lacks these flows, and their senders may think otherwise.
     Fetch(Ticket, Vec<FlowId>),
+    /// Answers the order with this serial.
+    Stock(u32, Stock),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -221,6 +228,22 @@ pub struct Report {
     pub sending: bool,
     pub holdup: Option<Holdup>,
     pub fault: Option<Box<Error>>,
+    /// Some hosts that it has found silent, in any coflow.
+    pub silent: Vec<HostId>,
+    /// Only in the answer to a poll.
+    pub pulse: Option<Pulse>,
+}
+
+/// What shows whether a member is slow. Arrays are for its uplink, then its downlink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pulse {
+    /// On its own clock.
+    pub at: Nanos,
+    pub link_bytes_per_s: u64,
+    /// Flows of this coflow.
+    pub left: [u32; 2],
+    /// Bytes of all coflows, since it started.
+    pub carried: [u64; 2],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -243,6 +266,7 @@ pub enum Order {
     Confirm([u8; 16]),
     Decided(Decision),
     Poll,
+    TakeStock,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -91,7 +91,9 @@ impl Record {
             Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
                 Error::new(Code::Conflict, "this ID is in use with another manifest"),
             ),
-            Op::Add(_) | Op::Locate(..) | Op::Rejoin(_) if self.released => Err(released()),
+            Op::Add(_) | Op::Locate(..) | Op::Rejoin(_) | Op::Inventory if self.released => {
+                Err(released())
+            }
             Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
             _ => Ok(()),
         }
@@ -129,6 +131,7 @@ impl Record {
             bytes: self.bytes,
             bytes_saved: self.saved.bytes,
             holdups: Vec::new(),
+            troubles: Vec::new(),
         }
     }
 }

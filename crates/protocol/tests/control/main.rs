@@ -15,3 +15,4 @@ mod racks;
 mod restarts;
 mod room;
 mod storms;
+mod troubles;

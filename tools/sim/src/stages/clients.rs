@@ -239,7 +239,7 @@ impl<'a> Clients<'a> {
             }
             Response::Error(error) if *step == Step::Submit => (Outcome::Refused, Some(error)),
             Response::Error(error) => (Outcome::Failed, Some(error)),
-            Response::Located { .. } | Response::Listed(_) => return,
+            Response::Located { .. } | Response::Listed(_) | Response::Inventory(_) => return,
         };
         call(world, host, stage as u64, *coflow, Call::Release);
         self.calls.remove(&stage);

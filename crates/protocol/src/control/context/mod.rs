@@ -59,6 +59,8 @@ pub struct Context {
     /// Requests whose clients are still waiting.
     requests: BTreeSet<RequestId>,
     stewarded: Stewarded,
+    /// When the polls that its stewards made for watching clients will have been paid for.
+    polls_paid_at: Nanos,
     stats: Stats,
 }
 
@@ -87,6 +89,7 @@ impl Context {
             outputs: VecDeque::new(),
             requests: BTreeSet::new(),
             stewarded: Stewarded::default(),
+            polls_paid_at: 0,
             stats: Stats::default(),
         }
     }
@@ -173,6 +176,18 @@ impl Context {
         if let Some(host) = old.filter(|&host| host != self.host) {
             self.link.unwatch(host, watch);
         }
+    }
+
+    /// Makes the link find out whether a peer is alive.
+    pub fn probe(&mut self, host: HostId) {
+        if host != self.host {
+            self.link.probe(self.now, host);
+        }
+    }
+
+    /// Another host has found this one silent.
+    pub fn hear_rumour(&mut self, host: HostId) {
+        self.link.hear_rumour(host);
     }
 
     /// Whether the peer has been silent for long enough to fail the coflows that need it.

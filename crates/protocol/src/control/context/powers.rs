@@ -16,7 +16,12 @@ use crate::control::roster::Roster;
 use crate::control::stewarded::Stewarded;
 use crate::io::Output;
 use crate::request::{Code, RequestId, Response, Verdict};
-use crate::{CoflowId, HostId, Ticket};
+use crate::{CoflowId, MICROSECOND, Nanos, Ticket};
+
+/// Polls for watching clients are this far apart, however many coflows are waiting.
+const TIME_PER_POLL: Nanos = 200 * MICROSECOND;
+/// They also take at most 1% of the link.
+const LINK_BYTES_PER_POLL: u64 = 20_000;
 
 /// The requests whose clients are still waiting.
 pub trait Clients {
@@ -61,6 +66,8 @@ pub trait Stewardship {
     fn count_verdict(&mut self, coflow: CoflowId, verdict: &Verdict);
     fn stewarded(&self) -> &Stewarded;
     fn stewarded_mut(&mut self) -> &mut Stewarded;
+    /// Charges for polls of so many members, and returns when they will have been paid for.
+    fn book_polls(&mut self, members: usize) -> Nanos;
 }
 
 impl Stewardship for Context {
@@ -94,6 +101,12 @@ impl Stewardship for Context {
 
     fn stewarded_mut(&mut self) -> &mut Stewarded {
         &mut self.stewarded
+    }
+
+    fn book_polls(&mut self, members: usize) -> Nanos {
+        let cost = TIME_PER_POLL.max(self.link.pace().time_of(LINK_BYTES_PER_POLL));
+        self.polls_paid_at = self.polls_paid_at.max(self.now) + members as u64 * cost;
+        self.polls_paid_at
     }
 }
 
@@ -156,16 +169,10 @@ impl Settings for Context {
 pub trait Flows {
     /// Has the driver open or close a source, or store or discard flows.
     fn output(&mut self, output: Output);
-    /// Makes the link find out whether a receiver is alive.
-    fn probe(&mut self, host: HostId);
 }
 
 impl Flows for Context {
     fn output(&mut self, output: Output) {
         self.outputs.push_back(output);
-    }
-
-    fn probe(&mut self, host: HostId) {
-        self.link.probe(self.now, host);
     }
 }

@@ -8,16 +8,19 @@ use super::{Event, Link, PROBE};
 use crate::{HostId, MILLISECOND, Nanos, SECOND};
 
 /// Ticks between probes for each kind of [`Watch`].
-const PROBE_TICKS: [u32; 2] = [2, 10];
+const PROBE_TICKS: [u32; 3] = [1, 2, 10];
 const LINGER_TICKS: u32 = 12;
 /// With fewer silent peers than this, detours to all of them are found within seconds.
 const MANY_PEERS: usize = 16;
+/// The most silent peers that a host tells others of.
+const MOST_RUMOURS: usize = 16;
 /// A role's timer outlasts the strain that it was set under, so it follows the tick only this far.
 const LONGEST_TICK_FOR_TIMERS: Nanos = SECOND;
 
 /// How soon a peer's death must be noticed.
 #[derive(Clone, Copy, Debug)]
 pub enum Watch {
+    Keen,
     Close,
     Loose,
 }
@@ -61,7 +64,35 @@ impl Link {
     }
 
     pub fn is_suspect(&self, host: HostId) -> bool {
-        self.silence(host) >= self.suspect_after()
+        // To the nearest tick, or a queue of microseconds would add a whole one.
+        self.silence(host) + self.tick / 2 >= self.suspect_after()
+    }
+
+    /// Whether to tell a client that the peer is silent. If others have waited for it, this host need
+    /// not wait as long again. That is hearsay, so no verdict rests on it.
+    pub fn is_silent(&self, host: HostId) -> bool {
+        self.is_suspect(host) || (self.is_rumoured(host) && self.is_doubtful(host))
+    }
+
+    pub fn is_rumoured(&self, host: HostId) -> bool {
+        self.peers.get(&host).is_some_and(|peer| peer.rumoured)
+    }
+
+    /// Another host has found this one silent.
+    pub fn hear_rumour(&mut self, host: HostId) {
+        self.peers
+            .entry(host)
+            .and_modify(|peer| peer.rumoured = true);
+    }
+
+    /// Some peers that this host has found silent, and not heard from since.
+    pub fn rumours(&self) -> Vec<HostId> {
+        let suspects = self.suspects.iter().filter(|&&host| self.is_suspect(host));
+        suspects
+            .chain(&self.wronged)
+            .take(MOST_RUMOURS)
+            .copied()
+            .collect()
     }
 
     /// Whether the peer has missed a few repeats. That is reason to ask another, not to blame it.
@@ -194,6 +225,11 @@ impl Link {
         if self.peers.len() < self.peers.capacity() / 4 {
             self.peers.shrink_to_fit();
         }
+        let silent = self.peers.iter().filter(|(_, peer)| peer.silent > 1);
+        let suspects = silent
+            .map(|(&host, _)| host)
+            .filter(|&host| self.is_suspect(host));
+        self.suspects = suspects.take(MOST_RUMOURS).collect();
         self.tick_paths();
         quiet.into_iter().for_each(|host| self.probe(now, host));
         if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {

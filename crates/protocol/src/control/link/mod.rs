@@ -88,7 +88,9 @@ struct Peer {
     silent: u32,
     idle: u32,
     unconfirmed: u32,
-    watchers: [u32; 2],
+    watchers: [u32; 3],
+    /// Since it last acknowledged anything, it was silent to another host, or to an earlier link.
+    rumoured: bool,
     /// The backlog was dropped, and nothing more is taken until the peer answers.
     overflowed: bool,
     listed: bool,
@@ -120,6 +122,8 @@ pub struct Link {
     fresh_offset: u64,
     /// Peers that were forgotten with messages undelivered, and must be told so.
     wronged: BTreeSet<HostId>,
+    /// Some of the peers that were suspect at the last tick.
+    suspects: Vec<HostId>,
     /// Until then a peer may be repeating what it sent before this host started.
     young_until: Nanos,
     /// Whether silences have been counted afresh. That delays verdicts, so it is done once.
@@ -158,6 +162,7 @@ impl Link {
             segment_bytes: room - MAX_HEADER_BYTES - HOP_BYTES,
             fresh_offset: 0,
             wronged: BTreeSet::new(),
+            suspects: Vec::new(),
             young_until: now + 2 * host_timeout,
             recounted: false,
             tick: 0,
@@ -299,7 +304,7 @@ impl Link {
                 self.pace.sample(now - sent_at);
             }
         }
-        peer.rationed = false;
+        (peer.rationed, peer.rumoured) = (false, false);
         (peer.retries, peer.silent, peer.unconfirmed) = (0, 0, 0);
         peer.retry_at = peer.outbound.in_flight().then_some(now + timeout);
         if std::mem::take(&mut peer.overflowed) {
@@ -426,12 +431,14 @@ impl Link {
         self.review_at.get_or_insert(now + self.tick);
         self.peers.entry(host).or_insert_with(|| {
             let mut outbound = Outbound::starting_at(self.fresh_offset);
-            if self.wronged.remove(&host) {
+            let rumoured = self.wronged.remove(&host);
+            if rumoured {
                 outbound.push(GAP);
                 self.backlog += outbound.len();
             }
             Peer {
                 outbound,
+                rumoured,
                 ..Peer::default()
             }
         })

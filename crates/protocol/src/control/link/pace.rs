@@ -38,6 +38,10 @@ impl Pace {
         pace
     }
 
+    pub fn bytes_per_s(&self) -> u64 {
+        self.bytes_per_s
+    }
+
     pub fn time_of(&self, bytes: u64) -> Nanos {
         (u128::from(bytes) * u128::from(SECOND) / u128::from(self.bytes_per_s)) as Nanos
     }

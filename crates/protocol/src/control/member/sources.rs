@@ -121,6 +121,14 @@ impl Sources {
         self.busy > 0
     }
 
+    pub fn undelivered(&self) -> u32 {
+        let wanted = self
+            .sources
+            .values()
+            .flat_map(|source| source.wanted_parts());
+        wanted.count() as u32
+    }
+
     pub fn awaits_late(&self) -> bool {
         !self.has_opened_all() && !self.absent.is_empty()
     }

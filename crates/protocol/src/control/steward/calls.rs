@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::admission::expired;
-use super::crew::{Crew, Phase};
+use super::crew::{Crew, Phase, Stocktaking};
 use super::{Asked, Steward};
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::{Context, Stewardship};
@@ -13,7 +13,7 @@ use crate::control::message::{Answer, Ask, Op, Standing};
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
 use crate::control::stewarded::check_quota;
-use crate::request::{Code, Error, Status, Verdict};
+use crate::request::{Code, Error, Status, Stock, Troubles, Verdict};
 use crate::{FlowId, HostId, MILLISECOND, Nanos};
 
 /// A call that waits for a write to be chosen, and perhaps for more.
@@ -38,7 +38,11 @@ pub enum Hold {
     },
     Verdict {
         until: Nanos,
+        /// Or for trouble other than this.
+        watch: Option<Troubles>,
     },
+    /// For receivers to say what they have. They are asked once the write is chosen.
+    Inventory(Option<Stocktaking>),
     Locate(FlowId, Standing),
     Rejoin,
 }
@@ -51,12 +55,27 @@ impl Held {
         }
     }
 
+    pub fn is_watching(&self) -> bool {
+        matches!(self.hold, Hold::Verdict { watch: Some(_), .. })
+    }
+
+    pub fn awaits_checks(&self) -> bool {
+        matches!(self.hold, Hold::Added { .. })
+    }
+
+    pub fn on_stock(&mut self, from: HostId, serial: u32, stock: &Stock) {
+        if let Hold::Inventory(Some(round)) = &mut self.hold {
+            round.on_stock(from, serial, stock);
+        }
+    }
+
     /// When it is answered with what is known, once its write is chosen.
     pub fn deadline(&self, chosen: u32) -> Option<Nanos> {
         match self.hold {
-            Hold::Progress { until } | Hold::Added { until, .. } | Hold::Verdict { until } => {
+            Hold::Progress { until } | Hold::Added { until, .. } | Hold::Verdict { until, .. } => {
                 (self.write <= chosen).then_some(until)
             }
+            Hold::Inventory(Some(ref round)) => Some(round.until),
             _ => None,
         }
     }
@@ -117,11 +136,9 @@ impl Steward {
                 let until = cx.now() + cx.link().patience();
                 return Ok(Hold::Added { position, until });
             }
-            Op::Wait => {
-                let lease = record.lease.ms * MILLISECOND;
-                let until = cx.now() + lease.min(cx.config().call_timeout) / 2;
-                return Ok(Hold::Verdict { until });
-            }
+            Op::Wait => return Ok(wait(cx, record, None)),
+            Op::Watch(known) => return Ok(wait(cx, record, Some(known))),
+            Op::Inventory => return Ok(Hold::Inventory(None)),
             Op::Status if record.verdict.is_none() => {
                 let until = self.crew.as_mut().map_or(cx.now(), |crew| crew.poll(cx));
                 return Ok(Hold::Progress { until });
@@ -234,7 +251,7 @@ impl Steward {
         self.share_with_rejoiners(cx);
         let mut checked = None;
         let mut calls = std::mem::take(&mut self.held);
-        calls.retain(|held| {
+        calls.retain_mut(|held| {
             let chosen = held.write <= self.term.chosen.number;
             let answer = chosen
                 .then(|| self.answer(cx, held, &mut checked))
@@ -265,7 +282,7 @@ impl Steward {
     fn answer(
         &mut self,
         cx: &mut Context,
-        held: &Held,
+        held: &mut Held,
         checked: &mut Option<u32>,
     ) -> Option<Answer> {
         if let Hold::Error(error) = &held.hold {
@@ -273,9 +290,19 @@ impl Steward {
         }
         let record = self.term.chosen.value.clone()?;
         let decided = record.verdict.is_some();
-        let outcome = match (&held.hold, &mut self.crew) {
-            (Hold::Verdict { until }, _) if !decided => {
+        let outcome = match (&mut held.hold, &mut self.crew) {
+            (
+                Hold::Verdict {
+                    watch: Some(known), ..
+                },
+                Some(crew),
+            ) if !decided && crew.troubles(cx).any(|it| !known.contains(&it)) => Ok(()),
+            (Hold::Verdict { until, .. }, _) if !decided => {
                 return (*until <= cx.now()).then_some(Answer::Waiting);
+            }
+            (Hold::Inventory(round), Some(crew)) => {
+                let round = round.get_or_insert_with(|| crew.take_stock(cx));
+                return round.result(cx).map(Answer::Inventory);
             }
             (Hold::Progress { until }, Some(crew)) if !decided => {
                 (*until <= cx.now() || crew.has_answered(cx)).then_some(Ok(()))?
@@ -286,7 +313,9 @@ impl Steward {
                 (settled && crew.fault.is_none()).then_some(Ok(()))?
             }
             (Hold::Added { .. }, _) => record.failure().cloned().map_or(Ok(()), Err),
-            (Hold::Locate(..) | Hold::Rejoin, _) if record.released => Err(record::released()),
+            (Hold::Locate(..) | Hold::Rejoin | Hold::Inventory(_), _) if record.released => {
+                Err(record::released())
+            }
             (Hold::Locate(_, Standing::Receives), Some(crew)) => {
                 crew.confirm(cx, &record, held.from);
                 Ok(())
@@ -305,6 +334,7 @@ impl Steward {
             let saved = crew.saved();
             (status.flows_saved, status.bytes_saved) = (saved.flows, saved.bytes);
             status.holdups = crew.holdups(cx);
+            status.troubles = crew.troubles(cx).collect();
         }
         status
     }
@@ -339,4 +369,10 @@ impl Steward {
         }
         Ok(())
     }
+}
+
+fn wait(cx: &Context, record: &Record, watch: Option<Troubles>) -> Hold {
+    let lease = record.lease.ms * MILLISECOND;
+    let until = cx.now() + lease.min(cx.config().call_timeout) / 2;
+    Hold::Verdict { until, watch }
 }

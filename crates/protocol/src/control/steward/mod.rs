@@ -135,7 +135,12 @@ impl Steward {
 
     pub fn handle(&mut self, cx: &mut Context, from: HostId, message: ToSteward) {
         match (message, &mut self.crew) {
-            (ToSteward::Report(ticket, report), Some(crew)) => crew.on_report(from, ticket, report),
+            (ToSteward::Report(ticket, report), Some(crew)) => {
+                crew.on_report(cx, from, ticket, report)
+            }
+            (ToSteward::Stock(serial, stock), _) => {
+                (self.held.iter_mut()).for_each(|held| held.on_stock(from, serial, &stock))
+            }
             (ToSteward::Fetch(ticket, flows), Some(crew)) => {
                 let log = self
                     .draft
@@ -370,6 +375,9 @@ impl Steward {
             }
         }
         self.answer_held(cx);
+        if let Some(crew) = &mut self.crew {
+            crew.keep_lookout(cx, self.held.iter().any(Held::is_watching));
+        }
         let written = self.term.chosen.number == self.term.latest_write();
         if self.term.value.is_none() && self.draft.is_none() && written {
             self.stop(End::Resigned);
@@ -381,10 +389,13 @@ impl Steward {
     }
 
     fn deadline(&self, cx: &Context) -> Option<Nanos> {
+        let checking = self.draft.is_some() || self.held.iter().any(Held::awaits_checks);
         let own = [
             self.draft.as_ref().map(|draft| draft.until),
             self.lease_ends(),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
+            self.crew.as_ref().and_then(|crew| crew.look_at),
+            (self.crew.as_ref().filter(|_| checking)).and_then(|crew| crew.rumour_deadline(cx)),
         ];
         let held = self
             .held

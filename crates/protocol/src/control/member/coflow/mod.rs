@@ -238,6 +238,7 @@ impl Member {
             Order::Resend(_) => {}
             Order::Confirm(key) => self.key = Some(key),
             Order::Decided(decision) => self.learn(cx, all, net, decision),
+            Order::TakeStock => self.report_stock(cx),
             Order::Poll => {
                 self.polled = true;
                 self.report_at = Some(cx.now());

@@ -2,10 +2,10 @@
 
 use super::Member;
 use crate::control::context::Context;
-use crate::control::message::{Report, ToSteward};
-use crate::request::Holdup;
+use crate::control::message::{Pulse, Report, ToSteward};
+use crate::request::{Holdup, Stock};
 use crate::transport::Transport;
-use crate::{CoflowId, Nanos};
+use crate::{CoflowId, Nanos, Run};
 
 impl Member {
     pub fn is_report_due(&self, now: Nanos) -> bool {
@@ -27,11 +27,38 @@ impl Member {
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),
             fault: self.fault.clone(),
+            silent: cx.link().rumours(),
+            pulse: self.polled.then(|| self.pulse(cx, net)),
         };
         (self.reported, self.report_at) = (Some(report.checked), None);
         self.polled = false;
         if let Some(term) = self.term {
             cx.tell_steward(term.host, self.id, ToSteward::Report(self.ticket, report));
+        }
+    }
+
+    fn pulse(&self, cx: &Context, net: &Transport) -> Pulse {
+        let counters = net.counters();
+        let unsaved = self.incoming.len() as u32 - self.saved.flows;
+        Pulse {
+            at: cx.now(),
+            link_bytes_per_s: cx.link().pace().bytes_per_s(),
+            left: [self.sources.undelivered(), unsaved],
+            carried: [counters.bytes_sent, counters.bytes_received],
+        }
+    }
+
+    pub(super) fn report_stock(&self, cx: &mut Context) {
+        let runs = |saved: bool| {
+            let these = self.incoming.iter().filter(|it| it.1.is_some() == saved);
+            let mut flows: Vec<_> = these.map(|(&flow, _)| flow).collect();
+            flows.sort_unstable();
+            Run::cover(flows)
+        };
+        let (saved, missing) = (runs(true), runs(false));
+        if let Some(term) = self.term {
+            let stock = ToSteward::Stock(self.serial, Stock { saved, missing });
+            cx.tell_steward(term.host, self.id, stock);
         }
     }
 

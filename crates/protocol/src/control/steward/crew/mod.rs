@@ -1,10 +1,15 @@
 //! A steward's view of the hosts that send and receive for its coflow.
 
+mod inventory;
 mod status;
+mod stragglers;
+mod trouble;
 mod verdict;
 
 use std::collections::BTreeMap;
 
+pub use self::inventory::Stocktaking;
+use self::stragglers::Stragglers;
 use super::term::Term;
 use crate::control::context::Context;
 use crate::control::link::Watch;
@@ -121,6 +126,10 @@ pub struct Crew {
     pub confirm_at: Option<Nanos>,
     polled_at: Option<Nanos>,
     gathered_at: Nanos,
+    /// When to poll next, while a client watches.
+    pub look_at: Option<Nanos>,
+    /// From the first poll on.
+    stragglers: Option<Box<Stragglers>>,
 }
 
 impl Crew {
@@ -142,6 +151,8 @@ impl Crew {
             confirm_at: None,
             polled_at: None,
             gathered_at: cx.now(),
+            look_at: None,
+            stragglers: None,
         }
     }
 
@@ -305,10 +316,15 @@ impl Crew {
         }
     }
 
-    pub fn on_report(&mut self, from: HostId, ticket: Ticket, report: Report) {
+    pub fn on_report(&mut self, cx: &mut Context, from: HostId, ticket: Ticket, report: Report) {
         let Some(at) = self.find(from).filter(|_| ticket == self.ticket()) else {
             return;
         };
+        report.silent.iter().for_each(|&host| cx.hear_rumour(host));
+        if let Some(stragglers) = &mut self.stragglers {
+            stragglers.on_progress(report.bytes_saved, cx.now() - self.gathered_at);
+            (report.pulse).inspect(|&pulse| stragglers.on_pulse(from, pulse));
+        }
         let member = &mut self.members[at];
         member.heard_serial = report.serial;
         member.answer_by = None;
@@ -376,7 +392,7 @@ impl Crew {
     pub fn awaits_suspect(&self, cx: &Context) -> bool {
         self.members
             .iter()
-            .any(|member| !member.is_done() && cx.link().is_suspect(member.host))
+            .any(|member| member.is_needed() && cx.link().is_suspect(member.host))
     }
 
     /// Fails the coflow if it is waiting for a host that has been silent too long.
@@ -403,7 +419,7 @@ impl Crew {
             .iter()
             .filter(|member| member.checked < member.shared);
         lagging.fold(self.shared, |least, member| {
-            let lower = member.checked < least && !cx.link().is_suspect(member.host);
+            let lower = member.checked < least && !cx.link().is_silent(member.host);
             if lower { member.checked } else { least }
         })
     }

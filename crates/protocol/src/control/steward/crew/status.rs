@@ -29,9 +29,12 @@ impl Crew {
         let interval = cx.link().pace().time_of(200 * bytes).max(50 * MILLISECOND);
         if self.polled_at.is_none_or(|at| at + interval <= cx.now()) {
             self.polled_at = Some(cx.now());
-            for member in self.members.iter_mut().filter(|member| !member.is_done()) {
+            self.find_stragglers(cx);
+            for member in self.members.iter_mut().filter(|member| member.is_needed()) {
+                if member.is_done() {
+                    cx.probe(member.host);
                 // A second poll would only queue behind the first.
-                if member.answer_by.is_none() && !cx.link().is_suspect(member.host) {
+                } else if member.answer_by.is_none() && !cx.link().is_suspect(member.host) {
                     member.order(cx, ticket, Order::Poll);
                     member.answer_by = Some(answer_by);
                 }
@@ -44,7 +47,7 @@ impl Crew {
         self.members.iter().all(|member| {
             member.heard_serial >= member.serial
                 || member.is_done()
-                || cx.link().is_suspect(member.host)
+                || cx.link().is_silent(member.host)
         })
     }
 
@@ -76,7 +79,7 @@ impl Crew {
 
 impl MemberView {
     fn holdup(&self, cx: &Context) -> Holdup {
-        if cx.link().is_suspect(self.host) {
+        if cx.link().is_silent(self.host) {
             Holdup::Silent
         } else if self.answer_by.is_some_and(|at| at <= cx.now()) {
             Holdup::NoAnswer

@@ -1,0 +1,172 @@
+//! Finds the members that are far slower than the rest.
+//!
+//! A slow host holds up all its peers, and one that has more to move is late without being slow. So
+//! a straggler is a host whose link carries little, and where flows meet whose other ends are idle.
+//! `journal/reroutes.md` has the reasons for the constants.
+
+use std::collections::BTreeMap;
+
+use crate::control::message::Pulse;
+use crate::{HostId, MILLISECOND, Nanos, SECOND};
+
+/// A link is idle below this part of its rate, and below half of the best that a member has shown.
+const IDLE_BELOW: u64 = 4;
+/// The last few flows of a large fan say more of their other ends.
+const LEAST_PART_LEFT: u32 = 8;
+const SLOW_FOR: Nanos = 750 * MILLISECOND;
+/// A shorter span gives no rate.
+const LEAST_SPAN: Nanos = 100 * MILLISECOND;
+
+/// One member with work left. Arrays are for its uplink, then its downlink.
+pub struct Standing {
+    pub host: HostId,
+    pub flows: [u32; 2],
+    /// It is silent or has a late source, which explains why its peers wait.
+    pub excused: bool,
+    pub disk_bound: bool,
+}
+
+struct Gauge {
+    pulse: Pulse,
+    rates: Option<[u64; 2]>,
+    slow_since: Option<Nanos>,
+}
+
+#[derive(Default)]
+pub struct Stragglers {
+    gauges: BTreeMap<HostId, Gauge>,
+    /// In bytes a second.
+    best_rate: u64,
+    judged_at: Nanos,
+}
+
+fn rate(bytes: u64, span: Nanos) -> u64 {
+    (u128::from(bytes) * u128::from(SECOND) / u128::from(span.max(LEAST_SPAN))) as u64
+}
+
+impl Stragglers {
+    /// A member has saved `bytes` in the `span` since its share left.
+    pub fn on_progress(&mut self, bytes: u64, span: Nanos) {
+        self.best_rate = self.best_rate.max(rate(bytes, span));
+    }
+
+    pub fn on_pulse(&mut self, host: HostId, pulse: Pulse) {
+        let gauge = self.gauges.entry(host).or_insert(Gauge {
+            pulse,
+            rates: None,
+            slow_since: None,
+        });
+        match pulse.at.checked_sub(gauge.pulse.at) {
+            Some(..LEAST_SPAN) => return,
+            Some(span) => {
+                let more = |way: usize| pulse.carried[way].saturating_sub(gauge.pulse.carried[way]);
+                let rates = [0, 1].map(|way| rate(more(way), span));
+                self.best_rate = self.best_rate.max(rates[0]).max(rates[1]);
+                gauge.rates = Some(rates);
+            }
+            None => gauge.rates = None,
+        }
+        gauge.pulse = pulse;
+    }
+
+    /// Judges the members by their latest pulses.
+    pub fn judge(&mut self, now: Nanos, busy: &[Standing]) {
+        let slow = [0, 1].map(|way| self.slow_on(way, busy)).concat();
+        for (host, gauge) in &mut self.gauges {
+            let since = gauge.slow_since.unwrap_or(now);
+            gauge.slow_since = slow.contains(host).then_some(since);
+        }
+        self.judged_at = now;
+    }
+
+    pub fn is_slow(&self, host: HostId) -> bool {
+        let since = self.gauges.get(&host).and_then(|gauge| gauge.slow_since);
+        since.is_some_and(|since| since + SLOW_FOR <= self.judged_at)
+    }
+
+    fn slow_on(&self, way: usize, busy: &[Standing]) -> Vec<HostId> {
+        let (mut waiting, mut explained) = (Vec::new(), 0);
+        for member in busy {
+            match self.left_if_idle(member, 1 - way) {
+                Ok(0) => {}
+                Ok(left) => waiting.push(left),
+                Err(left) => explained += u64::from(left),
+            }
+        }
+        waiting.sort_unstable();
+        let usual = waiting.get(waiting.len().saturating_sub(1) / 2);
+        let is_slow = |member: &&Standing| match self.left_if_idle(member, way) {
+            Ok(1..) if way == 1 && member.disk_bound => true,
+            Ok(left) => {
+                usual.is_some_and(|&usual| left >= 2 * usual)
+                    && left >= member.flows[way] / LEAST_PART_LEFT
+                    && u64::from(left) > explained
+            }
+            Err(_) => false,
+        };
+        busy.iter().filter(is_slow).map(|slow| slow.host).collect()
+    }
+
+    /// The flows that a member has left one way: `Ok` if it is known to be idle for no good reason.
+    fn left_if_idle(&self, member: &Standing, way: usize) -> Result<u32, u32> {
+        let gauge = self.gauges.get(&member.host).ok_or(member.flows[way])?;
+        let limit = (gauge.pulse.link_bytes_per_s / IDLE_BELOW).min(self.best_rate / 2);
+        let (left, idle) = (gauge.pulse.left[way], |rates: [u64; 2]| rates[way] < limit);
+        match gauge.rates.is_some_and(idle) && !member.excused {
+            true => Ok(left),
+            false => Err(left),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK: u64 = 1_000_000;
+    /// Flows left, and percent of the link: up, then down.
+    type Host = ([u32; 2], [u64; 2]);
+
+    /// Who is slow after `looks`, in a shuffle among eight hosts whose best rate was `best` percent.
+    fn slow(first: Host, others: Host, best: u64, excused: bool, looks: u64) -> Vec<HostId> {
+        let mut stragglers = Stragglers::default();
+        stragglers.on_progress(LINK * best / 100, SECOND);
+        let standing = |host| Standing {
+            host,
+            flows: [8, 8],
+            excused: excused && host == 0,
+            disk_bound: false,
+        };
+        for at in (0..looks).map(|look| look * SECOND / 4) {
+            for host in 0..8 {
+                let (left, percent) = if host == 0 { first } else { others };
+                let pulse = Pulse {
+                    at,
+                    link_bytes_per_s: LINK,
+                    left,
+                    carried: percent.map(|percent| LINK * percent / 100 * at / SECOND),
+                };
+                stragglers.on_pulse(host, pulse);
+            }
+            stragglers.judge(at, &Vec::from_iter((0..8).map(standing)));
+        }
+        (0..8).filter(|&host| stragglers.is_slow(host)).collect()
+    }
+
+    #[test]
+    fn the_host_that_all_wait_for_is_slow_and_they_are_not() {
+        let both = |looks| slow(([7, 7], [10, 10]), ([1, 1], [1, 1]), 90, false, looks);
+        assert_eq!((both(4), both(5)), (vec![], vec![0]));
+        assert_eq!(slow(([7, 0], [10, 0]), ([0, 1], [0, 1]), 90, false, 5), [0]);
+        assert_eq!(slow(([0, 7], [0, 10]), ([1, 0], [1, 0]), 90, false, 5), [0]);
+    }
+
+    #[test]
+    fn a_host_is_not_slow_for_skew_a_late_source_busy_peers_or_a_slow_cluster() {
+        let receiver = |percent| ([0, 7], [0, percent]);
+        assert_eq!(slow(receiver(30), ([1, 0], [4, 0]), 90, false, 9), []);
+        assert_eq!(slow(([7, 0], [0, 0]), ([0, 1], [0, 0]), 90, true, 9), []);
+        assert_eq!(slow(receiver(0), ([1, 0], [90, 0]), 90, false, 9), []);
+        assert_eq!(slow(receiver(10), ([1, 0], [1, 0]), 12, false, 9), []);
+    }
+}

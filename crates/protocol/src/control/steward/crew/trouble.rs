@@ -1,0 +1,76 @@
+//! Tells a client which members to go on without: the silent ones, and the far slower.
+
+use super::stragglers::Standing;
+use super::{Crew, MemberView};
+use crate::control::context::{Context, Stewardship};
+use crate::request::{Holdup, Trouble};
+use crate::{HostId, MILLISECOND, Nanos};
+
+/// How often members are polled for a client that watches. Shorter stages cost nothing.
+/// See `journal/reroutes.md`.
+const LOOK_EVERY: Nanos = 250 * MILLISECOND;
+
+impl MemberView {
+    /// A receiver that has all its flows holds their only copies.
+    pub(super) fn is_needed(&self) -> bool {
+        self.receives > 0 || !self.is_done()
+    }
+}
+
+impl Crew {
+    pub fn troubles<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (HostId, Trouble)> {
+        let needed = self.members.iter().filter(|member| member.is_needed());
+        needed.filter_map(|member| {
+            let slow = (self.stragglers.as_ref()).is_some_and(|all| all.is_slow(member.host));
+            let silent = cx.link().is_silent(member.host).then_some(Trouble::Silent);
+            let trouble = silent.or((slow && !member.is_done()).then_some(Trouble::Slow));
+            Some((member.host, trouble?))
+        })
+    }
+
+    /// Looks at the members from time to time, for as long as a client is `watching`.
+    pub fn keep_lookout(&mut self, cx: &mut Context, watching: bool) {
+        if !watching {
+            return self.look_at = None;
+        }
+        let last = self.polled_at.unwrap_or(self.gathered_at);
+        if *self.look_at.get_or_insert(last + LOOK_EVERY) <= cx.now() {
+            self.poll(cx);
+            let needed = self.members.iter().filter(|member| member.is_needed());
+            let paid_at = cx.book_polls(needed.count());
+            self.look_at = Some(paid_at.max(cx.now() + LOOK_EVERY));
+        }
+    }
+
+    /// Judges by the answers to the last poll.
+    pub(super) fn find_stragglers(&mut self, cx: &Context) {
+        let standing = |member: &MemberView| Standing {
+            host: member.host,
+            flows: [member.sends, member.receives],
+            excused: cx.link().is_silent(member.host)
+                || matches!(member.holdup, Some(Holdup::LateSource | Holdup::NoRoom)),
+            disk_bound: member.holdup == Some(Holdup::SlowDisk),
+        };
+        let busy = self.members.iter().filter(|member| !member.is_done());
+        let busy: Vec<_> = busy.map(standing).collect();
+        let stragglers = self.stragglers.get_or_insert_default();
+        let most = self
+            .members
+            .iter()
+            .map(|member| member.progress.bytes)
+            .max();
+        stragglers.on_progress(most.unwrap_or(0), cx.now() - self.gathered_at);
+        stragglers.judge(cx.now(), &busy);
+    }
+
+    /// When a member that is said to be silent, and has yet to answer, may have proved to be.
+    pub fn rumour_deadline(&self, cx: &Context) -> Option<Nanos> {
+        let link = cx.link();
+        let unproved = |member: &MemberView| {
+            member.checked < member.shared
+                && link.is_rumoured(member.host)
+                && !link.is_silent(member.host)
+        };
+        (self.members.iter().any(unproved)).then(|| cx.now() + link.pace().timeout())
+    }
+}
