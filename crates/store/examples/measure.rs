@@ -84,6 +84,8 @@ impl Host {
                         offset,
                         length,
                         handle,
+                        rank: 0,
+                        awaited: false,
                     };
                     self.store.append(piece, &self.bytes[..length as usize]);
                     self.unsaved += u64::from(length);

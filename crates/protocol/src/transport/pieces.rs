@@ -34,6 +34,10 @@ pub struct Piece {
     pub length: u32,
     /// The protocol's own name for the flow.
     pub handle: u64,
+    /// Its coflow's place in the link's order. The lowest goes to the disk first.
+    pub rank: u64,
+    /// Credit may soon wait for it, so it should not linger to share a sync.
+    pub awaited: bool,
 }
 
 /// The part of some received bytes that is new.

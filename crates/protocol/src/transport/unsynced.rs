@@ -1,58 +1,169 @@
-//! The bytes that a receiver has taken and not yet synced, and how long its disk keeps it waiting.
+//! The bytes that a receiver has taken and not yet synced, and how many its disks should have.
+//!
+//! Bytes that wait at their senders can still be passed by any coflow, and leave those senders'
+//! links to others. So the limit is only what keeps the disks busy, at the rate that they have
+//! shown. The constants are from `journal/disk-credit.md`.
 
-use crate::{Nanos, SECOND};
+use super::config::Config;
+use crate::{MILLISECOND, Nanos, SECOND};
 
-/// A slow sync is remembered for about this much of the disk's busy time.
-const MEMORY: Nanos = 2 * SECOND;
+/// Unsynced bytes may stand for this many of the disks' pauses, to ride out a slow sync.
+const PAUSES: f64 = 3.0;
+/// A slow sync is remembered for about this much of the disks' busy time.
+const MEMORY: Nanos = SECOND / 2;
+/// The rate is measured over this much busy time.
+const SPAN: Nanos = 10 * MILLISECOND;
+/// The disks are pressed while they hold this fraction of the limit.
+const PRESSED_SHARE: u64 = 3;
+/// With less, a disk would idle during each grant's round trip.
+const LEAST_QUANTA: u64 = 3;
+/// The most that pauses count for, in time of the link and in memory.
+const MOST_BUFFER: Nanos = 50 * MILLISECOND;
+const MOST_BUFFER_BYTES: u64 = 24 << 20;
 
-#[derive(Default)]
 pub(super) struct Unsynced {
     pub bytes: u64,
-    /// The longest of the recent waits for the disk's next answer. Unlike the time that a byte
-    /// takes, it does not grow with the backlog, so a limit that follows it cannot feed on itself.
-    pub longest_pause: Nanos,
-    waiting_since: Nanos,
+    /// The disks' rate over the link's, up to 1. Only pressed disks can show that it is lower.
+    share: f64,
+    /// The longest of the recent waits for a pressed disk's next answer. Unlike the time that a
+    /// byte takes, it does not grow with the backlog, so the limit cannot feed on itself.
+    longest_pause: Nanos,
+    /// Since the last answer, or since the disks had any bytes, and since they were pressed.
+    busy_since: Nanos,
+    pressed_since: Option<Nanos>,
+    span: Span,
+    /// The limit when bytes last came.
+    limit: u64,
+    link_bytes_per_nano: f64,
+    least: u64,
+    most_buffer: u64,
+}
+
+#[derive(Default)]
+struct Span {
+    bytes: u64,
+    busy: Nanos,
+    pressed: Nanos,
 }
 
 impl Unsynced {
-    pub fn add(&mut self, now: Nanos, bytes: u64) {
+    pub fn new(config: &Config) -> Self {
+        Self {
+            bytes: 0,
+            share: 1.0,
+            longest_pause: 0,
+            busy_since: 0,
+            pressed_since: None,
+            span: Span::default(),
+            limit: 0,
+            link_bytes_per_nano: config.link_bytes_per_s as f64 / SECOND as f64,
+            least: LEAST_QUANTA * config.quantum(),
+            most_buffer: config.bytes_in(MOST_BUFFER).min(MOST_BUFFER_BYTES),
+        }
+    }
+
+    /// The most that may be granted or unsynced, on a link that needs a `window` of credit.
+    pub fn limit(&self, window: u64) -> u64 {
+        let paused = PAUSES * self.longest_pause as f64 * self.link_bytes_per_nano;
+        let buffer = (self.share * paused).min(self.most_buffer as f64);
+        let window = self.share * window as f64;
+        self.least.max((window + buffer.max(window / 2.0)) as u64)
+    }
+
+    /// Returns whether credit may soon wait for these bytes.
+    pub fn add(&mut self, now: Nanos, bytes: u64, window: u64) -> bool {
         if self.bytes == 0 {
-            self.waiting_since = now;
+            self.busy_since = now;
         }
         self.bytes += bytes;
+        self.limit = self.limit(window);
+        if self.is_pressed() {
+            self.pressed_since.get_or_insert(now);
+        }
+        self.is_pressed()
     }
 
     pub fn synced(&mut self, now: Nanos, bytes: u64) {
         if bytes == 0 {
             return;
         }
+        let since = |then| now.saturating_sub(then).min(MEMORY);
+        let (busy, pause) = (since(self.busy_since), self.pressed_since.map_or(0, since));
+        // Pieces that share a sync are one answer, so a span ends only when the next begins.
+        if busy > 0 && self.span.busy >= SPAN {
+            self.learn_rate();
+        }
+        self.span.bytes += bytes;
+        self.span.busy += busy;
+        self.span.pressed += pause;
+        let faded = self.longest_pause - self.longest_pause * busy / MEMORY;
+        self.longest_pause = faded.max(pause);
         self.bytes = self.bytes.saturating_sub(bytes);
-        let pause = now.saturating_sub(self.waiting_since).min(MEMORY);
-        let faded = self.longest_pause - self.longest_pause * pause / MEMORY;
-        (self.longest_pause, self.waiting_since) = (faded.max(pause), now);
+        (self.busy_since, self.pressed_since) = (now, self.is_pressed().then_some(now));
+    }
+
+    fn is_pressed(&self) -> bool {
+        self.bytes > self.limit / PRESSED_SHARE
+    }
+
+    fn learn_rate(&mut self) {
+        let span = std::mem::take(&mut self.span);
+        let shown = span.bytes as f64 / (span.busy as f64 * self.link_bytes_per_nano);
+        if shown > self.share {
+            self.share = shown.min(1.0);
+        } else if span.pressed > span.busy * 3 / 4 {
+            self.share += (shown - self.share) / 2.0;
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::MILLISECOND;
+    use crate::transport::Policy;
+
+    const WINDOW: u64 = 8 << 20;
+
+    /// Keeps the limit full, on a disk that saves up to `bytes` every `ms`. Returns the limit.
+    fn press(unsynced: &mut Unsynced, now: &mut Nanos, bytes: u64, ms: u64, times: u32) -> u64 {
+        for _ in 0..times {
+            let room = unsynced.limit(WINDOW).saturating_sub(unsynced.bytes);
+            unsynced.add(*now, room, WINDOW);
+            *now += ms * MILLISECOND;
+            unsynced.synced(*now, bytes.min(unsynced.bytes));
+        }
+        unsynced.limit(WINDOW)
+    }
+
+    fn fast_link() -> Unsynced {
+        Unsynced::new(&Config::new(Policy::FifoTiers, 3_125_000_000, 8_972))
+    }
 
     #[test]
-    fn a_slow_sync_counts_for_a_while_and_neither_a_backlog_nor_a_rest_does() {
-        let mut unsynced = Unsynced::default();
-        unsynced.add(60 * SECOND, 1 << 30);
-        let mut now = 60 * SECOND;
-        let mut sync_every = |ms, times| {
-            for _ in 0..times {
-                now += ms * MILLISECOND;
-                unsynced.synced(now, 1000);
-            }
-            unsynced.longest_pause / MILLISECOND
-        };
-        assert_eq!(sync_every(1, 100), 1);
-        assert_eq!(sync_every(40, 1), 40);
-        assert!(sync_every(1, 500) > 25);
-        assert_eq!(sync_every(1, 10_000), 1);
+    fn the_limit_follows_the_disks_rate_down_and_up() {
+        let (mut unsynced, mut now) = (fast_link(), SECOND);
+        assert!(press(&mut unsynced, &mut now, 250_000, 1, 100) < 3 << 20);
+        assert!(press(&mut unsynced, &mut now, 3_200_000, 1, 40) > 2 * WINDOW);
+    }
+
+    #[test]
+    fn a_slow_sync_counts_for_a_while() {
+        let (mut unsynced, mut now) = (fast_link(), SECOND);
+        let usual = press(&mut unsynced, &mut now, 1_000_000, 1, 100);
+        press(&mut unsynced, &mut now, 1_000_000, 40, 1);
+        assert!(press(&mut unsynced, &mut now, 1_000_000, 1, 200) > 3 * usual);
+        assert!(press(&mut unsynced, &mut now, 1_000_000, 1, 5_000) <= usual);
+    }
+
+    #[test]
+    fn a_trickle_that_lingers_says_nothing_of_the_disk() {
+        let (mut unsynced, mut now) = (fast_link(), SECOND);
+        let before = unsynced.limit(WINDOW);
+        for _ in 0..100 {
+            assert!(!unsynced.add(now, 10_000, WINDOW));
+            now += 20 * MILLISECOND;
+            unsynced.synced(now, 10_000);
+        }
+        assert_eq!(unsynced.limit(WINDOW), before);
     }
 }

@@ -5,18 +5,12 @@ use super::config::Config;
 use super::limits::{Bounds, Limits, Loss};
 use super::timing::RoundTrip;
 use super::unsynced::Unsynced;
-use crate::{HostId, MICROSECOND, MILLISECOND, Nanos};
+use crate::{HostId, MICROSECOND, Nanos};
 
 /// The span in which the round trip's least sample is taken.
 const SAMPLING_QUANTA: u64 = 50;
 /// The most of the link that a round trip counts for, in bytes.
 const MOST_IN_FLIGHT: u64 = 48 << 20;
-
-/// Unsynced bytes may stand for this many of the disk's pauses, to ride out a slow sync. More would
-/// only queue, unranked, at the disk.
-const DISK_PAUSES: u64 = 3;
-const MOST_DISK_BUFFER: Nanos = 50 * MILLISECOND;
-const MOST_DISK_BUFFER_BYTES: u64 = 24 << 20;
 
 /// One sender cannot overflow the link, so a flow that has most of the credit may run this much
 /// further ahead. That covers a late thread here.
@@ -57,7 +51,6 @@ struct Sizes {
     least: u64,
     growth: u64,
     spare: u64,
-    disk_buffer: u64,
     nanos_per_byte: f64,
 }
 
@@ -66,16 +59,12 @@ impl Sizes {
         let (quantum, margins) = (config.quantum(), config.margins());
         let spare = (margins.window * quantum).min(config.receive_buffer_bytes);
         let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
-        let disk_buffer = config
-            .bytes_in(MOST_DISK_BUFFER)
-            .min(MOST_DISK_BUFFER_BYTES);
         Self {
             quantum,
             lead: config.quanta(margins.grant_lead),
             least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
             growth: margins.growth_bytes,
             spare: spare.max(quantum),
-            disk_buffer: disk_buffer.max(2 * spare),
             nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
                 / f64::from(config.payload_bytes()),
         }
@@ -89,7 +78,7 @@ impl Window {
             granted: 0,
             limits: Limits::default(),
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
-            unsynced: Unsynced::default(),
+            unsynced: Unsynced::new(config),
             brought: 0,
             idle_at: 0,
         }
@@ -138,9 +127,12 @@ impl Window {
     }
 
     fn disk_room(&self) -> u64 {
-        let Sizes { spare, .. } = self.sizes;
-        let pauses = self.bytes_in(DISK_PAUSES * self.unsynced.longest_pause);
-        (spare + pauses.max(spare / 2)).min(self.sizes.disk_buffer) + self.in_flight()
+        self.unsynced.limit(self.most())
+    }
+
+    /// Counts bytes as unsynced. Returns whether credit may soon wait for them.
+    pub fn store(&mut self, now: Nanos, bytes: u64) -> bool {
+        self.unsynced.add(now, bytes, self.most())
     }
 
     pub fn is_disk_bound(&self) -> bool {

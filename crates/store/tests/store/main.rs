@@ -106,6 +106,8 @@ impl Host {
             offset: range.start,
             length,
             handle: meta.stamp,
+            rank: 0,
+            awaited: false,
         };
         self.store.append(piece, &bytes);
         self.appended_bytes += u64::from(length);

@@ -55,7 +55,7 @@ impl Receiver {
                 }
             }
         }
-        self.window.unsynced.add(now, new_bytes);
+        let awaited = self.window.store(now, new_bytes);
         if from != common.host {
             self.window.arrived(now, from, new_bytes);
         }
@@ -76,6 +76,8 @@ impl Receiver {
             offset: new.start,
             length: new_bytes as u32,
             handle,
+            rank: 0,
+            awaited,
         };
         self.settle(now, common, handle);
         (new_bytes > 0).then(|| Fresh {

@@ -57,6 +57,8 @@ impl Receiver {
                     offset: 0,
                     length: 0,
                     handle,
+                    rank: 0,
+                    awaited: true,
                 }));
             } else {
                 self.ask_room(common, slot, handle);
