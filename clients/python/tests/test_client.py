@@ -47,6 +47,15 @@ def test_open_add_seal_read_and_release(cluster: Cluster) -> None:
     assert sender.release(coflow).released
 
 
+def test_a_submission_or_a_seal_can_wait_for_its_verdict(cluster: Cluster) -> None:
+    client, coflow = cluster.client(0), new_id()
+    flows = [Flow(0, 1, source(cluster, 300_000)[0])]
+    assert client.submit(new_id(), flows, wait=float("inf")).state == "complete"
+    client.open(coflow)
+    client.add(coflow, 0, flows)
+    assert client.seal(coflow, wait=60).state == "complete"
+
+
 def test_refusals_and_failures_name_their_cause(cluster: Cluster) -> None:
     client, coflow = cluster.client(0), new_id()
     with pytest.raises(RefusedError, match="absent.*source_missing"):

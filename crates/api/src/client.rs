@@ -134,6 +134,29 @@ impl Client {
             .await
     }
 
+    /// Admits a coflow, and in the same call does as [`poll`](Self::poll).
+    pub async fn submit_and_poll(
+        &self,
+        id: CoflowId,
+        submission: &Submission,
+        limit: Duration,
+    ) -> Result<Status, Error> {
+        let path = format!("/v1/coflows/{id}?wait_ms={}", limit.as_millis());
+        self.call(Method::PUT, &path, json(submission)).await
+    }
+
+    /// Admits a coflow and [waits](Self::wait) for its verdict. A short one takes a single call.
+    pub async fn submit_and_wait(
+        &self,
+        id: CoflowId,
+        submission: &Submission,
+    ) -> Result<Status, Error> {
+        match self.submit_and_poll(id, submission, POLL).await? {
+            status if status.state.is_verdict() => Ok(status),
+            _ => self.wait(id).await,
+        }
+    }
+
     /// Adds a batch to an open coflow, under a number of the caller's choosing.
     pub async fn add(&self, id: CoflowId, number: u32, batch: &Batch) -> Result<Status, Error> {
         self.call(

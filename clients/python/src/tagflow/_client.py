@@ -33,6 +33,8 @@ _FRAME = struct.Struct(">IIQ")
 _FAILED_FRAME = 2**64 - 1
 # Each poll renews the coflow's lease.
 _POLL_SECONDS = 5.0
+# The daemon cuts a longer one.
+_LONGEST_WAIT_SECONDS = 600.0
 # How long after a wait's timeout its last answer may come.
 _GRACE_SECONDS = 1.0
 
@@ -77,10 +79,11 @@ class Client:
         estimate: Estimate | None = None,
         label: str | None = None,
         lease_ms: int | None = None,
+        wait: float = 0.0,
     ) -> Status:
-        """Admits a whole coflow, as batch 0."""
+        """Admits a whole coflow, as batch 0. `wait` is as for `status`."""
         body = {"estimate": estimate, "label": label, "lease_ms": lease_ms}
-        return self._status("PUT", coflow, "", body | _batch(flows, shuffles))
+        return self._status("PUT", coflow, _query(wait), body | _batch(flows, shuffles))
 
     def open(
         self,
@@ -109,12 +112,13 @@ class Client:
         """Adds flows to an open coflow, under a batch number of your choice."""
         return self._status("PUT", coflow, f"/batches/{batch}", _batch(flows, shuffles))
 
-    def seal(self, coflow: str) -> Status:
-        return self._status("POST", coflow, "/seal")
+    def seal(self, coflow: str, *, wait: float = 0.0) -> Status:
+        """Says that an open coflow has all its batches. `wait` is as for `status`."""
+        return self._status("POST", coflow, f"/seal{_query(wait)}")
 
     def status(self, coflow: str, *, wait: float = 0.0) -> Status:
         """The verdict as soon as there is one, or the progress after `wait` seconds."""
-        return self._status("GET", coflow, f"?wait_ms={round(wait * 1000)}")
+        return self._status("GET", coflow, _query(wait))
 
     def wait(self, coflow: str, *, timeout: float = float("inf")) -> Status:
         """Returns once the coflow is complete, or raises `CoflowFailedError`.
@@ -125,7 +129,7 @@ class Client:
         deadline = time.monotonic() + timeout
         while True:
             left = max(deadline - time.monotonic(), 0.0)
-            poll = _path(coflow, f"?wait_ms={round(min(left, _POLL_SECONDS) * 1000)}")
+            poll = _path(coflow, _query(min(left, _POLL_SECONDS)))
             answer = self._call("GET", poll, deadline=deadline + _GRACE_SECONDS)
             status = status_from_json(json.loads(answer))
             if status.state == "complete":
@@ -253,6 +257,10 @@ class _Retry:
 
 def _path(coflow: str, rest: str) -> str:
     return f"/v1/coflows/{uuid.UUID(coflow)}{rest}"
+
+
+def _query(wait: float) -> str:
+    return f"?wait_ms={round(min(wait, _LONGEST_WAIT_SECONDS) * 1000)}"
 
 
 def _batch(flows: Sequence[Flow], shuffles: Sequence[Shuffle]) -> dict[str, Any]:

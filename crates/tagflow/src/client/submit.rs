@@ -1,7 +1,9 @@
 //! `tagflow submit`: admits a coflow, whole or open.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
-use tagflow_api::CoflowId;
+use tagflow_api::{CoflowId, State};
 
 use super::connect::Connect;
 use super::manifest::ManifestArgs;
@@ -46,9 +48,15 @@ pub fn run(args: Args) -> Result<()> {
     let id = args.id.unwrap_or_else(tagflow_api::new_id);
     args.connect.run(async |session| {
         sizes::declare(&session.client, &mut manifest).await?;
+        // The ID is printed only after this, so it waits no longer than a progress bar would.
+        let patience = if args.wait {
+            wait::REDRAW
+        } else {
+            Duration::ZERO
+        };
         let status = session
             .client
-            .submit(id, &manifest)
+            .submit_and_poll(id, &manifest, patience)
             .await
             .map_err(|error| match error.is_transient() {
                 true => anyhow::Error::new(error).context(format!(
@@ -57,9 +65,10 @@ pub fn run(args: Args) -> Result<()> {
                 false => error.into(),
             })?;
         println!("{id}");
-        match args.wait || status.failure.is_some() {
-            true => wait::follow(&session.client, id, None).await,
-            false => Ok(()),
+        match (status.state, args.wait) {
+            (State::Failed, _) | (State::Complete, true) => wait::report(&status),
+            (_, true) => wait::follow(&session.client, id, None).await,
+            (_, false) => Ok(()),
         }
     })
 }

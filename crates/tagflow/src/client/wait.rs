@@ -9,7 +9,7 @@ use tagflow_api::{Cause, Client, CoflowId, State, Status};
 use super::connect::{Connect, SLOW_ANSWER, STALLED, watched};
 use super::describe;
 
-const REDRAW: Duration = Duration::from_millis(250);
+pub const REDRAW: Duration = Duration::from_millis(250);
 /// With no bar to draw, a poll only renews the lease.
 const QUIET_POLL: Duration = Duration::from_secs(2);
 
@@ -55,7 +55,12 @@ pub async fn follow(client: &Client, id: CoflowId, timeout: Option<Duration>) ->
         draw(&bar, &status);
     };
     drop(bar);
-    let text = describe::status(&status);
+    report(&status)
+}
+
+/// Says how a wait has ended. Succeeds only if the coflow is complete.
+pub fn report(status: &Status) -> Result<()> {
+    let text = describe::status(status);
     match status.state {
         State::Complete => eprintln!("{text}"),
         State::Failed => bail!("{text}"),
