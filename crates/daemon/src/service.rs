@@ -15,6 +15,7 @@ use crate::http::Server;
 use crate::{Engine, log};
 
 const RELOAD_PAUSE: Duration = Duration::from_millis(200);
+const FOR_GOOD: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// Runs the host that `config_path` describes, until the process is told to stop. Call
 /// [`log::start`] first.
@@ -36,12 +37,16 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
         std::process::abort();
     }));
     tuning::be_prompt(false);
-    // One thread serves the API: a thousand daemons may share a machine. Of the others, which come
-    // and go, up to 8 serve long reads and the rest wait for the disk.
+    // One thread serves the API's long calls: a thousand daemons may share a machine. Those of the
+    // pool wait for the disk.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(24)
+        .max_blocking_threads(16)
+        .thread_name("disk")
+        .thread_keep_alive(FOR_GOOD)
         .build()?;
+    // Tokio gets by when it is refused a thread, but only if its pool has one already.
+    runtime.spawn_blocking(|| ());
     let result = runtime.block_on(serve(config_path, fault_switches));
     // The process is ending, and a read on its own thread would panic if its timers were gone.
     std::mem::forget(runtime);
@@ -54,10 +59,9 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     let engine = Engine::start_with(config_path, fault_switches)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let server = Server::bind(engine.clone())?;
+    let mut server = Server::start(engine.clone())?;
     tokio::select! {
-        never = server.run() => match never {},
-        never = reload_on(hangup, &server) => match never {},
+        never = tend(hangup, &mut server) => match never {},
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
     }
@@ -65,9 +69,12 @@ async fn serve(config_path: &Path, fault_switches: bool) -> Result<()> {
     Ok(())
 }
 
-async fn reload_on(mut hangup: Signal, server: &Server) -> Infallible {
+async fn tend(mut hangup: Signal, server: &mut Server) -> Infallible {
     loop {
-        hangup.recv().await;
+        tokio::select! {
+            never = server.keep_socket() => match never {},
+            _ = hangup.recv() => {}
+        }
         // A signal has no caller to repeat it, so it waits here while the disk is recovered.
         while let Err(error) = server.reload().await {
             let code = error.downcast_ref::<Error>().map(|error| error.code);

@@ -57,19 +57,20 @@ pub async fn submit(
     Query(patience): Query<Patience>,
     body: Upload,
 ) -> Answer {
-    let (mut call, label) = app
-        .bodies
-        .json(body, Code::BadManifest, convert::submission)
-        .await?;
-    if let (
-        Call::Submit {
-            whole: Some(batch), ..
-        },
-        Some(user),
-    ) = (&mut call, user)
-    {
-        batch.limit_to(user);
-    }
+    let convert = move |submission| {
+        let (mut call, label) = convert::submission(submission)?;
+        if let (
+            Call::Submit {
+                whole: Some(batch), ..
+            },
+            Some(user),
+        ) = (&mut call, user)
+        {
+            batch.limit_to(user);
+        }
+        Ok((call, label))
+    };
+    let (call, label) = app.bodies.json(body, Code::BadManifest, convert).await?;
     answer(&app, id, &Caller { label, ..caller }, patience.after(call)).await
 }
 
@@ -83,13 +84,14 @@ pub async fn add(
     Path((id, number)): Path<(CoflowId, u32)>,
     body: Upload,
 ) -> Answer {
-    let mut batch = app
-        .bodies
-        .json(body, Code::BadManifest, convert::batch)
-        .await?;
-    if let Some(user) = user {
-        batch.limit_to(user);
-    }
+    let convert = move |batch| {
+        let mut batch = convert::batch(batch)?;
+        if let Some(user) = user {
+            batch.limit_to(user);
+        }
+        Ok(batch)
+    };
+    let batch = app.bodies.json(body, Code::BadManifest, convert).await?;
     answer(&app, id, &caller, Call::Add { number, batch }).await
 }
 

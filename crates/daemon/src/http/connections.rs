@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use super::Refusal;
 use super::auth::Origin;
 use super::shares::{Client, Holdings};
+use super::threads::Seat;
 
 /// Connections that have not yet shown a tenant's token or user.
 const STRANGERS: usize = 2_048;
@@ -48,6 +49,7 @@ struct Place {
     origin: Origin,
     client: Mutex<Client>,
     bulk_calls: AtomicUsize,
+    long_calls: AtomicUsize,
     calls_apart: AtomicUsize,
 }
 
@@ -88,6 +90,7 @@ impl Connections {
             origin,
             client: Mutex::new(client),
             bulk_calls: AtomicUsize::new(0),
+            long_calls: AtomicUsize::new(0),
             calls_apart: AtomicUsize::new(0),
         };
         Some((Connection(Arc::new(place)), closed))
@@ -166,6 +169,14 @@ impl Connection {
         self.0.bulk_calls.load(Relaxed) > 0
     }
 
+    /// Leaves the raised thread, until the result is dropped.
+    pub fn begin_long(&self) -> Undo {
+        self.0.long_calls.fetch_add(1, Relaxed);
+        Undo(self.clone(), |connection| {
+            connection.0.long_calls.fetch_sub(1, Relaxed);
+        })
+    }
+
     /// Asks for a thread of its own, until the result is dropped.
     pub fn begin_apart(&self) -> Undo {
         self.0.calls_apart.fetch_add(1, Relaxed);
@@ -174,8 +185,13 @@ impl Connection {
         })
     }
 
-    pub fn is_apart(&self) -> bool {
-        self.0.calls_apart.load(Relaxed) > 0
+    /// The thread that its calls ask for.
+    pub fn seat(&self) -> Seat {
+        match [&self.0.calls_apart, &self.0.long_calls].map(|calls| calls.load(Relaxed)) {
+            [0, 0] => Seat::Raised,
+            [0, _] => Seat::Ordinary,
+            _ => Seat::Own,
+        }
     }
 }
 

@@ -156,7 +156,7 @@ pub async fn hosts(
 #[utoipa::path(get, path = "/v1/host/roots", responses((status = 200, description = "The roots", body = Survey)))]
 pub async fn roots(State(app): State<App>, _: Operator) -> Result<Json<Survey>, Refusal> {
     let config = app.engine.config();
-    let found = tokio::task::spawn_blocking(move || survey(&config)).await;
+    let found = app.threads.blocking(move || survey(&config)).await;
     let found = found.map_err(|_| Refusal::stopping())?;
     found
         .map(Json)
@@ -229,7 +229,7 @@ mod tests {
         let engine = Engine::start(&paths[0]).unwrap();
         // A stopped engine drops its mail, as one that is recovering its disk does.
         engine.shutdown();
-        let refusal = reload(State(Service::new(engine)), Operator).await;
+        let refusal = reload(State(Service::new(engine).unwrap()), Operator).await;
         assert_eq!(refusal.unwrap_err().0.code, Code::Unavailable);
     }
 }

@@ -7,6 +7,7 @@ use tagflow_protocol::request::{Call, Caller, Request};
 use tokio::task::AbortHandle;
 
 use super::App;
+use super::threads::rationed;
 
 /// Most reads end sooner than this, and cost the engine nothing. It is a fifth of the least lease.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -24,13 +25,13 @@ impl Hold {
             caller: caller.clone(),
             call: Call::Hold,
         };
-        let task = tokio::spawn(async move {
+        let task = tokio::spawn(rationed(async move {
             tokio::time::sleep(FIRST_PAUSE).await;
             loop {
                 engine.request(request.clone()).await;
                 tokio::time::sleep(PAUSE).await;
             }
-        });
+        }));
         Self(task.abort_handle())
     }
 }

@@ -1,14 +1,12 @@
 //! The API's sockets and connections.
 
 use std::convert::Infallible;
-use std::fs::{self, Permissions};
-use std::io;
-use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use axum::body::Body;
 use futures_util::TryFutureExt;
 use http_body_util::BodyExt;
@@ -16,16 +14,21 @@ use hyper::server::conn::http1;
 use hyper::service::{Service as _, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use nix::sys::socket::getsockopt;
+use nix::sys::socket::sockopt::PeerCredentials;
+use rustix::net::sockopt::set_tcp_nodelay;
+use rustix::net::{SocketAddrAny, SocketFlags, acceptfrom_with};
 use rustix::process::{Resource, geteuid, getrlimit};
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, UnixListener};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::task::JoinHandle;
 
 use super::auth::{Origin, tenant_of};
 use super::connections::Connections;
-use super::stream::Stream;
-use super::{App, Refusal, Service};
+use super::stream::{Stream, watch_for};
+use super::threads::Seat;
+use super::{App, Refusal, Service, socket};
 use crate::Engine;
-use crate::config::Config;
 
 const SOCKET_CONNECTIONS: u64 = 8_192;
 /// Counted apart, so that the network cannot shut out the host's own clients.
@@ -39,115 +42,123 @@ const HEAD_BYTES: usize = 32 << 10;
 /// The API's listeners. Dropping it removes the socket.
 pub struct Server {
     app: App,
-    path: PathBuf,
-    socket: UnixListener,
-    tcp: Option<TcpListener>,
+    socket_connections: Arc<Connections>,
+    socket: Accepting,
+    _tcp: Option<Accepting>,
+}
+
+/// A listener's task, which ends when this is dropped.
+struct Accepting(JoinHandle<()>);
+
+impl Drop for Accepting {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
 impl Server {
-    /// Binds the configured listeners. It needs a Tokio runtime; one thread is enough.
-    pub fn bind(engine: Engine) -> Result<Self> {
+    /// Binds the configured listeners, and serves them. It needs a Tokio runtime; one thread is
+    /// enough.
+    pub fn start(engine: Engine) -> Result<Self> {
         let config = engine.config();
         let tcp = config.api.listen.map(|address| {
             let listener = std::net::TcpListener::bind(address).and_then(|listener| {
                 listener.set_nonblocking(true)?;
-                TcpListener::from_std(listener)
+                Ok(OwnedFd::from(listener))
             });
             listener.with_context(|| format!("cannot listen on {address}"))
         });
-        let tcp = tcp.transpose()?;
-        let path = config.api.socket.clone();
-        let socket =
-            bind_socket(&path).with_context(|| format!("cannot listen on {}", path.display()))?;
-        set_socket_mode(&config)?;
+        let (tcp, socket) = (tcp.transpose()?, socket::bind(&config)?);
+        let app = Service::new(engine)?;
+        // The rest of the descriptors are for the log and the sources.
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let socket_connections = Connections::new(SOCKET_CONNECTIONS.min(descriptors / 2) as usize);
+        let tcp_connections = Connections::new(TCP_CONNECTIONS.min(descriptors / 8) as usize);
         Ok(Self {
-            app: Service::new(engine),
-            path,
-            socket,
-            tcp,
+            socket: listen(&app, socket.into(), socket_connections.clone(), None),
+            _tcp: tcp.map(|tcp| listen(&app, tcp, tcp_connections, Some(TCP_IDLE))),
+            socket_connections,
+            app,
         })
     }
 
     /// Reads the configuration again, as `POST /v1/host/reload` does.
-    pub async fn reload(&self) -> Result<()> {
+    pub async fn reload(&mut self) -> Result<()> {
+        self.restore_socket()?;
         self.app.reload().await
     }
 
-    /// Serves until it is dropped.
-    pub async fn run(&self) -> Infallible {
-        // The rest of the descriptors are for the log and the sources.
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let own_user = geteuid().as_raw();
-        let socket = serve(
-            &self.app,
-            SOCKET_CONNECTIONS.min(descriptors / 2),
-            None,
-            async || {
-                let (stream, _) = self.socket.accept().await?;
-                let peer = stream.peer_cred()?;
-                let (uid, pid) = (peer.uid(), peer.pid());
-                let owner = uid == 0 || uid == own_user;
-                Ok((stream, Origin::Socket { uid, pid, owner }))
-            },
-        );
-        let Some(listener) = &self.tcp else {
-            return socket.await;
-        };
-        let tcp = serve(
-            &self.app,
-            TCP_CONNECTIONS.min(descriptors / 8),
-            Some(TCP_IDLE),
-            async || {
-                let (stream, address) = listener.accept().await?;
-                stream.set_nodelay(true)?;
-                Ok((stream, Origin::Tcp(address.ip())))
-            },
-        );
-        futures_util::future::join(socket, tcp).await.0
+    /// Makes the socket again whenever its file is deleted. Should that fail, a reload does it.
+    pub async fn keep_socket(&mut self) -> Infallible {
+        let path = self.app.engine.config().api.socket.clone();
+        loop {
+            let deleted = socket::deleted(&path).await;
+            if let Err(error) = deleted.and_then(|()| self.restore_socket()) {
+                tracing::info!("only SIGHUP will now make a deleted socket again: {error:#}");
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    fn restore_socket(&mut self) -> Result<()> {
+        let config = self.app.engine.config();
+        if socket::is_gone(&config.api.socket) {
+            let (listener, connections) = (socket::bind(&config)?, self.socket_connections.clone());
+            self.socket = listen(&self.app, listener.into(), connections, None);
+            tracing::warn!(socket = %config.api.socket.display(), "made the deleted socket again");
+        }
+        Ok(())
     }
 }
 
 impl Drop for Server {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        let _ = fs::remove_file(&self.app.engine.config().api.socket);
     }
 }
 
-/// Replaces a socket that a killed daemon left behind, but nothing else.
-fn bind_socket(path: &Path) -> Result<UnixListener> {
-    if let Ok(found) = path.symlink_metadata() {
-        ensure!(
-            found.file_type().is_socket(),
-            "it exists, and is not a socket"
-        );
-        let answers = std::os::unix::net::UnixStream::connect(path).is_ok();
-        ensure!(!answers, "another daemon is listening there");
-        fs::remove_file(path)?;
-    }
-    if let Some(directory) = path.parent() {
-        fs::create_dir_all(directory)?;
-    }
-    Ok(UnixListener::bind(path)?)
-}
-
-/// Other users can connect only once tenants are configured. Each call still has to be a tenant's.
-pub fn set_socket_mode(config: &Config) -> Result<()> {
-    let mode = if config.tenants.is_empty() {
-        0o600
-    } else {
-        0o666
-    };
-    fs::set_permissions(&config.api.socket, Permissions::from_mode(mode))
-        .context("cannot set the socket's mode")
-}
-
-async fn serve<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static>(
+fn listen(
     app: &App,
-    most: u64,
+    listener: OwnedFd,
+    connections: Arc<Connections>,
     idle_limit: Option<Duration>,
-    accept: impl AsyncFn() -> io::Result<(S, Origin)>,
-) -> Infallible {
-    let (router, connections) = (super::router(app.clone()), Connections::new(most as usize));
+) -> Accepting {
+    let serving = serve(app.clone(), listener, connections, idle_limit);
+    Accepting(app.threads.prompt(serving))
+}
+
+async fn accept(listener: &AsyncFd<Arc<OwnedFd>>) -> io::Result<(OwnedFd, Origin)> {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let accept = |listener: &Arc<OwnedFd>| Ok(acceptfrom_with(listener, flags)?);
+    let (socket, from) = listener.async_io(Interest::READABLE, accept).await?;
+    let address = from.and_then(|from: SocketAddrAny| std::net::SocketAddr::try_from(from).ok());
+    let origin = match address {
+        Some(address) => {
+            set_tcp_nodelay(&socket, true)?;
+            Origin::Tcp(address.ip())
+        }
+        None => {
+            // A peer in another PID namespace has process 0, which rustix's call cannot return.
+            let peer = getsockopt(&socket, PeerCredentials)?;
+            Origin::Socket {
+                uid: peer.uid(),
+                pid: Some(peer.pid()),
+                owner: [0, geteuid().as_raw()].contains(&peer.uid()),
+            }
+        }
+    };
+    Ok((socket, origin))
+}
+
+async fn serve(
+    app: App,
+    listener: OwnedFd,
+    connections: Arc<Connections>,
+    idle_limit: Option<Duration>,
+) {
+    let listener = watch_for(listener, Interest::READABLE);
+    let listener = listener.expect("the kernel can watch one more socket");
+    let router = super::router(app.clone());
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())
         .max_header_size(HEAD_BYTES)
@@ -159,7 +170,7 @@ async fn serve<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static>(
         if accepted.is_multiple_of(ACCEPTS_AT_ONCE) {
             tokio::task::yield_now().await;
         }
-        let (socket, origin) = match accept().await {
+        let (socket, origin) = match accept(&listener).await {
             Ok(new) => new,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client");
@@ -183,14 +194,15 @@ async fn serve<S: AsyncRead + AsyncWrite + AsFd + Unpin + Send + 'static>(
         });
         // When the client goes, its call's future is dropped, and that abandons the call.
         let serving = http.serve_connection(stream, service);
-        tokio::spawn(super::apart::serve(served, async move {
+        let serving = Box::pin(async move {
             tokio::select! {
                 _ = closed => tracing::debug!(?origin, "closed a connection to make room"),
                 result = serving => if let Err(error) = result {
                     tracing::debug!(%error, "a client's connection broke");
                 }
             }
-        }));
+        });
+        app.threads.clone().serve(served, serving, Seat::Raised);
     }
 }
 

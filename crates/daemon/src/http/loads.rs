@@ -61,6 +61,7 @@ impl ReadAhead {
             client: connection.client(),
             connection,
             granted: 0,
+            long: None,
             bulk: None,
             apart: None,
             last_written: None,
@@ -74,6 +75,7 @@ pub struct Allowance {
     connection: Connection,
     client: Client,
     granted: u64,
+    long: Option<Undo>,
     bulk: Option<(Share, Undo)>,
     apart: Option<(Share, Undo)>,
     /// Ends when the last load that had no share has gone to the socket.
@@ -98,6 +100,10 @@ impl Allowance {
             ..
         } = &self.budgets;
         let take = |budget: &Budget| budget.try_take(self.client, 1);
+        // Only a read of one small load is short work.
+        if self.long.is_none() && (self.granted > 0 || wanted > SMALL_LOAD_BYTES) {
+            self.long = Some(self.connection.begin_long());
+        }
         self.granted = self.granted.saturating_add(wanted);
         if self.bulk.is_none() && self.granted > SMALL_LOAD_BYTES {
             self.bulk = take(bulk).map(|share| (share, self.connection.begin_bulk()));

@@ -1,6 +1,5 @@
 //! The client API: HTTP and JSON in front of an [`Engine`]. `docs/api.md` is its manual.
 
-mod apart;
 mod auth;
 mod coflows;
 mod connections;
@@ -16,7 +15,9 @@ mod openapi;
 mod read;
 mod refusal;
 mod shares;
+mod socket;
 mod stream;
+mod threads;
 mod upload;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ use refusal::Refusal;
 /// What every handler shares.
 struct Service {
     engine: Engine,
+    threads: Arc<threads::Threads>,
     calls: metrics::Calls,
     bodies: upload::Uploads,
     read_ahead: loads::ReadAhead,
@@ -45,13 +47,15 @@ struct Service {
 type App = Arc<Service>;
 
 impl Service {
-    fn new(engine: Engine) -> App {
-        Arc::new(Self {
+    fn new(engine: Engine) -> std::io::Result<App> {
+        let threads = threads::Threads::start(engine.config().link.realtime)?;
+        Ok(Arc::new(Self {
             engine,
             calls: Default::default(),
-            bodies: Default::default(),
+            bodies: upload::Uploads::new(threads.clone()),
             read_ahead: Default::default(),
-        })
+            threads,
+        }))
     }
 
     async fn call(&self, id: CoflowId, caller: &Caller, call: Call) -> Result<Response, Refusal> {
@@ -71,8 +75,8 @@ impl Service {
 
     async fn reload(&self) -> anyhow::Result<()> {
         let engine = self.engine.clone();
-        tokio::task::spawn_blocking(move || engine.reload()).await??;
-        listen::set_socket_mode(&self.engine.config())
+        self.threads.blocking(move || engine.reload()).await??;
+        socket::set_mode(&self.engine.config())
     }
 }
 

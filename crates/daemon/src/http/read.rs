@@ -376,7 +376,7 @@ impl Reading {
         let mut attempt = 0;
         loop {
             let (reading, wanted) = (self.clone(), parts.clone());
-            let read = tokio::task::spawn_blocking(move || {
+            let read = self.app.threads.blocking(move || {
                 let spans: Vec<_> = wanted.iter().map(|part| part.span).collect();
                 let (data, contents) = reading.app.engine.read(&spans)?;
                 let chunks = framed(reading.framing, &wanted, &contents, data);

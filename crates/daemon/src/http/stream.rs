@@ -1,14 +1,20 @@
-//! A client's socket, with small buffers unless a read of saved bytes has earned large ones.
+//! A client's socket. It is watched by the thread that serves it, so that no other is woken for it,
+//! and has small buffers unless a read of saved bytes has earned large ones.
 
 use std::io::{IoSlice, Result};
-use std::os::fd::AsFd;
+use std::os::fd::OwnedFd;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_send_buffer_size;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use rustix::net::{Shutdown, shutdown};
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 
 use super::connections::Connection;
+use super::threads::is_raised_thread;
 
 /// The HTTP library grows a connection's buffer to fit its reads, and keeps it.
 const READ_BYTES: usize = 16 << 10;
@@ -16,52 +22,93 @@ const READ_BYTES: usize = 16 << 10;
 const SEND_BUFFER_BYTES: usize = 64 << 10;
 const BULK_SEND_BUFFER_BYTES: usize = 1 << 20;
 
-pub struct Stream<S> {
-    socket: S,
+pub struct Stream {
+    /// It must not block.
+    socket: Arc<OwnedFd>,
+    watch: Option<Watch>,
     connection: Connection,
     send_buffer_bytes: usize,
 }
 
-impl<S: AsFd + Unpin> Stream<S> {
-    pub fn new(socket: S, connection: Connection) -> Self {
+struct Watch {
+    socket: AsyncFd<Arc<OwnedFd>>,
+    by_raised_thread: bool,
+    /// Only once a write has found no room, or each answer that the client read would wake a thread.
+    for_writing: bool,
+}
+
+impl Stream {
+    pub fn new(socket: OwnedFd, connection: Connection) -> Self {
         Self {
-            socket,
+            socket: Arc::new(socket),
+            watch: None,
             connection,
             send_buffer_bytes: 0,
         }
     }
 
-    fn for_writing(&mut self) -> Result<Pin<&mut S>> {
-        let wanted = match self.connection.is_bulk() {
-            true => BULK_SEND_BUFFER_BYTES,
-            false => SEND_BUFFER_BYTES,
+    fn watched(&mut self, cx: &Context, for_writing: bool) -> Result<&AsyncFd<Arc<OwnedFd>>> {
+        let by_raised_thread = is_raised_thread();
+        let unfit = |watch: &mut Watch| {
+            watch.by_raised_thread != by_raised_thread || for_writing && !watch.for_writing
         };
-        if std::mem::replace(&mut self.send_buffer_bytes, wanted) != wanted {
-            set_socket_send_buffer_size(&self.socket, wanted)?;
+        if self.watch.take_if(unfit).is_some() {
+            // The task may be waiting for the other direction too, and must ask again.
+            cx.waker().wake_by_ref();
         }
-        Ok(Pin::new(&mut self.socket))
+        let watch = match self.watch.take() {
+            Some(watch) => watch,
+            None => {
+                let interest = match for_writing {
+                    true => Interest::READABLE | Interest::WRITABLE,
+                    false => Interest::READABLE,
+                };
+                Watch {
+                    socket: watch_for(self.socket.clone(), interest)?,
+                    by_raised_thread,
+                    for_writing,
+                }
+            }
+        };
+        Ok(&self.watch.insert(watch).socket)
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Stream<S> {
+/// Has the calling thread's runtime watch a descriptor.
+pub fn watch_for(fd: impl Into<Arc<OwnedFd>>, interest: Interest) -> Result<AsyncFd<Arc<OwnedFd>>> {
+    // SAFETY: the result owns the descriptor, which so stays open and the same.
+    Ok(unsafe { AsyncFd::register_with_interest(fd.into(), interest) }?)
+}
+
+impl AsyncRead for Stream {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<Result<()>> {
-        let mut part = into.take(READ_BYTES);
-        ready!(Pin::new(&mut self.socket).poll_read(cx, &mut part))?;
-        let read = part.filled().len();
-        // SAFETY: `part` is the start of the unfilled bytes, and the socket filled this many of it.
-        unsafe { into.assume_init(read) };
-        into.advance(read);
-        Poll::Ready(Ok(()))
+        let socket = self.watched(cx, false)?;
+        let most = into.remaining().min(READ_BYTES);
+        loop {
+            let mut readiness = ready!(socket.poll_read_ready(cx))?;
+            match rustix::io::read(socket, into.initialize_unfilled_to(most)) {
+                Err(Errno::AGAIN) => readiness.clear_ready(),
+                Err(error) => return Poll::Ready(Err(error.into())),
+                Ok(read) => {
+                    // A short read has emptied the socket, and asking again would cost a system call.
+                    if (1..most).contains(&read) {
+                        readiness.clear_ready();
+                    }
+                    into.advance(read);
+                    return Poll::Ready(Ok(()));
+                }
+            }
+        }
     }
 }
 
-impl<S: AsyncWrite + AsFd + Unpin> AsyncWrite for Stream<S> {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
-        self.for_writing()?.poll_write(cx, bytes)
+impl AsyncWrite for Stream {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -69,18 +116,38 @@ impl<S: AsyncWrite + AsFd + Unpin> AsyncWrite for Stream<S> {
         cx: &mut Context,
         runs: &[IoSlice],
     ) -> Poll<Result<usize>> {
-        self.for_writing()?.poll_write_vectored(cx, runs)
+        let wanted = match self.connection.is_bulk() {
+            true => BULK_SEND_BUFFER_BYTES,
+            false => SEND_BUFFER_BYTES,
+        };
+        if std::mem::replace(&mut self.send_buffer_bytes, wanted) != wanted {
+            set_socket_send_buffer_size(&self.socket, wanted)?;
+        }
+        if !self.watch.as_ref().is_some_and(|watch| watch.for_writing) {
+            match rustix::io::writev(&self.socket, runs) {
+                Err(Errno::AGAIN) => {}
+                written => return Poll::Ready(Ok(written?)),
+            }
+        }
+        let socket = self.watched(cx, true)?;
+        loop {
+            let mut readiness = ready!(socket.poll_write_ready(cx))?;
+            match rustix::io::writev(socket, runs) {
+                Err(Errno::AGAIN) => readiness.clear_ready(),
+                written => return Poll::Ready(Ok(written?)),
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        true
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<Result<()>> {
+        Poll::Ready(Ok(shutdown(&self.socket, Shutdown::Write)?))
     }
 }

@@ -20,10 +20,11 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::Refusal;
 use super::connections::Connection;
 use super::shares::{Budget, Client, Group, Share};
+use super::threads::Threads;
 
 /// What any call may hold without a share of the budget.
 const FREE_BYTES: usize = 16 << 10;
-/// Bodies up to this size are parsed on the server's own thread.
+/// Bodies up to this size are taken and parsed on the raised thread.
 const SMALL_BODY_BYTES: usize = 64 << 10;
 const UPLOAD_TIME: Duration = Duration::from_secs(30);
 /// While others wait for room, an upload that holds some may fall this far behind this rate.
@@ -32,7 +33,7 @@ const LEAST_BYTES_PER_S: f64 = (16 << 20) as f64;
 const PACE_CHECK: Duration = Duration::from_millis(100);
 
 /// A request's body, and who sends it. It comes after the extractor that knows the tenant.
-pub struct Upload(Body, Client);
+pub struct Upload(Body, Connection);
 
 impl<S: Sync + Send> FromRequest<S> for Upload {
     type Rejection = Refusal;
@@ -40,11 +41,12 @@ impl<S: Sync + Send> FromRequest<S> for Upload {
     async fn from_request(request: Request, state: &S) -> Result<Self, Refusal> {
         let (mut parts, body) = request.into_parts();
         let connection = Connection::from_request_parts(&mut parts, state).await?;
-        Ok(Self(body, connection.client()))
+        Ok(Self(body, connection))
     }
 }
 
 pub struct Uploads {
+    threads: Arc<Threads>,
     budget: Budget,
     spare: FairMutex<()>,
     /// Each group has one upload at a time in the queue of the group around it.
@@ -54,18 +56,6 @@ pub struct Uploads {
     parsing: Arc<Semaphore>,
 }
 
-impl Default for Uploads {
-    fn default() -> Self {
-        Self {
-            budget: Budget::new(limits::BODY_BYTES),
-            spare: FairMutex::default(),
-            queues: Mutex::default(),
-            waiting: AtomicUsize::new(0),
-            parsing: Arc::new(Semaphore::new(limits::BODY_BYTES)),
-        }
-    }
-}
-
 /// The memory that one body holds.
 struct Room<'a> {
     share: Share,
@@ -73,14 +63,27 @@ struct Room<'a> {
 }
 
 impl Uploads {
+    pub fn new(threads: Arc<Threads>) -> Self {
+        Self {
+            threads,
+            budget: Budget::new(limits::BODY_BYTES),
+            spare: FairMutex::default(),
+            queues: Mutex::default(),
+            waiting: AtomicUsize::new(0),
+            parsing: Arc::new(Semaphore::new(limits::BODY_BYTES)),
+        }
+    }
+
     /// Reads a JSON body and passes it through `convert`. Bad JSON is refused with `code`.
     pub async fn json<T: DeserializeOwned + 'static, U: Send + 'static>(
         &self,
-        Upload(mut body, client): Upload,
+        Upload(mut body, connection): Upload,
         code: Code,
-        convert: fn(T) -> Result<U, Refusal>,
+        convert: impl FnOnce(T) -> Result<U, Refusal> + Send + 'static,
     ) -> Result<U, Refusal> {
-        let (bytes, _room) = match self.receive(&mut body, client).await {
+        let most = body.size_hint().upper().unwrap_or(u64::MAX);
+        let _long = (most > SMALL_BODY_BYTES as u64).then(|| connection.begin_long());
+        let (bytes, _room) = match self.receive(&mut body, connection.client()).await {
             Ok(received) => received,
             Err(refusal) if refusal.0.code == Code::TooLarge => {
                 // Clients that are still sending would see a broken pipe in place of the refusal.
@@ -101,7 +104,7 @@ impl Uploads {
         }
         // The parser has the permit, because it goes on if the client leaves.
         let permit = self.parsing.clone().acquire_many_owned(size as u32).await;
-        let parsed = tokio::task::spawn_blocking(move || (parse(), permit).0).await;
+        let parsed = self.threads.blocking(move || (parse(), permit).0).await;
         parsed.map_err(|_| Refusal::stopping())?
     }
 
@@ -232,6 +235,7 @@ mod tests {
 
     use super::*;
     use crate::http::auth::Origin;
+    use crate::http::connections::Connections;
 
     const MIB: usize = 1 << 20;
 
@@ -251,9 +255,9 @@ mod tests {
                 .boxed(),
         };
         let body = Body::from_stream(start.chain(end).map(Ok::<_, std::io::Error>));
-        let client = Client::new(Some(tenant), Origin::process(1, 1));
+        let admitted = Connections::new(1).admit(Some(tenant), Origin::process(1, 1));
         let parsed = uploads
-            .json(Upload(body, client), Code::BadRequest, Ok)
+            .json(Upload(body, admitted.unwrap().0), Code::BadRequest, Ok)
             .await;
         parsed.map_err(|refusal| refusal.0.code)
     }
@@ -266,7 +270,7 @@ mod tests {
         tenant: &str,
         mib: usize,
     ) -> Duration {
-        let uploads = Uploads::default();
+        let uploads = Uploads::new(Threads::start(false).unwrap());
         let others = (0..count).map(|_| upload(&uploads, "a", their_mib, Some(pause)));
         let timed = async {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -291,7 +295,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn more_uploads_than_fit_all_finish() {
-        let uploads = Uploads::default();
+        let uploads = Uploads::new(Threads::start(false).unwrap());
         let all = join_all((0..4).map(|_| upload(&uploads, "a", 63, None))).await;
         assert_eq!(all, [Ok(7); 4]);
         assert_eq!(upload(&uploads, "a", 64, None).await, Err(Code::TooLarge));

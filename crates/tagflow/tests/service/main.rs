@@ -12,6 +12,7 @@ mod logging;
 mod maintenance;
 mod racks;
 mod site;
+mod threads;
 mod upgrade;
 mod vanishing;
 mod versions;

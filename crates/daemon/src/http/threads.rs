@@ -1,0 +1,270 @@
+//! Which thread serves a connection. See `journal/prompt-calls.md`.
+//!
+//! | Thread | Serves |
+//! |---|---|
+//! | `api`, [raised](crate::priority) | Every connection at first, and between calls |
+//! | The server's own, an ordinary one | Reads and long bodies, and clients that have spent their ration |
+//! | `read` | One long read. One thread cannot copy to sockets as fast as a disk reads |
+
+use std::cell::RefCell;
+use std::future::{pending, poll_fn};
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex, mpsc};
+use std::task::Poll;
+use std::time::Duration;
+use std::{io, thread};
+
+use rustc_hash::FxHashMap;
+use tagflow_protocol::{MILLISECOND, Nanos};
+use tokio::runtime::{Builder, Handle};
+use tokio::task::JoinHandle;
+
+use super::connections::Connection;
+use super::shares::{Client, Group};
+use crate::engine::clock;
+use crate::priority::{Raised, Ration};
+
+/// The percent of a core that the raised thread may use, and of that one tenant and one process.
+const THREAD_PERCENT: u64 = 50;
+const TENANT_PERCENT: u64 = 25;
+const PROCESS_PERCENT: u64 = 15;
+/// Each may save up its share of this long.
+const SAVED: Nanos = 100 * MILLISECOND;
+
+thread_local! {
+    /// Only the `api` thread has one, and when it is next to be raised again.
+    static RAISED: RefCell<Option<(Raised, Option<Nanos>)>> = const { RefCell::new(None) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seat {
+    Raised,
+    Ordinary,
+    Own,
+}
+
+type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+pub struct Threads {
+    raised: Handle,
+    ordinary: Handle,
+    /// Of the clients that have used the raised thread lately.
+    rations: Mutex<FxHashMap<Group, Ration>>,
+}
+
+impl Threads {
+    /// Starts the `api` thread, for the life of the process. The caller's runtime is the ordinary one.
+    pub fn start(realtime: bool) -> io::Result<Arc<Self>> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let threads = Self {
+            raised: runtime.handle().clone(),
+            ordinary: Handle::current(),
+            rations: Mutex::default(),
+        };
+        thread::Builder::new().name("api".into()).spawn(move || {
+            RAISED.set(Some((
+                Raised::begin(realtime, ration(THREAD_PERCENT)),
+                None,
+            )));
+            runtime.block_on(pending::<()>());
+        })?;
+        Ok(Arc::new(threads))
+    }
+
+    /// Runs short work on the raised thread.
+    pub fn prompt(&self, work: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+        self.raised.spawn(rationed(work))
+    }
+
+    /// Runs long work, or work that waits for a disk, on a pool of ordinary threads.
+    pub fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.ordinary.spawn_blocking(work)
+    }
+
+    /// Runs `serving`, which is all of the connection's work, to its end.
+    pub fn serve(self: Arc<Self>, connection: Connection, serving: Serving, seat: Seat) {
+        let runtime = match seat {
+            Seat::Raised => &self.raised,
+            Seat::Ordinary | Seat::Own => &self.ordinary,
+        };
+        let runtime = runtime.clone();
+        let mut stay: Serving = Box::pin(async move {
+            let mut serving = serving;
+            let next = poll_fn(|cx| self.step(&connection, seat, || serving.as_mut().poll(cx)));
+            if let Some(next) = next.await {
+                self.serve(connection, serving, next);
+            }
+        });
+        // With no thread to spare, a long read shares the ordinary one.
+        if seat == Seat::Own
+            && let Ok(own) = own_thread(runtime.clone())
+        {
+            let Err(unsent) = own.send(stay) else { return };
+            stay = unsent.0;
+        }
+        runtime.spawn(stay);
+    }
+
+    /// Ready with the seat to move to, or with `None` once the connection has ended.
+    fn step(
+        &self,
+        connection: &Connection,
+        seat: Seat,
+        poll: impl FnOnce() -> Poll<()>,
+    ) -> Poll<Option<Seat>> {
+        let (client, start) = (connection.client(), clock::now());
+        if seat == Seat::Raised && !self.has_ration(client, seat, start) {
+            return Poll::Ready(Some(Seat::Ordinary));
+        }
+        let polled = poll();
+        // A token may just have named its tenant.
+        let (client, now) = (connection.client(), clock::now());
+        if seat == Seat::Raised {
+            self.charge(client, now, now - start);
+            check_ration(now);
+        }
+        let wanted = match connection.seat() {
+            Seat::Raised if !self.has_ration(client, seat, now) => Seat::Ordinary,
+            wanted => wanted,
+        };
+        match polled {
+            Poll::Ready(()) => Poll::Ready(None),
+            Poll::Pending if wanted != seat => Poll::Ready(Some(wanted)),
+            Poll::Pending => Poll::Pending,
+        }
+    }
+
+    /// A connection comes back only once much is saved up, or it would move at every call.
+    fn has_ration(&self, client: Client, seat: Seat, now: Nanos) -> bool {
+        let rations = self.rations.lock().unwrap();
+        let groups = [client.tenant(), client.process()];
+        let mut own = groups.iter().filter_map(|group| rations.get(group));
+        own.all(|ration| match seat {
+            Seat::Raised => !ration.is_spent(now),
+            Seat::Ordinary | Seat::Own => ration.restored_at() <= now,
+        })
+    }
+
+    fn charge(&self, client: Client, now: Nanos, time: Nanos) {
+        let mut rations = self.rations.lock().unwrap();
+        if rations.len() == rations.capacity() {
+            rations.retain(|_, ration| ration.restored_at() + SAVED > now);
+        }
+        let shares = [
+            (client.tenant(), TENANT_PERCENT),
+            (client.process(), PROCESS_PERCENT),
+        ];
+        for (group, percent) in shares {
+            let own = rations.entry(group).or_insert_with(|| ration(percent));
+            own.spend(now, time);
+        }
+    }
+}
+
+fn ration(percent: u64) -> Ration {
+    Ration::new(percent, SAVED * percent / 100)
+}
+
+/// Starts a thread that runs the one future that is sent to it.
+fn own_thread(runtime: Handle) -> io::Result<mpsc::Sender<Serving>> {
+    let (sender, work) = mpsc::channel();
+    let run = move || work.recv().map(|work| runtime.block_on(work));
+    thread::Builder::new().name("read".into()).spawn(run)?;
+    Ok(sender)
+}
+
+pub fn is_raised_thread() -> bool {
+    RAISED.with_borrow(Option::is_some)
+}
+
+/// Every task that may run on the raised thread goes through this, or through [`Threads::serve`].
+pub async fn rationed<T>(work: impl Future<Output = T>) -> T {
+    let mut work = pin!(work);
+    poll_fn(|cx| (work.as_mut().poll(cx), check_ration(clock::now())).0).await
+}
+
+fn check_ration(now: Nanos) {
+    RAISED.with_borrow_mut(|raised| {
+        if let Some((raised, alarm)) = raised
+            && let Some(due) = raised.check(now)
+            && alarm.replace(due) != Some(due)
+        {
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_nanos(due.saturating_sub(now))).await;
+                check_ration(clock::now());
+            });
+        }
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot;
+    use tokio::task::yield_now;
+
+    use super::*;
+    use crate::http::auth::Origin;
+    use crate::http::connections::Connections;
+
+    /// What `work` returns, when it is run as a connection of this client.
+    async fn served<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        threads: &Arc<Threads>,
+        (tenant, pid): (&str, i32),
+        work: impl FnOnce(Connection) -> F,
+    ) -> T {
+        let admitted = Connections::new(1).admit(Some(tenant), Origin::process(1, pid));
+        let (connection, (report, result)) = (admitted.unwrap().0, oneshot::channel());
+        let work = work(connection.clone());
+        let serving = Box::pin(async move { drop(report.send(work.await)) });
+        threads.clone().serve(connection, serving, Seat::Raised);
+        result.await.unwrap()
+    }
+
+    fn seat() -> Seat {
+        match thread::current().name() {
+            Some("api") => Seat::Raised,
+            Some("read") => Seat::Own,
+            _ => Seat::Ordinary,
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_leaves_the_raised_thread_for_bulk_work_and_comes_back() {
+        let threads = Threads::start(false).unwrap();
+        let visit = async |connection: Connection| {
+            assert_eq!(seat(), Seat::Raised);
+            let _long = connection.begin_long();
+            yield_now().await;
+            assert_eq!(seat(), Seat::Ordinary);
+            let apart = connection.begin_apart();
+            yield_now().await;
+            assert_eq!(seat(), Seat::Own);
+            drop((_long, apart));
+            while seat() != Seat::Raised {
+                yield_now().await;
+            }
+        };
+        served(&threads, ("a", 1), visit).await;
+    }
+
+    #[tokio::test]
+    async fn a_client_that_has_spent_its_ration_leaves_the_raised_thread_to_others() {
+        let threads = Threads::start(false).unwrap();
+        let seat_of = async |client| served(&threads, client, async |_| seat()).await;
+        let hog = async |_| {
+            while seat() == Seat::Raised {
+                thread::sleep(Duration::from_millis(1));
+                yield_now().await;
+            }
+        };
+        served(&threads, ("a", 1), hog).await;
+        // As if it had gone on for an hour.
+        let client = Client::new(Some("a"), Origin::process(1, 1));
+        threads.charge(client, clock::now(), 3_600_000 * MILLISECOND);
+        assert_eq!(seat_of(("a", 2)).await, Seat::Ordinary);
+        assert_eq!(seat_of(("b", 3)).await, Seat::Raised);
+    }
+}
