@@ -1,12 +1,12 @@
-//! One host: the transport and the control plane behind a single interface.
+//! One host on one thread: the transport and the control plane behind a single interface.
 
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
-use crate::control::{self, Control};
-use crate::io::{Boot, Burst, Fingerprint, Fresh, Output, Piece, SourceInfo, kind};
-use crate::request::{Error, Request, RequestId};
+use crate::control::{self, Plane};
+use crate::io::{Boot, Burst, Fresh, Output, Piece, kind};
 use crate::transport::{self, DataHeader, Transport};
-use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
+use crate::{HostId, Nanos};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -17,29 +17,57 @@ pub struct Config {
     pub control: control::Config,
 }
 
-/// One host's protocol state. After any `handle_*` call or burst, drain [`Host::poll_output`] and
-/// [`Host::poll_datagram`], then sleep until [`Host::next_deadline`] or [`Host::next_burst`].
+/// One host's protocol state, for a driver with one thread. The daemon runs the two halves apart.
+///
+/// It also has the methods of its [`Plane`]. After any `handle_*` call or burst, drain
+/// [`Host::poll_output`] and [`Host::poll_datagram`], then sleep until [`Host::next_deadline`] or
+/// [`Host::next_burst`].
 pub struct Host {
     transport: Transport,
-    control: Control,
+    plane: Plane,
+    /// How long the halves wait to meet once one has something for the other, and when they will.
+    lag: Nanos,
+    meeting: Option<Nanos>,
+    now: Nanos,
+}
+
+impl Deref for Host {
+    type Target = Plane;
+
+    fn deref(&self) -> &Plane {
+        &self.plane
+    }
+}
+
+impl DerefMut for Host {
+    fn deref_mut(&mut self) -> &mut Plane {
+        &mut self.plane
+    }
 }
 
 impl Host {
     pub fn new(config: Config, boot: Boot) -> Self {
-        let mut transport = Transport::new(config.host, config.transport.clone(), boot.seed);
-        let mut control = Control::new(config, boot);
-        control.settle(&mut transport);
-        Self { transport, control }
+        Self {
+            transport: Transport::new(config.host, config.transport.clone(), boot.seed),
+            lag: 0,
+            meeting: None,
+            now: boot.now,
+            plane: Plane::new(config, boot),
+        }
+    }
+
+    /// Delays commands and events between the halves, as a late thread of the daemon does.
+    pub fn set_lag(&mut self, lag: Nanos) {
+        self.lag = lag;
     }
 
     /// Any unsealed datagram without flow bytes.
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
-        if bytes.first() == Some(&kind::CONTROL) {
-            self.control(now, |control, _| control.handle_datagram(from, bytes));
-        } else {
-            self.transport.handle_datagram(now, from, bytes);
-            self.take_events(now);
+        match bytes.first() == Some(&kind::CONTROL) {
+            true => self.plane.handle_datagram(now, from, bytes),
+            false => self.transport.handle_datagram(now, from, bytes),
         }
+        self.meet(now);
     }
 
     /// `length` bytes of one flow, from one datagram or several adjacent ones. Returns the part
@@ -56,88 +84,31 @@ impl Host {
 
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
         self.transport.handle_saved(now, piece);
-        self.take_events(now);
-    }
-
-    /// The CRC-32C of a whole stored flow. Give it before the flow's last piece is reported saved,
-    /// and after a boot. Without it, a source that was only touched cannot be sent again.
-    pub fn handle_checksum(&mut self, key: FlowKey, crc32c: u32) {
-        self.control.handle_checksum(key, crc32c);
-    }
-
-    pub fn handle_persisted(&mut self, now: Nanos, token: u64) {
-        self.control(now, |control, _| control.handle_persisted(token));
-    }
-
-    /// Answers `OpenSource`. Also reports a source that later fails to read, or changes.
-    pub fn handle_source(&mut self, now: Nanos, token: u64, result: Result<SourceInfo, Error>) {
-        self.control(now, |control, net| {
-            control.handle_source(net, token, result)
-        });
-    }
-
-    /// What a source that `OpenSource` asks for was when this host opened it before, if it did.
-    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
-        self.control.fingerprint(token)
-    }
-
-    /// A stored flow failed its checksum, or is gone.
-    pub fn handle_damage(&mut self, now: Nanos, key: FlowKey) {
-        self.control(now, |control, net| control.handle_damage(net, key));
-    }
-
-    /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
-    pub fn handle_free_space(&mut self, now: Nanos, bytes: u64) {
-        self.control(now, |control, net| control.handle_free_space(net, bytes));
-    }
-
-    /// The most flow data that the disk could take if it were empty.
-    pub fn handle_disk_capacity(&mut self, now: Nanos, bytes: u64) {
-        self.control(now, |control, net| control.handle_disk_capacity(net, bytes));
-    }
-
-    /// Why flow data cannot be written, or `None` once it can. Meanwhile the host refuses to
-    /// receive, and fails the coflows that wait for it to.
-    pub fn handle_disk_fault(&mut self, now: Nanos, fault: Option<String>) {
-        self.control(now, |control, net| control.handle_disk_fault(net, fault));
-    }
-
-    /// The wall clock's reading, given before each request and timeout.
-    pub fn handle_wall_clock(&mut self, now: Nanos, unix_nanos: u64) {
-        self.control.at(now).handle_wall_clock(unix_nanos);
-    }
-
-    pub fn handle_request(&mut self, now: Nanos, id: RequestId, request: Request) {
-        self.control(now, |control, net| control.handle_request(net, id, request));
-    }
-
-    /// The client has gone, so the request needs no reply.
-    pub fn abandon_request(&mut self, id: RequestId) {
-        self.control.abandon_request(id);
+        self.meet(now);
     }
 
     pub fn handle_timeout(&mut self, now: Nanos) {
         self.transport.handle_timeout(now);
-        self.take_events(now);
-        if self.control.next_deadline().is_some_and(|at| at <= now) {
-            self.control(now, Control::handle_timeout);
-        }
+        self.meet(now);
+        self.plane.handle_timeout(now);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.control.poll_output()
+        self.meet(self.now.max(self.plane.now()));
+        (!self.plane.port.has_requests()).then(|| self.plane.poll_output())?
     }
 
     /// A datagram for a peer's `handle_datagram`. A host also sends to itself: the driver hands
     /// that back without a link.
     pub fn poll_datagram(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
+        self.meet(now);
         loop {
-            if let Some((to, bytes)) = self.control.poll_transmit(now) {
+            if let Some((to, bytes)) = self.plane.poll_datagram(now) {
                 self.transport.charge(now, bytes.len());
                 return Some((to, bytes));
             }
             let datagram = self.transport.poll_datagram(now);
-            if !self.take_events(now) || datagram.is_some() {
+            if !self.meet(now) || datagram.is_some() {
                 return datagram;
             }
         }
@@ -156,51 +127,11 @@ impl Host {
 
     /// When to call [`Host::handle_timeout`].
     pub fn next_deadline(&self) -> Option<Nanos> {
-        let deadline =
-            control::earlier(self.transport.next_deadline(), self.control.next_deadline());
         // A poll can leave outputs behind, and a driver that drained those first must come back.
-        control::earlier(deadline, self.control.outputs_since())
-    }
-
-    /// Takes up a new host list, in ascending order. Change it on every host, and wait until
-    /// `handovers_left` is 0 on all of them before the next change.
-    pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) -> Result<(), Error> {
-        self.control(now, |control, _| control.set_hosts(hosts))
-    }
-
-    /// Takes up a host list, racks and limits together. An error changes nothing.
-    pub fn reconfigure(
-        &mut self,
-        now: Nanos,
-        hosts: Arc<[HostId]>,
-        config: control::Config,
-    ) -> Result<(), Error> {
-        self.control(now, |control, _| control.reconfigure(hosts, config))
-    }
-
-    /// Takes up new limits, deadlines and quotas. New racks wait for the next host list.
-    pub fn set_limits(&mut self, config: control::Config) {
-        self.control.set_limits(config);
-    }
-
-    /// A draining host refuses to send or receive for new coflows. This survives a restart
-    /// once `settings_synced` is true. The host can leave the list once `coflows_joined` is 0.
-    pub fn set_draining(&mut self, draining: bool) {
-        self.control.set_draining(draining);
-    }
-
-    pub fn stats(&self) -> control::Stats {
-        self.control.stats()
-    }
-
-    /// The ID of a coflow that this host sends or receives for.
-    pub fn coflow_of(&self, ticket: Ticket) -> Option<CoflowId> {
-        self.control.coflow_of(ticket)
-    }
-
-    /// The tenant of a coflow that this host sends or receives for.
-    pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
-        self.control.tenant_of(ticket)
+        let undrained = self.plane.has_output() || self.plane.port.has_requests();
+        let own = self.meeting.or(undrained.then(|| self.plane.now()));
+        let halves = control::earlier(self.transport.next_deadline(), self.plane.next_deadline());
+        control::earlier(halves, own)
     }
 
     /// Counters and queues, for metrics.
@@ -213,29 +144,24 @@ impl Host {
         &mut self.transport
     }
 
-    /// Runs an event on the control plane, and all that follows from it.
-    fn control<T>(
-        &mut self,
-        now: Nanos,
-        event: impl FnOnce(&mut Control, &mut Transport) -> T,
-    ) -> T {
-        let result = event(self.control.at(now), &mut self.transport);
-        self.control.settle(&mut self.transport);
-        self.take_events(now);
-        result
-    }
-
-    /// Passes the transport's events to the control plane. Returns whether there were any.
+    /// Lets the halves tell each other all that they have. Returns whether they had anything.
     #[inline]
-    fn take_events(&mut self, now: Nanos) -> bool {
-        let mut any = false;
-        while let Some(event) = self.transport.poll_event() {
-            self.control
-                .at(now)
-                .handle_event(&mut self.transport, event);
-            self.control.settle(&mut self.transport);
-            any = true;
+    fn meet(&mut self, now: Nanos) -> bool {
+        self.now = now;
+        let is_due = |host: &Self| host.plane.port.has_requests() || host.transport.has_events();
+        if !is_due(self) && !self.transport.has_totals() {
+            return false;
         }
-        any
+        if *self.meeting.get_or_insert(now + self.lag) > now {
+            return false;
+        }
+        self.meeting = None;
+        loop {
+            (self.plane.port).exchange(now, &mut self.transport, usize::MAX);
+            self.plane.handle_notices(now);
+            if !is_due(self) {
+                return true;
+            }
+        }
     }
 }

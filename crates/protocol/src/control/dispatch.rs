@@ -5,11 +5,11 @@ use super::message::{Answer, Ask, Message, Op, Route, ToMember};
 use super::steward::{End, Steward};
 use super::{Control, disk, link};
 use crate::request::{Code, Error};
-use crate::transport::Transport;
+use crate::transport::Port;
 use crate::{CoflowId, HostId};
 
 impl Control {
-    pub(super) fn on_message(&mut self, net: &mut Transport, from: HostId, message: Message) {
+    pub(super) fn on_message(&mut self, net: &mut Port, from: HostId, message: Message) {
         let cx = &mut self.cx;
         match message {
             Message::Ask(id, ask) => self.on_ask(from, id, ask),
@@ -140,7 +140,7 @@ impl Control {
     }
 
     /// Restarts and silences are rare, so they scan every coflow instead of keeping indexes.
-    pub(super) fn on_link_event(&mut self, net: &mut Transport, event: link::Event) {
+    pub(super) fn on_link_event(&mut self, net: &mut Port, event: link::Event) {
         match event {
             link::Event::Message {
                 from,
@@ -180,7 +180,7 @@ impl Control {
         }
     }
 
-    pub(super) fn on_timer(&mut self, net: &mut Transport, timer: Timer) {
+    pub(super) fn on_timer(&mut self, net: &mut Port, timer: Timer) {
         let cx = &mut self.cx;
         match timer {
             Timer::Call(number) => self.on_call_timer(net, number),

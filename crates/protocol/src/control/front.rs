@@ -10,7 +10,7 @@ use super::register::Ballot;
 use super::{Control, shares};
 use crate::manifest::Batch;
 use crate::request::{Call, Caller, Code, Error, Request, RequestId, Response, Troubles};
-use crate::transport::Transport;
+use crate::transport::Port;
 use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
 /// New work is refused while this much waits to be sent to peers.
@@ -111,7 +111,7 @@ impl Front {
 }
 
 impl Control {
-    pub(super) fn take_request(&mut self, net: &mut Transport, request: RequestId, call: Request) {
+    pub(super) fn take_request(&mut self, net: &mut Port, request: RequestId, call: Request) {
         let Request {
             coflow: id,
             caller,
@@ -217,7 +217,7 @@ impl Control {
 
     fn read(
         &mut self,
-        net: &mut Transport,
+        net: &mut Port,
         request: RequestId,
         id: CoflowId,
         caller: Caller,
@@ -250,7 +250,7 @@ impl Control {
     /// Serves a reader from what this host knows. If it cannot, returns how much that is.
     fn try_read(
         &mut self,
-        net: &mut Transport,
+        net: &mut Port,
         request: RequestId,
         id: CoflowId,
         caller: &Caller,
@@ -383,7 +383,7 @@ impl Control {
         }
     }
 
-    pub(super) fn on_call_timer(&mut self, net: &mut Transport, number: u64) {
+    pub(super) fn on_call_timer(&mut self, net: &mut Port, number: u64) {
         let call = self.front.calls.get(&number);
         if let Some(call) = call.filter(|call| self.cx.now() < call.deadline) {
             let doubtful = |host| self.cx.link().is_doubtful(host);
@@ -401,13 +401,7 @@ impl Control {
         self.end_call(net, number, Response::Error(error));
     }
 
-    pub(super) fn on_answer(
-        &mut self,
-        net: &mut Transport,
-        from: HostId,
-        number: u64,
-        answer: Answer,
-    ) {
+    pub(super) fn on_answer(&mut self, net: &mut Port, from: HostId, number: u64, answer: Answer) {
         let Some(call) = self.front.calls.get_mut(&number) else {
             return;
         };
@@ -440,7 +434,7 @@ impl Control {
         Some(call)
     }
 
-    fn end_call(&mut self, net: &mut Transport, number: u64, response: Response) {
+    fn end_call(&mut self, net: &mut Port, number: u64, response: Response) {
         let Some(call) = self.take_call(number) else {
             return;
         };
@@ -490,7 +484,7 @@ impl Control {
 
     fn end_read(
         &mut self,
-        net: &mut Transport,
+        net: &mut Port,
         (number, mut call): (u64, Box<Pending>),
         request: RequestId,
         response: Response,

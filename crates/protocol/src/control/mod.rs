@@ -23,6 +23,7 @@ mod member;
 mod message;
 mod packed;
 mod placement;
+mod plane;
 mod record;
 mod register;
 mod roster;
@@ -45,11 +46,12 @@ use self::keeper::Keeper;
 pub use self::member::Fingerprint;
 use self::member::Members;
 use self::placement::{Lists, Placement};
+pub use self::plane::Plane;
 pub use self::roster::{Racks, Roster};
 use self::steward::{End, Steward};
 use crate::io::{Boot, Output, SourceInfo};
 use crate::request::{Error, Request, RequestId};
-use crate::transport::{Event, Transport};
+use crate::transport::{Notice, Port};
 use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Refuses records that this version cannot read, and holds a restart to the same limit as a
@@ -121,20 +123,15 @@ impl Control {
         self.cx.handle_datagram(from, bytes);
     }
 
-    pub fn handle_event(&mut self, net: &mut Transport, event: Event) {
-        self.members.on_event(&mut self.cx, net, event);
+    pub fn handle_notice(&mut self, net: &mut Port, notice: Notice) {
+        self.members.on_notice(&mut self.cx, net, notice);
     }
 
     pub fn handle_persisted(&mut self, token: u64) {
         self.keeper.on_persisted(&mut self.cx, token);
     }
 
-    pub fn handle_source(
-        &mut self,
-        net: &mut Transport,
-        token: u64,
-        result: Result<SourceInfo, Error>,
-    ) {
+    pub fn handle_source(&mut self, net: &mut Port, token: u64, result: Result<SourceInfo, Error>) {
         self.members.on_source(&mut self.cx, net, token, result);
     }
 
@@ -146,21 +143,21 @@ impl Control {
         self.members.on_checksum(key, crc32c);
     }
 
-    pub fn handle_damage(&mut self, net: &mut Transport, key: FlowKey) {
+    pub fn handle_damage(&mut self, net: &mut Port, key: FlowKey) {
         self.members.on_damage(&mut self.cx, net, key);
     }
 
-    pub fn handle_free_space(&mut self, net: &mut Transport, bytes: u64) {
+    pub fn handle_free_space(&mut self, net: &mut Port, bytes: u64) {
         self.members
             .on_disk(&mut self.cx, net, |disk| disk.free = Some(bytes));
     }
 
-    pub fn handle_disk_capacity(&mut self, net: &mut Transport, bytes: u64) {
+    pub fn handle_disk_capacity(&mut self, net: &mut Port, bytes: u64) {
         self.members
             .on_disk(&mut self.cx, net, |disk| disk.capacity = Some(bytes));
     }
 
-    pub fn handle_disk_fault(&mut self, net: &mut Transport, fault: Option<String>) {
+    pub fn handle_disk_fault(&mut self, net: &mut Port, fault: Option<String>) {
         self.members
             .on_disk(&mut self.cx, net, |disk| disk.fault = fault);
     }
@@ -169,7 +166,7 @@ impl Control {
         self.cx.set_wall_clock(unix_nanos);
     }
 
-    pub fn handle_request(&mut self, net: &mut Transport, id: RequestId, request: Request) {
+    pub fn handle_request(&mut self, net: &mut Port, id: RequestId, request: Request) {
         self.take_request(net, id, request);
     }
 
@@ -178,7 +175,7 @@ impl Control {
         self.members.abandon(id);
     }
 
-    pub fn handle_timeout(&mut self, net: &mut Transport) {
+    pub fn handle_timeout(&mut self, net: &mut Port) {
         self.cx.handle_link_timeout();
         net.set_strained_timeout(self.cx.link().strained_timeout());
         while let Some(timer) = self.cx.poll_timer() {
@@ -187,7 +184,7 @@ impl Control {
     }
 
     /// Delivers every message that has come, and those that they cause within this host.
-    pub fn settle(&mut self, net: &mut Transport) {
+    pub fn settle(&mut self, net: &mut Port) {
         loop {
             if let Some(message) = self.cx.poll_local() {
                 self.on_message(net, self.cx.host(), message);
@@ -205,12 +202,6 @@ impl Control {
     #[inline]
     pub fn poll_output(&mut self) -> Option<Output> {
         self.cx.poll_output()
-    }
-
-    /// A time already past, if there are outputs to take.
-    #[inline]
-    pub fn outputs_since(&self) -> Option<Nanos> {
-        self.cx.has_output().then_some(self.cx.now())
     }
 
     #[inline]

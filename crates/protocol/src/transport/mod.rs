@@ -18,6 +18,7 @@ mod marks;
 mod mesh;
 mod outstanding;
 mod pieces;
+mod port;
 mod progress;
 mod queue;
 mod ranges;
@@ -36,10 +37,13 @@ mod wire;
 
 use std::collections::VecDeque;
 
+use rustc_hash::FxHashSet;
+
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
 pub use level::Level;
 pub use marks::{Line, Span};
 pub use pieces::*;
+pub use port::{Notice, Port, Question};
 pub use ranges::Ranges;
 pub use types::*;
 pub use wire::{DataHeader, ENVELOPE_BYTES, News};
@@ -62,6 +66,8 @@ pub struct Transport {
     sender: Sender,
     receiver: Receiver,
     early: EarlyOffers,
+    /// Coflows whose totals may have changed since the [`Port`] last took them.
+    touched: FxHashSet<Ticket>,
     loss: RecentLoss,
 }
 
@@ -72,6 +78,7 @@ impl Transport {
             sender: Sender::new(&config, Handles::new(&mut rng)),
             receiver: Receiver::new(&config, Handles::new(&mut rng)),
             early: EarlyOffers::default(),
+            touched: FxHashSet::default(),
             loss: RecentLoss::default(),
             common: Common {
                 host,
@@ -208,11 +215,6 @@ impl Transport {
         self.receiver.window.is_loss_bound() || self.loss.is_much(&self.common.counters)
     }
 
-    /// Whether a source's flows are set aside because a read of it hangs.
-    pub fn is_stalled(&self, token: u64) -> bool {
-        self.sender.is_source_stalled(token)
-    }
-
     /// The best-ranked `limit` coflows that have flows to send, in order.
     pub fn uplink(&self, limit: usize) -> Vec<Queued> {
         self.common.coflows.uplink.snapshot(limit)
@@ -267,7 +269,10 @@ impl Transport {
         } = self;
         match frame {
             Frame::Offer(offer) => match common.coflows.slot(offer.key.ticket) {
-                Some(slot) => receiving.handle_offer(now, common, slot, from, offer),
+                Some(slot) => {
+                    self.touched.insert(offer.key.ticket);
+                    receiving.handle_offer(now, common, slot, from, offer)
+                }
                 None => {
                     early.keep(now, from, offer);
                     common.outbox.push(
@@ -333,6 +338,7 @@ impl Transport {
 
     /// Takes back a piece once it is synced.
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
+        self.touched.insert(piece.key.ticket);
         self.receiver.handle_saved(now, &mut self.common, piece);
     }
 
@@ -366,6 +372,16 @@ impl Transport {
     /// Whether the peer has left an offer or a grant unanswered, and every ping since.
     pub fn suspects(&self, peer: HostId) -> bool {
         self.common.silence.has(peer)
+    }
+
+    /// Whether the [`Port`]'s totals are behind, which can wait until control has other work.
+    pub fn has_totals(&self) -> bool {
+        !self.touched.is_empty()
+    }
+
+    /// Whether the [`Port`] has events to take.
+    pub fn has_events(&self) -> bool {
+        !self.common.events.is_empty()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

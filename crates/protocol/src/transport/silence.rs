@@ -71,6 +71,10 @@ impl Silence {
         })
     }
 
+    pub fn peers(&self) -> impl Iterator<Item = HostId> {
+        self.peers.keys().copied()
+    }
+
     pub fn has(&self, peer: HostId) -> bool {
         self.peers.contains_key(&peer)
     }

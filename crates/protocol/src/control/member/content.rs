@@ -14,7 +14,7 @@ use crate::control::context::Context;
 use crate::control::tally::Tally;
 use crate::request::{Code, Error};
 use crate::small_map::SmallMap;
-use crate::transport::Transport;
+use crate::transport::Port;
 use crate::{FlowId, FlowMeta, Nanos};
 
 /// The high bits of a doubted source's stamp. They are stored, so no release may change them.
@@ -76,12 +76,7 @@ impl Member {
     }
 
     /// Answers the readers of doubted flows, if all is here that it takes to judge them.
-    pub(super) fn judge_doubted(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Transport,
-    ) {
+    pub(super) fn judge_doubted(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         if self.content.doubted.is_empty() || self.lacks_flows() || !self.is_complete() {
             return;
         }
@@ -119,7 +114,7 @@ impl Member {
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
-        net: &mut Transport,
+        net: &mut Port,
         flow: FlowId,
     ) -> Result<(), Error> {
         let Some(at) = self

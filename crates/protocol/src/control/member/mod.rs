@@ -34,7 +34,7 @@ use super::record;
 use super::register::Ballot;
 use crate::io::{Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Code, Error, Listed, RequestId, Response};
-use crate::transport::{Event, Transport};
+use crate::transport::{Event, Notice, Port};
 use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What all of a host's coflows draw on.
@@ -191,9 +191,9 @@ impl Members {
     fn with<T>(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         ticket: Ticket,
-        event: impl FnOnce(&mut Member, &mut Context, &mut Resources, &mut Transport) -> T,
+        event: impl FnOnce(&mut Member, &mut Context, &mut Resources, &mut Port) -> T,
     ) -> Option<T> {
         let member = self.members.get_mut(&ticket)?;
         let before = member.deadline(cx);
@@ -214,7 +214,7 @@ impl Members {
     pub fn handle(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         from: HostId,
         ticket: Ticket,
         message: ToMember,
@@ -240,7 +240,7 @@ impl Members {
     fn join(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         ticket: Ticket,
         brief: Brief,
         share: Share,
@@ -276,7 +276,7 @@ impl Members {
         });
     }
 
-    pub fn leave(&mut self, cx: &mut Context, net: &mut Transport, ticket: Ticket) {
+    pub fn leave(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket) {
         let Some(member) = self.members.remove(&ticket) else {
             return;
         };
@@ -315,18 +315,27 @@ impl Members {
         member.is_some_and(|member| member.content.recorded.is_some())
     }
 
-    pub fn on_event(&mut self, cx: &mut Context, net: &mut Transport, event: Event) {
+    pub fn on_notice(&mut self, cx: &mut Context, net: &mut Port, notice: Notice) {
+        match notice {
+            Notice::Event(event) => self.on_event(cx, net, event),
+            Notice::Answer(ticket, question) => {
+                self.with(cx, net, ticket, |member, cx, _, net| {
+                    member.on_answer(cx, net, question)
+                });
+            }
+        }
+    }
+
+    fn on_event(&mut self, cx: &mut Context, net: &mut Port, event: Event) {
         match event {
             // The coflow may have been discarded since, and nothing would delete this piece.
             Event::AppendEmpty(piece) if !self.members.contains_key(&piece.key.ticket) => {}
             Event::AppendEmpty(piece) => cx.output(Output::AppendEmpty(piece)),
             Event::WantsRoom(ticket) => _ = self.with(cx, net, ticket, Member::recharge),
             Event::Saved { key, .. } => {
-                if let Some(meta) = net.saved_meta(key) {
-                    self.with(cx, net, key.ticket, |member, cx, all, net| {
-                        member.on_saved(cx, all, net, key.flow, meta)
-                    });
-                }
+                self.with(cx, net, key.ticket, |member, cx, all, net| {
+                    member.on_saved(cx, all, net, key.flow)
+                });
             }
             Event::Delivered { key } => {
                 self.with(cx, net, key.ticket, |member, cx, all, net| {
@@ -358,7 +367,7 @@ impl Members {
     pub fn on_source(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         token: u64,
         result: Result<SourceInfo, Error>,
     ) {
@@ -375,7 +384,7 @@ impl Members {
         }
     }
 
-    pub fn on_damage(&mut self, cx: &mut Context, net: &mut Transport, key: FlowKey) {
+    pub fn on_damage(&mut self, cx: &mut Context, net: &mut Port, key: FlowKey) {
         self.with(cx, net, key.ticket, |member, cx, all, net| {
             // Several readers may report one damaged copy, and the next must not be thrown away.
             if member.incoming.get(&key.flow).is_some_and(Option::is_some) {
@@ -388,14 +397,14 @@ impl Members {
     pub fn lose_stewards(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         over: impl Fn(&Context, Ballot) -> bool,
     ) {
         let adrift = |cx: &Context, member: &Member| member.term.is_some_and(|term| over(cx, term));
         self.each(cx, net, adrift, |member, cx| member.lose_steward(cx));
     }
 
-    pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Transport, id: CoflowId, term: Ballot) {
+    pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, term: Ballot) {
         let served = self.of(id).filter(|member| member.term == Some(term));
         for ticket in served.map(|member| member.ticket).collect::<Vec<_>>() {
             self.with(cx, net, ticket, |member, cx, _, _| member.lose_steward(cx));
@@ -405,7 +414,7 @@ impl Members {
     fn each(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         wanted: impl Fn(&Context, &Member) -> bool,
         event: impl Fn(&mut Member, &Context),
     ) {
@@ -419,7 +428,7 @@ impl Members {
     pub fn on_timer(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         ticket: Ticket,
     ) -> Option<CoflowId> {
         self.with(cx, net, ticket, |member, cx, all, net| {
@@ -431,7 +440,7 @@ impl Members {
     pub fn locate(
         &mut self,
         cx: &mut Context,
-        net: &mut Transport,
+        net: &mut Port,
         (request, caller): (RequestId, &Caller),
         id: CoflowId,
         flow: FlowId,

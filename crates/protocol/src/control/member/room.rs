@@ -11,7 +11,7 @@ use crate::control::context::Context;
 use crate::control::message::Share;
 use crate::control::shares::Part;
 use crate::request::Error;
-use crate::transport::Transport;
+use crate::transport::Port;
 use crate::{MILLISECOND, Nanos, SECOND, Ticket};
 
 /// How long offered flows wait for room before their coflow fails, and how often they ask.
@@ -91,9 +91,9 @@ impl Member {
     }
 
     /// Charges for the flows that were found on disk, which have had their room before.
-    pub(super) fn keep_room(&mut self, all: &mut Resources, net: &Transport) {
+    pub(super) fn keep_room(&mut self, all: &mut Resources, net: &Port) {
         self.room.charge.allowed = net.offered(self.ticket).1;
-        self.room.charge.written = net.saved(self.ticket).1;
+        self.room.charge.written = net.saved_bytes(self.ticket);
         let charge = Some(self.room.charge);
         let restored = self.room.restored.take().map(|restored| *restored);
         all.ledger
@@ -102,7 +102,7 @@ impl Member {
     }
 
     /// Brings the charge up to date, and finds room for the flows that are offered past it.
-    pub(super) fn recharge(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) {
+    pub(super) fn recharge(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         let mut charge = self.room.charge;
         let (flows, offered) = net.offered(self.ticket);
         if self.failure().is_some() {
@@ -112,7 +112,7 @@ impl Member {
             self.set_charge(all, charge);
             return self.store_promise(cx);
         }
-        charge.written = net.saved(self.ticket).1;
+        charge.written = net.saved_bytes(self.ticket);
         charge.allowed = charge.allowed.max(offered.min(charge.bytes()));
         let doomed = self.is_doomed();
         if doomed || !self.lacks_flows() {
@@ -144,7 +144,7 @@ impl Member {
             true => 0,
             false => self.room.charge.bytes(),
         };
-        net.allow(cx.now(), self.ticket, allowance);
+        net.allow(self.ticket, allowance);
     }
 
     fn find_room(&mut self, cx: &Context, all: &mut Resources, offered: u64) -> Result<(), Error> {
@@ -185,12 +185,7 @@ impl Member {
 
     /// Fails the coflow if the disk could not finish it even with no other. That can be so of a
     /// share that may not be refused, or after another program has taken the space.
-    pub(super) fn check_room(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Transport,
-    ) {
+    pub(super) fn check_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         self.recharge(cx, all, net);
         let (needed, free) = (self.room.charge.reserved(), all.ledger.free());
         if free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT) {
@@ -198,7 +193,7 @@ impl Member {
         }
     }
 
-    fn give_up_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) {
+    fn give_up_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         if self.verdict.is_none() && self.lacks_flows() {
             self.fail(all.ledger.no_space(cx, self.room.charge.reserved()));
             self.recharge(cx, all, net);
@@ -216,7 +211,7 @@ impl Member {
 
 impl Members {
     /// Takes in news of the disk.
-    pub fn on_disk(&mut self, cx: &mut Context, net: &mut Transport, news: impl FnOnce(&mut Disk)) {
+    pub fn on_disk(&mut self, cx: &mut Context, net: &mut Port, news: impl FnOnce(&mut Disk)) {
         let was_full = self.all.ledger.free() == 0;
         news(&mut self.all.ledger.disk);
         let free = self.all.ledger.free();
@@ -224,7 +219,7 @@ impl Members {
         let concerned = |ticket: &&Ticket| {
             self.members.get(ticket).is_some_and(|member| {
                 let charge = member.room.charge;
-                charge.reserved() > free || charge.written != net.saved(**ticket).1
+                charge.reserved() > free || charge.written != net.saved_bytes(**ticket)
             })
         };
         let tickets: Vec<_> = match was_full == (free == 0) {
@@ -250,7 +245,7 @@ impl Members {
 
     /// Fails coflows until the rest can finish: the undeclared before the declared, and the young
     /// before the old. Left alone, all would write until the disk was full, and all would fail.
-    fn shed(&mut self, cx: &mut Context, net: &mut Transport, mut shortfall: u64) {
+    fn shed(&mut self, cx: &mut Context, net: &mut Port, mut shortfall: u64) {
         let reserving = self.all.ledger.reserving.iter();
         let mut order: Vec<_> = (reserving.filter_map(|ticket| self.members.get(ticket)))
             .filter(|member| member.verdict.is_none())

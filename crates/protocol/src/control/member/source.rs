@@ -11,7 +11,7 @@ use crate::control::shares::{Feed, Targets};
 use crate::control::tally::Tally;
 use crate::io::{Output, SourceInfo, SourceRef};
 use crate::request::{Code, Error};
-use crate::transport::{Outgoing, Transport};
+use crate::transport::{Outgoing, Port};
 use crate::{FlowId, FlowKey, FlowMeta, HostId, manifest};
 
 /// The driver's names for the sources that are open on this host.
@@ -122,7 +122,7 @@ impl Source {
         self.token.is_some() && self.info.is_none()
     }
 
-    pub fn is_stalled(&self, net: &Transport) -> bool {
+    pub fn is_stalled(&self, net: &Port) -> bool {
         self.token.is_some_and(|token| net.is_stalled(token))
     }
 
@@ -204,7 +204,7 @@ impl Source {
         Ok(())
     }
 
-    pub fn offer(&self, cx: &Context, transport: &mut Transport, part: usize) {
+    pub fn offer(&self, transport: &mut Port, part: usize) {
         if let Some((token, info)) = self.token.zip(self.info.as_ref()) {
             let mut meta = meta(info, part);
             if self.in_doubt {
@@ -220,7 +220,7 @@ impl Source {
                 },
                 receiver_load: self.targets.loads.get(part).copied(),
             };
-            transport.send(cx.now(), flow);
+            transport.send(flow);
         }
     }
 
@@ -233,12 +233,7 @@ impl Source {
     }
 
     /// Returns whether it was open.
-    pub fn close(
-        &mut self,
-        cx: &mut Context,
-        tokens: &mut Tokens,
-        transport: &mut Transport,
-    ) -> bool {
+    pub fn close(&mut self, cx: &mut Context, tokens: &mut Tokens, transport: &mut Port) -> bool {
         if self.info.take().is_some() {
             self.wanted_parts()
                 .for_each(|part| transport.cancel(self.key(part)));

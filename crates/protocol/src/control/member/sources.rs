@@ -10,7 +10,7 @@ use crate::control::shares::Part;
 use crate::control::tally::Tally;
 use crate::io::SourceInfo;
 use crate::request::{Code, Error};
-use crate::transport::Transport;
+use crate::transport::Port;
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// What says that a source is the one that the coflow was sent from.
@@ -134,7 +134,7 @@ impl Sources {
     }
 
     /// Whether a source that is not late has yet to open, or a read of one hangs.
-    pub fn is_blocked(&self, net: &Transport) -> bool {
+    pub fn is_blocked(&self, net: &Port) -> bool {
         let mut present = self
             .sources
             .iter()
@@ -190,7 +190,7 @@ impl Sources {
     pub fn on_opened(
         &mut self,
         cx: &mut Context,
-        (net, tokens): (&mut Transport, &mut Tokens),
+        (net, tokens): (&mut Port, &mut Tokens),
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
@@ -227,11 +227,11 @@ impl Sources {
     }
 
     /// Offers the flows of the opened sources whose slice has come.
-    pub fn offer_opened(&mut self, cx: &Context, net: &mut Transport) {
+    pub fn offer_opened(&mut self, cx: &Context, net: &mut Port) {
         while let Some(first) = self.intake.pop(cx.now()) {
             // Vetting that has begun since offers them at its end, if it finds them sound.
             if let Some(source) = self.sources.get(&first).filter(|_| !self.vetting) {
-                (source.wanted_parts()).for_each(|part| source.offer(cx, net, part));
+                (source.wanted_parts()).for_each(|part| source.offer(net, part));
             }
         }
     }
@@ -241,7 +241,7 @@ impl Sources {
         self.intake.deadline()
     }
 
-    fn end_vetting(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
+    fn end_vetting(&mut self, cx: &mut Context, (net, tokens): (&mut Port, &mut Tokens)) {
         let proven = self.has_opened_all() && self.proof == Proof::Sum(self.opened.sum);
         if !proven && !self.provable {
             return self.refuse_all(cx, (net, tokens));
@@ -253,14 +253,14 @@ impl Sources {
             source.in_doubt |= !proven && source.is_wanted();
             source
                 .wanted_parts()
-                .for_each(|part| source.offer(cx, net, part));
+                .for_each(|part| source.offer(net, part));
             if !source.is_wanted() {
                 self.busy -= usize::from(source.close(cx, tokens, net));
             }
         }
     }
 
-    fn refuse_all(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
+    fn refuse_all(&mut self, cx: &mut Context, (net, tokens): (&mut Port, &mut Tokens)) {
         let error = unproven(cx.host());
         self.sources
             .values()
@@ -273,7 +273,7 @@ impl Sources {
     pub fn resend(
         &mut self,
         cx: &mut Context,
-        (net, tokens): (&mut Transport, &mut Tokens),
+        (net, tokens): (&mut Port, &mut Tokens),
         flows: Vec<FlowId>,
     ) {
         let (proof, all_known) = (self.proof, self.has_opened_all());
@@ -304,7 +304,7 @@ impl Sources {
             } else if source.open(cx, tokens, proof == Proof::Undecided) {
                 self.busy += 1;
             } else if !self.vetting {
-                source.offer(cx, net, part);
+                source.offer(net, part);
             }
         }
     }
@@ -312,7 +312,7 @@ impl Sources {
     pub fn on_delivered(
         &mut self,
         cx: &mut Context,
-        (net, tokens): (&mut Transport, &mut Tokens),
+        (net, tokens): (&mut Port, &mut Tokens),
         flow: FlowId,
     ) {
         if let Some((source, part)) = find(&mut self.sources, flow) {
@@ -323,7 +323,7 @@ impl Sources {
         }
     }
 
-    pub fn close_all(&mut self, cx: &mut Context, (net, tokens): (&mut Transport, &mut Tokens)) {
+    pub fn close_all(&mut self, cx: &mut Context, (net, tokens): (&mut Port, &mut Tokens)) {
         for source in self.sources.values_mut() {
             source.close(cx, tokens, net);
         }

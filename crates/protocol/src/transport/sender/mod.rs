@@ -482,8 +482,8 @@ impl Sender {
         }
     }
 
-    pub fn is_source_stalled(&self, token: u64) -> bool {
-        self.stalled.contains_key(&token)
+    pub fn stalled_sources(&self) -> impl Iterator<Item = u64> {
+        self.stalled.keys().copied()
     }
 
     pub fn timeout(&self) -> Nanos {

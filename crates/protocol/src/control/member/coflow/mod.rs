@@ -21,7 +21,7 @@ use crate::control::tally::Tally;
 use crate::io::{Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
-use crate::transport::Transport;
+use crate::transport::{Port, Question};
 use crate::{CoflowId, FlowId, FlowKey, FlowMeta, Nanos, Ticket};
 
 pub struct Member {
@@ -151,14 +151,14 @@ impl Member {
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
-        net: &mut Transport,
+        net: &mut Port,
         brief: Brief,
         share: Share,
     ) {
         let (fresh, restored) = (self.term.is_none(), self.room.restored());
         if fresh {
             self.tenant = brief.tenant;
-            net.open(cx.now(), brief.profile);
+            net.open(brief.profile);
             all.stored
                 .remove(&self.ticket)
                 .into_iter()
@@ -206,7 +206,7 @@ impl Member {
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
-        net: &mut Transport,
+        net: &mut Port,
         serial: u32,
         order: Order,
     ) {
@@ -239,10 +239,7 @@ impl Member {
             Order::Confirm(key) => self.key = Some(key),
             Order::Decided(decision) => self.learn(cx, all, net, decision),
             Order::TakeStock => self.report_stock(cx),
-            Order::Poll => {
-                self.polled = true;
-                self.report_at = Some(cx.now());
-            }
+            Order::Poll => net.ask(self.ticket, Question::Report),
         }
     }
 
@@ -256,7 +253,7 @@ impl Member {
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
-        net: &mut Transport,
+        net: &mut Port,
         share: Share,
         send: bool,
     ) {
@@ -280,7 +277,7 @@ impl Member {
                 if self.incoming.contains_key(&flow) {
                     continue;
                 }
-                let meta = net.saved_meta(self.key_of(flow));
+                let meta = net.take_saved(self.key_of(flow));
                 if let Some(meta) = meta {
                     self.content.on_saved(flow, meta);
                     self.saved = self.saved.plus(Tally::of(flow, meta));
@@ -314,13 +311,7 @@ impl Member {
         }
     }
 
-    fn learn(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Transport,
-        decision: Decision,
-    ) {
+    fn learn(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, decision: Decision) {
         let verdict = decision.verdict;
         if let Verdict::Failed(error) = &verdict {
             // What was saved can still be read, but nothing more moves.
@@ -352,12 +343,15 @@ impl Member {
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
-        net: &mut Transport,
+        net: &mut Port,
         flow: FlowId,
-        meta: FlowMeta,
     ) {
         // A flow can arrive before the order that names it. It is counted when that comes.
+        let key = self.key_of(flow);
         let Some(saved @ None) = self.incoming.get_mut(&flow) else {
+            return;
+        };
+        let Some(meta) = net.take_saved(key) else {
             return;
         };
         *saved = Some(meta);
@@ -379,7 +373,7 @@ impl Member {
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
-        net: &mut Transport,
+        net: &mut Port,
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) {
@@ -400,7 +394,7 @@ impl Member {
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
-        net: &mut Transport,
+        net: &mut Port,
         flow: FlowId,
     ) {
         self.sources.on_delivered(cx, (net, &mut all.tokens), flow);
@@ -412,6 +406,13 @@ impl Member {
         }
     }
 
+    pub fn on_answer(&mut self, cx: &mut Context, net: &Port, question: Question) {
+        match question {
+            Question::Report => (self.polled, self.report_at) = (true, Some(cx.now())),
+            Question::Check => self.check(cx, net),
+        }
+    }
+
     /// The steward seems to be gone. A keeper that takes over will call; if none does, ask.
     pub fn lose_steward(&mut self, cx: &Context) {
         self.rejoin_at
@@ -419,7 +420,7 @@ impl Member {
     }
 
     /// Returns whether it is time to ask for a steward.
-    pub fn on_timer(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) -> bool {
+    pub fn on_timer(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) -> bool {
         if self.room.retry_at.is_some_and(|at| at <= cx.now()) {
             self.recharge(cx, all, net);
         }
@@ -429,7 +430,7 @@ impl Member {
         }
         if self.check_at <= cx.now() {
             self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
-            self.check(cx, net);
+            net.ask(self.ticket, Question::Check);
         }
         let rejoin = self.rejoin_at.is_some_and(|at| at <= cx.now());
         if rejoin {
@@ -458,7 +459,7 @@ impl Member {
     }
 
     /// Frees everything that the coflow has on this host.
-    pub fn leave(mut self, cx: &mut Context, all: &mut Resources, net: &mut Transport) {
+    pub fn leave(mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         net.close(self.ticket);
         self.sources.close_all(cx, (net, &mut all.tokens));
         self.sources.erase(cx);

@@ -7,7 +7,7 @@ use crate::control::message::{Message, Share, ToSteward};
 use crate::control::steward::host_lost;
 use crate::control::tally::Tally;
 use crate::io::Output;
-use crate::transport::Transport;
+use crate::transport::Port;
 use crate::{FlowId, Nanos};
 
 /// In a backlog most coflows are stalled, and asking makes every sender offer its flows afresh. So
@@ -16,13 +16,7 @@ const STALL_FETCH_INTERVAL: Nanos = 30 * crate::SECOND;
 
 impl Member {
     /// Drops what this host has of a flow, and asks for it again.
-    pub fn discard(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Transport,
-        flow: FlowId,
-    ) {
+    pub fn discard(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, flow: FlowId) {
         net.forget(self.key_of(flow));
         cx.output(Output::DiscardFlow(self.key_of(flow)));
         self.content.on_lost(flow);
@@ -77,11 +71,11 @@ impl Member {
     }
 
     /// Catches what no watch on one peer can: a lost offer, or a cut between two live members.
-    pub(super) fn check(&mut self, cx: &mut Context, net: &Transport) {
+    pub(super) fn check(&mut self, cx: &mut Context, net: &Port) {
         if let Some(term) = self.term {
             cx.send(term.host, Message::Check(self.id, term));
         }
-        let stored = net.saved(self.ticket).1;
+        let stored = net.saved_bytes(self.ticket);
         let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
         if stalled && !net.is_queued_behind(self.ticket) && self.stall_excused_until <= cx.now() {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;

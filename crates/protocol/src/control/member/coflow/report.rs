@@ -4,7 +4,7 @@ use super::Member;
 use crate::control::context::Context;
 use crate::control::message::{Pulse, Report, ToSteward};
 use crate::request::{Holdup, Stock};
-use crate::transport::Transport;
+use crate::transport::Port;
 use crate::{CoflowId, Nanos, Run};
 
 impl Member {
@@ -16,14 +16,14 @@ impl Member {
         self.term.is_some() && (news || self.report_at.is_some_and(|at| at <= now))
     }
 
-    pub fn report(&mut self, cx: &mut Context, net: &Transport, ahead: Option<CoflowId>) {
+    pub fn report(&mut self, cx: &mut Context, net: &Port, ahead: Option<CoflowId>) {
         let report = Report {
             serial: self.serial,
             checked: self.sources.checked(self.upto),
             saved: self.saved,
             opened: self.sources.opened(),
             content: self.content_sum(),
-            bytes_saved: self.room.saved.max(net.saved(self.ticket).1),
+            bytes_saved: self.room.saved.max(net.saved_bytes(self.ticket)),
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),
             fault: self.fault.clone(),
@@ -37,7 +37,7 @@ impl Member {
         }
     }
 
-    fn pulse(&self, cx: &Context, net: &Transport) -> Pulse {
+    fn pulse(&self, cx: &Context, net: &Port) -> Pulse {
         let counters = net.counters();
         let unsaved = self.incoming.len() as u32 - self.saved.flows;
         Pulse {
@@ -63,7 +63,7 @@ impl Member {
     }
 
     /// The first cause that applies. `ahead` is the coflow that this host is serving instead.
-    fn holdup(&self, net: &Transport, ahead: Option<CoflowId>) -> Option<Holdup> {
+    fn holdup(&self, net: &Port, ahead: Option<CoflowId>) -> Option<Holdup> {
         if self.sources.awaits_late() {
             Some(Holdup::LateSource)
         } else if self.room.retry_at.is_some() {
@@ -80,7 +80,7 @@ impl Member {
     }
 
     /// Whether a receiver has stopped answering this host's offers, or loss holds its own downlink back.
-    fn loses_data(&self, net: &Transport) -> bool {
+    fn loses_data(&self, net: &Port) -> bool {
         let mut receivers = self.sources.awaited().into_iter();
         receivers.any(|host| net.suspects(host)) || (self.lacks_flows() && net.loss_bound())
     }

@@ -1,0 +1,179 @@
+//! The control plane as a driver sees it.
+
+use std::sync::Arc;
+
+use super::Control;
+use super::context::Pump;
+use crate::control;
+use crate::io::{Boot, Fingerprint, Output, SourceInfo};
+use crate::request::{Error, Request, RequestId};
+use crate::transport::Port;
+use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
+
+/// One host's control plane. After any `handle_*` call, drain [`Plane::poll_output`] and
+/// [`Plane::poll_datagram`]. Whenever its port or the transport has something for the other, let
+/// them exchange it, and call [`Plane::handle_notices`].
+pub struct Plane {
+    control: Control,
+    pub port: Port,
+}
+
+impl Plane {
+    pub fn new(config: crate::Config, boot: Boot) -> Self {
+        let (mut control, mut port) = (Control::new(config, boot), Port::default());
+        control.settle(&mut port);
+        Self { control, port }
+    }
+
+    /// An unsealed datagram that starts with [`kind::CONTROL`](crate::io::kind::CONTROL).
+    pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
+        self.control(now, |control, _| control.handle_datagram(from, bytes));
+    }
+
+    /// Takes in what the last exchange brought.
+    pub fn handle_notices(&mut self, now: Nanos) {
+        while let Some(notice) = self.port.poll() {
+            self.control(now, |control, net| control.handle_notice(net, notice));
+        }
+    }
+
+    /// The CRC-32C of a whole stored flow. Give it before the flow's last piece is reported saved,
+    /// and after a boot. Without it, a source that was only touched cannot be sent again.
+    pub fn handle_checksum(&mut self, key: FlowKey, crc32c: u32) {
+        self.control.handle_checksum(key, crc32c);
+    }
+
+    pub fn handle_persisted(&mut self, now: Nanos, token: u64) {
+        self.control(now, |control, _| control.handle_persisted(token));
+    }
+
+    /// Answers `OpenSource`. Also reports a source that later fails to read, or changes.
+    pub fn handle_source(&mut self, now: Nanos, token: u64, result: Result<SourceInfo, Error>) {
+        self.control(now, |control, net| {
+            control.handle_source(net, token, result)
+        });
+    }
+
+    /// What a source that `OpenSource` asks for was when this host opened it before, if it did.
+    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
+        self.control.fingerprint(token)
+    }
+
+    /// A stored flow failed its checksum, or is gone.
+    pub fn handle_damage(&mut self, now: Nanos, key: FlowKey) {
+        self.control(now, |control, net| control.handle_damage(net, key));
+    }
+
+    /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.
+    pub fn handle_free_space(&mut self, now: Nanos, bytes: u64) {
+        self.control(now, |control, net| control.handle_free_space(net, bytes));
+    }
+
+    /// The most flow data that the disk could take if it were empty.
+    pub fn handle_disk_capacity(&mut self, now: Nanos, bytes: u64) {
+        self.control(now, |control, net| control.handle_disk_capacity(net, bytes));
+    }
+
+    /// Why flow data cannot be written, or `None` once it can. Meanwhile the host refuses to
+    /// receive, and fails the coflows that wait for it to.
+    pub fn handle_disk_fault(&mut self, now: Nanos, fault: Option<String>) {
+        self.control(now, |control, net| control.handle_disk_fault(net, fault));
+    }
+
+    /// The wall clock's reading, given before each request and timeout.
+    pub fn handle_wall_clock(&mut self, now: Nanos, unix_nanos: u64) {
+        self.control.at(now).handle_wall_clock(unix_nanos);
+    }
+
+    pub fn handle_request(&mut self, now: Nanos, id: RequestId, request: Request) {
+        self.control(now, |control, net| control.handle_request(net, id, request));
+    }
+
+    /// The client has gone, so the request needs no reply.
+    pub fn abandon_request(&mut self, id: RequestId) {
+        self.control.abandon_request(id);
+    }
+
+    /// Takes up a new host list, in ascending order. Change it on every host, and wait until
+    /// `handovers_left` is 0 on all of them before the next change.
+    pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) -> Result<(), Error> {
+        self.control(now, |control, _| control.set_hosts(hosts))
+    }
+
+    /// Takes up a host list, racks and limits together. An error changes nothing.
+    pub fn reconfigure(
+        &mut self,
+        now: Nanos,
+        hosts: Arc<[HostId]>,
+        config: control::Config,
+    ) -> Result<(), Error> {
+        self.control(now, |control, _| control.reconfigure(hosts, config))
+    }
+
+    /// Takes up new limits, deadlines and quotas. New racks wait for the next host list.
+    pub fn set_limits(&mut self, config: control::Config) {
+        self.control.set_limits(config);
+    }
+
+    /// A draining host refuses to send or receive for new coflows. This survives a restart
+    /// once `settings_synced` is true. The host can leave the list once `coflows_joined` is 0.
+    pub fn set_draining(&mut self, draining: bool) {
+        self.control.set_draining(draining);
+    }
+
+    pub fn stats(&self) -> control::Stats {
+        self.control.stats()
+    }
+
+    /// The ID of a coflow that this host sends or receives for.
+    pub fn coflow_of(&self, ticket: Ticket) -> Option<CoflowId> {
+        self.control.coflow_of(ticket)
+    }
+
+    /// The tenant of a coflow that this host sends or receives for.
+    pub fn tenant_of(&self, ticket: Ticket) -> Option<&str> {
+        self.control.tenant_of(ticket)
+    }
+
+    pub fn handle_timeout(&mut self, now: Nanos) {
+        if self.next_deadline().is_some_and(|at| at <= now) {
+            self.control(now, Control::handle_timeout);
+        }
+    }
+
+    /// Perform a discard only once the commands that came with it have been exchanged.
+    #[inline]
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.control.poll_output()
+    }
+
+    #[inline]
+    pub fn has_output(&self) -> bool {
+        self.control.cx.has_output()
+    }
+
+    /// A datagram for a peer's plane. Charge the transport for it.
+    #[inline]
+    pub fn poll_datagram(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
+        self.control.poll_transmit(now)
+    }
+
+    /// When to call [`Plane::handle_timeout`].
+    #[inline]
+    pub fn next_deadline(&self) -> Option<Nanos> {
+        self.control.next_deadline()
+    }
+
+    /// The time of the last call.
+    #[inline]
+    pub(crate) fn now(&self) -> Nanos {
+        self.control.cx.now()
+    }
+
+    /// Runs an event, and all that follows from it within the control plane.
+    fn control<T>(&mut self, now: Nanos, event: impl FnOnce(&mut Control, &mut Port) -> T) -> T {
+        let result = event(self.control.at(now), &mut self.port);
+        self.control.settle(&mut self.port);
+        result
+    }
+}

@@ -1,0 +1,350 @@
+//! The control plane's end of the transport: commands go in, and events come out.
+//!
+//! The two halves run apart, and meet only in [`Port::exchange`], which is short. So no manifest or
+//! vote holds up a burst. What a port says of the transport is as of the last exchange.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rustc_hash::FxHashMap;
+
+use super::Transport;
+use super::pieces::StoredFlow;
+use super::types::{Counters, Event, Outgoing, Profile, Stake};
+use crate::{FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
+
+/// Room that the queues keep while they are empty.
+const KEPT: usize = 64;
+
+/// Each stands for the method of [`Transport`] that has its name.
+enum Command {
+    Open(Box<Profile>),
+    Extend(Ticket, Box<Stake>),
+    Restore(StoredFlow),
+    Send(Outgoing),
+    Cancel(FlowKey),
+    Forget(FlowKey),
+    Allow(Ticket, u64),
+    Close(Ticket),
+    StrainedTimeout(Nanos),
+}
+
+/// What a command can make old news.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    Coflow(Ticket),
+    Incoming(FlowKey),
+    Outgoing(FlowKey),
+}
+
+impl Command {
+    fn outdates(&self) -> Option<Subject> {
+        match *self {
+            Self::Send(Outgoing { key, .. }) | Self::Cancel(key) => Some(Subject::Outgoing(key)),
+            Self::Forget(key) => Some(Subject::Incoming(key)),
+            Self::Close(ticket) => Some(Subject::Coflow(ticket)),
+            _ => None,
+        }
+    }
+}
+
+impl Event {
+    fn subjects(&self) -> [Subject; 2] {
+        let (ticket, flow) = match *self {
+            Self::Saved { key, .. } | Self::Changed { key, .. } => {
+                (key.ticket, Subject::Incoming(key))
+            }
+            Self::AppendEmpty(piece) => (piece.key.ticket, Subject::Incoming(piece.key)),
+            Self::Delivered { key } => (key.ticket, Subject::Outgoing(key)),
+            Self::WantsRoom(ticket) => (ticket, Subject::Coflow(ticket)),
+        };
+        [Subject::Coflow(ticket), flow]
+    }
+}
+
+/// Why a coflow's member wants to know how it stands on the links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Question {
+    /// For a client's status.
+    Report,
+    /// To tell whether it has stalled.
+    Check,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Notice {
+    Event(Event),
+    /// Follows [`Port::ask`]. The port's account of the links is fresh while this is handled.
+    Answer(Ticket, Question),
+}
+
+/// What a receiver has of one coflow.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Totals {
+    offered: (u64, u64),
+    saved_bytes: u64,
+}
+
+/// How the links stood when a question was last answered.
+#[derive(Default)]
+struct Links {
+    /// For each coflow that was asked about: the one ahead of it, and whether it waits for that.
+    places: FxHashMap<Ticket, (Option<Ticket>, bool)>,
+    counters: Counters,
+    loss_bound: bool,
+    suspects: Vec<HostId>,
+    stalled: Vec<u64>,
+}
+
+#[derive(Default)]
+pub struct Port {
+    commands: VecDeque<Command>,
+    /// How many of the commands outdate each subject. An event from before them is dropped.
+    outdated: FxHashMap<Subject, u32>,
+    /// The commands close a coflow, and they drop flows that may come again at once.
+    closes: bool,
+    reopens: bool,
+    questions: Vec<(Ticket, Question)>,
+    notices: VecDeque<Notice>,
+    /// Only for coflows that have any.
+    totals: FxHashMap<Ticket, Totals>,
+    /// Flows that are wholly saved, until their member takes them.
+    saved: BTreeMap<FlowKey, FlowMeta>,
+    disk_bound: bool,
+    links: Links,
+}
+
+impl Port {
+    fn command(&mut self, command: Command) {
+        if let Some(subject) = command.outdates() {
+            *self.outdated.entry(subject).or_default() += 1;
+        }
+        self.commands.push_back(command);
+    }
+
+    pub fn open(&mut self, profile: Profile) {
+        self.reopens |= self.closes;
+        self.command(Command::Open(Box::new(profile)));
+    }
+
+    pub fn extend(&mut self, ticket: Ticket, stake: &Stake) {
+        self.command(Command::Extend(ticket, Box::new(stake.clone())));
+    }
+
+    /// Call it once for each stored flow of a coflow that has just been opened.
+    pub fn restore(&mut self, flow: StoredFlow) {
+        let totals = self.totals.entry(flow.key.ticket).or_default();
+        let (flows, bytes) = totals.offered;
+        totals.offered = (flows + 1, bytes.saturating_add(flow.meta.length));
+        totals.saved_bytes += flow.durable;
+        if flow.durable >= flow.meta.length {
+            self.saved.insert(flow.key, flow.meta);
+        }
+        self.command(Command::Restore(flow));
+    }
+
+    pub fn send(&mut self, flow: Outgoing) {
+        self.command(Command::Send(flow));
+    }
+
+    pub fn cancel(&mut self, key: FlowKey) {
+        self.command(Command::Cancel(key));
+    }
+
+    /// The coflow's totals fall at the next exchange, which raises [`Event::WantsRoom`].
+    pub fn forget(&mut self, key: FlowKey) {
+        self.saved.remove(&key);
+        self.reopens = true;
+        self.command(Command::Forget(key));
+    }
+
+    pub fn allow(&mut self, ticket: Ticket, bytes: u64) {
+        // Each saved flow brings one, and only the last counts.
+        (self.commands).pop_back_if(|last| matches!(last, Command::Allow(t, _) if *t == ticket));
+        self.command(Command::Allow(ticket, bytes));
+    }
+
+    pub fn close(&mut self, ticket: Ticket) {
+        self.totals.remove(&ticket);
+        if self.totals.is_empty() {
+            self.totals.shrink_to(KEPT);
+        }
+        let key = |end| FlowKey {
+            ticket,
+            flow: FlowId {
+                batch: end,
+                index: end,
+            },
+        };
+        (self.saved.extract_if(key(0)..=key(u32::MAX), |_, _| true)).for_each(drop);
+        self.closes = true;
+        self.command(Command::Close(ticket));
+    }
+
+    pub fn set_strained_timeout(&mut self, timeout: Nanos) {
+        self.command(Command::StrainedTimeout(timeout));
+    }
+
+    /// Has a [`Notice::Answer`] follow.
+    pub fn ask(&mut self, ticket: Ticket, question: Question) {
+        self.questions.push((ticket, question));
+    }
+
+    /// How many of a coflow's flows are offered, begun or saved here, and their whole lengths.
+    pub fn offered(&self, ticket: Ticket) -> (u64, u64) {
+        self.totals.get(&ticket).map_or((0, 0), |sums| sums.offered)
+    }
+
+    /// A coflow's durable bytes here, those of restored and unfinished flows included.
+    pub fn saved_bytes(&self, ticket: Ticket) -> u64 {
+        self.totals.get(&ticket).map_or(0, |sums| sums.saved_bytes)
+    }
+
+    /// What a flow holds, if it is wholly saved here. The port then forgets it.
+    pub fn take_saved(&mut self, key: FlowKey) -> Option<FlowMeta> {
+        self.saved.remove(&key)
+    }
+
+    pub fn disk_bound(&self) -> bool {
+        self.disk_bound
+    }
+
+    /// The better-ranked coflow that is served instead. This and the next five need an answer.
+    pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
+        self.links.places.get(&ticket)?.0
+    }
+
+    pub fn is_queued_behind(&self, ticket: Ticket) -> bool {
+        self.links.places.get(&ticket).is_some_and(|place| place.1)
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.links.counters
+    }
+
+    pub fn loss_bound(&self) -> bool {
+        self.links.loss_bound
+    }
+
+    pub fn suspects(&self, peer: HostId) -> bool {
+        self.links.suspects.binary_search(&peer).is_ok()
+    }
+
+    pub fn is_stalled(&self, token: u64) -> bool {
+        self.links.stalled.contains(&token)
+    }
+
+    /// Whether commands or questions wait for an exchange.
+    #[inline]
+    pub fn has_requests(&self) -> bool {
+        !self.commands.is_empty() || !self.questions.is_empty()
+    }
+
+    /// Whether the commands drop flows that may come again. The discards that go with them must
+    /// then reach the disk's queue after the exchange, and before the transport takes more data.
+    pub fn reopens(&self) -> bool {
+        self.reopens
+    }
+
+    pub fn poll(&mut self) -> Option<Notice> {
+        while let Some(notice) = self.notices.pop_front() {
+            if is_current(&notice, &self.outdated) {
+                return Some(notice);
+            }
+        }
+        self.notices.shrink_to(KEPT);
+        if !self.links.places.is_empty() {
+            self.links.places = FxHashMap::default();
+        }
+        None
+    }
+
+    /// Hands over the commands, and takes the events. It stops early after `most_flows` commands
+    /// about outgoing flows, and then returns false: call it again before [`Port::poll`].
+    pub fn exchange(&mut self, now: Nanos, net: &mut Transport, mut most_flows: usize) -> bool {
+        while let Some(event) = net.poll_event() {
+            if is_current(&Notice::Event(event), &self.outdated) {
+                if let Event::Saved { key, .. } = event {
+                    self.saved
+                        .extend(net.saved_meta(key).map(|meta| (key, meta)));
+                }
+                self.notices.push_back(Notice::Event(event));
+            }
+        }
+        while let Some(command) = self.commands.pop_front() {
+            let subject = command.outdates();
+            self.apply(now, net, command);
+            if let Some(subject) = subject {
+                let count = self.outdated.get_mut(&subject).expect("it was counted");
+                *count -= 1;
+                if *count == 0 {
+                    self.outdated.remove(&subject);
+                }
+            }
+            // A coflow's other commands must take effect together, before it hears any offer.
+            if let Some(Subject::Outgoing(_)) = subject {
+                most_flows = most_flows.saturating_sub(1);
+                if most_flows == 0 && !self.commands.is_empty() {
+                    return false;
+                }
+            }
+        }
+        (self.closes, self.reopens) = (false, false);
+        self.commands.shrink_to(KEPT);
+        self.outdated.shrink_to(KEPT);
+        self.look_at(net);
+        true
+    }
+
+    fn apply(&mut self, now: Nanos, net: &mut Transport, command: Command) {
+        match command {
+            Command::Open(profile) => net.open(now, *profile),
+            Command::Extend(ticket, stake) => net.extend(ticket, &stake),
+            Command::Restore(flow) => net.restore(flow),
+            Command::Send(flow) => net.send(now, flow),
+            Command::Cancel(key) => net.cancel(key),
+            Command::Forget(key) => {
+                net.forget(key);
+                net.touched.insert(key.ticket);
+                (self.notices).push_back(Notice::Event(Event::WantsRoom(key.ticket)));
+            }
+            Command::Allow(ticket, bytes) => net.allow(now, ticket, bytes),
+            Command::Close(ticket) => net.close(ticket),
+            Command::StrainedTimeout(timeout) => net.set_strained_timeout(timeout),
+        }
+    }
+
+    fn look_at(&mut self, net: &mut Transport) {
+        for ticket in std::mem::take(&mut net.touched) {
+            let totals = Totals {
+                offered: net.offered(ticket),
+                saved_bytes: net.saved(ticket).1,
+            };
+            match totals == Totals::default() {
+                true => self.totals.remove(&ticket),
+                false => self.totals.insert(ticket, totals),
+            };
+        }
+        self.disk_bound = net.disk_bound();
+        if self.questions.is_empty() {
+            return;
+        }
+        for (ticket, question) in std::mem::take(&mut self.questions) {
+            let place = (net.ahead_of(ticket), net.is_queued_behind(ticket));
+            self.links.places.insert(ticket, place);
+            self.notices.push_back(Notice::Answer(ticket, question));
+        }
+        self.links.counters = net.counters();
+        self.links.loss_bound = net.loss_bound();
+        self.links.stalled = net.sender.stalled_sources().collect();
+        self.links.suspects = net.common.silence.peers().collect();
+        self.links.suspects.sort_unstable();
+    }
+}
+
+fn is_current(notice: &Notice, outdated: &FxHashMap<Subject, u32>) -> bool {
+    let is_outdated = |subject| outdated.contains_key(subject);
+    match notice {
+        Notice::Event(event) => outdated.is_empty() || !event.subjects().iter().any(is_outdated),
+        Notice::Answer(..) => true,
+    }
+}
