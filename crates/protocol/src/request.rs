@@ -1,5 +1,7 @@
 //! Client calls and their answers, apart from HTTP. Every call is safe to repeat at any host.
 
+use std::num::NonZeroU16;
+
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::Batch;
@@ -24,6 +26,9 @@ pub struct Caller {
     pub operator: bool,
     /// What the application calls its work. A coflow keeps that of the call that admits it.
     pub label: String,
+    /// Likewise its tenant's weight, and a priority that the tenant is allowed.
+    pub weight: Option<NonZeroU16>,
+    pub priority: i8,
 }
 
 impl Caller {

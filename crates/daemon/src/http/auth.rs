@@ -125,7 +125,7 @@ fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<A
         key: key_digest(tenant, key.unwrap_or_default()),
         // Applications that run as root must still be kept apart by their keys.
         operator: operator && key.is_none(),
-        label: String::new(),
+        ..Caller::default()
     };
     Ok(Author(caller, user))
 }

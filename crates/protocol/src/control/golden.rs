@@ -53,6 +53,8 @@ fn calls() -> [(&'static str, String); 4] {
         route,
         again: true,
         caller: Caller {
+            weight: BASIS.weight,
+            priority: BASIS.priority,
             tenant: "etl".into(),
             key: [0xee; 16],
             operator: false,
@@ -166,7 +168,7 @@ fn votes() -> [(&'static str, String); 2] {
 }
 
 fn orders() -> [(&'static str, String); 2] {
-    let mut survey = Survey::new(TICKET, Some(&batch()), None);
+    let mut survey = Survey::of(&record(), Some(&batch()));
     let parts = shares::split(&mut survey, 60, batch(), |_| true);
     let share = |parts| Share { upto: 61, parts };
     let decision = Decision {

@@ -13,6 +13,7 @@ use super::message::{Decision, Op};
 use super::packed::Packed;
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
+use crate::transport::Basis;
 use crate::{HostId, Ticket};
 
 /// A register's value. `None` says that the ID has not been admitted.
@@ -25,6 +26,7 @@ pub struct Record {
     pub key: [u8; 16],
     pub label: String,
     pub lease: Leases,
+    pub basis: Basis,
     pub estimate: Option<Estimate>,
     /// The digest of batch 0, if the coflow was submitted whole.
     pub whole: Option<u64>,

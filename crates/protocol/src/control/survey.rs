@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::xxh3_64;
 
+use super::record::Record;
 use super::shares::{self, declared, groups, total};
 use crate::manifest::Batch;
 use crate::request::Estimate;
-use crate::transport::{Line, Load, Profile, Size, Stake};
+use crate::transport::{Basis, Line, Load, Profile, Size, Stake};
 use crate::{HostId, Ticket};
 
 pub struct Survey {
@@ -19,9 +21,18 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn new(ticket: Ticket, whole: Option<&Batch>, estimate: Option<Estimate>) -> Self {
+    pub fn of(record: &Record, whole: Option<&Batch>) -> Self {
+        let mut survey = Self::new(record.ticket, whole, record.estimate);
+        survey.profile.basis = record.basis;
+        survey.profile.tenant = xxh3_64(record.tenant.as_bytes()) as u32;
+        survey
+    }
+
+    fn new(ticket: Ticket, whole: Option<&Batch>, estimate: Option<Estimate>) -> Self {
         let mut profile = Profile {
             ticket,
+            basis: Basis::default(),
+            tenant: 0,
             size: estimate.map(|estimate| Size {
                 total: estimate.total_bytes,
                 most_sent: estimate.bottleneck_bytes,

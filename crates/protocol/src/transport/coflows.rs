@@ -19,7 +19,7 @@ const MOST_DELAYED: usize = 1 << 16;
 
 pub(super) struct Coflow {
     pub progress: Progress,
-    rank: Rank,
+    pub rank: Rank,
     pub outgoing: FxHashMap<FlowId, Handle>,
     pub incoming: FxHashMap<FlowId, Handle>,
     /// The lengths of the flows that are wholly durable here.
@@ -74,8 +74,8 @@ impl Coflows {
     }
 
     pub fn open(&mut self, now: Nanos, profile: Profile) {
-        let progress = Progress::new(&profile, self.config.policy);
-        let rank = rank::rank(&self.config, &profile, progress.view());
+        let progress = Progress::new(&profile, &self.config);
+        let rank = rank::rank(self.config.policy, &progress);
         let slot = self.all.insert(Coflow {
             progress,
             rank,
@@ -121,6 +121,13 @@ impl Coflows {
             ends,
         };
         self.update(place.slot, |progress| progress.advance(host, side, step));
+        let queue = match side {
+            Side::Sends => &mut self.uplink,
+            Side::Receives => &mut self.downlink,
+        };
+        for slot in queue.carried(place.slot, bytes) {
+            self.update(slot, Progress::fall_overdue);
+        }
     }
 
     pub fn place(&self, slot: Slot, handle: Handle, flow: FlowId, length: u64) -> Place {
@@ -166,11 +173,10 @@ impl Coflows {
         let coflow = &mut self.all[slot];
         let before = coflow.progress.view();
         change(&mut coflow.progress);
-        let view = coflow.progress.view();
-        if view == before {
+        if coflow.progress.view() == before {
             return;
         }
-        let rank = rank::rank(&self.config, coflow.progress.profile(), view);
+        let rank = rank::rank(self.config.policy, &coflow.progress);
         if std::mem::replace(&mut coflow.rank, rank) != rank {
             self.uplink.rerank(slot, rank);
             self.downlink.rerank(slot, rank);

@@ -3,17 +3,23 @@
 //! It travels in a [`Report`] of eight bytes, whatever the coflow's shape. Every figure there only
 //! ever moves one way, so reports merge in any order, a stale one is harmless, and hosts that have
 //! heard the same things agree exactly.
+//!
+//! Sizes are in bytes of the link that the coflow's basis names. A host with half of that rate counts
+//! each of its own bytes as two, so no host needs to know another's rate.
 
-use super::config::Policy;
+use super::config::{Config, Policy};
 use super::level::Level;
 use super::marks::{Marks, OwnMarks, Span};
 use super::mesh::Bound;
-use super::types::{Profile, Stake};
+use super::types::{Basis, Profile, Stake};
 use super::wire::Report;
 use crate::{FlowId, HostId};
 
-/// In an open coflow, one flow in this many is a pilot.
+/// In an open coflow, one flow in this many is a pilot: `journal/ragged-stages.md`.
 const OPEN_STRIDE: u32 = 4;
+
+/// A span has 0 to 32 marks.
+const MARK_COUNTS: u16 = 33;
 
 /// The direction in which a host takes part in a coflow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,11 +36,14 @@ pub(super) struct View {
     pub marks: Marks,
     /// The most that one host has moved.
     pub moved: Level,
-    /// Under `fifo-tiers`, the most that one host has to move in all, so far as that shows.
+    /// Under `fifo-tiers`, the most that one host has to move in all, so far as that shows. It
+    /// stays 0 while the profile's size says the same.
     /// Otherwise the bytes moved by all hosts, if they keep up with the one furthest ahead.
     pub projected: Level,
     /// An open coflow's width so far, in half octaves.
     width: u8,
+    /// The greatest extent at which some link found it overdue.
+    overdue_at: Option<Level>,
 }
 
 impl View {
@@ -44,33 +53,60 @@ impl View {
         (f64::from(self.width) / 2.0).exp2()
     }
 
+    /// The whole bottleneck of a coflow whose profile gives it as `told`.
+    pub fn whole(self, told: u64) -> u64 {
+        match self.projected {
+            level if level == Level::default() || level == Level::of(told) => told,
+            level => level.bytes(),
+        }
+    }
+
+    /// The whole bottleneck, so far as that shows.
+    pub fn extent(self, profile: &Profile) -> Level {
+        let told = profile.size.map_or(0, |size| size.bottleneck());
+        Level::of(self.whole(told)).max(self.moved)
+    }
+
+    /// A coflow that proves larger than it seemed is no longer overdue.
+    pub fn is_overdue(self, profile: &Profile) -> bool {
+        (self.overdue_at).is_some_and(|extent| extent >= self.extent(profile))
+    }
+
+    fn fall_overdue(&mut self, profile: &Profile) {
+        self.overdue_at = self.overdue_at.max(Some(self.extent(profile)));
+    }
+
     fn merge(&mut self, other: Self) {
+        self.overdue_at = self.overdue_at.max(other.overdue_at);
         self.marks.merge(other.marks);
         self.moved = self.moved.max(other.moved);
         self.projected = self.projected.max(other.projected);
         self.width = self.width.max(other.width);
     }
 
-    fn encode(self) -> Report {
+    fn encode(self, overdue: bool) -> Report {
         let Span { halvings, marks } = self.marks.span;
-        let shape = u16::from(self.width) << 12 | u16::from(halvings) << 6 | u16::from(marks);
+        let span = u16::from(halvings) * MARK_COUNTS + u16::from(marks);
+        let shape = u16::from(self.width) << 12 | u16::from(overdue) << 11 | span;
         let ([a, b, c, d], [e, f]) = (self.marks.set.to_le_bytes(), shape.to_le_bytes());
         Report([self.moved.0, self.projected.0, e, f, a, b, c, d])
     }
 
-    fn decode(Report([moved, projected, e, f, set @ ..]): Report) -> Self {
+    fn decode(Report([moved, projected, e, f, set @ ..]): Report) -> (Self, bool) {
+        let span = u16::from_le_bytes([e, f & 7]);
         let span = Span {
-            halvings: (u16::from_le_bytes([e, f]) >> 6) as u8 & 63,
-            marks: e & 63,
+            halvings: (span / MARK_COUNTS) as u8,
+            marks: (span % MARK_COUNTS) as u8,
         };
         let set = u32::from_le_bytes(set);
-        Self {
-            bound: None,
+        let view = Self {
             marks: Marks { span, set },
             moved: Level(moved),
             projected: Level(projected),
             width: f >> 4,
-        }
+            ..Self::default()
+        };
+        (view, f & 8 != 0)
     }
 }
 
@@ -106,6 +142,8 @@ impl Tally {
 pub(super) struct Progress {
     profile: Profile,
     tiers: bool,
+    /// This host's link, in the basis's unit.
+    rate: u32,
     sides: [Tally; 2],
     /// Some of this host's flows have no declared size.
     blind: bool,
@@ -120,8 +158,12 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub fn new(profile: &Profile, policy: Policy) -> Self {
-        let tiers = policy == Policy::FifoTiers;
+    pub fn new(profile: &Profile, config: &Config) -> Self {
+        let tiers = config.policy == Policy::FifoTiers;
+        let (mut profile, rate) = (*profile, Basis::rate_of(config.link_bytes_per_s));
+        if profile.basis.rate == 0 {
+            profile.basis.rate = rate;
+        }
         let bounds = profile.size.filter(|_| tiers && profile.mesh).map(|size| {
             [
                 Bound::new(profile.senders, size.most_sent),
@@ -129,8 +171,9 @@ impl Progress {
             ]
         });
         Self {
-            profile: *profile,
+            profile,
             tiers,
+            rate,
             bounds,
             sides: Default::default(),
             blind: false,
@@ -172,6 +215,20 @@ impl Progress {
         &self.profile
     }
 
+    /// What one byte on this host's link counts as.
+    pub fn slowness(&self) -> f64 {
+        f64::from(self.profile.basis.rate) / f64::from(self.rate)
+    }
+
+    fn level_of(&self, own_bytes: u64) -> Level {
+        Level::of((own_bytes as f64 * self.slowness()) as u64)
+    }
+
+    /// Notes that one of this host's links has passed it over for too long.
+    pub fn fall_overdue(&mut self) {
+        self.view.fall_overdue(&self.profile);
+    }
+
     pub fn view(&self) -> View {
         let bound = (self.bounds.as_ref()).map(|[sent, received]| sent.most.max(received.most));
         View { bound, ..self.view }
@@ -179,23 +236,58 @@ impl Progress {
 
     /// What to tell a peer of this host's flows on `side`.
     pub fn report(&self, side: Side) -> Report {
-        let Some([sent, received]) = &self.bounds else {
-            return self.view.encode();
+        let overdue = self.view.is_overdue(&self.profile);
+        let Some(bounds) = &self.bounds else {
+            return self.view.encode(overdue);
         };
-        let (moved, left) = (self.view.moved, self.sides[side as usize].left());
-        Report([moved.0, left.0, sent.most.0, received.most.0, 0, 0, 0, 0])
+        let [sent, received] = bounds.each_ref().map(|bound| bound.most.0);
+        let (moved, left) = (self.view.moved.0, self.sides[side as usize].left().0);
+        let whole = self.view.projected.0;
+        Report([moved, left, sent, received, whole, overdue.into(), 0, 0])
     }
 
     /// Merges a report from a peer on `side`.
     pub fn hear(&mut self, host: HostId, side: Side, report: Report) {
-        let Some(bounds) = &mut self.bounds else {
-            return self.view.merge(View::decode(report));
+        let (mut heard, overdue) = match &mut self.bounds {
+            None => View::decode(report),
+            Some(bounds) => {
+                let [moved, left, sent, received, projected, overdue, ..] = report.0.map(Level);
+                bounds[side as usize].hear(host, left);
+                for (bound, most) in bounds.iter_mut().zip([sent, received]) {
+                    bound.most = bound.most.min(most);
+                }
+                let heard = View {
+                    moved,
+                    projected,
+                    ..View::default()
+                };
+                (heard, overdue.0 > 0)
+            }
         };
-        let [moved, left, sent, received, ..] = report.0.map(Level);
-        self.view.moved = self.view.moved.max(moved);
-        bounds[side as usize].hear(host, left);
-        for (bound, most) in bounds.iter_mut().zip([sent, received]) {
-            bound.most = bound.most.min(most);
+        if overdue {
+            heard.fall_overdue(&self.profile);
+        }
+        let is_news = heard.projected > self.view.projected;
+        self.view.merge(heard);
+        if is_news {
+            self.project_declared();
+        }
+    }
+
+    /// Counts this host's declared part in the projection. If the profile has a size, no host does
+    /// so until one knows that size to be wrong: a host whose part takes longer, or else the busiest
+    /// on a faster link. Where it is an estimate, any host may be the busiest.
+    fn project_declared(&mut self) {
+        let told = self.profile.size.map_or(0, |size| size.bottleneck());
+        let declared = self.sides[0].declared.max(self.sides[1].declared);
+        let bytes = match self.profile.senders > 0 && !self.blind {
+            true => declared,
+            false => declared.max(told),
+        };
+        let own = self.level_of(bytes);
+        let corrects = own > Level::of(told) || (own < Level::of(told) && bytes >= told);
+        if corrects || self.view.projected > Level::default() {
+            self.view.projected = self.view.projected.max(own);
         }
     }
 
@@ -217,6 +309,7 @@ impl Progress {
             tally.declared = tally.declared.saturating_add(load.bytes.unwrap_or(0));
             self.blind |= load.bytes.is_none();
         }
+        self.project_declared();
         if self.bounds.is_some() {
             return;
         }
@@ -226,11 +319,9 @@ impl Progress {
         self.own_marks.add(span, numbers, before..self.work);
         let width = (2.0 * f64::from(stake.width.max(1)).log2()).round() as u8;
         self.view.merge(View {
-            bound: None,
             marks: Marks { span, set: 0 },
-            moved: Level::default(),
-            projected: Level::of(self.sides[0].declared.max(self.sides[1].declared)),
             width: width.min(View::WIDEST),
+            ..View::default()
         });
     }
 
@@ -253,9 +344,9 @@ impl Progress {
             }
             (true, None, _) => tally.moved,
         };
-        self.view.moved = self.view.moved.max(Level::of(tally.moved));
-        self.view.projected = self.view.projected.max(Level::of(projected));
-        let left = tally.left();
+        let (moved, left) = (tally.moved, tally.left());
+        self.view.moved = self.view.moved.max(self.level_of(moved));
+        self.view.projected = self.view.projected.max(self.level_of(projected));
         if before != Some(left) {
             self.hear_left(host, side, left);
         }
@@ -275,11 +366,12 @@ impl Progress {
         // Uneven flows end one by one. Even ones may all end together, and only bytes tell.
         let projected = self.view.projected.bytes();
         let whole = match self.profile.size {
-            Some(size) => Some(size.bottleneck().max(projected)),
+            Some(size) => Some(self.view.whole(size.bottleneck())),
             // A pilot that is still moving says nothing of how much is to come.
             None => (tally.landed > 0 && tally.landed == tally.pilots).then_some(projected),
         };
-        let by_bytes = whole.map_or(0.0, |whole| tally.moved as f64 / whole.max(1) as f64);
+        let moved = tally.moved as f64 * self.slowness();
+        let by_bytes = whole.map_or(0.0, |whole| moved / whole.max(1) as f64);
         let by_flows = tally.ended as f64 / tally.flows as f64;
         (by_flows.max(by_bytes) * self.work as f64) as u64
     }

@@ -1,58 +1,135 @@
 //! A coflow's rank. Every host computes it from the same carried fields and merged progress.
 
-use super::config::{Config, Policy};
+use super::config::Policy;
 use super::level::Level;
-use super::progress::View;
-use super::types::Profile;
+use super::progress::{Progress, View};
+use super::types::{PRIORITIES, Profile};
 use crate::{MICROSECOND, MILLISECOND, Nanos};
 
-/// Under `fifo-lm`, a coflow is heavy once it has moved this much of one link.
+/// Under `fifo-lm`, a coflow is heavy once it has moved this much of one link. Baraat's order does
+/// best with a low threshold: `journal/seats-and-turns.md`.
 const HEAVY: Nanos = 10 * MILLISECOND;
 
-/// Under `fifo-tiers`, a second of bottleneck counts as arriving this many seconds later.
+/// Under `fifo-tiers`, a second of bottleneck counts as arriving this many seconds later. With less,
+/// small stages wait behind large ones that have aged: `journal/rank.md`, `journal/overdue.md`.
 const LATENESS: f64 = 128.0;
 
 /// A wide coflow delays more others than a narrow one with the same bottleneck. At 0 only the
-/// bottleneck counts, and at 1 only the total bytes.
+/// bottleneck counts, and at 1 only the total bytes: `journal/rank.md`.
 const WIDTH_EXPONENT: f64 = 0.4;
 
 /// The bottleneck falls more slowly than the share of the work that is left, because the hosts
-/// that lag decide it.
+/// that lag decide it: `journal/ragged-stages.md`.
 const FALL_EXPONENT: f64 = 0.6;
 
 /// A projection can fall short, and an open coflow can grow. So one of unknown size is taken to have
-/// at least this fraction of what it has moved still to go.
+/// at least this fraction of what it has moved still to go: `journal/rank.md`.
 const LEAST_LEFT_DIVISOR: u64 = 16;
 
-/// A coflow of unknown size starts as if it had this much bottleneck.
+/// A coflow of unknown size starts as if it had this much bottleneck, which keeps such coflows
+/// behind those that are known to be tiny: `journal/rank.md`.
 const LEAST_GUESS: Nanos = MILLISECOND;
+
+/// A coflow is overdue once equal shares of a link would have carried its bottleneck this many
+/// times. With less, the mean suffers, and with more, the largest stages: `journal/overdue.md`.
+const OVERDUE_FACTOR: f64 = 2.0;
+
+/// A key has, from the top: the priority, the tenant's excess on one link, a bit that is clear for
+/// an overdue coflow, and the time.
+const TIME_BITS: u32 = 53;
+const EXCESS_BITS: u32 = 7;
+
+/// The coflows that share a link as one. Only `fifo-tiers` has more than one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Class {
+    pub priority: i8,
+    pub weight: u16,
+    /// It is 0 for all that have no weight.
+    tenant: u32,
+}
+
+impl Class {
+    fn of(policy: Policy, Profile { basis, tenant, .. }: &Profile) -> Self {
+        let tiers = policy == Policy::FifoTiers;
+        let weight = basis.weight.filter(|_| tiers);
+        let priority = (basis.priority).clamp(*PRIORITIES.start(), *PRIORITIES.end());
+        Self {
+            priority: if tiers { priority } else { 0 },
+            weight: weight.map_or(1, u16::from),
+            tenant: weight.map_or(0, |_| *tenant.max(&1)),
+        }
+    }
+
+    /// Whether it is the same class, whose weight may have been changed.
+    pub fn is(self, other: Self) -> bool {
+        (self.priority, self.tenant) == (other.priority, other.tenant)
+    }
+
+    /// The top of its coflows' keys on a link where it has this `excess`, from 0 to 1.
+    pub fn band(self, excess: f64) -> u64 {
+        let steps = excess.clamp(0.0, 1.0) * f64::from((1 << EXCESS_BITS) - 1);
+        let below_top = (PRIORITIES.end() - self.priority) as u64;
+        (below_top << EXCESS_BITS | steps as u64) << (TIME_BITS + 1)
+    }
+}
 
 /// A coflow's standing on every link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Rank {
+    pub class: Class,
     /// Microseconds on the tickets' clock. The lowest goes first.
     pub time: u64,
     /// Under `fifo-lm`, a heavy coflow lets the next in line share its links.
     pub heavy: bool,
+    /// It goes before those of its class that are not.
+    pub overdue: bool,
+    /// The fair share of one of this host's links at which it falls overdue, in bytes, or 0.
+    pub due: u64,
 }
 
-pub(super) fn rank(config: &Config, profile: &Profile, view: View) -> Rank {
+impl Rank {
+    /// Its place in its class. The lowest goes first.
+    pub fn within_class(self) -> u64 {
+        u64::from(!self.overdue) << TIME_BITS | self.time.min((1 << TIME_BITS) - 1)
+    }
+
+    /// Its place among all coflows, alike on every host. Tenants' shares are each link's own affair.
+    pub fn key(self) -> u64 {
+        self.class.band(0.0) | self.within_class()
+    }
+}
+
+pub(super) fn rank(policy: Policy, progress: &Progress) -> Rank {
+    let (profile, view) = (progress.profile(), progress.view());
+    // Sizes are in bytes of the basis's link.
+    let nanos_per_byte = 1e6 / f64::from(profile.basis.rate);
     let mut rank = Rank {
+        class: Class::of(policy, profile),
         time: profile.ticket.micros,
         heavy: false,
+        overdue: false,
+        due: 0,
     };
-    match config.policy {
+    match policy {
         Policy::Fair => {}
-        Policy::FifoLm => rank.heavy = config.time_of(view.projected.bytes()) > HEAVY,
+        Policy::FifoLm => {
+            rank.heavy = view.projected.bytes() as f64 * nanos_per_byte > HEAVY as f64;
+        }
         Policy::FifoTiers => {
+            let least = (LEAST_GUESS as f64 / nanos_per_byte) as u64;
             let left = match profile.size {
                 Some(size) => sized_left(size.bottleneck(), view),
-                None => unsized_left(view).saturating_add(config.bytes_in(LEAST_GUESS)),
+                None => unsized_left(view).saturating_add(least),
             };
             let width = profile.width().unwrap_or(view.width());
             let weight = LATENESS * width.powf(WIDTH_EXPONENT);
-            let delay = (config.time_of(Level::of(left).bytes()) as f64 * weight) as Nanos;
+            let delay = (Level::of(left).bytes() as f64 * nanos_per_byte * weight) as Nanos;
             rank.time = rank.time.saturating_add(delay / MICROSECOND);
+            rank.overdue = view.is_overdue(profile);
+            if !rank.overdue {
+                let bottleneck = view.extent(profile).bytes().max(least) as f64;
+                rank.due = (OVERDUE_FACTOR * bottleneck / progress.slowness()) as u64;
+            }
         }
     }
     rank
@@ -63,16 +140,15 @@ fn by_marks(whole: u64, view: View) -> u64 {
 }
 
 fn sized_left(estimate: u64, view: View) -> u64 {
-    let whole = match view.projected > Level::of(estimate) {
-        true => view.projected.bytes(),
-        false => estimate,
-    };
+    let whole = view.whole(estimate);
     // Understating a size gains nothing for long. The margin spares an honest estimate.
     if view.moved > Level::of(whole.saturating_add(whole / 4)) {
         return view.moved.bytes();
     }
     if let Some(bound) = view.bound {
-        return bound.bytes();
+        // Bounds are in plain bytes, since they also stand for hosts that have not been heard.
+        let [whole, told] = [whole, estimate.max(1)].map(|size| Level::of(size).bytes() as f64);
+        return (bound.bytes() as f64 * (whole / told)) as u64;
     }
     // The marks know only the batches so far, but no link has moved more than the busiest.
     by_marks(whole, view).max(whole.saturating_sub(view.moved.bytes()))
@@ -88,10 +164,10 @@ fn unsized_left(view: View) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::super::coflows::Coflows;
-    use super::super::progress::{Progress, Side, Step};
+    use super::super::progress::{Side, Step};
     use super::super::queue::Pending;
     use super::super::wire::Report;
-    use super::super::{Line, Load, Size, Stake};
+    use super::super::{Basis, Config, Line, Load, Size, Stake};
     use super::*;
     use crate::{FlowId, Ticket};
 
@@ -109,6 +185,8 @@ mod tests {
                 host: 0,
                 salt: 0,
             },
+            basis: Basis::default(),
+            tenant: 0,
             size: estimate.map(|bytes| Size {
                 total: bytes,
                 most_sent: bytes,
@@ -123,7 +201,7 @@ mod tests {
     /// The seconds of bottleneck that the rank stands for as each of some flows ends. Each takes a
     /// second to this host. A batch of them is added only when the last batch has ended.
     fn seconds_left(profile: Profile, batches: u32, each: u32, declared: bool) -> Vec<f64> {
-        let (mut progress, mut line) = (Progress::new(&profile, Policy::FifoTiers), Line::new(1));
+        let (mut progress, mut line) = (Progress::new(&profile, &config()), Line::new(1));
         let run_flow = |flow| {
             if flow % each == 0 {
                 let loads = [0, each].map(|flows| Load {
@@ -146,7 +224,8 @@ mod tests {
                 ends: true,
             };
             progress.advance(0, Side::Receives, step);
-            rank(&config(), &profile, progress.view()).time as f64 / 1e6 / LATENESS
+            let time = rank(Policy::FifoTiers, &progress).time;
+            (time as f64 / 1e3 / LATENESS).round() / 1e3
         };
         (0..batches * each).map(run_flow).collect()
     }
@@ -219,11 +298,11 @@ mod tests {
             let mut reports = [(); 3].map(|()| Report(rng.u64(..).to_le_bytes()));
             let mut hear_all = || {
                 rng.shuffle(&mut reports);
-                let mut progress = Progress::new(&profile, Policy::FifoTiers);
+                let mut progress = Progress::new(&profile, &config());
                 for report in reports {
                     progress.hear(1, Side::Sends, report);
                 }
-                let rank = rank(&config(), &profile, progress.view());
+                let rank = rank(Policy::FifoTiers, &progress);
                 (rank, progress.report(Side::Receives))
             };
             assert_eq!(hear_all(), hear_all());

@@ -1,6 +1,7 @@
 //! What the control plane tells the transport, and what it hears back.
 
-use std::ops::Range;
+use std::num::NonZeroU16;
+use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,9 @@ use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     pub ticket: Ticket,
+    pub basis: Basis,
+    /// A hash of its tenant's name.
+    pub tenant: u32,
     /// Declared or estimated sizes.
     pub size: Option<Size>,
     /// Distinct sending and receiving hosts, or 0 if the coflow was admitted open.
@@ -31,6 +35,25 @@ impl Profile {
             Some(size) => Some((size.total as f64 / size.bottleneck().max(1) as f64).max(1.0)),
             None => (self.senders > 0).then(|| self.senders.min(self.receivers).into()),
         }
+    }
+}
+
+/// The priorities that a coflow may have. The highest goes first.
+pub const PRIORITIES: RangeInclusive<i8> = -3..=3;
+
+/// What the host that took a submission settled for its rank, so that no other host's settings count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// That host's link, in kB/s. Sizes count as time on it. At 0, each host takes its own.
+    pub rate: u32,
+    /// Its tenant's weight. Tenants that have none count as one, of weight 1.
+    pub weight: Option<NonZeroU16>,
+    pub priority: i8,
+}
+
+impl Basis {
+    pub fn rate_of(link_bytes_per_s: u64) -> u32 {
+        (link_bytes_per_s / 1000).clamp(1, u32::MAX.into()) as u32
     }
 }
 
@@ -113,7 +136,10 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Queued {
     pub ticket: Ticket,
+    /// Microseconds on the tickets' clock. It decides among coflows that are level in the next two.
     pub rank: u64,
+    pub priority: i8,
+    pub overdue: bool,
     /// Under `fifo-lm`, it shares the link equally with the others that are, and ahead of the rest.
     pub seated: bool,
     pub flows: u32,

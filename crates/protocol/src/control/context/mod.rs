@@ -52,6 +52,7 @@ pub struct Context {
     clock: Clock,
     rng: fastrand::Rng,
     link: Link,
+    link_bytes_per_s: u64,
     timers: Timers<Timer>,
     /// Messages from one of this host's roles to another.
     local: VecDeque<Message>,
@@ -84,6 +85,7 @@ impl Context {
             clock: Clock::new(boot.now, boot.unix_nanos),
             rng,
             link,
+            link_bytes_per_s: config.transport.link_bytes_per_s,
             timers: Timers::default(),
             local: VecDeque::new(),
             outputs: VecDeque::new(),
@@ -119,6 +121,10 @@ impl Context {
     }
 
     /// What is known of the peers: who answers, and how soon.
+    pub fn link_bytes_per_s(&self) -> u64 {
+        self.link_bytes_per_s
+    }
+
     pub fn link(&self) -> &Link {
         &self.link
     }

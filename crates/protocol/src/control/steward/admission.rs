@@ -13,6 +13,7 @@ use crate::control::record::{Log, Record, Saved};
 use crate::control::shares;
 use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error};
+use crate::transport::Basis;
 
 /// A coflow whose bytes may be moving, but that no keeper has been told of.
 pub struct Draft {
@@ -42,6 +43,11 @@ impl Steward {
             key: ask.caller.key,
             label: ask.caller.label.clone(),
             lease: *lease,
+            basis: Basis {
+                rate: Basis::rate_of(cx.link_bytes_per_s()),
+                weight: ask.caller.weight,
+                priority: ask.caller.priority,
+            },
             estimate: *estimate,
             whole: whole.as_ref().map(|entry| entry.digest),
             tip: log.tip(),

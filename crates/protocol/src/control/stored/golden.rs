@@ -11,6 +11,7 @@ use crate::control::record::{Leases, Record, Saved, Tip};
 use crate::control::register::{Ballot, Version};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
+use crate::transport::Basis;
 use crate::{FlowId, HostId, Ticket};
 
 pub const ID: CoflowId = CoflowId([0x1d; 16]);
@@ -42,6 +43,11 @@ pub const LEASES: Leases = Leases {
     ms: 20,
     complete_ms: Some(41),
 };
+pub const BASIS: Basis = Basis {
+    rate: 42,
+    weight: std::num::NonZeroU16::new(43),
+    priority: -2,
+};
 pub const TALLY: Tally = Tally { flows: 16, sum: 17 };
 
 pub fn error() -> Error {
@@ -55,6 +61,7 @@ pub fn record() -> Arc<Record> {
         key: [0xee; 16],
         label: "job".into(),
         lease: LEASES,
+        basis: BASIS,
         estimate: Some(ESTIMATE),
         whole: Some(21),
         tip: TIP,

@@ -12,6 +12,7 @@ use crate::control::disk::{self, decode, encode};
 use crate::control::packed::Packed;
 use crate::control::{member, message, placement, record, register, roster, tally};
 use crate::request::{self, Code};
+use crate::transport::Basis;
 use crate::{CoflowId, FlowId, HostId, Ticket};
 
 /// Format 2 took over the keys of format 1, and added four.
@@ -156,6 +157,7 @@ fn record(old: impl Into<Record>) -> Arc<record::Record> {
             ms: old.lease_ms,
             complete_ms: old.complete_lease_ms,
         },
+        basis: Basis::default(),
         estimate: old.estimate.map(estimate),
         whole: old.whole,
         tip: record::Tip {

@@ -5,6 +5,7 @@ mod golden;
 #[allow(dead_code, reason = "the control tests use the rest")]
 #[path = "../../../tests/control/network.rs"]
 mod network;
+mod order;
 mod paths;
 mod strangers;
 
@@ -29,6 +30,9 @@ struct Net {
     batch_per_flow: bool,
     /// The source of new flows.
     token: u64,
+    /// Of new coflows.
+    basis: Basis,
+    tenant: u32,
     flows: Vec<Outgoing>,
     stored: BTreeMap<FlowKey, Vec<(u64, u32)>>,
     saved_at: BTreeMap<FlowKey, Nanos>,
@@ -53,6 +57,8 @@ impl Net {
             dead: Vec::new(),
             batch_per_flow: false,
             token: 0,
+            basis: Basis::default(),
+            tenant: 0,
             flows: Vec::new(),
             stored: BTreeMap::new(),
             saved_at: BTreeMap::new(),
@@ -77,6 +83,8 @@ impl Net {
         };
         let profile = Profile {
             ticket,
+            basis: self.basis,
+            tenant: self.tenant,
             size: Some(size),
             senders: senders.len() as u32,
             receivers: receivers.len() as u32,
@@ -85,7 +93,7 @@ impl Net {
         for &host in BTreeSet::from_iter(senders.iter().chain(receivers)) {
             let load = |side: &[HostId], peers: &[HostId], bytes| Load {
                 flows: peers.len() as u32 * u32::from(side.contains(&host)),
-                bytes: Some(bytes),
+                bytes: Some(bytes * u64::from(side.contains(&host))),
             };
             let loads = [
                 load(senders, receivers, sends),

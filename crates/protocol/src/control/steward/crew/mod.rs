@@ -143,7 +143,7 @@ impl Crew {
         Self {
             id,
             ballot,
-            survey: Survey::new(record.ticket, whole, record.estimate),
+            survey: Survey::of(record, whole),
             members: Vec::new(),
             shared: 0,
             fault: None,

@@ -1,9 +1,12 @@
 //! The order in which one link serves the flows that wait for it. Uplink and downlink each have a
 //! queue, and the three policies differ only in how it keys coflows and flows.
 
+mod classes;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
+use self::classes::Classes;
 use super::config::{Config, PATIENCE, Policy};
 use super::rank::Rank;
 use super::types::Queued;
@@ -17,9 +20,9 @@ pub(super) type Slot = usize;
 pub(super) type Key = (u64, u32, u64);
 
 /// Under `fifo-lm`, added to the key of a coflow without a seat: it gets only what is left over.
-const UNSEATED: u64 = 1 << 62;
+const UNSEATED: u64 = 1 << 53;
 
-/// Under `fifo-lm`, the most coflows that share a link.
+/// Under `fifo-lm`, the most coflows that share a link: `journal/seats-and-turns.md`.
 const SEATS: usize = 64;
 
 /// Under the policies that share, how far a flow or coflow that was idle may start ahead of the
@@ -96,6 +99,9 @@ struct Backlog {
     /// Wide, because a million sparse files can each claim 2^48 bytes.
     bytes_left: u128,
     bytes_moved: u64,
+    /// What equal shares of this link would have given it. While it has unfinished flows, this is
+    /// less its class's fair share.
+    fair_share: i64,
     last_served: Nanos,
     /// Since when it has been watched for starvation, and when it is next looked at.
     watch: Option<(Nanos, Nanos)>,
@@ -104,8 +110,7 @@ struct Backlog {
 pub(super) struct Queue {
     policy: Policy,
     backlogs: Vec<Option<Backlog>>,
-    /// Coflows with waiting flows.
-    order: BTreeSet<(u64, u32, Slot)>,
+    classes: Classes,
     /// The virtual time of what was last served, in bytes.
     clock: u64,
 
@@ -124,7 +129,7 @@ impl Queue {
         Self {
             policy: config.policy,
             backlogs: Vec::new(),
-            order: BTreeSet::new(),
+            classes: Classes::new(config),
             clock: 0,
             head_start: HEAD_START_QUANTA * config.quantum(),
             by_weight: Default::default(),
@@ -141,7 +146,7 @@ impl Queue {
     }
 
     fn backlog_mut(&mut self, slot: Slot) -> &mut Backlog {
-        self.backlogs[slot].as_mut().expect("the coflow is open")
+        opened(&mut self.backlogs, slot)
     }
 
     pub fn open(&mut self, now: Nanos, slot: Slot, ticket: Ticket, rank: Rank, declared: bool) {
@@ -158,6 +163,7 @@ impl Queue {
             flows: 0,
             bytes_left: 0,
             bytes_moved: 0,
+            fair_share: 0,
             last_served: now,
             watch: None,
         });
@@ -176,28 +182,40 @@ impl Queue {
 
     /// Counts a flow as unfinished.
     pub fn join(&mut self, place: &Place, bytes_left: u64) {
-        let backlog = self.backlog_mut(place.slot);
+        let backlog = opened(&mut self.backlogs, place.slot);
         backlog.flows += 1;
         backlog.bytes_left += u128::from(bytes_left);
         if backlog.flows == 1 {
+            let lineup = self.classes.join(backlog.rank.class);
+            backlog.fair_share -= lineup.fair_share() as i64;
+            lineup.set_due(place.slot, None, backlog.due());
             self.reseat(place.slot);
         }
     }
 
     pub fn leave(&mut self, place: &mut Place, bytes_left: u64) {
         self.remove(place);
-        let backlog = self.backlog_mut(place.slot);
+        let backlog = opened(&mut self.backlogs, place.slot);
         backlog.flows -= 1;
         backlog.bytes_left -= u128::from(bytes_left);
         if backlog.flows == 0 {
             // An emptied tree keeps its root, and idle coflows are many.
             backlog.waiting.clear();
+            let lineup = self.classes.get(backlog.rank.class);
+            lineup.set_due(place.slot, backlog.due(), None);
+            backlog.fair_share += lineup.fair_share() as i64;
+            self.classes.leave(backlog.rank.class);
             self.reseat(place.slot);
         }
     }
 
     pub fn rerank(&mut self, slot: Slot, rank: Rank) {
-        self.backlog_mut(slot).rank = rank;
+        let backlog = opened(&mut self.backlogs, slot);
+        let old = backlog.due();
+        backlog.rank = rank;
+        if backlog.flows > 0 {
+            (self.classes.get(rank.class)).set_due(slot, old, backlog.due());
+        }
         self.reseat(slot);
         self.relist(slot);
     }
@@ -253,7 +271,7 @@ impl Queue {
             Policy::Fair => flow_key,
             Policy::FifoLm if backlog.seated => self.start_time(backlog.clock) + pending,
             Policy::FifoLm => UNSEATED.saturating_add(backlog.rank.time),
-            Policy::FifoTiers => backlog.rank.time,
+            Policy::FifoTiers => backlog.rank.within_class(),
         }
     }
 
@@ -261,14 +279,20 @@ impl Queue {
     /// `pending` bytes lined up on this link.
     pub fn key(&self, place: &Place, offset: u64, length: u64, pending: Pending) -> Key {
         let backlog = self.backlog(place.slot);
+        let flow_key = self.flow_key(place, offset, length, pending.flow_bytes);
+        let key = self.coflow_key(backlog, flow_key, pending.coflow_bytes);
+        (self.band(place.slot) | key, backlog.ticket.salt, flow_key)
+    }
+
+    fn flow_key(&self, place: &Place, offset: u64, length: u64, pending: u64) -> u64 {
         // Within a coflow, batches go in order, so that a reader can use one while the next moves.
         // Within a batch, the flow that is furthest behind goes first.
-        let flow_key = match self.policy {
-            Policy::Fair => self.start_time(place.clock) + pending.flow_bytes,
+        match self.policy {
+            Policy::Fair => self.start_time(place.clock) + pending,
             _ => {
                 let left = length - offset;
                 let later_batch = 1 << 53 | u64::from(place.batch) << COARSE_BITS;
-                let progress = match (place.batch, backlog.declared) {
+                let progress = match (place.batch, self.backlog(place.slot).declared) {
                     (0, true) => FIELD_MASK.saturating_sub(left),
                     (0, false) => u64::from(!place.pilot) << 48 | offset,
                     (_, true) => later_batch | (coarse(u64::MAX) - coarse(left)),
@@ -276,20 +300,13 @@ impl Queue {
                 };
                 progress << 10 | u64::from(place.shuffle)
             }
-        };
-        (
-            self.coflow_key(backlog, flow_key, pending.coflow_bytes),
-            backlog.ticket.salt,
-            flow_key,
-        )
+        }
     }
 
     /// Lets a flow wait for the link, in place of any earlier entry.
     pub fn push(&mut self, now: Nanos, place: &mut Place, offset: u64, length: u64) {
-        let flow_key = self.key(place, offset, length, Pending::default()).2;
-        let backlog = self.backlogs[place.slot]
-            .as_mut()
-            .expect("the coflow is open");
+        let flow_key = self.flow_key(place, offset, length, 0);
+        let backlog = opened(&mut self.backlogs, place.slot);
         if let Some(old) = place.listed.replace(flow_key) {
             backlog.waiting.remove(&(old, place.handle));
         }
@@ -319,8 +336,9 @@ impl Queue {
             .map(|first| self.coflow_key(backlog, first.0, 0));
         let (old, salt) = (backlog.listed, backlog.ticket.salt);
         if key != old {
-            old.inspect(|&old| _ = self.order.remove(&(old, salt, slot)));
-            key.inspect(|&key| _ = self.order.insert((key, salt, slot)));
+            let order = &mut self.classes.get(backlog.rank.class).order;
+            old.inspect(|&old| _ = order.remove(&(old, salt, slot)));
+            key.inspect(|&key| _ = order.insert((key, salt, slot)));
             self.backlog_mut(slot).listed = key;
         }
     }
@@ -332,11 +350,38 @@ impl Queue {
 
     /// The flows that wait, coflow by coflow.
     pub fn in_order(&self) -> impl Iterator<Item = Handle> {
-        let waiting = self
-            .order
-            .iter()
-            .flat_map(|&(.., slot)| &self.backlog(slot).waiting);
-        waiting.map(|&(_, handle)| handle)
+        self.coflows_in_order().flat_map(|slot| self.waiting(slot))
+    }
+
+    /// The coflows that have flows waiting. After the first, they come class by class.
+    pub fn coflows_in_order(&self) -> impl Iterator<Item = Slot> {
+        self.classes.in_order()
+    }
+
+    /// A coflow's flows that wait, best first.
+    pub fn waiting(&self, slot: Slot) -> impl Iterator<Item = Handle> {
+        self.backlog(slot).waiting.iter().map(|&(_, handle)| handle)
+    }
+
+    /// A coflow's place on this link just now. The lowest goes first, and under `fair` all are level.
+    pub fn rank_of(&self, slot: Slot) -> u64 {
+        match self.policy {
+            Policy::Fair => 0,
+            _ => self.band(slot) | self.backlog(slot).rank.within_class(),
+        }
+    }
+
+    fn band(&self, slot: Slot) -> u64 {
+        match self.policy {
+            Policy::FifoTiers => self.classes.band(self.backlog(slot).rank.class),
+            Policy::Fair | Policy::FifoLm => 0,
+        }
+    }
+
+    /// Counts new bytes that crossed the link, and returns the coflows that this makes overdue.
+    pub fn carried(&mut self, slot: Slot, bytes: u64) -> Vec<Slot> {
+        let mut lineup = self.classes.count(self.backlog(slot).rank.class, bytes);
+        std::iter::from_fn(|| lineup.as_mut()?.pop_overdue()).collect()
     }
 
     /// Charges a flow for link time, which moves it back under the policies that share.
@@ -420,10 +465,12 @@ impl Queue {
             .flatten()
             .filter(|backlog| backlog.flows > 0)
             .collect();
-        backlogs.sort_unstable_by_key(|backlog| (backlog.rank.time, backlog.ticket.salt));
+        backlogs.sort_unstable_by_key(|backlog| (backlog.rank.key(), backlog.ticket.salt));
         let describe = |backlog: &Backlog| Queued {
             ticket: backlog.ticket,
             rank: backlog.rank.time,
+            priority: backlog.rank.class.priority,
+            overdue: backlog.rank.overdue,
             seated: backlog.seated,
             flows: backlog.flows,
             bytes_left: u64::try_from(backlog.bytes_left).unwrap_or(u64::MAX),
@@ -439,13 +486,22 @@ impl Queue {
 
     /// `other`'s ticket, if it outranks `slot` while both have unfinished flows.
     pub fn outranked_by(&self, slot: Slot, other: Slot) -> Option<Ticket> {
-        let (backlog, other) = (self.backlog(slot), self.backlogs.get(other)?.as_ref()?);
-        let outranked = backlog.flows > 0 && other.flows > 0 && other.rank.time < backlog.rank.time;
-        outranked.then_some(other.ticket)
+        let (backlog, ahead) = (self.backlog(slot), self.backlogs.get(other)?.as_ref()?);
+        let both = backlog.flows > 0 && ahead.flows > 0;
+        (both && self.rank_of(other) < self.rank_of(slot)).then_some(ahead.ticket)
     }
 }
 
+fn opened(backlogs: &mut [Option<Backlog>], slot: Slot) -> &mut Backlog {
+    backlogs[slot].as_mut().expect("the coflow is open")
+}
+
 impl Backlog {
+    /// Its class's fair share at which it falls overdue. It has unfinished flows.
+    fn due(&self) -> Option<u64> {
+        (self.rank.due > 0).then(|| self.rank.due.saturating_add_signed(-self.fair_share))
+    }
+
     fn wait(&self, now: Nanos) -> Nanos {
         self.watch.map_or(0, |(since, _)| {
             now.saturating_sub(since.max(self.last_served))
