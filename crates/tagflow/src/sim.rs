@@ -1,6 +1,7 @@
 //! `tagflow sim`: runs a workload on simulated hosts.
 
 use std::io::IsTerminal;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use tagflow_measure::report::{self, Conditions, Report, STANDARD_DATAGRAM_BYTES}
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::transport::Policy;
 use tagflow_sim::stages::{self, Progress};
-use tagflow_sim::{Grain, Options, Outage, chaos};
+use tagflow_sim::{Grain, Mix, Options, Outage, chaos};
 
 use crate::cluster_args::RackArgs;
 use crate::run_args::{OutputArgs, WorkloadArgs, positive, share};
@@ -38,6 +39,8 @@ pub struct Args {
     output: OutputArgs,
     #[command(flatten)]
     conditions: ConditionArgs,
+    #[command(flatten)]
+    mix: MixArgs,
     #[command(flatten)]
     outage: OutageArgs,
     #[command(flatten)]
@@ -74,6 +77,24 @@ struct ConditionArgs {
     /// Move chunks of this size, or with 0 single datagrams [default: by the workload's size]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(..=65_536))]
     chunk_kib: Option<u32>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Mixed hosts and stages")]
+struct MixArgs {
+    /// Give one host in so many a slower link and disk
+    #[arg(long, value_name = "N")]
+    slow_host_every: Option<NonZeroU16>,
+    /// Their rate over the others'
+    #[arg(long, value_name = "RATIO", default_value_t = 0.4, value_parser = positive)]
+    #[arg(requires = "slow_host_every")]
+    slow_ratio: f64,
+    /// Deal the stages in turn to so many tenants of equal weight
+    #[arg(long, value_name = "N", conflicts_with = "chaos")]
+    tenants: Option<NonZeroUsize>,
+    /// Give one stage in so many a higher priority
+    #[arg(long, value_name = "N", conflicts_with = "chaos")]
+    urgent_every: Option<NonZeroUsize>,
 }
 
 #[derive(clap::Args)]
@@ -190,6 +211,11 @@ impl Args {
                 for_ms: self.outage.outage_ms,
             },
             racks: conditions.racks.racks(),
+            mix: Mix {
+                slow_hosts: (self.mix.slow_host_every).map(|every| (every, self.mix.slow_ratio)),
+                tenants: self.mix.tenants,
+                urgent_every: self.mix.urgent_every,
+            },
         }
     }
 }

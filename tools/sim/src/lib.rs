@@ -8,6 +8,7 @@
 
 mod alarms;
 pub mod chaos;
+mod mix;
 mod options;
 mod parallel;
 mod shuffle;
@@ -15,4 +16,5 @@ pub mod stages;
 mod tuner;
 mod world;
 
+pub use mix::Mix;
 pub use options::{Grain, Options, Outage};

@@ -8,6 +8,7 @@ use tagflow_measure::workload::Workload;
 use tagflow_protocol::transport::{self, Policy};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos, control};
 
+use crate::Mix;
 use crate::world::{DiskSpeed, Setup, Wire, World, millis, nanos};
 
 /// Every host stores the host list, so memory grows with the square of this.
@@ -60,6 +61,7 @@ pub struct Options {
     pub sync_ms: f64,
     pub racks: Option<Racks>,
     pub outage: Outage,
+    pub mix: Mix,
 }
 
 impl Default for Options {
@@ -78,6 +80,7 @@ impl Default for Options {
             sync_ms: 1.0,
             racks: None,
             outage: Outage::default(),
+            mix: Mix::default(),
         }
     }
 }
@@ -96,6 +99,8 @@ impl Options {
             return Err("the times of a sync and of an outage can be a day at most");
         } else if matches!(self.grain, Grain::Chunks(bytes) if bytes < self.datagram_bytes) {
             return Err("a chunk must be no smaller than a datagram");
+        } else if !(0.01..=100.0).contains(&self.mix.speed(0)) {
+            return Err("the slow hosts' ratio must be between 0.01 and 100");
         }
         self.topology(workload).check()
     }
@@ -126,6 +131,7 @@ impl Options {
             },
             transport,
             control: control::Config::default(),
+            mix: self.mix,
             bug: None,
             most_stale: nanos(self.stale_ms),
         }
@@ -159,6 +165,7 @@ impl Options {
         conditions.set("disk_ratio", self.disk_ratio);
         conditions.set("stale_ms", self.stale_ms);
         conditions.set("clock_skew_ms", self.clock_skew_ms);
+        self.mix.echo(conditions);
         let Outage {
             killed,
             paused,

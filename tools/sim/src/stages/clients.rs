@@ -6,17 +6,17 @@ use std::sync::{Mutex, MutexGuard};
 
 use tagflow_measure::report::{Outcome, Timeline};
 use tagflow_measure::workload::{Numbering, Stage, Workload};
-use tagflow_protocol::request::{Call, Caller, Code, Estimate, Request, Response, Verdict};
+use tagflow_protocol::request::{Call, Code, Estimate, Request, Response, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND};
 
 use super::divergence::View;
 use super::ledger::Account;
-use crate::Outage;
 use crate::alarms::Alarms;
 use crate::shuffle;
 use crate::world::{
     Input, Notice, Opened, Scenario, SourceRequest, Wire, World, Written, millis, nanos,
 };
+use crate::{Mix, Options, Outage};
 
 /// Long enough that no stage needs to renew it.
 const LEASE: Nanos = 86_400 * SECOND;
@@ -28,6 +28,7 @@ const MOST_VIOLATIONS: usize = 20;
 pub struct Cast<'a> {
     pub workload: &'a Workload,
     pub outage: &'a Outage,
+    mix: Mix,
     numberings: Vec<Numbering>,
     accounts: Vec<Mutex<Account>>,
     pub stages_left: AtomicUsize,
@@ -40,13 +41,14 @@ impl<'a> Cast<'a> {
     pub fn new(
         workload: &'a Workload,
         wire: &Wire,
-        outage: &'a Outage,
+        options: &'a Options,
         samples: (usize, Nanos),
     ) -> Self {
         Self {
             quanta: super::focus::schedule(workload, wire),
             workload,
-            outage,
+            outage: &options.outage,
+            mix: options.mix,
             numberings: workload.stages.iter().map(Stage::numbering).collect(),
             accounts: workload
                 .stages
@@ -205,7 +207,7 @@ impl<'a> Clients<'a> {
             Step::Wait => vec![Call::Wait],
         };
         for (nth, one) in (0..).zip(calls) {
-            call(world, host, *id | nth << 48, *coflow, one);
+            call(world, self.cast, host, *id | nth << 48, *coflow, one);
         }
     }
 
@@ -241,7 +243,7 @@ impl<'a> Clients<'a> {
             Response::Error(error) => (Outcome::Failed, Some(error)),
             Response::Located { .. } | Response::Listed(_) | Response::Inventory(_) => return,
         };
-        call(world, host, stage as u64, *coflow, Call::Release);
+        call(world, self.cast, host, stage as u64, *coflow, Call::Release);
         self.calls.remove(&stage);
         let shortfall = self.cast.account(stage).shortfall();
         if let (Outcome::Complete, Some(shortfall)) = (outcome, shortfall) {
@@ -355,10 +357,10 @@ fn client_host(number: usize, stage: &Stage) -> HostId {
     stage.receivers[number % stage.receivers.len()].host
 }
 
-fn call(world: &mut World, host: HostId, id: u64, coflow: CoflowId, call: Call) {
+fn call(world: &mut World, cast: &Cast, host: HostId, id: u64, coflow: CoflowId, call: Call) {
     let request = Request {
         coflow,
-        caller: Caller::default(),
+        caller: cast.mix.caller(id as u32 as usize),
         call,
     };
     world.input(host, Input::Request(id, Box::new(request)));

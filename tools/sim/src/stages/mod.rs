@@ -43,7 +43,7 @@ pub fn simulate(
     let cast = Cast::new(
         workload,
         &setup.wire,
-        &options.outage,
+        options,
         (SAMPLES, (busy_span(workload) / SAMPLES as u64).max(1)),
     );
     let shard = |number| {

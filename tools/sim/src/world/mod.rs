@@ -16,6 +16,7 @@ use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 use tagflow_protocol::{control, transport};
 
+use crate::Mix;
 use calendar::Calendar;
 use disk::Disk;
 pub use disk::{DiskSpeed, Image, Written};
@@ -45,6 +46,7 @@ pub struct Setup {
     pub disk: DiskSpeed,
     pub transport: transport::Config,
     pub control: control::Config,
+    pub mix: Mix,
     /// Each host withholds news of progress for its own time, up to this.
     pub most_stale: Nanos,
     pub bug: Option<Bug>,
@@ -65,6 +67,18 @@ pub enum Bug {
 impl Setup {
     fn has_bug(&self, bug: Bug) -> bool {
         cfg!(test) && self.bug == Some(bug)
+    }
+
+    fn transport_of(&self, host: HostId) -> transport::Config {
+        let mut config = self.transport.clone();
+        config.link_bytes_per_s = (config.link_bytes_per_s as f64 * self.mix.speed(host)) as u64;
+        // A coarse run has one size of chunk.
+        if config.quantum_bytes == self.wire.real_quantum_bytes {
+            let (rate, datagram) = (config.link_bytes_per_s, config.datagram_bytes);
+            let real = transport::Config::new(config.policy, rate, datagram);
+            (config.quantum_bytes, config.burst_bytes) = (real.quantum_bytes, real.burst_bytes);
+        }
+        config
     }
 
     fn rack_size(&self) -> u16 {
@@ -171,11 +185,16 @@ impl World {
             let (rng, mine) = (rng.fork(), setup.shard_of(host) == shard);
             indices.push(if mine { nodes.len() as u16 } else { u16::MAX });
             if mine {
-                let port = Port::new(&setup.wire.topology, host);
+                let (mut port, mut disk) = (Port::new(&setup.wire.topology, host), setup.disk);
+                let (speed, mut own) = (setup.mix.speed(host), setup.wire.topology);
+                own.bits_per_second *= speed;
+                port.uplink = own.link(Hop::Uplink(host));
+                port.downlink = own.link(Hop::Downlink(host));
+                disk.bytes_per_s = (disk.bytes_per_s as f64 * speed).ceil() as u64;
                 nodes.push(Node::new(
                     host,
                     setup.listed.clone(),
-                    Disk::new(setup.disk),
+                    Disk::new(disk),
                     port,
                     rng,
                 ));

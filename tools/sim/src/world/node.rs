@@ -169,7 +169,7 @@ impl World {
     pub fn boot(&mut self, id: HostId) {
         let (now, setup) = (self.now, &self.setup);
         let node = &mut self.nodes[setup.index_of(id)];
-        let mut transport = setup.transport.clone();
+        let mut transport = setup.transport_of(id);
         transport.progress_delay =
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
         let mut config = Config {

@@ -1,0 +1,48 @@
+//! How a run's hosts and stages differ in ways that a workload does not say.
+
+use std::num::{NonZeroU16, NonZeroUsize};
+
+use tagflow_measure::report::Conditions;
+use tagflow_protocol::HostId;
+use tagflow_protocol::request::Caller;
+
+/// By default all hosts have the workload's link, and all stages one tenant and one priority.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mix {
+    /// One host in so many has a link and a disk of this share of the rate, and is told so.
+    pub slow_hosts: Option<(NonZeroU16, f64)>,
+    /// The stages are dealt in turn to so many tenants of equal weight.
+    pub tenants: Option<NonZeroUsize>,
+    /// One stage in so many has a higher priority.
+    pub urgent_every: Option<NonZeroUsize>,
+}
+
+impl Mix {
+    /// A host's rate over the workload's.
+    pub(crate) fn speed(&self, host: HostId) -> f64 {
+        let slow = self.slow_hosts.filter(|(every, _)| host % *every == 0);
+        slow.map_or(1.0, |(_, ratio)| ratio)
+    }
+
+    pub(crate) fn caller(&self, stage: usize) -> Caller {
+        Caller {
+            tenant: (self.tenants).map_or_else(String::new, |count| (stage % count).to_string()),
+            weight: self.tenants.map(|_| NonZeroU16::MIN),
+            priority: (self.urgent_every.is_some_and(|every| stage % every == 0)).into(),
+            ..Caller::default()
+        }
+    }
+
+    pub(crate) fn echo(&self, conditions: &mut Conditions) {
+        if let Some((every, ratio)) = self.slow_hosts {
+            conditions.set("slow_host_every", every.get());
+            conditions.set("slow_ratio", ratio);
+        }
+        if let Some(tenants) = self.tenants {
+            conditions.set("tenants", tenants.get());
+        }
+        if let Some(every) = self.urgent_every {
+            conditions.set("urgent_every", every.get());
+        }
+    }
+}
