@@ -1,5 +1,5 @@
 //! The threads that do a store's disk work. They start when there is some and end when there is
-//! none, so an idle store has no thread and no timer.
+//! none, so an idle store has no timer. One stays, since the system may refuse to start another.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -44,7 +44,8 @@ const LOW_SPACE: u64 = 64 << 20;
 /// Makes sure that a worker looks at the queue when its next job is due.
 pub fn schedule(storage: &Arc<Storage>, queue: &mut MutexGuard<Queue>) {
     let now = Instant::now();
-    let Some(due) = queue.next_due(now) else {
+    let first = (queue.workers == 0).then_some(now);
+    let Some(due) = first.or(queue.next_due(now)) else {
         return;
     };
     if queue.alarm.is_some_and(|alarm| alarm <= due.max(now)) || storage.stopped.load(Relaxed) {
@@ -94,12 +95,15 @@ impl Worker {
             let unwatched = |due: &Instant| queue.alarm.is_none_or(|alarm| alarm > *due);
             let watch = queue.next_due(now).filter(unwatched);
             let until = watch.unwrap_or(last_job + TIDY_PERIOD);
-            if until <= now {
+            if until <= now && queue.workers > 1 {
                 break;
             }
             queue.alarm = watch.or(queue.alarm);
             queue.sleepers += 1;
-            let woken = !storage.wake.wait_until(&mut queue, until).timed_out();
+            let woken = match until > now || watch.is_some() {
+                true => !storage.wake.wait_until(&mut queue, until).timed_out(),
+                false => (storage.wake.wait(&mut queue), true).1,
+            };
             queue.sleepers -= 1;
             if woken || queue.alarm.is_some_and(|alarm| alarm <= Instant::now()) {
                 queue.alarm = None;

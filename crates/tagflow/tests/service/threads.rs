@@ -66,7 +66,8 @@ fn a_daemon_that_can_start_no_thread_still_does_everything() {
     daemon.arg(site.path("host-0/tagflow.toml"));
     site.spawn(0, &mut daemon);
     site.run(0, "list").unwrap();
-    until("the store is idle", || priorities(&site, "store").len() < 2);
+    // Threads that have no work end after a second or two.
+    std::thread::sleep(std::time::Duration::from_secs(3));
     let (pid, one) = (Pid::from_raw(site.pid(0) as i32), Some(1));
     let limit = Rlimit {
         current: one,
