@@ -368,7 +368,7 @@ impl Driver {
     }
 
     fn limits_met(&self, state: &State, node: &Node) -> Vec<String> {
-        let path = state.peers.narrowest_path();
+        let path = node.host.transport().narrowest_path(clock::now());
         let mut met = state
             .limits
             .met(&self.hub.sockets, &node.store.stats(), path);

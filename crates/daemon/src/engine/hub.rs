@@ -180,7 +180,7 @@ impl Hub {
             state.stripe = (state.stripe + 1) % STRIPES;
             let route = || {
                 Some(Route {
-                    session: state.peers.session_for(now, &burst)?,
+                    session: state.peers.session(now, burst.to)?,
                     address: self.address(&state.peers, burst.to)?,
                     stripe: state.stripe,
                 })

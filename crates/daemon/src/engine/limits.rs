@@ -1,5 +1,6 @@
 //! Says which limits of the machine, its network or its peers are costing speed or service.
 
+use tagflow_protocol::transport::Shape;
 use tagflow_protocol::{HostId, Nanos, SECOND};
 
 use crate::WIRE_VERSION;
@@ -50,7 +51,7 @@ impl Limits {
         &self,
         sockets: &Sockets,
         store: &tagflow_store::Stats,
-        narrowest_path: Option<(usize, HostId)>,
+        narrowest_path: Option<(Shape, HostId)>,
     ) -> Vec<String> {
         let mut met = Vec::new();
         let (granted, needed) = (sockets.receive_buffer_bytes(), self.buffer_needed);
@@ -86,11 +87,16 @@ impl Limits {
         if self.wants_direct_io && !store.direct_io {
             met.push("saved bytes go through the page cache: storage.dir has no O_DIRECT".into());
         }
-        met.extend(narrowest_path.map(|(bytes, host)| {
-            format!(
+        met.extend(narrowest_path.map(|(shape, host)| match shape.batched {
+            true => format!(
                 "the path to host {host} has a smaller MTU than link.datagram_bytes needs, so its \
-                 datagrams are cut to {bytes} bytes"
-            )
+                 datagrams are cut to {} bytes",
+                shape.datagram_bytes
+            ),
+            false => format!(
+                "batches of datagrams do not reach host {host}, so each costs a system call: check \
+                 the network device's offloads"
+            ),
         }));
         met.extend(self.last_wrong_version.iter().map(|last| last.1.clone()));
         met

@@ -66,17 +66,22 @@ impl Shipper {
             session, stripe, ..
         } = route;
         let (mut header, mut rest) = (burst.header, &self.plain[..burst.length as usize]);
+        let size = burst.shape.datagram_bytes as usize;
+        let datagrams = match burst.shape.batched {
+            true => self.sockets.batch_datagrams(size),
+            false => 1,
+        };
         while !rest.is_empty() {
-            let size = session.datagram_bytes();
-            let out = &mut self.sealed[..self.sockets.batch_datagrams(size) * size];
+            let out = &mut self.sealed[..datagrams * size];
             let Some((batch, flow_bytes)) = session.seal_data(header, *stripe, rest, size, out)
             else {
                 return false;
             };
             match self.sockets.send_data(route, batch, size, self.wait) {
                 Ok(()) => self.sockets.count_sent(batch, size, flow_bytes),
-                Err(Unsent::TooLarge) if session.shrink_below(size.min(batch.len())) => continue,
-                Err(_) => return false,
+                // The protocol finds a smaller size, as it does where a switch drops them.
+                Err(Unsent::TooLarge) => break,
+                Err(Unsent::NoRoom) => return false,
             }
             (header, rest) = (header.after(flow_bytes), &rest[flow_bytes..]);
         }

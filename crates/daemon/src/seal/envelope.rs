@@ -35,22 +35,17 @@ pub enum Kind {
     Data,
     /// One of the protocol's datagrams.
     Message,
-    /// Ignored. It confirms a session, or tries a datagram size.
+    /// Ignored. It confirms a session.
     Padding,
-    /// Asks for the size of the largest datagram received since the last `Ask`.
-    Ask,
-    Largest,
 }
 
 impl Kind {
-    const ALL: [Self; 7] = [
+    const ALL: [Self; 5] = [
         Self::Hello,
         Self::Welcome,
         Self::Data,
         Self::Message,
         Self::Padding,
-        Self::Ask,
-        Self::Largest,
     ];
 }
 
@@ -123,6 +118,6 @@ mod tests {
         assert_eq!(hex::encode(header.encode()), "0201040303931413121124232221");
         let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
-        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7]);
+        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5]);
     }
 }

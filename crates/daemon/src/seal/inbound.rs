@@ -46,8 +46,6 @@ pub enum Signal {
     Confirmed(Arc<Session>),
     /// The peer seems to use keys that this host has forgotten.
     UnknownSession(HostId),
-    Ask(Arc<Session>),
-    Largest(HostId, usize),
     Refused {
         replayed: bool,
     },
@@ -161,11 +159,6 @@ impl Unsealer {
             Kind::Message => {
                 batch.used = bytes.end;
                 batch.items.push(Item::Message { from, bytes });
-            }
-            Kind::Ask => signal(Signal::Ask(session.clone())),
-            Kind::Largest => {
-                let size = plain.first_chunk().ok_or(refused(false))?;
-                signal(Signal::Largest(from, u16::from_le_bytes(*size).into()));
             }
             Kind::Padding | Kind::Hello | Kind::Welcome => {}
         }

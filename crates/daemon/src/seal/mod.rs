@@ -5,7 +5,6 @@ mod curve;
 mod envelope;
 mod handshake;
 mod inbound;
-mod path;
 mod peers;
 mod replay;
 mod session;

@@ -8,13 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::{Burst, ENVELOPE_BYTES};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
-use super::envelope::{DATA_OVERHEAD, Kind};
+use super::envelope::Kind;
 use super::handshake::{Identity, Initiation, Message};
 use super::inbound::{Signal, Unsealer};
-use super::path::{Doubts, PathCheck};
 use super::session::Session;
 use crate::config::{HostList, PrivateKey};
 use crate::engine::SealingCounters;
@@ -40,8 +38,6 @@ const HANDSHAKES_PER_S: u32 = 4_000;
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub host: HostId,
-    pub datagram_bytes: usize,
-    pub link_bytes_per_s: u64,
     pub rotate_datagrams: u64,
     /// How many datagrams may overtake one that is still accepted.
     pub replay_span: usize,
@@ -52,8 +48,6 @@ impl Settings {
         let datagrams_in_20_ms = link_bytes_per_s as usize / 50 / datagram_bytes;
         Self {
             host,
-            datagram_bytes,
-            link_bytes_per_s,
             rotate_datagrams: ROTATE_BYTES / datagram_bytes as u64,
             replay_span: datagrams_in_20_ms.clamp(448, 8_128),
         }
@@ -70,7 +64,6 @@ struct Peer {
     next_hello: Nanos,
     held: VecDeque<(Nanos, Vec<u8>)>,
     used_at: Nanos,
-    path: PathCheck,
 }
 
 /// A session from a `Hello`, which may have been a replay.
@@ -91,7 +84,6 @@ pub struct Peers {
     held: usize,
     /// A second of the clock, and the handshakes that peers caused in it.
     budget: (u64, u32),
-    doubts: Doubts,
     next_sweep: Nanos,
     counters: SealingCounters,
 }
@@ -113,7 +105,6 @@ impl Peers {
             ready: VecDeque::new(),
             held: 0,
             budget: (0, 0),
-            doubts: Doubts::new(settings.link_bytes_per_s),
             next_sweep: 0,
             counters: SealingCounters::default(),
         }
@@ -139,13 +130,6 @@ impl Peers {
             peers: known.count() as u64,
             ..self.counters
         }
-    }
-
-    /// The peer with the smallest datagrams, and their size, if that is less than configured.
-    pub fn narrowest_path(&self) -> Option<(usize, HostId)> {
-        let sessions = self.peers.values().filter_map(|peer| peer.sessions.last());
-        let narrowest = sessions.map(|s| (s.datagram_bytes(), s.peer)).min();
-        narrowest.filter(|&(size, _)| size < self.settings.datagram_bytes)
     }
 
     /// A datagram that can now be sent, and its destination.
@@ -175,7 +159,7 @@ impl Peers {
     }
 
     /// The keys for a peer, if there are any. It asks for new ones where they are missing or worn.
-    fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
+    pub fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
         if !self.peers.contains_key(&to) {
             self.hosts.get(to)?;
         }
@@ -205,17 +189,6 @@ impl Peers {
         }
     }
 
-    /// The keys to seal a burst with. Without any it is dropped, like a loss.
-    pub fn session_for(&mut self, now: Nanos, burst: &Burst) -> Option<Arc<Session>> {
-        let session = self.session(now, burst.to)?;
-        let size = (burst.length as usize + DATA_OVERHEAD).min(session.datagram_bytes());
-        let path = &mut self.peers.get_mut(&burst.to)?.path;
-        if path.sending(now, size, burst.repeat) {
-            self.seal(&session, Kind::Ask, &[]);
-        }
-        Some(session)
-    }
-
     fn seal(&mut self, session: &Session, kind: Kind, body: &[u8]) {
         let sealed = session.seal(kind, body);
         let ready = sealed.map(|bytes| (session.peer, bytes));
@@ -240,19 +213,6 @@ impl Peers {
                 });
                 if calm && self.spend_budget(now) {
                     self.greet(now, from);
-                }
-            }
-            Signal::Ask(session) => {
-                let largest = session.largest_received.swap(0, Relaxed) as u16;
-                self.seal(&session, Kind::Largest, &largest.to_le_bytes());
-            }
-            Signal::Largest(from, largest) => {
-                if let Some(peer) = self.peers.get_mut(&from)
-                    && let Some(session) = peer.sessions.last().cloned()
-                    && let Some(size) = peer.path.answered(now, &session, largest, &mut self.doubts)
-                {
-                    self.seal(&session, Kind::Padding, &vec![0; size - ENVELOPE_BYTES]);
-                    self.seal(&session, Kind::Ask, &[]);
                 }
             }
             Signal::Refused { replayed: true } => self.counters.replayed += 1,
@@ -375,9 +335,6 @@ impl Peers {
         self.counters.handshakes += 1;
         let to = session.peer;
         let peer = self.peers.entry(to).or_default();
-        if let Some(last) = peer.sessions.last() {
-            session.datagram_bytes.store(last.datagram_bytes(), Relaxed);
-        }
         if peer.sessions.len() == MAX_SESSIONS {
             let oldest = peer.sessions.remove(0);
             self.unsealer.sessions.write().unwrap().remove(&oldest.id);

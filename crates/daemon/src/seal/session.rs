@@ -3,7 +3,7 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use tagflow_protocol::HostId;
@@ -29,9 +29,6 @@ pub struct Session {
     window: Mutex<ReplayWindow>,
     /// Whether the peer is known to hold the keys now. A replayed `Hello` never gets that far.
     pub(super) confirmed: AtomicBool,
-    pub(super) largest_received: AtomicUsize,
-    /// The largest datagram that the path is thought to carry.
-    pub(super) datagram_bytes: AtomicUsize,
 }
 
 pub(super) enum Refusal {
@@ -57,17 +54,11 @@ impl Session {
             limit: (2 * settings.rotate_datagrams).min(1 << 32),
             window: Mutex::new(ReplayWindow::new(settings.replay_span)),
             confirmed: AtomicBool::new(false),
-            largest_received: AtomicUsize::new(0),
-            datagram_bytes: AtomicUsize::new(settings.datagram_bytes),
         }
     }
 
     pub(super) fn datagrams_sealed(&self) -> u64 {
         self.sealed.load(Relaxed)
-    }
-
-    pub fn datagram_bytes(&self) -> usize {
-        self.datagram_bytes.load(Relaxed)
     }
 
     /// Takes `count` unused nonces, unless the key is worn out.
@@ -153,9 +144,6 @@ impl Session {
             .map_err(|_| Refusal::Forged)?;
         if !self.window.lock().unwrap().accept(counter) {
             return Err(Refusal::Replayed);
-        }
-        if datagram.len() > self.largest_received.load(Relaxed) {
-            self.largest_received.store(datagram.len(), Relaxed);
         }
         Ok(())
     }

@@ -3,7 +3,6 @@
 use std::net::SocketAddr;
 
 use proptest::prelude::*;
-use tagflow_protocol::io::{Burst, SourceRef};
 use tagflow_protocol::transport::{DataHeader, News};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
@@ -38,7 +37,7 @@ fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
 fn data_header(offset: u64) -> DataHeader {
     let mut bytes = [0; News::MOST_BYTES + DataHeader::BYTES];
     *bytes.last_mut().unwrap() = News::MOST_BYTES as u8;
-    bytes[News::MOST_BYTES - 1] = 1;
+    bytes[News::MOST_BYTES - 2] = 1;
     let mut header = DataHeader::decode(&bytes).unwrap().0;
     header.position = offset;
     header
@@ -49,8 +48,6 @@ struct Pair {
     hosts: [Peers; 2],
     /// The largest datagram that the wire carries.
     mtu: usize,
-    /// Whether bursts are repeats of lost bytes.
-    repeating: bool,
     /// Everything that was ever sent, with its destination.
     recorded: Vec<(usize, Vec<u8>)>,
     messages: [Vec<Vec<u8>>; 2],
@@ -65,7 +62,6 @@ impl Pair {
             now: 0,
             hosts: [0, 1].map(|host| boot(host, 0, rotate_datagrams)),
             mtu: usize::MAX,
-            repeating: false,
             recorded: Vec::new(),
             messages: Default::default(),
             runs: Vec::new(),
@@ -88,20 +84,12 @@ impl Pair {
     }
 
     fn burst(&mut self, offset: u64, length: u32) {
-        let burst = Burst {
-            to: 1,
-            header: data_header(offset),
-            offset,
-            source: SourceRef { token: 0, part: 0 },
-            length,
-            repeat: self.repeating,
-        };
-        let session = self.hosts[0].session_for(self.now, &burst);
+        let session = self.hosts[0].session(self.now, 1);
         self.settle();
         if let Some(session) = session {
-            let (plain, size) = (vec![7; length as usize], session.datagram_bytes());
+            let (plain, size) = (vec![7; length as usize], DATAGRAM_BYTES);
             let mut out = vec![0; 2 * plain.len() + size];
-            let sealed = session.seal_data(burst.header, 5, &plain, size, &mut out);
+            let sealed = session.seal_data(data_header(offset), 5, &plain, size, &mut out);
             let datagrams: Vec<_> = sealed.unwrap().0.chunks(size).map(Vec::from).collect();
             self.carry(1, &datagrams);
         }
@@ -259,76 +247,6 @@ fn idle_peers_are_forgotten_and_need_no_timer() {
         assert_eq!(host.next_deadline(), None);
     }
     assert!(pair.say(1, b"b"));
-}
-
-#[test]
-fn datagrams_shrink_to_fit_a_path_that_drops_large_ones_in_silence() {
-    for (mtu, expected) in [
-        (9_000, None),
-        (1_472, Some((1_472, 1))),
-        (1_422, Some((1_352, 1))),
-    ] {
-        let mut pair = Pair::new(1_000);
-        pair.mtu = mtu;
-        assert!(pair.say(0, b"offer"));
-        for attempt in 0..3 {
-            pair.now += 10 * MILLISECOND;
-            pair.repeating = attempt > 0;
-            pair.runs.clear();
-            pair.burst(0, 20_000);
-        }
-        assert_eq!(pair.runs, [(0, 20_000)]);
-        assert_eq!(pair.hosts[0].narrowest_path(), expected);
-    }
-}
-
-#[test]
-fn a_sound_path_is_asked_about_only_after_a_loss_and_gets_no_padding() {
-    let mut pair = Pair::new(1_000);
-    assert!(pair.say(0, b"offer"));
-    // Each burst is larger than all before it, so no answer can vouch for it.
-    for (length, repeating, datagrams) in [(2_000, false, 1), (4_000, false, 1), (8_000, true, 3)] {
-        pair.now += SECOND;
-        pair.repeating = repeating;
-        pair.recorded.clear();
-        pair.burst(0, length);
-        assert_eq!(pair.recorded.len(), datagrams);
-    }
-}
-
-#[test]
-fn a_full_queue_draws_little_padding() {
-    let mut pair = Pair::new(1_000);
-    assert!(pair.say(0, b"offer"));
-    let mut padding = 0;
-    for _ in 0..20 {
-        pair.now += 200 * MILLISECOND;
-        // A whole burst is dropped, and then the queue has room again.
-        for (mtu, repeating) in [(0, false), (9_000, true)] {
-            (pair.mtu, pair.repeating) = (mtu, repeating);
-            pair.recorded.clear();
-            pair.burst(0, if repeating { 2_000 } else { 8_000 });
-        }
-        let large = pair.recorded.iter().filter(|(_, d)| d.len() > 8_000);
-        padding += large.count();
-    }
-    assert!((1..=5).contains(&padding), "{padding}");
-    assert_eq!(pair.hosts[0].narrowest_path(), None);
-}
-
-#[test]
-fn repeated_bytes_reveal_at_once_that_a_trusted_path_has_narrowed() {
-    let mut pair = Pair::new(1_000);
-    assert!(pair.say(0, b"offer"));
-    for (mtu, repeating, bursts) in [(9_000, false, 5), (1_472, true, 40)] {
-        (pair.mtu, pair.repeating) = (mtu, repeating);
-        for _ in 0..bursts {
-            pair.now += 10 * MILLISECOND;
-            pair.runs.clear();
-            pair.burst(0, 20_000);
-        }
-        assert_eq!(pair.runs, [(0, 20_000)]);
-    }
 }
 
 proptest! {

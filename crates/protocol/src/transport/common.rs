@@ -4,16 +4,20 @@ use std::collections::VecDeque;
 
 use super::coflows::Coflows;
 use super::config::Config;
+use super::paths::Paths;
 use super::silence::Silence;
 use super::types::{Counters, Event};
 use super::wire::Outbox;
-use crate::HostId;
+use crate::{HostId, Nanos};
 
 pub(super) struct Common {
     pub host: HostId,
     pub config: Config,
     pub coflows: Coflows,
     pub silence: Silence,
+    pub paths: Paths,
+    /// See [`Transport::set_read_up_to`](super::Transport::set_read_up_to).
+    pub read_up_to: Nanos,
     pub outbox: Outbox,
     pub events: VecDeque<Event>,
     pub counters: Counters,

@@ -17,6 +17,7 @@ mod margins;
 mod marks;
 mod mesh;
 mod outstanding;
+mod paths;
 mod pieces;
 mod port;
 mod progress;
@@ -26,6 +27,7 @@ mod rank;
 mod receiver;
 mod reserve;
 mod sender;
+mod shape;
 mod silence;
 #[cfg(test)]
 mod tests;
@@ -45,6 +47,7 @@ pub use marks::{Line, Span};
 pub use pieces::*;
 pub use port::{Notice, Port, Question};
 pub use ranges::Ranges;
+pub use shape::Shape;
 pub use types::*;
 pub use wire::{DataHeader, ENVELOPE_BYTES, News};
 
@@ -53,6 +56,7 @@ use self::common::Common;
 use self::early::EarlyOffers;
 use self::handles::Handles;
 use self::loss::RecentLoss;
+use self::paths::Paths;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
@@ -84,6 +88,8 @@ impl Transport {
                 host,
                 coflows: Coflows::new(host, config.clone()),
                 silence: Silence::new(&config),
+                paths: Paths::default(),
+                read_up_to: Nanos::MAX,
                 outbox: Outbox::new(config.datagram_bytes as usize - ENVELOPE_BYTES),
                 events: VecDeque::new(),
                 counters: Counters::default(),
@@ -297,6 +303,7 @@ impl Transport {
             Frame::Saved { sender, report } => {
                 sending.handle_saved(now, common, from, sender, report)
             }
+            Frame::Heard { rung } => common.paths.heard(now, from, rung),
             Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
                 let Some(silent) = common.silence.clear(from) else {
@@ -330,10 +337,24 @@ impl Transport {
         header: DataHeader,
         length: u32,
     ) -> Option<Fresh> {
+        if let Some(rung) = header.news.and_then(|news| news.probe) {
+            self.common.outbox.push(from, Frame::Heard { rung });
+        }
         self.loss
             .advance(&self.common.counters, self.common.config.quantum());
         self.receiver
             .handle_data(now, &mut self.common, from, header, length)
+    }
+
+    /// Flow bytes came with a switch's ECN mark, which counts as a loss that needs no repair.
+    pub fn handle_marked(&mut self, now: Nanos, from: HostId, bytes: u32) {
+        self.receiver.handle_marked(now, from, bytes.into());
+    }
+
+    /// All that arrived before `time` has been handed in. What is due later than that may be waiting
+    /// in a socket, so it is not given up on. A driver that is never late need not call this.
+    pub fn set_read_up_to(&mut self, time: Nanos) {
+        self.common.read_up_to = time;
     }
 
     /// Takes back a piece once it is synced.
@@ -382,6 +403,16 @@ impl Transport {
     /// Whether the [`Port`] has events to take.
     pub fn has_events(&self) -> bool {
         !self.common.events.is_empty()
+    }
+
+    /// For how long the peer has granted credit and got none of the data.
+    pub fn unheard(&self, peer: HostId) -> Nanos {
+        self.common.paths.unheard(peer)
+    }
+
+    /// The peer whose path takes only the costliest shape of burst, unless all take the best.
+    pub fn narrowest_path(&self, now: Nanos) -> Option<(Shape, HostId)> {
+        self.common.paths.narrowest(now, &self.common.config)
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {

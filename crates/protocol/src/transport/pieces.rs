@@ -1,5 +1,6 @@
 //! Flow bytes, as the transport and its driver name them to each other.
 
+use super::shape::Shape;
 use super::wire::DataHeader;
 use crate::{FlowKey, FlowMeta, HostId};
 
@@ -12,8 +13,7 @@ pub struct Burst {
     pub source: SourceRef,
     pub offset: u64,
     pub length: u32,
-    /// These bytes were sent before, so the path may have lost them.
-    pub repeat: bool,
+    pub shape: Shape,
 }
 
 /// One receiver's part of an opened source.

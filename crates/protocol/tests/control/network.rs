@@ -70,6 +70,9 @@ pub struct Network<Input> {
     /// Senders whose path takes so long for each byte, behind a queue of the standard size.
     pub narrow: BTreeMap<HostId, Nanos>,
     narrows_idle_at: BTreeMap<HostId, Nanos>,
+    /// The largest datagram that passes, and whether batches of them vanish.
+    pub mtu: u32,
+    pub drops_batches: bool,
     /// The longest that a packet has taken, late copies aside.
     pub slowest: Nanos,
     relay_idle_at: Nanos,
@@ -91,6 +94,8 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             link: None,
             narrow: BTreeMap::new(),
             narrows_idle_at: BTreeMap::new(),
+            mtu: u32::MAX,
+            drops_batches: false,
             slowest: 0,
             relay_idle_at: 0,
             downlinks_idle_at: BTreeMap::new(),
@@ -101,7 +106,7 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
     }
 
     pub fn send(&mut self, now: Nanos, from: HostId, to: HostId, packet: Packet) {
-        if self.cuts.contains(&(from, to)) {
+        if self.cuts.contains(&(from, to)) || (from != to && !self.carries(&packet)) {
             return;
         }
         let count =
@@ -128,6 +133,14 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             at += copy * self.rng.u64(..LATEST_COPY);
             self.schedule(at, to, (from, packet.clone()).into());
         }
+    }
+
+    fn carries(&self, packet: &Packet) -> bool {
+        let Packet::Data(Burst { shape, length, .. }) = *packet else {
+            return true;
+        };
+        let is_batch = shape.batched && length > shape.datagram_bytes;
+        length.min(shape.datagram_bytes) <= self.mtu && !(is_batch && self.drops_batches)
     }
 
     /// When a packet leaves the relay, if there is room for it.

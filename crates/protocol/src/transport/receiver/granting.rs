@@ -164,10 +164,16 @@ impl Receiver {
         }
     }
 
+    pub fn handle_marked(&mut self, now: Nanos, from: HostId, bytes: u64) {
+        let granted_at = now.saturating_sub(self.window.round_trip.get());
+        let issue = self.window.issue(granted_at, 0);
+        self.window.lost(now, from, issue, bytes);
+    }
+
     /// Lets overdue credit lapse, so that a dead or paused sender holds none of the window.
     pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
-        let timeout = self.timeout.get();
-        while let Some((credit, cause)) = self.outstanding.poll_overdue(now, timeout) {
+        let (timeout, read) = (self.timeout.get(), now.min(common.read_up_to));
+        while let Some((credit, cause)) = self.outstanding.poll_overdue(read, timeout) {
             // What was overtaken is not dropped with its flow.
             let Some(flow) = self.flows.get_mut(&credit.handle) else {
                 continue;

@@ -8,6 +8,7 @@ use crate::transport::config::Config;
 use crate::transport::pieces::Burst;
 use crate::transport::progress::Side;
 use crate::transport::queue::{Key, Pending};
+use crate::transport::shape::Shape;
 use crate::transport::timing::catch_up;
 use crate::transport::types::Outgoing;
 use crate::transport::wire::{DataHeader, Demand, ENVELOPE_BYTES, Grant, More, News};
@@ -111,13 +112,19 @@ impl Sender {
                 self.give_back(now, common, grant, 0);
                 continue;
             }
+            let repeat = grant.end() <= self.flows[&grant.sender].sent;
             let mut burst = self.spend(now, common, grant);
             let demand = self.settle(now, common, grant);
             let flow = self.flows.get_mut(&grant.sender).expect("it has credit");
+            let (sent, timeout) = ((burst.length, repeat), self.timeout.get());
+            let probe;
+            (burst.shape, probe) =
+                (common.paths).shape_for(now, &common.config, burst.to, sent, timeout);
             burst.header.news = Some(News {
                 demand,
                 waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),
                 report: flow.fresh_report(common),
+                probe,
             });
             let datagrams = common.config.datagrams_in(grant.length) as usize;
             let bytes =
@@ -170,7 +177,7 @@ impl Sender {
             source,
             offset: grant.offset,
             length: grant.length,
-            repeat: new_bytes == 0,
+            shape: Shape::at(&common.config, 0),
         }
     }
 

@@ -21,6 +21,7 @@ fn data_headers_keep_their_bytes() {
             demand: DEMAND,
             waited: 0x3132,
             report: Some(REPORT),
+            probe: None,
         }),
         ..DataHeader::new(0x1112_1314_1516, 0x2122_2324_2526)
     };
@@ -29,8 +30,18 @@ fn data_headers_keep_their_bytes() {
         "0b0a0c32310102030405060708161514b7ddd6aa20db0d"
     );
     assert_eq!(hex(&first.after(1).encode()), "161514b8ddd6aa20db00");
-    for (report, news_bytes) in [(Some(REPORT), 13), (Some(SHORT_REPORT), 9), (None, 5)] {
-        let news = first.news.map(|news| News { report, ..news });
+    for (report, probe, news_bytes) in [
+        (Some(REPORT), Some(2), 14),
+        (Some(REPORT), None, 13),
+        (Some(SHORT_REPORT), None, 9),
+        (None, Some(0), 6),
+        (None, None, 5),
+    ] {
+        let news = first.news.map(|news| News {
+            report,
+            probe,
+            ..news
+        });
         let header = DataHeader { news, ..first };
         assert_eq!(header.news_bytes(), news_bytes);
         let datagram = [b"flow", &*header.encode()].concat();
@@ -110,6 +121,7 @@ fn frames_keep_their_bytes() {
         (Frame::Saved { sender, report }, "8121000000000001020304"),
         (Frame::Ping, "90"),
         (Frame::Pong, "a0"),
+        (Frame::Heard { rung: 3 }, "b003"),
     ] {
         let mut outbox = Outbox::new(1_000);
         outbox.push(1, frame);

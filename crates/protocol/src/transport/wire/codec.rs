@@ -20,6 +20,7 @@ const RETURN: u8 = 7;
 const SAVED: u8 = 8;
 const PING: u8 = 9;
 const PONG: u8 = 10;
+const HEARD: u8 = 11;
 
 const TURN: u8 = 0b100;
 const REPORT_WORDS: u8 = 0b11;
@@ -94,6 +95,7 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
         Frame::Saved { sender, report } => out.put(SAVED, false, six(sender), report),
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
+        Frame::Heard { rung } => out.put(HEARD, false, rung, None),
     }
 }
 
@@ -188,6 +190,7 @@ impl<'a> Reader<'a> {
             },
             PING => Frame::Ping,
             PONG => Frame::Pong,
+            HEARD => Frame::Heard { rung: self.take()? },
             _ => return None,
         })
     }

@@ -149,4 +149,8 @@ pub enum Frame {
     },
     Ping,
     Pong,
+    /// A burst that asked for this has come.
+    Heard {
+        rung: u8,
+    },
 }

@@ -16,20 +16,24 @@ pub struct News {
     pub(crate) waited: u16,
     /// Left out if the flow's receiver has been told the same.
     pub(crate) report: Option<Report>,
+    /// The burst tests the shape on this rung, and asks to be acknowledged.
+    pub(crate) probe: Option<u8>,
 }
 
 impl News {
-    /// Encoded size without a report.
+    /// Encoded size without a report or a probe.
     pub const LEAST_BYTES: usize = 5;
-    pub const MOST_BYTES: usize = Self::LEAST_BYTES + size_of::<Report>();
+    pub const MOST_BYTES: usize = Self::LEAST_BYTES + size_of::<Report>() + 1;
     pub(crate) const TICK: Nanos = 16 * MICROSECOND;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let ((demand, waited), report) = postcard::take_from_bytes(bytes).ok()?;
+        let ((demand, waited), rest) = postcard::take_from_bytes(bytes).ok()?;
+        let (report, probe) = rest.split_at(rest.len() / Report::WORD * Report::WORD);
         Some(Self {
             demand,
             waited: u16::from_le_bytes(waited),
             report: Report::padded(report),
+            probe: probe.first().copied(),
         })
     }
 }
@@ -82,7 +86,9 @@ impl DataHeader {
 
     /// How many bytes its news takes.
     pub fn news_bytes(&self) -> usize {
-        let bytes = |news: News| News::LEAST_BYTES + Report::trimmed(&news.report).len();
+        let bytes = |news: News| {
+            News::LEAST_BYTES + Report::trimmed(&news.report).len() + news.probe.iter().len()
+        };
         self.news.map_or(0, bytes)
     }
 
@@ -92,6 +98,7 @@ impl DataHeader {
             let fields = (news.demand, news.waited.to_le_bytes());
             bytes = postcard::to_extend(&fields, bytes).expect("a vector has room");
             bytes.extend_from_slice(Report::trimmed(&news.report));
+            bytes.extend(news.probe);
         }
         let news_bytes = bytes.len() as u8;
         bytes.extend_from_slice(&self.tail.0);

@@ -1,5 +1,7 @@
 //! Long, changing and lossy paths, and offers that come out of order.
 
+mod shapes;
+
 use super::super::wire::{Demand, Handle, Offer, Return};
 use super::*;
 

@@ -1,0 +1,143 @@
+//! Finds the shape of burst that the path to a peer carries: how large its datagrams may be, and
+//! whether they may go to the kernel in batches.
+//!
+//! A switch with a small MTU drops large datagrams in silence, and a faulty driver drops batches.
+//! Padding would cost a full datagram for each peer, so the data is the probe: a burst can ask to be
+//! acknowledged. A path that loses nothing costs nothing. See `journal/dead-paths.md`.
+
+use super::config::Config;
+use super::wire::{DataHeader, ENVELOPE_BYTES};
+use crate::{MILLISECOND, Nanos, SECOND};
+
+/// The sizes to fall back on: those of MTUs of 9000 (IPv6), 1500 (IPv4, IPv6), a tunnel's 1400,
+/// and any path.
+const SIZES: [u32; 5] = [8_952, 1_472, 1_452, 1_352, 1_200];
+/// Repeats that must go unheard in a row, half a timeout apart, before the shape is given up.
+const STRIKES: u8 = 6;
+/// How long an acknowledgement is trusted although bytes are being lost. It is also the first pause
+/// between rounds of trials, each of which costs a few bursts if the path is still narrow.
+const TRUST: Nanos = 100 * MILLISECOND;
+const LONGEST_PAUSE: Nanos = 16 * SECOND;
+/// Repeats further apart than this are not of one spell of loss. No timeout is longer.
+const SPELL: Nanos = 3 * SECOND;
+
+/// How the driver cuts a burst and hands it to the kernel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// The largest UDP payload.
+    pub datagram_bytes: u32,
+    /// Several datagrams may go in one call.
+    pub batched: bool,
+}
+
+impl Shape {
+    /// The rungs of a ladder, cheapest first. The last is the safest.
+    fn ladder(config: &Config) -> impl Iterator<Item = Self> {
+        let most = config.datagram_bytes;
+        [true, false].into_iter().flat_map(move |batched| {
+            let smaller = SIZES.into_iter().filter(move |&size| size < most);
+            let sizes = std::iter::once(most).chain(smaller);
+            sizes.map(move |datagram_bytes| Self {
+                datagram_bytes,
+                batched,
+            })
+        })
+    }
+
+    pub(super) fn at(config: &Config, rung: u8) -> Self {
+        let shape = Self::ladder(config).nth(rung.into());
+        shape.expect("rungs come from the ladder")
+    }
+
+    /// Whether a burst of `length` flow bytes takes more than one datagram, and so tests the shape.
+    fn is_tested_by(self, length: u32) -> bool {
+        length as usize + ENVELOPE_BYTES + DataHeader::BYTES > self.datagram_bytes as usize
+    }
+}
+
+/// The search on one path.
+#[derive(Default)]
+pub(super) struct Search {
+    pub rung: u8,
+    trusted_until: Nanos,
+    /// Repeats that have gone unheard, and when the last was counted.
+    strikes: u8,
+    struck_at: Nanos,
+    /// The longest of them, up to two datagrams. A shorter burst that is heard proves nothing.
+    doubted_bytes: u32,
+    /// For how long they have gone unheard.
+    pub unheard: Nanos,
+    /// The next rung to try in this round, when the round may start, and the pause after it.
+    trial: u8,
+    trials_at: Nanos,
+    pause: Nanos,
+}
+
+impl Search {
+    /// The rung for a burst, and whether it asks to be acknowledged. It is a `repeat` if its bytes
+    /// were sent before.
+    pub fn choose(
+        &mut self,
+        now: Nanos,
+        config: &Config,
+        (length, repeat): (u32, bool),
+        timeout: Nanos,
+    ) -> (u8, bool) {
+        if now > self.struck_at + SPELL {
+            (self.strikes, self.doubted_bytes, self.unheard) = (0, 0, 0);
+        }
+        let bytes = length.min(2 * Shape::at(config, self.rung).datagram_bytes);
+        let doubts = (repeat || self.strikes > 0) && now >= self.trusted_until;
+        let asks = doubts && bytes >= self.doubted_bytes;
+        if asks && repeat && (self.strikes == 0 || now >= self.struck_at + timeout / 2) {
+            self.strike(now, config, bytes);
+        }
+        match self.next_trial(now, config, length) {
+            Some(rung) => (rung, true),
+            None => (self.rung, asks),
+        }
+    }
+
+    fn strike(&mut self, now: Nanos, config: &Config, bytes: u32) {
+        if self.strikes > 0 {
+            self.unheard += now - self.struck_at;
+        }
+        (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
+        self.doubted_bytes = bytes;
+        if self.strikes == STRIKES + 1 {
+            // The safest shape serves while trials find the best.
+            self.rung = Shape::ladder(config).count() as u8 - 1;
+            self.doubted_bytes = 0;
+            (self.trial, self.trials_at, self.pause) = (0, now, 0);
+        }
+    }
+
+    /// A better rung that a burst of this length would test, if one is due.
+    fn next_trial(&mut self, now: Nanos, config: &Config, length: u32) -> Option<u8> {
+        if self.rung == 0 || now < self.trials_at {
+            return None;
+        }
+        let is_tested = |&rung: &u8| Shape::at(config, rung).is_tested_by(length);
+        let rung = (self.trial..self.rung).find(is_tested);
+        if let Some(rung) = rung {
+            self.trial = rung + 1;
+        } else if self.trial > 0 {
+            self.pause = (4 * self.pause).clamp(TRUST, LONGEST_PAUSE);
+            (self.trial, self.trials_at) = (0, now + self.pause);
+        }
+        rung
+    }
+
+    /// A burst on this rung has arrived.
+    pub fn heard(&mut self, now: Nanos, rung: u8) {
+        if rung > self.rung {
+            return;
+        }
+        if self.strikes > STRIKES {
+            // The trials so far may have failed only because nothing passed.
+            (self.trial, self.trials_at, self.pause) = (0, now + TRUST, 0);
+        }
+        (self.rung, self.trusted_until) = (rung, now + TRUST);
+        (self.strikes, self.doubted_bytes, self.unheard) = (0, 0, 0);
+    }
+}

@@ -1,0 +1,68 @@
+//! Paths that drop large datagrams, or batches of them, in silence.
+
+use super::*;
+
+/// Sends flows one after another, each in under a second, and gives the shape that is then in use.
+fn shape_after(net: &mut Net, flows: u32, length: u64) -> Option<(u32, bool)> {
+    for _ in 0..flows {
+        net.start(&[0], &[1], length);
+        net.run_until(net.now + SECOND);
+        net.assert_each_byte_stored_once();
+    }
+    let narrowest = net.hosts[0].narrowest_path(net.now);
+    narrowest.map(|(shape, _)| (shape.datagram_bytes, shape.batched))
+}
+
+fn gigabit() -> Net {
+    Net::with(Config::new(Policy::FifoTiers, 10 * RATE, 8972), 2, 1)
+}
+
+#[test]
+fn bursts_take_the_best_shape_that_passes_and_grow_back() {
+    for (mtu, drops_batches, expected) in [
+        (9_000, false, None),
+        (1_472, false, Some((1_472, true))),
+        (1_422, false, Some((1_352, true))),
+        (9_000, true, Some((8_972, false))),
+        (1_472, true, Some((1_472, false))),
+    ] {
+        let mut net = gigabit();
+        assert_eq!(shape_after(&mut net, 1, 1 << 20), None);
+        (net.network.mtu, net.network.drops_batches) = (mtu, drops_batches);
+        assert_eq!(shape_after(&mut net, 10, 1 << 20), expected);
+        (net.network.mtu, net.network.drops_batches) = (9_000, false);
+        assert_eq!(shape_after(&mut net, 17, 1 << 20), None);
+    }
+}
+
+#[test]
+fn flows_of_under_one_datagram_find_the_size_too_while_tiny_ones_pass() {
+    let mut net = gigabit();
+    net.network.mtu = 1_472;
+    net.start(&[0], &[1], 3_000);
+    for _ in 0..100 {
+        net.start(&[0], &[1], 100);
+        net.run_until(net.now + 3 * MILLISECOND);
+    }
+    assert_eq!(shape_after(&mut net, 1, 3_000), Some((1_472, true)));
+}
+
+#[test]
+fn loss_alone_changes_no_shape() {
+    let mut net = gigabit();
+    net.network.loss = 0.1;
+    assert_eq!(shape_after(&mut net, 20, 10 << 20), None);
+    assert!(net.hosts[0].unheard(1) < 100 * MILLISECOND);
+}
+
+#[test]
+fn a_path_that_passes_messages_and_no_data_is_known_for_that_until_it_heals() {
+    let mut net = gigabit();
+    net.network.mtu = 1_000;
+    net.start(&[0], &[1], 1 << 20);
+    net.run_until(10 * SECOND);
+    assert!(net.hosts[0].unheard(1) > 9 * SECOND);
+    net.network.mtu = 9_000;
+    assert_eq!(shape_after(&mut net, 2, 1 << 20), None);
+    assert_eq!(net.hosts[0].unheard(1), 0);
+}
