@@ -372,7 +372,9 @@ impl Transport {
         } = self;
         sender.handle_timeout(now, common);
         receiver.handle_timeout(now, common);
-        while let Some((peer, silent)) = common.silence.poll_ping(now, sender.timeout()) {
+        // A side that has no flows gets no samples, so its timeout only ever backs off.
+        let timeout = sender.timeout().min(receiver.timeout.get());
+        while let Some((peer, silent)) = common.silence.poll_ping(now, timeout) {
             silent.outgoing.retain(|&handle| sender.has(handle));
             silent.incoming.retain(|&handle| receiver.has(handle));
             if silent.pings > 1 && silent.outgoing.is_empty() && silent.incoming.is_empty() {
@@ -403,11 +405,6 @@ impl Transport {
     /// Whether the [`Port`] has events to take.
     pub fn has_events(&self) -> bool {
         !self.common.events.is_empty()
-    }
-
-    /// For how long the peer has granted credit and got none of the data.
-    pub fn unheard(&self, peer: HostId) -> Nanos {
-        self.common.paths.unheard(peer)
     }
 
     /// The peer whose path takes only the costliest shape of burst, unless all take the best.

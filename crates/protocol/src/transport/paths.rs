@@ -43,9 +43,9 @@ impl Paths {
         }
     }
 
-    /// For how long a peer has granted credit and got none of the data, in any shape.
-    pub fn unheard(&self, peer: HostId) -> Nanos {
-        self.0.get(&peer).map_or(0, |path| path.search.unheard)
+    /// The peers that grant credit and get none of the data in any shape, and for how long.
+    pub fn unheard(&self, now: Nanos) -> impl Iterator<Item = (HostId, Nanos)> {
+        (self.0.iter()).filter_map(move |(&peer, path)| Some((peer, path.search.unheard(now)?)))
     }
 
     /// The path in use with the costliest shape, unless all have the best.

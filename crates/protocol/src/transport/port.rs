@@ -92,6 +92,7 @@ struct Links {
     counters: Counters,
     loss_bound: bool,
     suspects: Vec<HostId>,
+    unheard: FxHashMap<HostId, Nanos>,
     stalled: Vec<u64>,
 }
 
@@ -208,7 +209,7 @@ impl Port {
         self.disk_bound
     }
 
-    /// The better-ranked coflow that is served instead. This and the next five need an answer.
+    /// The better-ranked coflow that is served instead. This and the next six need an answer.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
         self.links.places.get(&ticket)?.0
     }
@@ -227,6 +228,11 @@ impl Port {
 
     pub fn suspects(&self, peer: HostId) -> bool {
         self.links.suspects.binary_search(&peer).is_ok()
+    }
+
+    /// For how long the peer has granted credit and got none of the data.
+    pub fn unheard(&self, peer: HostId) -> Nanos {
+        self.links.unheard.get(&peer).copied().unwrap_or(0)
     }
 
     pub fn is_stalled(&self, token: u64) -> bool {
@@ -291,7 +297,7 @@ impl Port {
         (self.closes, self.reopens) = (false, false);
         self.commands.shrink_to(KEPT);
         self.outdated.shrink_to(KEPT);
-        self.look_at(net);
+        self.look_at(now, net);
         true
     }
 
@@ -313,7 +319,7 @@ impl Port {
         }
     }
 
-    fn look_at(&mut self, net: &mut Transport) {
+    fn look_at(&mut self, now: Nanos, net: &mut Transport) {
         for ticket in std::mem::take(&mut net.touched) {
             let totals = Totals {
                 offered: net.offered(ticket),
@@ -336,6 +342,7 @@ impl Port {
         self.links.counters = net.counters();
         self.links.loss_bound = net.loss_bound();
         self.links.stalled = net.sender.stalled_sources().collect();
+        self.links.unheard = net.common.paths.unheard(now).collect();
         self.links.suspects = net.common.silence.peers().collect();
         self.links.suspects.sort_unstable();
     }

@@ -66,7 +66,7 @@ pub(super) struct Search {
     /// The longest of them, up to two datagrams. A shorter burst that is heard proves nothing.
     doubted_bytes: u32,
     /// For how long they have gone unheard.
-    pub unheard: Nanos,
+    unheard: Nanos,
     /// The next rung to try in this round, when the round may start, and the pause after it.
     trial: u8,
     trials_at: Nanos,
@@ -126,6 +126,11 @@ impl Search {
             (self.trial, self.trials_at) = (0, now + self.pause);
         }
         rung
+    }
+
+    /// For how long nothing has been heard, if even the safest shape is failing now.
+    pub fn unheard(&self, now: Nanos) -> Option<Nanos> {
+        (self.strikes > STRIKES && now <= self.struck_at + SPELL).then_some(self.unheard)
     }
 
     /// A burst on this rung has arrived.

@@ -162,3 +162,17 @@ fn hosts_started_long_before_the_others_list_them_blame_no_one() {
         assert_eq!(verdict, Some(Verdict::Complete));
     }
 }
+
+#[test]
+fn a_coflow_whose_messages_pass_and_whose_data_does_not_fails() {
+    let mut cluster = Cluster::new(4);
+    cluster.network.mtu = 0;
+    let id = cluster.id();
+    cluster.ok(2, id, open());
+    let batch = shuffle(&[0], &[1]);
+    cluster.ok(2, id, Call::Add { number: 0, batch });
+    cluster.ok(2, id, Call::Seal);
+    cluster.sleep(100 * SECOND);
+    let verdict = format!("{:?}", cluster.ok(2, id, Call::Status).verdict);
+    assert!(verdict.contains("gets none of its data"), "{verdict}");
+}

@@ -424,7 +424,8 @@ impl Sender {
     }
 
     pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
-        for Unanswered { handle, .. } in self.unanswered.extract_if(.., |offer| offer.due <= now) {
+        let read = now.min(common.read_up_to);
+        for Unanswered { handle, .. } in self.unanswered.extract_if(.., |offer| offer.due <= read) {
             let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
             flow.demand.quanta = 0;
             self.stirred = true;

@@ -7,6 +7,7 @@ use crate::control::message::{Message, Share, ToSteward};
 use crate::control::steward::host_lost;
 use crate::control::tally::Tally;
 use crate::io::Output;
+use crate::request::Error;
 use crate::transport::Port;
 use crate::{FlowId, Nanos};
 
@@ -85,6 +86,16 @@ impl Member {
             for receiver in self.sources.awaited() {
                 if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
                     self.fail(host_lost(cx, receiver));
+                } else if net.unheard(receiver) >= cx.config().host_timeout {
+                    let message = format!(
+                        "host {receiver} answers host {} and gets none of its data: look for a \
+                         filter, or an MTU under 1,280 bytes",
+                        cx.host()
+                    );
+                    self.fail(Error {
+                        message,
+                        ..host_lost(cx, receiver)
+                    });
                 } else if receiver != cx.host() && net.suspects(receiver) {
                     // Probing every receiver of every waiting coflow would grow with the backlog.
                     cx.probe(receiver);

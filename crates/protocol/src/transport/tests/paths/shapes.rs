@@ -52,7 +52,6 @@ fn loss_alone_changes_no_shape() {
     let mut net = gigabit();
     net.network.loss = 0.1;
     assert_eq!(shape_after(&mut net, 20, 10 << 20), None);
-    assert!(net.hosts[0].unheard(1) < 100 * MILLISECOND);
 }
 
 #[test]
@@ -61,8 +60,9 @@ fn a_path_that_passes_messages_and_no_data_is_known_for_that_until_it_heals() {
     net.network.mtu = 1_000;
     net.start(&[0], &[1], 1 << 20);
     net.run_until(10 * SECOND);
-    assert!(net.hosts[0].unheard(1) > 9 * SECOND);
+    let unheard = |net: &Net| net.hosts[0].common.paths.unheard(net.now).next();
+    assert!(unheard(&net) > Some((1, 9 * SECOND)));
     net.network.mtu = 9_000;
     assert_eq!(shape_after(&mut net, 2, 1 << 20), None);
-    assert_eq!(net.hosts[0].unheard(1), 0);
+    assert_eq!(unheard(&net), None);
 }
