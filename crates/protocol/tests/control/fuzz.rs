@@ -36,7 +36,10 @@ fn forge(real: &Packet, tamper: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> Option
                 length: payload.len() as u32,
                 to: 0,
                 source: SourceRef { token: 0, part: 0 },
-                repeat: false,
+                shape: tagflow_protocol::transport::Shape {
+                    datagram_bytes: 8_972,
+                    batched: true,
+                },
             }),
             None => Packet::Datagram(bytes),
         },
