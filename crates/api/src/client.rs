@@ -184,6 +184,25 @@ impl Client {
         self.call(Method::GET, &path, None).await
     }
 
+    /// The same, but it also ends as soon as the status has a trouble that is not `known`.
+    pub async fn watch(
+        &self,
+        id: CoflowId,
+        limit: Duration,
+        known: &[Trouble],
+    ) -> Result<Status, Error> {
+        let known = Vec::from_iter(known.iter().map(Trouble::to_string)).join(",");
+        let wait_ms = limit.as_millis();
+        let path = format!("/v1/coflows/{id}?wait_ms={wait_ms}&until=trouble&known={known}");
+        self.call(Method::GET, &path, None).await
+    }
+
+    /// Which flows each receiver has saved, and which it lacks.
+    pub async fn inventory(&self, id: CoflowId) -> Result<Inventory, Error> {
+        self.call(Method::GET, &format!("/v1/coflows/{id}/flows"), None)
+            .await
+    }
+
     /// Waits for the verdict. A failed coflow is `Ok`, with [`State::Failed`].
     pub async fn wait(&self, id: CoflowId) -> Result<Status, Error> {
         loop {

@@ -8,6 +8,7 @@ mod host;
 pub mod limits;
 mod manifest;
 mod read;
+mod reroute;
 mod status;
 
 pub use client::{Client, Endpoint};
@@ -15,6 +16,7 @@ pub use error::{Code, Error, Problem};
 pub use host::*;
 pub use manifest::*;
 pub use read::{FlowReader, FlowsReader, Position};
+pub use reroute::*;
 pub use status::*;
 
 /// A coflow's name: a version 7 UUID made by the client, so that any call can be repeated.

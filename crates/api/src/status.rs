@@ -25,6 +25,36 @@ pub struct Status {
     pub bytes_saved: u64,
     /// Some of the hosts that the coflow is waiting for.
     pub holdups: Vec<Holdup>,
+    /// The hosts that an undecided coflow needs, and would do better without.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub troubles: Vec<Trouble>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Trouble {
+    #[schema(value_type = u16)]
+    pub host: HostId,
+    pub kind: TroubleKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TroubleKind {
+    /// The host has not answered for a second. It may be dead, paused or cut off.
+    Silent,
+    /// The host is far slower than the rest.
+    Slow,
+    /// One that a later version of the daemon names.
+    #[serde(other)]
+    Other,
+}
+
+/// As in a wait's `known`, such as `silent:3`.
+impl std::fmt::Display for Trouble {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.kind.serialize(&mut *f)?;
+        write!(f, ":{}", self.host)
+    }
 }
 
 /// `complete` and `failed` are verdicts, and never change.

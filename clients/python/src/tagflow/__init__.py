@@ -14,6 +14,8 @@ from ._types import (
     Sender,
     Shuffle,
     Status,
+    Stock,
+    Trouble,
 )
 
 __all__ = [
@@ -31,7 +33,9 @@ __all__ = [
     "Sender",
     "Shuffle",
     "Status",
+    "Stock",
     "TagflowError",
+    "Trouble",
     "UnreachableError",
     "new_id",
 ]

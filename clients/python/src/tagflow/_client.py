@@ -22,8 +22,11 @@ from ._types import (
     Path,
     Shuffle,
     Status,
+    Stock,
+    Trouble,
     from_json,
     status_from_json,
+    stock_from_json,
     to_json,
 )
 
@@ -126,13 +129,37 @@ class Client:
         After `timeout` seconds it raises `TimeoutError`; up to a second later if the
         daemon does not answer.
         """
-        deadline = time.monotonic() + timeout
+        return self._follow(coflow, timeout, None)
+
+    def watch(
+        self,
+        coflow: str,
+        *,
+        known: Sequence[Trouble] = (),
+        timeout: float = float("inf"),
+    ) -> Status:
+        """As `wait`, but it also returns on `troubles` that are not `known`."""
+        return self._follow(coflow, timeout, known)
+
+    def inventory(self, coflow: str) -> list[Stock]:
+        """Which flows each receiver has saved, and which it lacks."""
+        answer = json.loads(self._call("GET", _path(coflow, "/flows")))
+        return [stock_from_json(stock) for stock in answer["receivers"]]
+
+    def _follow(
+        self, coflow: str, timeout: float, known: Sequence[Trouble] | None
+    ) -> Status:
+        deadline, until = time.monotonic() + timeout, ""
+        if known is not None:
+            names = ",".join(f"{trouble.kind}:{trouble.host}" for trouble in known)
+            until = f"&until=trouble&known={names}"
         while True:
             left = max(deadline - time.monotonic(), 0.0)
-            poll = _path(coflow, _query(min(left, _POLL_SECONDS)))
+            poll = _path(coflow, _query(min(left, _POLL_SECONDS)) + until)
             answer = self._call("GET", poll, deadline=deadline + _GRACE_SECONDS)
             status = status_from_json(json.loads(answer))
-            if status.state == "complete":
+            troubled = known is not None and not set(status.troubles) <= set(known)
+            if status.state == "complete" or troubled:
                 return status
             if status.state == "failed":
                 raise CoflowFailedError(status)

@@ -107,6 +107,25 @@ class Holdup:
 
 
 @dataclass(frozen=True)
+class Trouble:
+    """A host that the coflow needs, and would do better without."""
+
+    host: int
+    kind: Literal["silent", "slow"]
+
+
+@dataclass(frozen=True)
+class Stock:
+    """One receiver's flows. Both lists are empty if it has not `answered`."""
+
+    host: int
+    flows: int
+    answered: bool
+    saved: Sequence[FlowRange]
+    missing: Sequence[FlowRange]
+
+
+@dataclass(frozen=True)
 class Status:
     id: str
     state: Literal["open", "running", "complete", "failed"]
@@ -118,6 +137,7 @@ class Status:
     holdups: Sequence[Holdup]
     failure: Problem | None = None
     label: str | None = None
+    troubles: Sequence[Trouble] = ()
 
 
 @dataclass(frozen=True)
@@ -157,6 +177,15 @@ def status_from_json(fields: dict[str, Any]) -> Status:
     failure = fields.get("failure")
     nested = {
         "holdups": [from_json(Holdup, holdup) for holdup in fields["holdups"]],
+        "troubles": [from_json(Trouble, it) for it in fields.get("troubles", ())],
         "failure": failure and from_json(Problem, failure),
     }
     return from_json(Status, fields | nested)
+
+
+def stock_from_json(fields: dict[str, Any]) -> Stock:
+    nested = {
+        name: [from_json(FlowRange, flows) for flows in fields[name]]
+        for name in ("saved", "missing")
+    }
+    return from_json(Stock, fields | nested)

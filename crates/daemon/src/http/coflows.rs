@@ -5,13 +5,12 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use serde::Deserialize;
-use tagflow_api::{Batch, Code, CoflowId, Status, Submission, limits};
+use tagflow_api::{Batch, Code, CoflowId, Inventory, Status, Submission};
 use tagflow_protocol::request::{Call, Caller, Response};
-use utoipa::IntoParams;
 
 use super::auth::{Author, Known};
 use super::extract::{Path, Query, require_version_7};
+use super::patience::Patience;
 use super::upload::Upload;
 use super::{App, Refusal, convert};
 
@@ -22,28 +21,6 @@ async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Answer 
     match app.call(id, caller, call).await? {
         Response::Status(status) => Ok(Json(convert::status(id, status))),
         _ => Err(Refusal::stopping()),
-    }
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct Patience {
-    /// How long to wait for a verdict before answering with the progress so far.
-    #[serde(default)]
-    #[param(required = false)]
-    wait_ms: u64,
-}
-
-impl Patience {
-    fn after(self, call: Call) -> Call {
-        match self.wait_ms.min(limits::WAIT_MS) {
-            0 => call,
-            wait_ms => Call::ThenWait {
-                first: Box::new(call),
-                wait_ms,
-            },
-        }
     }
 }
 
@@ -71,7 +48,7 @@ pub async fn submit(
         Ok((call, label))
     };
     let (call, label) = app.bodies.json(body, Code::BadManifest, convert).await?;
-    answer(&app, id, &Caller { label, ..caller }, patience.after(call)).await
+    answer(&app, id, &Caller { label, ..caller }, patience.after(call)?).await
 }
 
 /// Add a batch of flows to an open coflow
@@ -104,7 +81,7 @@ pub async fn seal(
     Path(id): Path<CoflowId>,
     Query(patience): Query<Patience>,
 ) -> Answer {
-    answer(&app, id, &caller, patience.after(Call::Seal)).await
+    answer(&app, id, &caller, patience.after(Call::Seal)?).await
 }
 
 /// Get a coflow's status, or wait for its verdict
@@ -114,21 +91,37 @@ pub async fn status(
     State(app): State<App>,
     Known(caller): Known,
     Path(id): Path<CoflowId>,
-    Query(Patience { wait_ms }): Query<Patience>,
+    Query(patience): Query<Patience>,
 ) -> Answer {
     let status = answer(&app, id, &caller, Call::Status);
+    let (wait_ms, wait) = patience.into_wait()?;
     if wait_ms == 0 {
         return status.await;
     }
     let progress = async {
-        tokio::time::sleep(Duration::from_millis(wait_ms.min(limits::WAIT_MS))).await;
+        tokio::time::sleep(Duration::from_millis(wait_ms)).await;
         status.await
     };
     // The wait goes on beside the status. On a slow cluster its answer may be nearly here.
     tokio::select! {
         biased;
-        verdict = answer(&app, id, &caller, Call::Wait) => verdict,
+        verdict = answer(&app, id, &caller, wait) => verdict,
         progress = progress => progress,
+    }
+}
+
+/// Ask the receivers which flows are saved
+#[utoipa::path(get, path = "/v1/coflows/{id}/flows", params(("id" = Uuid, Path)),
+    responses((status = 200, description = "The flows of each receiver", body = Inventory)))]
+pub async fn inventory(
+    State(app): State<App>,
+    Known(caller): Known,
+    Path(id): Path<CoflowId>,
+) -> Result<Json<Inventory>, Refusal> {
+    require_version_7(id)?;
+    match app.call(id, &caller, Call::Inventory).await? {
+        Response::Inventory(receivers) => Ok(Json(convert::inventory(receivers))),
+        _ => Err(Refusal::stopping()),
     }
 }
 

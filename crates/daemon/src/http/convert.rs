@@ -3,8 +3,8 @@
 
 use tagflow_api as api;
 use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
-use tagflow_protocol::request::{self, Call, Code, Estimate, Holdup, Verdict};
-use tagflow_protocol::{CoflowId, Ticket};
+use tagflow_protocol::request::{self, Call, Code, Estimate, Holdup, Trouble, Verdict};
+use tagflow_protocol::{CoflowId, Run, Ticket};
 
 use super::Refusal;
 
@@ -213,6 +213,13 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
             obstacle,
         }
     };
+    let trouble = |(host, trouble)| api::Trouble {
+        host,
+        kind: match trouble {
+            Trouble::Silent => api::TroubleKind::Silent,
+            Trouble::Slow => api::TroubleKind::Slow,
+        },
+    };
     api::Status {
         id,
         label: label(status.label),
@@ -225,6 +232,26 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         bytes: status.bytes,
         bytes_saved: status.bytes_saved,
         holdups: status.holdups.into_iter().map(holdup).collect(),
+        troubles: status.troubles.into_iter().map(trouble).collect(),
+    }
+}
+
+pub fn inventory(receivers: Vec<request::Inventory>) -> api::Inventory {
+    let range = |run: &Run| api::FlowRange {
+        batch: run.first.batch,
+        index: run.first.index,
+        count: run.count,
+        stride: run.stride,
+    };
+    let stock = |request::Inventory { host, flows, stock }| api::Stock {
+        host,
+        flows: flows.into(),
+        answered: stock.is_some(),
+        saved: stock.iter().flat_map(|it| &it.saved).map(range).collect(),
+        missing: stock.iter().flat_map(|it| &it.missing).map(range).collect(),
+    };
+    api::Inventory {
+        receivers: receivers.into_iter().map(stock).collect(),
     }
 }
 

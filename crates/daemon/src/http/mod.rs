@@ -12,6 +12,7 @@ mod listen;
 mod loads;
 mod metrics;
 mod openapi;
+mod patience;
 mod read;
 mod refusal;
 mod shares;
@@ -86,6 +87,7 @@ fn routes() -> OpenApiRouter<App> {
         .routes(routes!(list::list))
         .routes(routes!(coflows::add))
         .routes(routes!(coflows::seal))
+        .routes(routes!(coflows::inventory))
         .routes(routes!(coflows::cancel))
         .routes(routes!(coflows::ready))
         .routes(routes!(read::read_flow))

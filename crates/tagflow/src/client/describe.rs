@@ -1,6 +1,6 @@
 //! A coflow's status, in words.
 
-use tagflow_api::{Cause, Holdup, Obstacle, State, Status};
+use tagflow_api::{Cause, Holdup, Obstacle, State, Status, Trouble, TroubleKind};
 use tagflow_measure::report::bytes;
 
 use crate::output::plain;
@@ -31,6 +31,14 @@ pub fn progress(status: &Status) -> String {
         "{flows_saved} of {flows} flows saved, {}{total}",
         bytes(status.bytes_saved)
     )
+}
+
+pub fn trouble(&Trouble { host, kind }: &Trouble) -> String {
+    match kind {
+        TroubleKind::Silent => format!("host {host} is not answering"),
+        TroubleKind::Slow => format!("host {host} is far slower than the rest"),
+        TroubleKind::Other => format!("host {host} is in trouble"),
+    }
 }
 
 /// What follows a host's name.

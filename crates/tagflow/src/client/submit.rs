@@ -67,7 +67,7 @@ pub fn run(args: Args) -> Result<()> {
         println!("{id}");
         match (status.state, args.wait) {
             (State::Failed, _) | (State::Complete, true) => wait::report(&status),
-            (_, true) => wait::follow(&session.client, id, None).await,
+            (_, true) => wait::follow(&session.client, id, None, false).await,
             (_, false) => Ok(()),
         }
     })

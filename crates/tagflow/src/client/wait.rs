@@ -19,6 +19,9 @@ pub struct Args {
     /// Give up after this long. The coflow goes on
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u32>,
+    /// Also give up once a host is silent or far slower than the rest, and print each such host's number
+    #[arg(long)]
+    until_trouble: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -28,33 +31,47 @@ pub fn run(args: Args) -> Result<()> {
         .timeout
         .map(|seconds| Duration::from_secs(seconds.into()));
     args.connect
-        .run(async |session| follow(&session.client, args.id, timeout).await)
+        .run(async |session| follow(&session.client, args.id, timeout, args.until_trouble).await)
 }
 
 /// Succeeds only if the coflow completes.
-pub async fn follow(client: &Client, id: CoflowId, timeout: Option<Duration>) -> Result<()> {
+pub async fn follow(
+    client: &Client,
+    id: CoflowId,
+    timeout: Option<Duration>,
+    until_trouble: bool,
+) -> Result<()> {
     let style = ProgressStyle::with_template("{elapsed:>3} {bar:24} {prefix}\n    {wide_msg}")?;
     let bar = ProgressBar::no_length()
         .with_style(style)
         .with_finish(indicatif::ProgressFinish::AndClear);
     let period = if bar.is_hidden() { QUIET_POLL } else { REDRAW };
-    let start = Instant::now();
+    let (start, mut known) = (Instant::now(), Vec::new());
     let status = loop {
         let left = timeout.map_or(Duration::MAX, |timeout| {
             timeout.saturating_sub(start.elapsed())
         });
-        let poll = client.poll(id, period.min(left));
+        let poll = client.watch(id, period.min(left), &known);
         let poll = watched(poll, period + SLOW_ANSWER, || bar.set_message(STALLED));
         let status = tokio::time::timeout(left.saturating_add(SLOW_ANSWER), poll)
             .await
             .ok()
             .context(STALLED)??;
-        if status.state.is_verdict() || left <= period {
+        for trouble in status.troubles.iter().filter(|it| !known.contains(it)) {
+            bar.suspend(|| eprintln!("{}", describe::trouble(trouble)));
+        }
+        let timed_out = timeout.is_some_and(|timeout| timeout <= start.elapsed());
+        let troubled = until_trouble && !status.troubles.is_empty();
+        if status.state.is_verdict() || timed_out || troubled {
             break status;
         }
+        known.clone_from(&status.troubles);
         draw(&bar, &status);
     };
     drop(bar);
+    for trouble in status.troubles.iter().filter(|_| until_trouble) {
+        println!("{}", trouble.host);
+    }
     report(&status)
 }
 

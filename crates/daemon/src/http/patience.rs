@@ -1,0 +1,73 @@
+//! The query by which a call waits: for how long, and for what.
+
+use serde::Deserialize;
+use tagflow_api::{Code, limits};
+use tagflow_protocol::request::{Call, Trouble, Troubles};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Refusal;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct Patience {
+    /// How long to wait for a verdict before answering with the progress so far.
+    #[param(required = false)]
+    wait_ms: u64,
+    /// With `trouble`, the wait also ends as soon as a host is silent or far slower than the rest.
+    #[param(required = false, inline)]
+    until: Until,
+    /// Troubles that do not end the wait, such as `silent:3,slow:4`.
+    #[param(required = false)]
+    known: String,
+}
+
+#[derive(Default, Deserialize, PartialEq, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Until {
+    #[default]
+    Verdict,
+    Trouble,
+}
+
+impl Patience {
+    /// The call that makes `first`, and then waits.
+    pub fn after(self, first: Call) -> Result<Call, Refusal> {
+        Ok(match self.into_wait()? {
+            (0, _) => first,
+            (wait_ms, Call::Watch(known)) => Call::ThenWatch {
+                first: first.into(),
+                wait_ms,
+                known,
+            },
+            (wait_ms, _) => Call::ThenWait {
+                first: first.into(),
+                wait_ms,
+            },
+        })
+    }
+
+    /// How long to wait, and the call that does.
+    pub fn into_wait(self) -> Result<(u64, Call), Refusal> {
+        let known = troubles(&self.known).ok_or_else(|| {
+            Refusal::new(
+                Code::BadRequest,
+                "`known` is a list such as silent:3,slow:4",
+            )
+        })?;
+        let call = match self.until {
+            Until::Verdict => Call::Wait,
+            Until::Trouble => Call::Watch(known),
+        };
+        Ok((self.wait_ms.min(limits::WAIT_MS), call))
+    }
+}
+
+fn troubles(list: &str) -> Option<Troubles> {
+    let trouble = |text: &str| match text.split_once(':')? {
+        ("silent", host) => Some((host.parse().ok()?, Trouble::Silent)),
+        ("slow", host) => Some((host.parse().ok()?, Trouble::Slow)),
+        _ => None,
+    };
+    list.split_terminator(',').map(trouble).collect()
+}
