@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Stamp;
+
 /// A host's number in the cluster's host list.
 pub type HostId = u16;
 
@@ -47,10 +49,38 @@ pub struct FlowKey {
     pub flow: FlowId,
 }
 
-/// What the sender found when it opened a flow's source. A resumed flow must find the same.
+/// No coflow has so many flows that an index needs more bits than these.
+const INDEX_BITS: u32 = 24;
+
+impl FlowKey {
+    /// The name under which a store keeps a copy of this flow. The first is number 0, and has the
+    /// flow's own name. A replacement has the next, so that it can lie beside the copy before it.
+    pub fn with_copy(mut self, copy: u8) -> Self {
+        self.flow.index = self.flow.index % (1 << INDEX_BITS) + (u32::from(copy) << INDEX_BITS);
+        self
+    }
+
+    pub fn copy(self) -> u8 {
+        (self.flow.index >> INDEX_BITS) as u8
+    }
+}
+
+/// What the sender found when it opened a flow's source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FlowMeta {
     pub length: u64,
-    /// A fingerprint of the source files, which changes if they do.
-    pub stamp: u64,
+    pub stamp: Stamp,
+}
+
+impl FlowMeta {
+    /// What describes a flow that has some bytes under this and some under `later`. They may be
+    /// joined only if they are of one opening, or if a digest will show whether they belong together.
+    pub fn joined(self, later: Self) -> Option<Self> {
+        match (self.stamp.digest(), later.stamp.digest()) {
+            _ if self.length != later.length => None,
+            (_, Some(_)) => Some(later),
+            (Some(_), None) => Some(self),
+            (None, None) => (self == later).then_some(self),
+        }
+    }
 }

@@ -17,8 +17,10 @@ pub mod meter;
 pub mod request;
 mod runs;
 mod small_map;
+mod stamp;
 pub mod transport;
 
 pub use host::{Config, Host};
 pub use ids::*;
 pub use runs::Run;
+pub use stamp::{Checksums, Digest, Stamp};

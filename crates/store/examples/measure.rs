@@ -73,7 +73,10 @@ impl Host {
 
     /// Saves flows from `first` on, of which `senders` at a time alternate piece by piece.
     fn save(&mut self, first: u64, flows: u64, length: u64, senders: u64) {
-        let meta = FlowMeta { length, stamp: 0 };
+        let meta = FlowMeta {
+            length,
+            stamp: tagflow_protocol::Stamp::Quiet(0),
+        };
         for group in (first..first + flows).step_by(senders as usize) {
             for offset in (0..length).step_by(PIECE_BYTES as usize) {
                 for handle in group..group + senders {

@@ -11,6 +11,7 @@ use tagflow_protocol::io::Piece;
 use crate::buffer::{BUFFER_BYTES, Buffer};
 use crate::catalog::Entry;
 use crate::crc;
+use crate::digest::Partial;
 use crate::fill::{Body, Gap, Sum};
 use crate::frame::HEADER_BYTES;
 use crate::index::STRIDE;
@@ -88,7 +89,7 @@ impl Batch {
         let count = length.min(self.room()).min(to_stride);
         let start = HEADER_BYTES + self.data_bytes;
         // SAFETY: `data_bytes` only grows, so no range is given out twice.
-        let gap = unsafe { Gap::new(self.body.read_arc(), start..start + count) };
+        let gap = unsafe { Gap::new(self.body.read_arc(), start..start + count, &piece) };
         self.data_bytes += count;
         let piece = Piece {
             length: count as u32,
@@ -127,6 +128,20 @@ impl Batch {
             }
         };
         self.pieces.iter().map(entry).collect()
+    }
+
+    /// What each piece gives towards its flow's digest. [`Batch::entries`] must have sorted `sums`.
+    pub fn partials(&self, sums: Vec<Sum>) -> Vec<Partial> {
+        let (mut sums, mut end) = (sums.into_iter().peekable(), HEADER_BYTES as u32);
+        let partial = |piece: &Piece| {
+            end += piece.length;
+            let mut partial = Partial::default();
+            while let Some(sum) = sums.next_if(|sum| sum.place.end <= end) {
+                partial.merge(sum.partial);
+            }
+            partial
+        };
+        self.pieces.iter().map(partial).collect()
     }
 }
 

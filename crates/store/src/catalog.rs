@@ -7,8 +7,9 @@ use std::io::Write;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tagflow_protocol::{FlowKey, FlowMeta};
+use tagflow_protocol::{Checksums, Digest, FlowKey, FlowMeta};
 
+use crate::digest::Partial;
 use crate::frame::HEADER_BYTES;
 use crate::index::{Extent, Index, SegmentId, Target};
 use crate::records::Records;
@@ -26,7 +27,7 @@ pub struct Entry {
 
 impl Entry {
     /// The most that one takes when encoded.
-    pub const BYTES: usize = 72;
+    pub const BYTES: usize = 80;
 }
 
 /// A frame of flow data, and where it is.
@@ -38,6 +39,9 @@ pub struct Frame {
     /// Pieces are numbered in the order in which their writes begin, across all segments.
     pub first_piece: u64,
     pub entries: Vec<Entry>,
+    /// One for each entry, in the boot that wrote them.
+    #[serde(skip)]
+    pub partials: Vec<Partial>,
 }
 
 /// An item of the journal. A snapshot is a list of these too.
@@ -66,9 +70,25 @@ pub enum Change<'a> {
         next_piece: u64,
         next_segment: SegmentId,
     },
+    /// Of a whole flow, as its extents now are.
+    Sums {
+        key: FlowKey,
+        crc32c: u32,
+        digest: Digest,
+    },
 }
 
 impl Change<'_> {
+    /// What the journal must hold of a flow's sums. Its extents give the CRC alone.
+    pub fn sums(key: FlowKey, sums: Option<Checksums>) -> Option<Self> {
+        let Checksums { crc32c, digest } = sums?;
+        digest.map(|digest| Self::Sums {
+            key,
+            crc32c,
+            digest,
+        })
+    }
+
     pub fn encode(&self, out: impl Write) {
         postcard::to_io(self, out).expect("changes can be encoded, and are given room");
     }
@@ -97,7 +117,12 @@ impl Catalog {
                 }
             }
             Change::Frame(frame) => self.add_frame(frame),
-            Change::Flow { key, meta, extents } => self.add_extents(key, meta, &extents),
+            Change::Flow { key, meta, extents } => self.add_extents(key, meta, &extents, None),
+            Change::Sums {
+                key,
+                crc32c,
+                digest,
+            } => self.index.set_sums(key, crc32c, digest),
             Change::Segment { id, end } => self.extend_segment(id, end),
             Change::Counters {
                 next_piece,
@@ -136,6 +161,7 @@ impl Catalog {
                 extents,
             }
             .encode(&mut out);
+            Change::sums(key, flow.sums).inspect(|sums| sums.encode(&mut out));
         }
     }
 
@@ -143,7 +169,11 @@ impl Catalog {
     pub fn snapshot_bytes(&self) -> u64 {
         let small = 1 + self.records.iter().len() as u64 + self.space.segment_count();
         let large = self.index.flow_count() + self.tombstones.len() as u64;
-        self.records.bytes + 16 * small + 64 * large + 32 * self.index.extent_count
+        self.records.bytes
+            + 16 * small
+            + 64 * large
+            + 32 * self.index.extent_count
+            + 64 * self.index.flow_count()
     }
 
     /// Moves on past the pieces that a crash lost, so that no old discard catches a new piece.
@@ -163,6 +193,7 @@ impl Catalog {
     }
 
     fn add_frame(&mut self, frame: Frame) {
+        let mut partials = frame.partials.into_iter();
         self.extend_segment(frame.segment, frame.end);
         let mut position = frame.start + HEADER_BYTES as u32;
         for (number, entry) in (frame.first_piece..).zip(&frame.entries) {
@@ -181,6 +212,7 @@ impl Catalog {
                 checksum,
             };
             position += length;
+            let partial = partials.next();
             let extents = (length > 0).then_some(extent);
             let discarded = [Target::Coflow(key.ticket), Target::Flow(key)]
                 .iter()
@@ -192,7 +224,7 @@ impl Catalog {
             if discarded {
                 extents.inspect(|extent| self.space.vacate(extent));
             } else {
-                self.add_extents(key, meta, extents.as_slice());
+                self.add_extents(key, meta, extents.as_slice(), partial);
             }
         }
         self.next_piece = frame.first_piece + frame.entries.len() as u64;
@@ -203,12 +235,19 @@ impl Catalog {
         }
     }
 
-    fn add_extents(&mut self, key: FlowKey, meta: FlowMeta, extents: &[Extent]) {
-        // Bytes of two versions of a source must never be joined.
-        if self.index.get(key).is_some_and(|flow| flow.meta != meta) {
+    fn add_extents(
+        &mut self,
+        key: FlowKey,
+        meta: FlowMeta,
+        extents: &[Extent],
+        partial: Option<Partial>,
+    ) {
+        let joined = self.index.get(key).map(|flow| flow.meta.joined(meta));
+        if joined == Some(None) {
             self.remove(Target::Flow(key));
         }
+        let meta = joined.flatten().unwrap_or(meta);
         extents.iter().for_each(|extent| self.space.occupy(extent));
-        self.index.add(key, meta, extents);
+        self.index.add(key, meta, extents, partial);
     }
 }

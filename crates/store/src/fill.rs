@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use parking_lot::{ArcRwLockReadGuard, Mutex, RawRwLock};
 use smallvec::SmallVec;
+use tagflow_protocol::io::Piece;
 
 use crate::buffer::Buffer;
+use crate::digest::Partial;
 use crate::storage::Storage;
 use crate::{frame, worker};
 
@@ -17,16 +19,19 @@ pub struct Body {
     pub sums: Mutex<Vec<Sum>>,
 }
 
-/// The checksum of a part of a buffer.
+/// The checksums of a part of a buffer.
 pub struct Sum {
     pub place: Range<u32>,
     pub crc32c: u32,
+    pub partial: Partial,
 }
 
 /// A part of a batch's buffer that is its holder's alone. The batch is not written while it lives.
 pub struct Gap {
     body: ArcRwLockReadGuard<RawRwLock, Body>,
     range: Range<usize>,
+    /// The length of its flow, and where it lies in that.
+    in_flow: (u64, u64),
 }
 
 pub type Gaps = SmallVec<[Gap; 2]>;
@@ -34,9 +39,18 @@ pub type Gaps = SmallVec<[Gap; 2]>;
 impl Gap {
     /// # Safety
     /// No other gap may overlap `range`, and nobody may borrow the bytes under a read lock.
-    pub unsafe fn new(body: ArcRwLockReadGuard<RawRwLock, Body>, range: Range<usize>) -> Self {
+    pub unsafe fn new(
+        body: ArcRwLockReadGuard<RawRwLock, Body>,
+        range: Range<usize>,
+        piece: &Piece,
+    ) -> Self {
         assert!(range.end <= body.buffer.place().len());
-        Self { body, range }
+        let in_flow = (piece.meta.length, piece.offset);
+        Self {
+            body,
+            range,
+            in_flow,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -50,10 +64,15 @@ impl Gap {
             std::slice::from_raw_parts_mut(start, self.bytes())
         };
         let crc32c = frame::checksum(bytes);
+        let partial = Partial::of(self.in_flow.0, self.in_flow.1, bytes);
         copy_past_cache(place, bytes);
         if !bytes.is_empty() {
             let place = self.range.start as u32..self.range.end as u32;
-            self.body.sums.lock().push(Sum { place, crc32c });
+            self.body.sums.lock().push(Sum {
+                place,
+                crc32c,
+                partial,
+            });
         }
     }
 }

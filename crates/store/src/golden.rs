@@ -3,7 +3,7 @@
 
 use std::borrow::Cow;
 
-use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
+use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 
 use crate::catalog::{Change, Entry, Frame};
 use crate::disk::BLOCK;
@@ -33,7 +33,7 @@ fn changes_keep_their_bytes() {
     let key = FlowKey { ticket, flow };
     let meta = FlowMeta {
         length: 6,
-        stamp: 7,
+        stamp: Stamp::Quiet(7),
     };
     let record = Change::Record {
         key: "k".into(),
@@ -52,6 +52,7 @@ fn changes_keep_their_bytes() {
             length: 14,
             checksum: 15,
         }],
+        partials: Vec::new(),
     });
     let extents = Cow::Owned(vec![Extent {
         offset: 16,
@@ -64,6 +65,11 @@ fn changes_keep_their_bytes() {
         next_piece: 23,
         next_segment: 24,
     };
+    let sums = Change::Sums {
+        key,
+        crc32c: 25,
+        digest: 26.into(),
+    };
     for (change, golden) in [
         (record, "00016b010176"),
         (discard(Target::Coflow(ticket)), "010001020308"),
@@ -75,6 +81,7 @@ fn changes_keep_their_bytes() {
         ),
         (Change::Segment { id: 21, end: 22 }, "041516"),
         (counters, "051718"),
+        (sums, "060102030405190000000000000000000000000000001a"),
     ] {
         let mut bytes = Vec::new();
         change.encode(&mut bytes);

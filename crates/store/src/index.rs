@@ -4,13 +4,18 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
+use tagflow_protocol::{Checksums, Digest, FlowId, FlowKey, FlowMeta, Ticket};
 
 use crate::crc;
+use crate::digest::Partial;
 
 /// No extent crosses a multiple of this in its flow. A read checks whole extents, so one that is
 /// aligned to it reads nothing extra.
 pub const STRIDE: u64 = 1 << 20;
+
+/// Unfinished digests keep at most this many blocks, or 16 MiB. A flow that would add one more is
+/// read again when it is whole.
+const MOST_EDGES: usize = 4_096;
 
 pub type SegmentId = u32;
 
@@ -38,10 +43,12 @@ impl Extent {
 
 pub struct Flow {
     pub meta: FlowMeta,
-    /// By offset. Those of different boots may overlap, and then hold the same bytes.
+    /// By offset. Those of different boots may overlap, and then the first of them counts.
     pub extents: SmallVec<[Extent; 1]>,
-    /// The CRC-32C of all its bytes, once they are here.
-    pub checksum: Option<u32>,
+    /// Of all its bytes, once they are here.
+    pub sums: Option<Checksums>,
+    /// Towards its digest, while this boot has seen every byte that it has.
+    partial: Option<Box<Partial>>,
 }
 
 impl Flow {
@@ -58,6 +65,19 @@ impl Flow {
             .iter()
             .try_fold(0, reachable)
             .unwrap_or_else(|end| end)
+    }
+
+    fn edge_count(&self) -> usize {
+        self.partial
+            .as_ref()
+            .map_or(0, |partial| partial.edge_count())
+    }
+
+    fn sum_up(&mut self) {
+        self.sums = self.chain_checksums().map(|crc32c| Checksums {
+            crc32c,
+            digest: (self.partial.take()).and_then(|partial| partial.finish(self.meta.length)),
+        });
     }
 
     /// Joins the checksums of extents that lie end to end from the flow's first byte to its last.
@@ -109,8 +129,9 @@ impl Target {
 pub struct Index {
     flows: BTreeMap<FlowKey, Flow>,
     pub extent_count: u64,
-    /// The flows that have become whole, with their checksums, until the owner is told.
-    pub completed: Vec<(FlowKey, u32)>,
+    edge_count: usize,
+    /// The flows that have become whole, until the owner is told.
+    pub completed: Vec<FlowKey>,
 }
 
 impl Index {
@@ -118,8 +139,14 @@ impl Index {
         self.flows.get(&key)
     }
 
-    pub fn get_mut(&mut self, key: FlowKey) -> Option<&mut Flow> {
-        self.flows.get_mut(&key)
+    pub fn set_sums(&mut self, key: FlowKey, crc32c: u32, digest: Digest) {
+        if let Some(flow) = self.flows.get_mut(&key) {
+            if flow.sums.is_none() {
+                self.completed.push(key);
+            }
+            let digest = Some(digest);
+            flow.sums = Some(Checksums { crc32c, digest });
+        }
     }
 
     pub fn flow_count(&self) -> u64 {
@@ -130,13 +157,27 @@ impl Index {
         self.flows.iter().map(|(key, flow)| (*key, flow))
     }
 
-    pub fn add(&mut self, key: FlowKey, meta: FlowMeta, extents: &[Extent]) {
+    pub fn add(
+        &mut self,
+        key: FlowKey,
+        meta: FlowMeta,
+        extents: &[Extent],
+        partial: Option<Partial>,
+    ) {
         let empty = || Flow {
             meta,
             extents: SmallVec::new(),
-            checksum: None,
+            sums: None,
+            partial: Some(Box::default()),
         };
         let flow = self.flows.entry(key).or_insert_with(empty);
+        self.edge_count -= flow.edge_count();
+        flow.meta = meta;
+        match (&mut flow.partial, partial) {
+            (Some(sum), Some(partial)) => sum.merge(partial),
+            (Some(_), None) if meta.length == 0 => {}
+            (sum, _) => *sum = None,
+        }
         for extent in extents {
             let place = flow
                 .extents
@@ -146,11 +187,12 @@ impl Index {
         if extents.last().is_some_and(|last| last.end() == meta.length) {
             flow.extents.shrink_to_fit();
         }
-        if flow.checksum.is_none() {
-            flow.checksum = flow.chain_checksums();
-            self.completed
-                .extend(flow.checksum.map(|crc32c| (key, crc32c)));
+        flow.sum_up();
+        self.completed.extend(flow.sums.map(|_| key));
+        if self.edge_count + flow.edge_count() > MOST_EDGES {
+            flow.partial = None;
         }
+        self.edge_count += flow.edge_count();
         self.extent_count += extents.len() as u64;
     }
 
@@ -165,6 +207,7 @@ impl Index {
         };
         for (_, flow) in self.flows.extract_if(first..=last, |_, _| true) {
             self.extent_count -= flow.extents.len() as u64;
+            self.edge_count -= flow.edge_count();
             flow.extents.iter().for_each(&mut freed);
         }
     }
@@ -176,7 +219,9 @@ impl Index {
             flow.extents.retain(|extent| keep(extent));
             self.extent_count -= (before - flow.extents.len()) as u64;
             if flow.extents.len() < before {
-                flow.checksum = flow.chain_checksums();
+                self.edge_count -= flow.edge_count();
+                flow.partial = None;
+                flow.sum_up();
             }
         }
     }

@@ -9,6 +9,7 @@ mod batch;
 mod buffer;
 mod catalog;
 pub mod crc;
+pub mod digest;
 pub mod disk;
 mod error;
 pub mod faults;

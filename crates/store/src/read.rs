@@ -7,9 +7,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
-use tagflow_protocol::FlowKey;
+use tagflow_protocol::{Digest, FlowKey};
 
 use crate::buffer::{BUFFER_BYTES, Buffer, POOLED_BYTES, Pool};
+use crate::catalog::Change;
+use crate::digest::Partial;
 use crate::disk::{BLOCK, File};
 use crate::index::{Extent, Index, SegmentId};
 use crate::storage::Storage;
@@ -45,6 +47,7 @@ pub struct Span {
 pub struct Content {
     pub length: u64,
     pub crc32c: u32,
+    pub digest: Digest,
 }
 
 /// Why a read gave no bytes.
@@ -138,45 +141,47 @@ impl Reader {
                 Err(key) => key,
             };
             drop(ledger);
-            if let Err(error) = self.sum_overlaps(unsummed) {
-                break Err(error);
-            }
+            self.reread(unsummed)?;
         };
         self.finish(planned.and_then(|(needs, contents)| Ok((self.fetch(&needs)?, contents))))
     }
 
-    /// Finds the checksum of a flow whose extents overlap, by reading those that count in part.
-    fn sum_overlaps(&self, key: FlowKey) -> Result<(), ReadError> {
-        let ledger = self.storage.ledger.lock();
-        let index = &ledger.catalog.index;
-        let (length, extents) = (index.get(key))
-            .map(|flow| (flow.meta.length, flow.extents.clone()))
-            .unwrap_or_default();
-        let offset = 0;
-        let needs = plan(
-            index,
-            &[Span {
+    /// Reads all of a flow, which shows that it can be read, and gives its digest to one that has none.
+    pub fn reread(&self, key: FlowKey) -> Result<Content, ReadError> {
+        let layout = |index: &Index| Some((index.get(key)?.meta, index.get(key)?.extents.clone()));
+        let before = layout(&self.storage.ledger.lock().catalog.index);
+        let length = before.as_ref().map_or(1, |(meta, _)| meta.length);
+        let (mut crc32c, mut partial, mut at) = (0, Partial::default(), 0);
+        for offset in (0..length).step_by(Self::BATCH_BYTES as usize) {
+            let span = Span {
                 key,
                 offset,
-                length,
-            }],
-        )?;
-        drop(ledger);
-        let mut sum = 0;
-        for need in needs {
-            let bytes = need.wanted.len() as u32;
-            let part = match bytes == need.extent.length {
-                true => need.extent.checksum,
-                false => frame::checksum(&self.fetch(&[need])?.concat()),
+                length: Self::BATCH_BYTES.min(length - offset),
             };
-            sum = crc::join(sum, part, bytes);
+            for chunk in self.read(&[span])? {
+                crc32c = crc::join(crc32c, frame::checksum(&chunk), chunk.len() as u32);
+                partial.add(length, at, &chunk);
+                at += chunk.len() as u64;
+            }
         }
         let mut ledger = self.storage.ledger.lock();
-        let flow = ledger.catalog.index.get_mut(key);
-        if let Some(flow) = flow.filter(|flow| flow.extents == extents) {
-            flow.checksum = Some(sum);
+        let unchanged = layout(&ledger.catalog.index) == before;
+        let Some(digest) = partial.finish(length).filter(|_| unchanged) else {
+            return Err(ReadError::Busy(io::Error::other("it is being written")));
+        };
+        let found = Content {
+            length,
+            crc32c,
+            digest,
+        };
+        if content(&ledger.catalog.index, key) != Some(found) {
+            ledger.record(Change::Sums {
+                key,
+                crc32c,
+                digest,
+            });
         }
-        Ok(())
+        Ok(found)
     }
 
     fn finish<T>(&self, outcome: Result<T, ReadError>) -> Result<T, ReadError> {
@@ -346,7 +351,8 @@ fn content(index: &Index, key: FlowKey) -> Option<Content> {
     let flow = index.get(key)?;
     Some(Content {
         length: flow.meta.length,
-        crc32c: flow.checksum?,
+        crc32c: flow.sums?.crc32c,
+        digest: flow.sums?.digest?,
     })
 }
 

@@ -91,6 +91,7 @@ mod tests {
 
     fn offer(recent: &mut Recent, now: Instant, segment: SegmentId) {
         let frame = Frame {
+            partials: Vec::new(),
             segment,
             start: 0,
             end: 4096,

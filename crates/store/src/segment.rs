@@ -77,6 +77,7 @@ impl Writer {
             end: self.end,
             first_piece,
             entries,
+            partials: batch.partials(std::mem::take(sums.get_mut())),
         })
     }
 
@@ -117,6 +118,7 @@ pub fn scan(
                 end,
                 first_piece,
                 entries,
+                partials: Vec::new(),
             });
         }
         start = end;

@@ -103,16 +103,22 @@ impl Ledger {
             if ends_segment {
                 self.catalog.space.close(segment);
             }
-            events.extend(self.take_completed());
+            for event in self.take_completed() {
+                if let Event::Whole(key, sums) = event {
+                    Change::sums(key, Some(sums))
+                        .inspect(|sums| sums.encode(&mut self.unjournaled));
+                }
+                events.push(event);
+            }
             events.extend(pieces.into_iter().map(Event::Saved));
         }
     }
 
     pub fn take_completed(&mut self) -> impl Iterator<Item = Event> + use<> {
-        let completed = std::mem::take(&mut self.catalog.index.completed);
-        completed
-            .into_iter()
-            .map(|(key, crc32c)| Event::Whole(key, crc32c))
+        let index = &mut self.catalog.index;
+        let completed = std::mem::take(&mut index.completed).into_iter();
+        let whole = |key| Some(Event::Whole(key, index.get(key)?.sums?));
+        completed.filter_map(whole).collect::<Vec<_>>().into_iter()
     }
 }
 

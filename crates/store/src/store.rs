@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tagflow_protocol::io::Piece;
-use tagflow_protocol::{FlowKey, HostId, Ticket};
+use tagflow_protocol::{Checksums, FlowKey, HostId, Ticket};
 
 use crate::buffer::{BUFFER_BYTES, Pool};
 use crate::catalog::Change;
@@ -62,9 +62,9 @@ impl Default for Options {
 pub enum Event {
     /// An appended piece, or several adjacent ones joined, is synced and can be read.
     Saved(Piece),
-    /// All of a flow is stored, and has this CRC-32C. It comes before the last piece's `Saved`,
+    /// All of a flow is stored, and has these sums. It comes before the last piece's `Saved`,
     /// or first of all for a flow that recovery found.
-    Whole(FlowKey, u32),
+    Whole(FlowKey, Checksums),
     /// The record with this token is synced, with every record and discard before it.
     Persisted(u64),
     /// [`Store::free_bytes`] changed much.

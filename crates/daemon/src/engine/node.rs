@@ -150,7 +150,7 @@ impl Node {
         for event in self.store.poll() {
             match event {
                 Event::Saved(piece) => self.host.handle_saved(now, piece),
-                Event::Whole(key, crc32c) => self.host.handle_checksum(key, crc32c),
+                Event::Whole(key, sums) => self.host.handle_checksum(key, sums.crc32c),
                 Event::Persisted(token) => self.host.handle_persisted(now, token),
                 Event::FreeSpace(bytes) => self.host.handle_free_space(now, bytes),
                 Event::Failed(error) => return Err(error),

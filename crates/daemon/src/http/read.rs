@@ -179,7 +179,7 @@ enum Framing {
 }
 
 impl Framing {
-    fn write(self, flow: FlowId, Content { length, crc32c }: Content, out: &mut BytesMut) {
+    fn write(self, flow: FlowId, Content { length, crc32c, .. }: Content, out: &mut BytesMut) {
         if self != Self::Bare {
             out.extend_from_slice(&Header { flow, length }.encode());
         }
@@ -219,7 +219,14 @@ impl Failure {
             return Err(io::Error::other(self.refusal.0));
         }
         let (mut frame, length) = (BytesMut::new(), Header::FAILED);
-        framing.write(self.flow, Content { length, crc32c: 0 }, &mut frame);
+        framing.write(
+            self.flow,
+            Content {
+                length,
+                ..Content::default()
+            },
+            &mut frame,
+        );
         frame.extend(serde_json::to_vec(&self.refusal.0)?);
         Ok(frame.freeze())
     }

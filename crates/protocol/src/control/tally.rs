@@ -15,16 +15,24 @@ pub struct Tally {
 
 impl Tally {
     pub fn of(flow: FlowId, meta: FlowMeta) -> Self {
+        let digest = || meta.stamp.digest().map_or(0, u128::from) as u64;
+        Self::of_words(
+            flow,
+            meta.length,
+            meta.stamp.opening().unwrap_or_else(digest),
+        )
+    }
+
+    fn of_words(flow: FlowId, first: u64, second: u64) -> Self {
         let name = u64::from(flow.batch) << 32 | u64::from(flow.index);
-        let words = [name, meta.length, meta.stamp].map(u64::to_le_bytes);
+        let words = [name, first, second].map(u64::to_le_bytes);
         let sum = xxh3_64(words.as_flattened()) as u32;
         Self { flows: 1, sum }
     }
 
     /// Of a flow's bytes, whatever source they came from. It is stored, like the other.
     pub fn of_content(flow: FlowId, crc32c: u32) -> Self {
-        let (length, stamp) = (0, crc32c.into());
-        Self::of(flow, FlowMeta { length, stamp })
+        Self::of_words(flow, 0, crc32c.into())
     }
 
     pub fn plus(self, other: Self) -> Self {

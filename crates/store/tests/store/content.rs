@@ -1,9 +1,11 @@
-//! A whole flow's checksum, however its pieces came.
+//! A whole flow's checksums, however its pieces came.
+
+use tagflow_store::{Content, digest};
 
 use super::*;
 
 #[test]
-fn a_flow_has_the_checksum_of_its_bytes() {
+fn a_flow_has_the_checksums_of_its_bytes() {
     const END: u64 = 3_000_000;
     let layouts: [&[(u64, u64)]; 4] = [
         &[(0, END)],
@@ -31,10 +33,90 @@ fn a_flow_has_the_checksum_of_its_bytes() {
         let (chunks, contents) = read(&host).unwrap();
         assert_eq!(chunks.concat(), flow.bytes(10..30));
         let crc32c = crc_fast::crc32_iscsi(&flow.bytes(0..END));
+        let (length, digest) = (END, digest::of(&flow.bytes(0..END)));
         assert_eq!(
-            (contents[0].length, contents[0].crc32c),
-            (END, crc32c),
+            contents,
+            [Content {
+                length,
+                crc32c,
+                digest
+            }],
             "{layout:?}"
         );
+    }
+}
+
+#[test]
+fn a_digest_costs_no_read_unless_its_flow_spans_a_boot() {
+    const END: u64 = 300_000;
+    let disk = MemoryDisk::default();
+    let flows = [
+        Flow::new(1, 0, END),
+        Flow::new(1, 1, END),
+        Flow::new(1, 2, 0),
+    ];
+    let expected = flows.map(|flow| Some(digest::of(&flow.bytes(0..flow.meta.length))));
+    let digests = |host: &mut Host| {
+        host.poll();
+        let told = |flow: Flow| {
+            host.whole
+                .iter()
+                .rfind(|whole| whole.0 == flow.key)?
+                .1
+                .digest
+        };
+        flows.map(told)
+    };
+    let reboot = |mut host: Host| {
+        host.store.persist(vec![], None, Some(0));
+        host.wait(|host| !host.tokens.is_empty());
+        drop(host);
+        Host::on(&disk, Options::default())
+    };
+    let mut host = Host::on(&disk, Options::default());
+    for range in [70_001..END, 5..70_001, 0..5] {
+        host.append(flows[0], range.clone());
+        host.append(
+            flows[1],
+            range.start..range.end - u64::from(range.end == END),
+        );
+        host.wait_for_pieces();
+    }
+    host.append(flows[2], 0..0);
+    host.wait(|host| host.whole.len() == 2);
+    assert_eq!(digests(&mut host), [expected[0], None, expected[2]]);
+
+    let mut host = reboot(host);
+    host.append(flows[1], END - 1..END);
+    host.wait_for_pieces();
+    assert_eq!(digests(&mut host), [expected[0], None, expected[2]]);
+    assert_eq!(host.store.stats().bytes_read, 0);
+    host.store.reader().reread(flows[1].key).unwrap();
+    assert_eq!(digests(&mut reboot(host)), expected);
+}
+
+#[test]
+fn a_flow_goes_on_under_a_stamp_with_a_digest_and_under_no_other() {
+    let (disk, first) = (MemoryDisk::default(), Flow::new(1, 0, 100));
+    let with = |stamp| Flow {
+        meta: FlowMeta {
+            stamp,
+            ..first.meta
+        },
+        ..first
+    };
+    let checked = with(Stamp::Again(7.into()));
+    for (second, durable) in [(checked, 30), (with(Stamp::Quiet(1)), 10)] {
+        let mut host = Host::on(&disk, Options::default());
+        host.store.discard(first.key.ticket);
+        host.append(first, 0..10);
+        host.append(second, 10..20);
+        // A piece that was on its way does not take the mark off.
+        host.append(first, if durable == 30 { 20..30 } else { 0..10 });
+        host.wait_for_pieces();
+        drop(host);
+        let found = Host::on(&disk, Options::default()).found.flows[0];
+        let meta = if durable == 30 { checked } else { first }.meta;
+        assert_eq!((found.meta, found.durable), (meta, durable));
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use rangemap::RangeSet;
-use tagflow_protocol::FlowKey;
+use tagflow_protocol::{FlowKey, Stamp};
 use tagflow_store::{Options, Store};
 
 use crate::memory::MemoryDisk;
@@ -89,7 +89,7 @@ impl Model {
                     if rng.u8(..150) == 0 {
                         flow.meta.length = 2_500_000;
                     }
-                    flow.meta.stamp = rng.u64(..);
+                    flow.meta.stamp = Stamp::Quiet(rng.u64(..));
                     self.versions
                         .push(Version::new(flow, 0, self.changes(), rng));
                 }
@@ -106,7 +106,7 @@ impl Model {
         disk.hold_syncs(Some("segment"));
         for (index, coflow) in (0..).zip([4; 8].into_iter().chain(5..8)) {
             let mut flow = Flow::new(coflow, index, rng.u64(1 << 20..4 << 20));
-            flow.meta.stamp = rng.u64(..);
+            flow.meta.stamp = Stamp::Quiet(rng.u64(..));
             let mut version = Version::new(flow, 0, self.changes(), rng);
             let ranges = version.unsent.drain(..);
             ranges.for_each(|range| host.append(flow, range));

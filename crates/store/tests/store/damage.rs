@@ -1,5 +1,6 @@
 //! Flipped bits and files that are cut short or gone.
 
+use tagflow_protocol::Stamp;
 use tagflow_store::disk::{BLOCK, Disk};
 use tagflow_store::{Options, ReadError, Span};
 
@@ -178,7 +179,7 @@ fn unindexed(flows: &[Flow]) -> MemoryDisk {
 fn of_two_unindexed_versions_of_a_flow_the_later_stands() {
     let old = Flow::new(1, 0, 5_000);
     let mut new = old;
-    new.meta.stamp += 1;
+    new.meta.stamp = Stamp::Quiet(1);
     Host::on(&unindexed(&[old, new]), Options::default()).assert_holds(new);
 }
 

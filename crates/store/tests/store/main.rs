@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use memory::MemoryDisk;
 use tagflow_protocol::io::Piece;
-use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
+use tagflow_protocol::{Checksums, FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 use tagflow_store::{Error, Event, Options, ReadError, Recovered, Span, Store};
 
 /// Only a hang takes this long, even on a slow machine.
@@ -37,7 +37,7 @@ impl Flow {
         };
         let meta = FlowMeta {
             length,
-            stamp: coflow << 32 | u64::from(index),
+            stamp: Stamp::Quiet(coflow << 32 | u64::from(index)),
         };
         Self {
             key: FlowKey {
@@ -48,9 +48,13 @@ impl Flow {
         }
     }
 
+    fn opening(&self) -> u64 {
+        self.meta.stamp.opening().unwrap_or(0)
+    }
+
     /// Differs with the stamp and the offset, so misplaced bytes show.
     fn bytes(&self, range: Range<u64>) -> Vec<u8> {
-        let seed = fastrand::Rng::with_seed(self.meta.stamp).u64(..) | 1;
+        let seed = fastrand::Rng::with_seed(self.opening()).u64(..) | 1;
         range
             .map(|at| ((at + 1).wrapping_mul(seed).wrapping_mul(at ^ seed) >> 56) as u8)
             .collect()
@@ -64,6 +68,7 @@ struct Host {
     wakes: Receiver<()>,
     appended_bytes: u64,
     saved: Vec<Piece>,
+    whole: Vec<(FlowKey, Checksums)>,
     tokens: Vec<u64>,
     free_space: Vec<u64>,
     failure: Option<Error>,
@@ -82,6 +87,7 @@ impl Host {
             wakes,
             appended_bytes: 0,
             saved,
+            whole: Vec::new(),
             tokens,
             free_space,
             failure: None,
@@ -105,7 +111,7 @@ impl Host {
             meta,
             offset: range.start,
             length,
-            handle: meta.stamp,
+            handle: flow.opening(),
             rank: 0,
             awaited: false,
         };
@@ -118,7 +124,7 @@ impl Host {
             assert!(self.failure.is_none(), "{event:?} follows a failure");
             match event {
                 Event::Saved(piece) => self.saved.push(piece),
-                Event::Whole(..) => {}
+                Event::Whole(key, sums) => self.whole.push((key, sums)),
                 Event::Persisted(token) => self.tokens.push(token),
                 Event::FreeSpace(bytes) => self.free_space.push(bytes),
                 Event::Failed(error) => self.failure = Some(error),

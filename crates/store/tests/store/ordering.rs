@@ -1,6 +1,6 @@
 //! What waits for what.
 
-use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Ticket};
+use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 use tagflow_store::{Options, Span};
 
 use crate::memory::MemoryDisk;
@@ -159,7 +159,7 @@ fn the_longest_names_fit_in_frames_and_snapshots() {
     };
     let meta = FlowMeta {
         length: u64::MAX,
-        stamp: u64::MAX,
+        stamp: Stamp::Quiet(u64::MAX),
     };
     let name = |n| FlowKey {
         ticket,

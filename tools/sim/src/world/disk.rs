@@ -68,6 +68,7 @@ pub struct Written {
 }
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "one exists at a time")]
 pub enum Done {
     Record(u64),
     /// The flow was discarded meanwhile if nothing was written.

@@ -15,16 +15,7 @@ use crate::control::tally::Tally;
 use crate::request::{Code, Error};
 use crate::small_map::SmallMap;
 use crate::transport::Port;
-use crate::{FlowId, FlowMeta, Nanos};
-
-/// The high bits of a doubted source's stamp. They are stored, so no release may change them.
-const DOUBT: u64 = 0xd0_0b7e_d5a1;
-const KEPT_BITS: u32 = 24;
-
-/// What is left of the stamp still keeps two doubted versions from being joined in one flow.
-pub fn doubted(stamp: u64) -> u64 {
-    DOUBT << KEPT_BITS | stamp & ((1 << KEPT_BITS) - 1)
-}
+use crate::{FlowId, FlowMeta, Nanos, Stamp};
 
 #[derive(Default)]
 pub struct Content {
@@ -52,7 +43,7 @@ impl Content {
     }
 
     pub fn on_saved(&mut self, flow: FlowId, meta: FlowMeta) {
-        if meta.stamp >> KEPT_BITS == DOUBT {
+        if matches!(meta.stamp, Stamp::Doubted(_)) {
             self.doubted.insert(flow);
         }
     }

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::content::doubted;
 use crate::control::context::{Context, Flows, Records};
 use crate::control::disk::Key;
 use crate::control::message::ToMember;
@@ -12,7 +11,7 @@ use crate::control::tally::Tally;
 use crate::io::{Output, SourceInfo, SourceRef};
 use crate::request::{Code, Error};
 use crate::transport::{Outgoing, Port};
-use crate::{FlowId, FlowKey, FlowMeta, HostId, manifest};
+use crate::{FlowId, FlowKey, FlowMeta, HostId, Stamp, manifest};
 
 /// The driver's names for the sources that are open on this host.
 #[derive(Default)]
@@ -208,7 +207,7 @@ impl Source {
         if let Some((token, info)) = self.token.zip(self.info.as_ref()) {
             let mut meta = meta(info, part);
             if self.in_doubt {
-                meta.stamp = doubted(meta.stamp);
+                meta.stamp = Stamp::Doubted(info.stamp);
             }
             let flow = Outgoing {
                 key: self.key(part),
@@ -258,7 +257,7 @@ impl Source {
 fn meta(info: &SourceInfo, part: usize) -> FlowMeta {
     FlowMeta {
         length: info.lengths[part],
-        stamp: info.stamp,
+        stamp: Stamp::Quiet(info.stamp),
     }
 }
 

@@ -66,7 +66,7 @@ fn frames_keep_their_bytes() {
         key: FlowKey { ticket, flow },
         meta: FlowMeta {
             length: 300,
-            stamp: 0x36,
+            stamp: crate::Stamp::Quiet(0x36),
         },
         sender,
         demand: DEMAND,
@@ -101,7 +101,7 @@ fn frames_keep_their_bytes() {
     for (frame, expected) in [
         (
             Frame::Offer(offer),
-            "123132330000003435ac0236000000000000002100000000000b0a0c0102030405060708",
+            "123132330000003435ac02362100000000000b0a0c0102030405060708",
         ),
         (
             Frame::Reoffer(reoffer),

@@ -126,7 +126,10 @@ impl Net {
                 let flow = Outgoing {
                     key,
                     to,
-                    meta: FlowMeta { length, stamp: 7 },
+                    meta: FlowMeta {
+                        length,
+                        stamp: crate::Stamp::Quiet(7),
+                    },
                     source,
                     receiver_load: None,
                 };

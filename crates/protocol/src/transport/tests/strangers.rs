@@ -43,7 +43,7 @@ fn another_version_of_a_source_gets_no_credit_though_it_is_as_long() {
     receiver.handle_frame(0, 0, Frame::Offer(offer));
     sent(receiver);
     let meta = FlowMeta {
-        stamp: 8,
+        stamp: crate::Stamp::Quiet(8),
         ..offer.meta
     };
     let sender = offer.sender + 1;

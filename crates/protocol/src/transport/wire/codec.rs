@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{Report, Six};
 use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
-use crate::{FlowKey, FlowMeta, Ticket};
+use crate::{FlowKey, Ticket};
 
 // No type is 0, which marks a datagram of the control plane.
 const OFFER: u8 = 1;
@@ -48,7 +48,6 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
             let (FlowKey { ticket, flow }, meta) = (offer.key, offer.meta);
             // Random numbers are shorter at their full width than as varints.
             let ticket = (ticket.micros, ticket.host, ticket.salt.to_le_bytes());
-            let meta = (meta.length, meta.stamp.to_le_bytes());
             let fields = (ticket, flow, meta, six(offer.sender), offer.demand);
             out.put(OFFER, false, fields, Some(offer.report))
         }
@@ -137,10 +136,7 @@ impl<'a> Reader<'a> {
                     },
                     flow: self.take()?,
                 },
-                meta: FlowMeta {
-                    length: self.take()?,
-                    stamp: u64::from_le_bytes(self.take()?),
-                },
+                meta: self.take()?,
                 sender: self.handle()?,
                 demand: self.take()?,
                 report: self.report(lead)??,
