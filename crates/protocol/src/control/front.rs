@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::context::{Clients, Context, Timer};
 use super::link::Watch;
 use super::message::{Answer, Ask, Message, Op, Route, Standing};
+use super::portion::Holders;
 use super::record::{Entry, Leases};
 use super::register::Ballot;
 use super::{Control, shares};
@@ -74,6 +75,10 @@ impl Pending {
 #[derive(Default)]
 pub struct Front {
     calls: BTreeMap<u64, Box<Pending>>,
+    /// Whose `calls` they are.
+    callers: Holders,
+    /// The bytes of manifests that were taken although the links are backlogged.
+    taken_in_backlog: Holders,
     pub last_call: u64,
     /// Readers of a coflow that another reader is already asking the steward about.
     parked: BTreeMap<CoflowId, Vec<Reader>>,
@@ -92,6 +97,35 @@ impl Front {
             last_call: first.into(),
             ..Self::default()
         }
+    }
+
+    /// The links cannot say whose manifests they are backlogged with. So each of several tenants
+    /// may then add an equal part of as much again, and only one that sends many is stopped.
+    fn takes_manifest(&mut self, cx: &Context, tenant: &str, call: &Call) -> bool {
+        let batch = match call {
+            Call::Submit { whole, .. } => whole.as_ref(),
+            Call::Add { batch, .. } => Some(batch),
+            _ => return true,
+        };
+        if !cx.link().is_backlogged(MAX_BACKLOG_BYTES) {
+            self.taken_in_backlog = Holders::default();
+            return true;
+        }
+        let (tenants, bytes) = (
+            cx.config().tenants(),
+            batch.map_or(0, Batch::expanded_bytes),
+        );
+        let part = MAX_BACKLOG_BYTES as u64 / tenants;
+        let fits = tenants > 1 && self.taken_in_backlog.of(tenant) + bytes <= part;
+        if fits {
+            self.taken_in_backlog.add(tenant, bytes);
+        }
+        fits
+    }
+
+    fn insert(&mut self, number: u64, call: Box<Pending>) {
+        self.callers.add(&call.caller.tenant, 1);
+        self.calls.insert(number, call);
     }
 
     /// Returns how many things it looked at.
@@ -117,10 +151,12 @@ impl Control {
             caller,
             call,
         } = call;
-        self.cx.open_request(request);
+        // These cost nothing beyond the connection that they stand for, and must work in overload.
+        let free = matches!(call, Call::Hold | Call::List(_));
+        self.cx
+            .open_request(request, (!free).then_some(&caller.tenant));
         let now = self.cx.now();
         let waiter = |wait_ms| Origin::Waiter(request, now + wait_ms * MILLISECOND);
-        // These cost nothing beyond the connection that they stand for, and must work in overload.
         let (call, origin, watch) = match call {
             Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
             Call::List(selection) => {
@@ -135,7 +171,9 @@ impl Control {
             } => (*first, waiter(wait_ms), Some(known)),
             call => (call, Origin::Client(request), None),
         };
-        let checked = self.check_load(&call).and_then(|()| self.op_for(id, call));
+        let checked = self
+            .check_load(&caller.tenant, &call)
+            .and_then(|()| self.op_for(id, call));
         match checked {
             Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
             Ok(op) => self.start_step(id, caller, op, origin, watch),
@@ -144,17 +182,17 @@ impl Control {
     }
 
     /// A release is what relieves a full host, so it has room of its own.
-    fn check_load(&self, call: &Call) -> Result<(), Error> {
-        let cx = &self.cx;
-        let most = cx
-            .config()
-            .max_calls
-            .saturating_mul(if matches!(call, Call::Release) { 2 } else { 1 });
-        let adds_work = matches!(call, Call::Submit { .. } | Call::Add { .. });
-        let reason = if cx.open_requests() > most || self.front.calls.len() / 2 > most {
-            "has too many calls in progress"
-        } else if adds_work && cx.link().is_backlogged(MAX_BACKLOG_BYTES) {
-            "has too many manifests waiting to be sent"
+    fn check_load(&mut self, tenant: &str, call: &Call) -> Result<(), Error> {
+        let (cx, front) = (&self.cx, &mut self.front);
+        let most = cx.config().max_calls as u64;
+        let most = most.saturating_mul(if matches!(call, Call::Release) { 2 } else { 1 });
+        // A call may outlive its client for a while.
+        let reason = if cx.requesters().is_over(cx.config(), tenant, most)
+            || (front.callers).is_over(cx.config(), tenant, most.saturating_mul(2))
+        {
+            format!("has too many calls in progress to take more from tenant {tenant:?}")
+        } else if !front.takes_manifest(cx, tenant, call) {
+            "has too many manifests waiting to be sent".into()
         } else {
             return Ok(());
         };
@@ -297,9 +335,7 @@ impl Control {
             deadline: 0,
         };
         pending.renew_deadline(&self.cx);
-        self.front
-            .calls
-            .insert(self.front.last_call, Box::new(pending));
+        self.front.insert(self.front.last_call, Box::new(pending));
         self.send_call(self.front.last_call);
     }
 
@@ -429,6 +465,7 @@ impl Control {
 
     fn take_call(&mut self, number: u64) -> Option<Box<Pending>> {
         let call = self.front.calls.remove(&number)?;
+        self.front.callers.remove(&call.caller.tenant, 1);
         self.cx.rewatch(call.target, None, call.closeness());
         self.cx.set_timer(Timer::Call(number), None);
         Some(call)
@@ -500,7 +537,7 @@ impl Control {
         {
             // The steward's word did not reach the member, which follows another term.
             (call.op, call.target) = (Op::Locate(flow, Standing::Outside), None);
-            self.front.calls.insert(number, call);
+            self.front.insert(number, call);
             return self.retry_call(number);
         }
         for reader in self.front.parked.remove(&id).unwrap_or_default() {

@@ -59,6 +59,7 @@ pub fn check_quota(
         (_, Some(most)) if old.coflows == 0 && sum.coflows >= most => {
             (format!("{most} unreleased coflows"), most > 0)
         }
+        _ if old.coflows == 0 => return check_portion(cx, tenant, sum.coflows),
         _ => return Ok(()),
     };
     let message = format!("host {} allows tenant {tenant:?} {limit}", cx.host());
@@ -68,4 +69,17 @@ pub fn check_quota(
     } else {
         error
     })
+}
+
+fn check_portion(cx: &Context, tenant: &str, own: u64) -> Result<(), Error> {
+    let (config, host) = (cx.config(), cx.host());
+    let others = cx.stewarded().total().coflows - own;
+    if own < config.portion(config.max_coflows as u64, others) {
+        return Ok(());
+    }
+    let message =
+        format!("host {host} is steward of as many coflows of tenant {tenant:?} as it may be");
+    Err(Error::new(Code::Overloaded, message)
+        .at(host)
+        .retry_after(1_000))
 }

@@ -11,6 +11,7 @@ mod limits;
 mod membership;
 mod network;
 mod overload;
+mod portions;
 mod racks;
 mod restarts;
 mod room;

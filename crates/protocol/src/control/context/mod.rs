@@ -4,7 +4,8 @@
 mod powers;
 mod pump;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 pub use self::powers::{Clients, Flows, Records, Settings, Stewardship};
 pub use self::pump::Pump;
@@ -14,6 +15,7 @@ use super::link::{Link, Watch};
 use super::message::{Answer, Message, ToKeeper, ToMember, ToSteward};
 use super::packed::Packed;
 use super::placement::Placement;
+use super::portion::Holders;
 use super::stewarded::Stewarded;
 use super::timers::Timers;
 use super::{Config, Stats};
@@ -57,8 +59,9 @@ pub struct Context {
     /// Messages from one of this host's roles to another.
     local: VecDeque<Message>,
     outputs: VecDeque<Output>,
-    /// Requests whose clients are still waiting.
-    requests: BTreeSet<RequestId>,
+    /// Requests whose clients are still waiting, and the tenant that each counts against.
+    requests: BTreeMap<RequestId, Option<Arc<str>>>,
+    requesters: Holders,
     stewarded: Stewarded,
     /// When the polls that its stewards made for watching clients will have been paid for.
     polls_paid_at: Nanos,
@@ -89,7 +92,8 @@ impl Context {
             timers: Timers::default(),
             local: VecDeque::new(),
             outputs: VecDeque::new(),
-            requests: BTreeSet::new(),
+            requests: BTreeMap::new(),
+            requesters: Holders::default(),
             stewarded: Stewarded::default(),
             polls_paid_at: 0,
             stats: Stats::default(),

@@ -12,6 +12,7 @@ use serde::Serialize;
 use super::Context;
 use crate::control::disk::{self, Key};
 use crate::control::placement::Placement;
+use crate::control::portion::Holders;
 use crate::control::roster::Roster;
 use crate::control::stewarded::Stewarded;
 use crate::io::Output;
@@ -25,33 +26,39 @@ const LINK_BYTES_PER_POLL: u64 = 20_000;
 
 /// The requests whose clients are still waiting.
 pub trait Clients {
-    fn open_request(&mut self, id: RequestId);
+    /// It counts against `tenant`, if there is one.
+    fn open_request(&mut self, id: RequestId, tenant: Option<&str>);
     fn abandon_request(&mut self, id: RequestId);
     fn is_waiting(&self, id: RequestId) -> bool;
-    fn open_requests(&self) -> usize;
+    fn requesters(&self) -> &Holders;
     /// Does nothing if the request has been answered or abandoned.
     fn reply(&mut self, id: RequestId, response: Response);
 }
 
 impl Clients for Context {
-    fn open_request(&mut self, id: RequestId) {
-        self.requests.insert(id);
+    fn open_request(&mut self, id: RequestId, tenant: Option<&str>) {
+        self.abandon_request(id);
+        let tenant = tenant.map(|tenant| self.requesters.add(tenant, 1));
+        self.requests.insert(id, tenant);
     }
 
     fn abandon_request(&mut self, id: RequestId) {
-        self.requests.remove(&id);
+        if let Some(Some(tenant)) = self.requests.remove(&id) {
+            self.requesters.remove(&tenant, 1);
+        }
     }
 
     fn is_waiting(&self, id: RequestId) -> bool {
-        self.requests.contains(&id)
+        self.requests.contains_key(&id)
     }
 
-    fn open_requests(&self) -> usize {
-        self.requests.len()
+    fn requesters(&self) -> &Holders {
+        &self.requesters
     }
 
     fn reply(&mut self, id: RequestId, response: Response) {
-        if self.requests.remove(&id) {
+        if self.is_waiting(id) {
+            self.abandon_request(id);
             let refusal = matches!(&response, Response::Error(e) if e.retry_after_ms.is_some());
             self.stats.refused += u64::from(refusal);
             self.outputs.push_back(Output::Reply { id, response });

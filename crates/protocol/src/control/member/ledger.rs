@@ -96,6 +96,7 @@ impl Claims {
 struct Usage {
     bytes: u128,
     flows: u64,
+    source_bytes: u64,
     coflows: u64,
     claims: Claims,
 }
@@ -177,6 +178,7 @@ impl Ledger {
         if let Some(usage) = self.tenants.get_mut(tenant) {
             usage.bytes = usage.bytes + u128::from(is.bytes()) - u128::from(was.bytes());
             usage.flows = usage.flows + is.flows - was.flows;
+            usage.source_bytes = usage.source_bytes + is.source_bytes - was.source_bytes;
             usage.coflows = usage.coflows + u64::from(new.is_some()) - u64::from(old.is_some());
             if is.claim() != was.claim() {
                 usage.claims.set(ticket, is.claim());
@@ -204,17 +206,21 @@ impl Ledger {
         let more_flows = new.flows - was.flows;
         let refuse = |code, reason: String, lasts| Err(refusal(cx, code, reason, lasts));
 
-        let most_flows = config.max_host_flows;
+        let most_flows = config.portion(config.max_host_flows, 0);
         if new.flows > most_flows {
             let flows = new.flows;
             let reason =
                 format!("would have {flows} flows of this coflow, and may have {most_flows}");
             return refuse(Code::TooLarge, reason, Lasts::ForGood);
         }
+        let names = usage.map_or(0, |usage| usage.source_bytes);
         let more_names = new.source_bytes - was.source_bytes;
-        if more_names > 0 && self.source_bytes + more_names > MAX_SOURCE_BYTES {
-            let reason = format!("would have sources that expand to over {MAX_SOURCE_BYTES} bytes");
-            return match new.source_bytes > MAX_SOURCE_BYTES {
+        let most_names = config.portion(MAX_SOURCE_BYTES, self.source_bytes - names);
+        if more_names > 0 && names + more_names > most_names {
+            let reason = format!(
+                "would have sources of tenant {tenant:?} that expand to over {most_names} bytes"
+            );
+            return match new.source_bytes > config.portion(MAX_SOURCE_BYTES, 0) {
                 true => refuse(Code::TooLarge, reason, Lasts::ForGood),
                 false => refuse(Code::Overloaded, reason, Lasts::ForNow),
             };
@@ -237,12 +243,19 @@ impl Ledger {
         if is_new && cx.is_draining() {
             return refuse(Code::Draining, "is draining".into(), Lasts::ForNow);
         }
-        if is_new && self.coflows >= config.max_coflows {
-            let reason = format!("has {} unreleased coflows, its limit", config.max_coflows);
+        let others = self.coflows as u64 - tenant_coflows;
+        if is_new && tenant_coflows >= config.portion(config.max_coflows as u64, others) {
+            let reason = format!(
+                "has {} unreleased coflows, and no room for more of tenant {tenant:?}",
+                self.coflows
+            );
             return refuse(Code::Overloaded, reason, Lasts::ForNow);
         }
-        if self.flows + more_flows > most_flows {
-            let reason = format!("would have over {most_flows} flows of unreleased coflows");
+        let most_flows = config.portion(config.max_host_flows, self.flows - tenant_flows);
+        if tenant_flows + more_flows > most_flows {
+            let reason = format!(
+                "would have over {most_flows} flows of unreleased coflows of tenant {tenant:?}"
+            );
             return refuse(Code::Overloaded, reason, Lasts::ForNow);
         }
         if let Some(most) = quota.coflows.filter(|&n| is_new && tenant_coflows >= n) {

@@ -1,0 +1,175 @@
+//! One tenant takes all that it can of a limit, and another is served all the same.
+
+use tagflow_protocol::control::Config;
+use tagflow_protocol::manifest::{Batch, Source};
+use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::{CoflowId, MILLISECOND};
+
+use crate::cluster::*;
+
+fn shared(limits: Config) -> Cluster {
+    let quotas = ["hog", "other"].map(|name| (name.into(), Default::default()));
+    let quotas = quotas.into();
+    let mut cluster = Cluster::with(20, Config { quotas, ..limits });
+    cluster.files.insert("data-1".into(), None);
+    cluster.caller.tenant = "hog".into();
+    cluster
+}
+
+/// One flow to host 2, which never starts.
+fn late() -> Batch {
+    let mut batch = shuffle(&[1], &[2]);
+    batch.groups[0].senders[0].late = true;
+    batch
+}
+
+/// How many calls were taken before one was refused for now.
+fn until_refused(cluster: &mut Cluster, start: impl Fn(&mut Cluster) -> u64) -> usize {
+    let refused = |_: &usize| {
+        let request = start(cluster);
+        cluster.sleep(10 * MILLISECOND);
+        let Some(Response::Error(error)) = cluster.take_reply(request) else {
+            return false;
+        };
+        assert!(error.code == Code::Overloaded && error.retry_after_ms.is_some());
+        true
+    };
+    (0..1_000).find(refused).expect("there is a limit")
+}
+
+fn submit(cluster: &mut Cluster, host: u16, call: Call) -> u64 {
+    let id = cluster.id();
+    cluster.start(host, id, call)
+}
+
+#[track_caller]
+fn serves_another_tenant(cluster: &mut Cluster) -> CoflowId {
+    cluster.caller.tenant = "other".into();
+    let id = cluster.submit(2, shuffle(&[3], &[2]));
+    let read = cluster.call(2, id, locate(0, 0));
+    assert!(matches!(read, Response::Located { .. }), "{read:?}");
+    id
+}
+
+#[test]
+fn of_calls() {
+    let mut cluster = shared(Config {
+        max_calls: 64,
+        ..Config::default()
+    });
+    let id = cluster.submit(0, late());
+    // Each stands for a connection, and those have a limit of their own.
+    (0..100).for_each(|_| _ = cluster.start(2, id, Call::Hold));
+    let taken = until_refused(&mut cluster, |cluster| cluster.start(2, id, locate(0, 0)));
+    assert_eq!(taken, 53);
+    serves_another_tenant(&mut cluster);
+    cluster.caller.tenant = "hog".into();
+    cluster.ok(2, id, Call::Release);
+    cluster.sleep(10 * MILLISECOND);
+    cluster.submit(2, late());
+}
+
+#[test]
+fn of_calls_whose_clients_have_left() {
+    let mut cluster = shared(Config {
+        max_calls: 64,
+        ..Config::default()
+    });
+    let id = cluster.submit(0, late());
+    let taken = until_refused(&mut cluster, |cluster| {
+        let request = cluster.start(2, id, Call::Wait);
+        cluster.on(2, |host, _| host.abandon_request(request));
+        request
+    });
+    assert_eq!(taken, 106);
+    serves_another_tenant(&mut cluster);
+}
+
+#[test]
+fn of_a_members_flows_and_coflows() {
+    let flows = Config {
+        max_host_flows: 32,
+        ..Config::default()
+    };
+    let coflows = Config {
+        max_coflows: 32,
+        ..Config::default()
+    };
+    for limits in [flows, coflows] {
+        let mut cluster = shared(limits);
+        let anywhere = |cluster: &mut Cluster| {
+            let host = (cluster.now / (10 * MILLISECOND) % 16) as u16 + 4;
+            submit(cluster, host, whole(late()))
+        };
+        assert_eq!(until_refused(&mut cluster, anywhere), 27);
+        serves_another_tenant(&mut cluster);
+    }
+}
+
+#[test]
+fn of_a_stewards_coflows() {
+    let mut cluster = shared(Config {
+        max_coflows: 32,
+        ..Config::default()
+    });
+    let taken = until_refused(&mut cluster, |cluster| submit(cluster, 2, open()));
+    assert_eq!(taken, 27);
+    serves_another_tenant(&mut cluster);
+}
+
+#[test]
+fn a_coflow_that_is_larger_than_any_portion_is_not_told_to_retry() {
+    let mut cluster = shared(Config {
+        max_host_flows: 32,
+        ..Config::default()
+    });
+    let id = cluster.id();
+    let error = cluster.refusal(0, id, whole(shuffle(&[3; 28], &[2])));
+    assert_eq!((error.code, error.retry_after_ms), (Code::TooLarge, None));
+    cluster.submit(0, shuffle(&[3; 27], &[2]));
+}
+
+#[test]
+fn of_the_names_of_sources() {
+    let mut cluster = shared(Config::default());
+    // These expand to 66 MB.
+    let mut batch = late();
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: "p".repeat(4_000),
+        files: vec![("d".into(), "i".into()); 8_200],
+        first: 0,
+        end: 1,
+    };
+    let taken = until_refused(&mut cluster, |c| submit(c, 0, whole(batch.clone())));
+    assert_eq!(taken, 6);
+    cluster.caller.tenant = "other".into();
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: "p".repeat(4_000),
+        files: vec![("d".into(), "i".into()); 4_000],
+        first: 0,
+        end: 1,
+    };
+    cluster.submit(0, batch);
+}
+
+#[test]
+fn of_manifests_that_wait_to_be_sent() {
+    let mut cluster = shared(Config::default());
+    let mut rng = fastrand::Rng::with_seed(1);
+    let mut name = || String::from_iter((0..4_000).map(|_| rng.alphanumeric()));
+    let mut batch = late();
+    batch.groups[0].senders[0].source = Source::Slices {
+        prefix: String::new(),
+        files: (0..2_200).map(|_| (name(), name())).collect(),
+        first: 0,
+        end: 1,
+    };
+    // No time passes, so none of them leaves.
+    let mut is_taken = |tenant: &str, batch: &Batch| {
+        cluster.caller.tenant = tenant.into();
+        let request = submit(&mut cluster, 0, whole(batch.clone()));
+        cluster.take_reply(request).is_none()
+    };
+    assert!((0..8).any(|_| !is_taken("hog", &batch)));
+    assert!(is_taken("other", &batch) && !is_taken("other", &batch));
+}
