@@ -70,6 +70,9 @@ pub struct Network<Input> {
     /// Senders whose path takes so long for each byte, behind a queue of the standard size.
     pub narrow: BTreeMap<HostId, Nanos>,
     narrows_idle_at: BTreeMap<HostId, Nanos>,
+    /// Hosts that take so long to read each packet, from a socket that holds 500.
+    pub starved: BTreeMap<HostId, Nanos>,
+    sockets_empty_at: BTreeMap<HostId, Nanos>,
     /// The largest datagram that passes, and whether batches of them vanish.
     pub mtu: u32,
     pub drops_batches: bool,
@@ -94,6 +97,8 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             link: None,
             narrow: BTreeMap::new(),
             narrows_idle_at: BTreeMap::new(),
+            starved: BTreeMap::new(),
+            sockets_empty_at: BTreeMap::new(),
             mtu: u32::MAX,
             drops_batches: false,
             slowest: 0,
@@ -128,6 +133,14 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
                 let idle_at = self.downlinks_idle_at.entry(to).or_default();
                 at = at.max(*idle_at) + link.time_of(packet.bytes());
                 *idle_at = at;
+            }
+            if let Some(per_packet) = self.starved.get(&to).filter(|_| from != to) {
+                let empty_at = self.sockets_empty_at.entry(to).or_default();
+                if *empty_at > at + 500 * per_packet {
+                    continue;
+                }
+                at = at.max(*empty_at) + per_packet;
+                *empty_at = at;
             }
             self.slowest = self.slowest.max(at - now);
             at += copy * self.rng.u64(..LATEST_COPY);

@@ -71,6 +71,29 @@ fn a_starved_network_is_offered_less_and_recovers_with_no_one_blamed() {
     }
 }
 
+/// Its peers are under no strain, since only its own answers are late.
+#[test]
+fn one_host_that_falls_behind_with_its_socket_is_not_taken_for_dead_until_it_dies() {
+    for per_packet_ms in [8, 12, 20, 30] {
+        let (mut cluster, waiting) = busy_cluster();
+        cluster.network.relay_time = 0;
+        cluster
+            .network
+            .starved
+            .insert(1, per_packet_ms * MILLISECOND);
+        cluster.sleep(60 * SECOND);
+        let slowest = cluster.network.slowest / MILLISECOND;
+        for &id in &waiting {
+            let verdict = cluster.ok(0, id, Call::Status).verdict;
+            assert_eq!(
+                verdict, None,
+                "at {per_packet_ms} ms a packet, {slowest} ms behind"
+            );
+        }
+        assert!(time_to_blame(&mut cluster, waiting[0]) < 25 * SECOND);
+    }
+}
+
 /// Kills the host that the first waiting coflow needs. Returns how long the coflow takes to fail.
 fn time_to_blame(cluster: &mut Cluster, id: CoflowId) -> Nanos {
     let start = cluster.now;

@@ -136,6 +136,7 @@ impl Link {
     /// Where a datagram for `host` goes, and as what. A repeat may go a second way too.
     pub(super) fn route(
         &mut self,
+        now: Nanos,
         host: HostId,
         bytes: Vec<u8>,
         repeat: bool,
@@ -146,7 +147,7 @@ impl Link {
         let due = repeat && peer.path.rest == 0 && peer.path.proven == 0;
         // Under strain, a few repeats are no sign of a cut.
         let missed = peer.retries >= REPEATS_BEFORE && !self.is_strained();
-        let due = due && (missed || peer.silent >= 2);
+        let due = due && (missed || peer.silent >= 2) && !self.is_behind(now, host);
         if via.is_none() && !due {
             return (host, bytes);
         }
@@ -185,7 +186,7 @@ impl Link {
         sound.or_else(|| among(&all.hosts))
     }
 
-    pub(super) fn tick_paths(&mut self) {
+    pub(super) fn tick_paths(&mut self, now: Nanos) {
         let all = &mut self.detours;
         all.ticks += 1;
         (all.sound, all.silent) = (Vec::new(), 0);
@@ -194,7 +195,7 @@ impl Link {
             peer.path.rest = peer.path.rest.saturating_sub(1);
             peer.path.proven = peer.path.proven.saturating_sub(1);
             if peer.path.via.is_some() {
-                let is_cut = !peer.path.awaits_list;
+                let is_cut = !peer.path.awaits_list && peer.excused_until <= now;
                 peer.path.cut_ticks = peer.path.cut_ticks.saturating_add(is_cut.into());
                 all.push(host, Hop::Knock, &[]);
             } else if peer.boot.is_some() && peer.retries == 0 {

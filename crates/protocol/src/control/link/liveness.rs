@@ -2,7 +2,8 @@
 //!
 //! Liveness is per peer, however many coflows depend on it. Silence is counted in this host's own
 //! ticks, so a host that was paused does not wake to find everyone else dead. Under overload the
-//! ticks grow longer: see [`super::strain`].
+//! ticks grow longer: see [`super::strain`]. A host that alone is short of CPU causes its peers no
+//! strain, so it tells them its own, and that excuses its silence for as long.
 
 use super::{Event, Link, PROBE};
 use crate::{HostId, MILLISECOND, Nanos, SECOND};
@@ -58,14 +59,25 @@ impl Link {
 
     /// For how long the peer has left something unacknowledged, to within a tick. Under strain
     /// this runs slower than the clock.
-    pub fn silence(&self, host: HostId) -> Nanos {
+    fn unanswered(&self, host: HostId) -> Nanos {
         let ticks = self.peers.get(&host).map_or(0, |peer| peer.silent);
         u64::from(ticks.saturating_sub(1)) * self.tick
     }
 
+    /// The same, since the peer last said that it is behind and the time that it asked for ran out.
+    pub fn silence(&self, host: HostId) -> Nanos {
+        let ticks = self.peers.get(&host).map_or(0, |peer| peer.unexcused);
+        u64::from(ticks.saturating_sub(1)) * self.tick
+    }
+
+    /// Whether the peer runs, by its own recent word, and answers late for lack of time.
+    pub fn is_behind(&self, now: Nanos, host: HostId) -> bool {
+        (self.peers.get(&host)).is_some_and(|peer| now < peer.excused_until)
+    }
+
     pub fn is_suspect(&self, host: HostId) -> bool {
         // To the nearest tick, or a queue of microseconds would add a whole one.
-        self.silence(host) + self.tick / 2 >= self.suspect_after()
+        self.unanswered(host) + self.tick / 2 >= self.suspect_after()
     }
 
     /// Whether to tell a client that the peer is silent. If others have waited for it, this host need
@@ -111,7 +123,7 @@ impl Link {
 
     /// A peer that is only busy with a huge manifest must not be made to start again.
     pub(super) fn is_gone(&self, host: HostId) -> bool {
-        self.silence(host) >= 4 * self.suspect_after()
+        self.unanswered(host) >= 4 * self.suspect_after()
     }
 
     /// Probes the peer whenever it is quiet, until as many calls to [`Self::unwatch`].
@@ -142,7 +154,9 @@ impl Link {
         if unmet.len() >= MANY_PEERS {
             self.recounted = true;
             for host in unmet {
-                self.peers.entry(host).and_modify(|peer| peer.silent = 0);
+                self.peers
+                    .entry(host)
+                    .and_modify(|peer| (peer.silent, peer.unexcused) = (0, 0));
             }
         }
     }
@@ -202,6 +216,8 @@ impl Link {
             peer.idle = peer.idle.saturating_add(1);
             peer.unconfirmed = peer.unconfirmed.saturating_add(1);
             peer.silent = peer.silent.saturating_add(peer.outbound.in_flight().into());
+            let unexcused = peer.outbound.in_flight() && peer.excused_until <= now;
+            peer.unexcused = peer.unexcused.saturating_add(unexcused.into());
             if let Some(kind) = peer.watchers.iter().position(|&count| count > 0) {
                 // Hearing a peer does not show that it hears us, so it only defers the probe.
                 if peer.idle >= PROBE_TICKS[kind] || peer.unconfirmed >= 2 * PROBE_TICKS[kind] {
@@ -230,7 +246,7 @@ impl Link {
             .map(|(&host, _)| host)
             .filter(|&host| self.is_suspect(host));
         self.suspects = suspects.take(MOST_RUMOURS).collect();
-        self.tick_paths();
+        self.tick_paths(now);
         quiet.into_iter().for_each(|host| self.probe(now, host));
         if longest_silence.0 > 0 && self.is_suspect(longest_silence.1) {
             self.events.push_back(Event::Silence);

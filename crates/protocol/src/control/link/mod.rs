@@ -36,6 +36,7 @@ const GAP: &[u8] = &[0xff];
 /// is there, so they are short, and those to all peers share a budget.
 const EAGER_REPEATS: u32 = 2;
 const SHORT_REPEAT_BYTES: u64 = 32;
+const STRAIN_UNIT: Nanos = 64 * crate::MILLISECOND;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -65,6 +66,8 @@ struct Header {
     /// acknowledgement of a first sending tells the round trip.
     repeat: bool,
     acks_repeat: bool,
+    /// The sender's tick in [`STRAIN_UNIT`]s, if it is under strain.
+    strain: u8,
 }
 
 #[derive(Default)]
@@ -88,6 +91,9 @@ struct Peer {
     silent: u32,
     idle: u32,
     unconfirmed: u32,
+    /// The silent ticks since it last said that it is behind, and until when that excuses it.
+    unexcused: u32,
+    excused_until: Nanos,
     watchers: [u32; 3],
     /// Since it last acknowledged anything, it was silent to another host, or to an earlier link.
     rumoured: bool,
@@ -249,6 +255,10 @@ impl Link {
             return None;
         }
         peer.idle = 0;
+        peer.excused_until = now + Nanos::from(header.strain) * STRAIN_UNIT;
+        if header.strain > 0 {
+            peer.unexcused = 0;
+        }
         if boot != peer.boot {
             peer.former_boot = std::mem::replace(&mut peer.boot, boot);
             if peer.former_boot.is_some() {
@@ -305,7 +315,7 @@ impl Link {
             }
         }
         (peer.rationed, peer.rumoured) = (false, false);
-        (peer.retries, peer.silent, peer.unconfirmed) = (0, 0, 0);
+        (peer.retries, peer.silent, peer.unexcused, peer.unconfirmed) = (0, 0, 0, 0);
         peer.retry_at = peer.outbound.in_flight().then_some(now + timeout);
         if std::mem::take(&mut peer.overflowed) {
             self.events.push_back(Event::Reset(from));
@@ -339,7 +349,7 @@ impl Link {
             if let Some(datagram) = datagram {
                 let repeat = self.retransmits > retransmits;
                 self.pace.charge(now, datagram.len() + ENVELOPE_BYTES);
-                return Some(self.route(host, datagram, repeat));
+                return Some(self.route(now, host, datagram, repeat));
             }
         }
         None
@@ -356,7 +366,17 @@ impl Link {
 
     fn cut(&mut self, now: Nanos, host: HostId, clock: u32) -> Option<Vec<u8>> {
         let timeout = self.timeout(self.peers.get(&host)?.retries);
+        let strain = if self.is_strained() {
+            self.strained_tick / STRAIN_UNIT
+        } else {
+            0
+        };
         let peer = self.peers.get_mut(&host)?;
+        // Repeats would only lengthen the queue of a peer that is behind.
+        let timeout = match peer.retries {
+            0 => timeout,
+            _ => timeout.max(peer.excused_until.saturating_sub(now) / 2),
+        };
         peer.listed = false;
         let count = peer.sendable(self.segment_bytes);
         if count == 0 && peer.ack_at.is_none() {
@@ -377,6 +397,7 @@ impl Link {
             segment: (count > 0).then(|| (out.base, (out.offset() - out.base) as u32)),
             repeat,
             acks_repeat: peer.got_repeat,
+            strain: strain.try_into().unwrap_or(u8::MAX),
         });
         peer.owed = 0;
         if count > 0 {

@@ -22,7 +22,12 @@ impl Crew {
         let needed = self.members.iter().filter(|member| member.is_needed());
         needed.filter_map(|member| {
             let slow = (self.stragglers.as_ref()).is_some_and(|all| all.is_slow(member.host));
-            let silent = cx.link().is_silent(member.host).then_some(Trouble::Silent);
+            let silent = cx.link().is_silent(member.host).then(|| {
+                match cx.link().is_behind(cx.now(), member.host) {
+                    true => Trouble::Slow,
+                    false => Trouble::Silent,
+                }
+            });
             let trouble = silent.or((slow && !member.is_done()).then_some(Trouble::Slow));
             Some((member.host, trouble?))
         })
