@@ -75,6 +75,15 @@ def test_an_operator_finds_a_coflow_by_its_label(cluster: Cluster) -> None:
     assert client.release(held.id).released
 
 
+def test_a_priority_above_the_tenants_cap_is_refused(cluster: Cluster) -> None:
+    client, flows = cluster.client(0), [Flow(0, 1, source(cluster, 500)[0])]
+    assert client.submit(new_id(), flows, priority=-1, wait=60).state == "complete"
+    with pytest.raises(RefusedError, match="priority of at most 0"):
+        client.submit(new_id(), flows, priority=1)
+    with pytest.raises(RefusedError, match="priority of at most 0"):
+        client.open(new_id(), priority=1)
+
+
 def test_another_key_is_refused(cluster: Cluster) -> None:
     coflow = new_id()
     cluster.client(0, key="a").open(coflow)

@@ -86,7 +86,13 @@ pub struct Queued {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub label: Option<String>,
     pub ticket: Ticket,
-    /// Lower goes first.
+    /// Higher goes first.
+    #[serde(default)]
+    pub priority: i8,
+    /// It has been passed over for so long that it goes before those that are not.
+    #[serde(default)]
+    pub overdue: bool,
+    /// Among those that are level in both, lower goes first.
     pub rank: u64,
     pub flows: u32,
     pub bytes_left: u64,

@@ -29,6 +29,11 @@ pub struct Submission {
     /// Without it, a complete coflow stays until it is released, unless the host sets a lease.
     #[serde(skip_serializing_if = "is_default")]
     pub lease_ms: Option<u64>,
+    /// From -3 to 3, and at most what the operator allows the tenant. A higher one goes first on
+    /// every link. The default is 0, or the tenant's highest if that is less.
+    #[serde(skip_serializing_if = "is_default")]
+    #[schema(minimum = -3, maximum = 3)]
+    pub priority: Option<i32>,
 }
 
 impl Submission {

@@ -82,10 +82,16 @@ class Client:
         estimate: Estimate | None = None,
         label: str | None = None,
         lease_ms: int | None = None,
+        priority: int | None = None,
         wait: float = 0.0,
     ) -> Status:
         """Admits a whole coflow, as batch 0. `wait` is as for `status`."""
-        body = {"estimate": estimate, "label": label, "lease_ms": lease_ms}
+        body = {
+            "estimate": estimate,
+            "label": label,
+            "lease_ms": lease_ms,
+            "priority": priority,
+        }
         return self._status("PUT", coflow, _query(wait), body | _batch(flows, shuffles))
 
     def open(
@@ -95,6 +101,7 @@ class Client:
         estimate: Estimate | None = None,
         label: str | None = None,
         lease_ms: int | None = None,
+        priority: int | None = None,
     ) -> Status:
         """Admits a coflow whose flows come later, through `add` and then `seal`."""
         body = {
@@ -102,6 +109,7 @@ class Client:
             "estimate": estimate,
             "label": label,
             "lease_ms": lease_ms,
+            "priority": priority,
         }
         return self._status("PUT", coflow, "", body)
 

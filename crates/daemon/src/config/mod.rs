@@ -7,6 +7,7 @@ mod range;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -164,6 +165,13 @@ pub struct Limits {
     /// The quota of a tenant that sets none.
     pub tenant_bytes: Option<u64>,
     pub tenant_coflows: Option<u64>,
+    /// The weight of a tenant that sets none. Without it those tenants count as one, of weight 1.
+    /// Shares keep a team from gaining by splitting its stages, but they cost the mean
+    /// (`journal/tenants.md`). So set it only where teams must be kept apart.
+    pub tenant_weight: Option<NonZeroU16>,
+    /// The highest priority of a tenant that sets none.
+    #[serde(deserialize_with = "range::priority")]
+    pub tenant_max_priority: i8,
 }
 
 impl Default for Limits {
@@ -181,6 +189,8 @@ impl Default for Limits {
             max_calls: control.max_calls,
             tenant_bytes: control.default_quota.bytes,
             tenant_coflows: control.default_quota.coflows,
+            tenant_weight: None,
+            tenant_max_priority: 0,
         }
     }
 }
@@ -205,6 +215,10 @@ pub struct Tenant {
     pub operator: bool,
     pub max_bytes: Option<u64>,
     pub max_coflows: Option<u64>,
+    /// Its share of a contended link, relative to the other tenants'.
+    pub weight: Option<NonZeroU16>,
+    #[serde(default, deserialize_with = "range::some_priority")]
+    pub max_priority: Option<i8>,
 }
 
 impl Tenant {

@@ -1,6 +1,7 @@
 //! Checks of single values, made while parsing so that an error has a line number.
 
 use serde::de::{Deserialize, Deserializer, Error};
+use tagflow_protocol::transport::PRIORITIES;
 
 const MIN_TOKEN_CHARS: usize = 16;
 
@@ -26,6 +27,18 @@ pub fn gbps<'de, D: Deserializer<'de>>(input: D) -> Result<f64, D::Error> {
     Some(f64::deserialize(input)?)
         .filter(|gbps| (0.0001..=1_000.0).contains(gbps))
         .ok_or_else(|| D::Error::custom("the rate must be between 0.0001 and 1000 Gbps"))
+}
+
+pub fn priority<'de, D: Deserializer<'de>>(input: D) -> Result<i8, D::Error> {
+    let (value, (least, most)) = (i64::deserialize(input)?, PRIORITIES.into_inner());
+    let fitting = i8::try_from(value).ok();
+    fitting
+        .filter(|priority| PRIORITIES.contains(priority))
+        .ok_or_else(|| D::Error::custom(format!("{value} is not between {least} and {most}")))
+}
+
+pub fn some_priority<'de, D: Deserializer<'de>>(input: D) -> Result<Option<i8>, D::Error> {
+    priority(input).map(Some)
 }
 
 pub fn token<'de, D: Deserializer<'de>>(input: D) -> Result<Option<String>, D::Error> {

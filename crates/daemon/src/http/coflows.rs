@@ -7,12 +7,14 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use tagflow_api::{Batch, Code, CoflowId, Inventory, Status, Submission};
 use tagflow_protocol::request::{Call, Caller, Response};
+use tagflow_protocol::transport::PRIORITIES;
 
 use super::auth::{Author, Known};
 use super::extract::{Path, Query, require_version_7};
 use super::patience::Patience;
 use super::upload::Upload;
 use super::{App, Refusal, convert};
+use crate::config::Config;
 
 type Answer = Result<Json<Status>, Refusal>;
 
@@ -34,7 +36,8 @@ pub async fn submit(
     Query(patience): Query<Patience>,
     body: Upload,
 ) -> Answer {
-    let convert = move |submission| {
+    let convert = move |submission: Submission| {
+        let priority = submission.priority;
         let (mut call, label) = convert::submission(submission)?;
         if let (
             Call::Submit {
@@ -45,10 +48,37 @@ pub async fn submit(
         {
             batch.limit_to(user);
         }
-        Ok((call, label))
+        Ok((call, label, priority))
     };
-    let (call, label) = app.bodies.json(body, Code::BadManifest, convert).await?;
-    answer(&app, id, &Caller { label, ..caller }, patience.after(call)?).await
+    let (call, label, priority) = app.bodies.json(body, Code::BadManifest, convert).await?;
+    let caller = ranked(&app.engine.config(), Caller { label, ..caller }, priority)?;
+    answer(&app, id, &caller, patience.after(call)?).await
+}
+
+/// Gives a submission its tenant's weight, and the priority that it asks for if that is allowed.
+fn ranked(config: &Config, caller: Caller, priority: Option<i32>) -> Result<Caller, Refusal> {
+    let tenant = config.tenants.iter().find(|t| t.name == caller.tenant);
+    let weight = (tenant.and_then(|t| t.weight)).or(config.limits.tenant_weight);
+    let cap = (tenant.and_then(|t| t.max_priority)).unwrap_or(config.limits.tenant_max_priority);
+    let asked = priority.unwrap_or(cap.min(0).into());
+    let Some(priority) = i8::try_from(asked).ok().filter(|p| PRIORITIES.contains(p)) else {
+        let (least, most) = PRIORITIES.into_inner();
+        let message = format!("a priority of {asked} is not between {least} and {most}");
+        return Err(Refusal::new(Code::BadManifest, message));
+    };
+    if priority > cap {
+        let message = format!(
+            "tenant {:?} may ask for a priority of at most {cap}: an operator can set its \
+             max_priority, or limits.tenant_max_priority",
+            caller.tenant
+        );
+        return Err(Refusal::new(Code::Forbidden, message));
+    }
+    Ok(Caller {
+        weight,
+        priority,
+        ..caller
+    })
 }
 
 /// Add a batch of flows to an open coflow

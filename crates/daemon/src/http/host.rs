@@ -129,6 +129,8 @@ fn queued(entry: &QueueEntry) -> Queued {
         coflow: entry.coflow.map(convert::coflow_id),
         label: None,
         ticket: convert::ticket(entry.queued.ticket),
+        priority: entry.queued.priority,
+        overdue: entry.queued.overdue,
         rank: entry.queued.rank,
         flows: entry.queued.flows,
         bytes_left: entry.queued.bytes_left,

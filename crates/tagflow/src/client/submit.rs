@@ -25,6 +25,9 @@ pub struct Args {
     /// Free the coflow, even if it is complete, once nobody has read it or asked about it for this long
     #[arg(long, value_name = "SECONDS")]
     lease: Option<u32>,
+    /// From -3 to 3. A higher one goes first. Above 0, the operator must have allowed it
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    priority: Option<i32>,
     /// Wait for the verdict
     #[arg(long, conflicts_with = "open")]
     wait: bool,
@@ -36,6 +39,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut manifest = args.manifest.load()?;
     manifest.open |= args.open;
     manifest.label = args.label.or(manifest.label);
+    manifest.priority = args.priority.or(manifest.priority);
     manifest.lease_ms = args
         .lease
         .map(|seconds| u64::from(seconds) * 1_000)

@@ -10,6 +10,7 @@ mod leases;
 mod load;
 mod logging;
 mod maintenance;
+mod order;
 mod racks;
 mod site;
 mod threads;

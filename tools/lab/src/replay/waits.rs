@@ -127,6 +127,8 @@ mod tests {
                 info.counters.bytes_saved = synced;
                 info.downlink
                     .extend((bytes_moved < 200).then_some(tagflow_api::Queued {
+                        priority: 0,
+                        overdue: false,
                         label: None,
                         coflow: Some(id),
                         ticket: Ticket { micros: 0, host: 0 },
