@@ -1,6 +1,6 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
-pub use crate::control::Fingerprint;
+pub use crate::control::{Concern, Fingerprint};
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
 pub use crate::transport::{Burst, ENVELOPE_BYTES, Fresh, Piece, SourceRef, StoredFlow};

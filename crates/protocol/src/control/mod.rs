@@ -9,6 +9,7 @@
 
 mod audit;
 mod clock;
+mod concern;
 mod config;
 mod context;
 mod disk;
@@ -39,6 +40,7 @@ mod timers;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use self::concern::Concern;
 pub use self::config::{Config, MAX_BATCH_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, Quota, Stats};
 use self::context::{Clients, Context, Pump, Settings};
 use self::disk::Key;

@@ -1,0 +1,24 @@
+//! Which flow bytes must wait for a record.
+
+use super::disk::Key;
+use crate::Ticket;
+
+/// No later piece of what a record concerns is reported saved until the record is synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Concern {
+    Nothing,
+    Coflow(Ticket),
+    All,
+}
+
+impl Concern {
+    /// Of the record with this key.
+    pub fn of(key: &[u8]) -> Self {
+        match Key::from_bytes(key) {
+            Some(Key::Member(ticket) | Key::Charge(ticket)) => Self::Coflow(ticket),
+            // A keeper's and a sender's records say nothing of what this host receives.
+            Some(Key::Batch(..) | Key::Slot(_) | Key::Final(_) | Key::Stamp(..)) => Self::Nothing,
+            _ => Self::All,
+        }
+    }
+}
