@@ -11,7 +11,7 @@ use tagflow_protocol::request::{Code, Error};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::engine::tuning;
-use crate::http::Server;
+use crate::http::{Server, pool};
 use crate::{Engine, log};
 
 const RELOAD_PAUSE: Duration = Duration::from_millis(200);
@@ -41,7 +41,7 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
     // pool wait for the disk.
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .max_blocking_threads(16)
+        .max_blocking_threads(pool::THREADS)
         .thread_name("disk")
         .thread_keep_alive(FOR_GOOD)
         .build()?;

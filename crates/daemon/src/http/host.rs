@@ -158,7 +158,7 @@ pub async fn hosts(
 #[utoipa::path(get, path = "/v1/host/roots", responses((status = 200, description = "The roots", body = Survey)))]
 pub async fn roots(State(app): State<App>, _: Operator) -> Result<Json<Survey>, Refusal> {
     let config = app.engine.config();
-    let found = app.threads.blocking(move || survey(&config)).await;
+    let found = app.threads.pool.for_operator(move || survey(&config)).await;
     let found = found.map_err(|_| Refusal::stopping())?;
     found
         .map(Json)

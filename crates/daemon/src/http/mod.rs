@@ -13,6 +13,7 @@ mod loads;
 mod metrics;
 mod openapi;
 mod patience;
+pub(crate) mod pool;
 mod read;
 mod refusal;
 mod shares;
@@ -76,7 +77,10 @@ impl Service {
 
     async fn reload(&self) -> anyhow::Result<()> {
         let engine = self.engine.clone();
-        self.threads.blocking(move || engine.reload()).await??;
+        self.threads
+            .pool
+            .for_operator(move || engine.reload())
+            .await??;
         socket::set_mode(&self.engine.config())
     }
 }

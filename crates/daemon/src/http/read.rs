@@ -26,6 +26,7 @@ use super::connections::Connection;
 use super::extract::{Path, Query};
 use super::lease::Hold;
 use super::loads::{Allowance, Room};
+use super::shares::Client;
 use super::upload::Upload;
 use super::{App, Refusal};
 
@@ -383,12 +384,16 @@ impl Reading {
         let mut attempt = 0;
         loop {
             let (reading, wanted) = (self.clone(), parts.clone());
-            let read = self.app.threads.blocking(move || {
-                let spans: Vec<_> = wanted.iter().map(|part| part.span).collect();
-                let (data, contents) = reading.app.engine.read(&spans)?;
-                let chunks = framed(reading.framing, &wanted, &contents, data);
-                Ok::<_, request::Error>((chunks, contents))
-            });
+            let read =
+                self.app
+                    .threads
+                    .pool
+                    .run(Client::group_of(&self.caller.tenant), move || {
+                        let spans: Vec<_> = wanted.iter().map(|part| part.span).collect();
+                        let (data, contents) = reading.app.engine.read(&spans)?;
+                        let chunks = framed(reading.framing, &wanted, &contents, data);
+                        Ok::<_, request::Error>((chunks, contents))
+                    });
             attempt += 1;
             match read.await.map_err(|_| fail(Refusal::stopping()))? {
                 Ok((chunks, contents)) => {

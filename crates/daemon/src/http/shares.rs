@@ -31,6 +31,10 @@ impl Client {
         group(None::<&str>)
     }
 
+    pub fn group_of(tenant: &str) -> Group {
+        group(Some(tenant))
+    }
+
     pub fn tenant(self) -> Group {
         self.0[0]
     }

@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 
 use super::connections::Connection;
+use super::pool::Pool;
 use super::shares::{Client, Group};
 use crate::engine::clock;
 use crate::priority::{Raised, Ration};
@@ -46,6 +47,7 @@ pub enum Seat {
 type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 pub struct Threads {
+    pub pool: Pool,
     raised: Handle,
     ordinary: Handle,
     /// Of the clients that have used the raised thread lately.
@@ -57,6 +59,7 @@ impl Threads {
     pub fn start(realtime: bool) -> io::Result<Arc<Self>> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let threads = Self {
+            pool: Pool::new(Handle::current()),
             raised: runtime.handle().clone(),
             ordinary: Handle::current(),
             rations: Mutex::default(),
@@ -74,14 +77,6 @@ impl Threads {
     /// Runs short work on the raised thread.
     pub fn prompt(&self, work: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
         self.raised.spawn(rationed(work))
-    }
-
-    /// Runs long work, or work that waits for a disk, on a pool of ordinary threads.
-    pub fn blocking<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> JoinHandle<T> {
-        self.ordinary.spawn_blocking(work)
     }
 
     /// Runs `serving`, which is all of the connection's work, to its end.

@@ -104,7 +104,11 @@ impl Uploads {
         }
         // The parser has the permit, because it goes on if the client leaves.
         let permit = self.parsing.clone().acquire_many_owned(size as u32).await;
-        let parsed = self.threads.blocking(move || (parse(), permit).0).await;
+        let parsed = self
+            .threads
+            .pool
+            .run(connection.client().tenant(), move || (parse(), permit).0)
+            .await;
         parsed.map_err(|_| Refusal::stopping())?
     }
 
