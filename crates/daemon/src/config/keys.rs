@@ -3,12 +3,13 @@
 use std::fmt;
 use std::fs::OpenOptions;
 use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hex::FromHex;
+use rustix::process::{getegid, geteuid, getgroups};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PublicKey(pub [u8; 32]);
@@ -51,12 +52,18 @@ impl PrivateKey {
         PublicKey(crate::seal::key_pair(&self.0).1)
     }
 
-    /// Reads a key file, which only its owner may be able to read.
+    /// Reads a key file, which only its owner may be able to read. One of root's may also be read
+    /// by a group of this process, since container platforms mount secrets so.
     pub fn load(path: &Path) -> Result<Self> {
         let (text, name) = (super::read_text(path)?, path.display());
+        let (meta, groups) = (path.metadata()?, getgroups()?);
+        let mut own_groups = groups.into_iter().chain([getegid()]);
+        let lent = meta.uid() == 0
+            && (geteuid().is_root() || own_groups.any(|gid| gid.as_raw() == meta.gid()));
         ensure!(
-            path.metadata()?.permissions().mode() & 0o077 == 0,
-            "other users can open the key file {name}: set its mode to 600"
+            meta.mode() & if lent { 0o037 } else { 0o077 } == 0,
+            "other users can open the key file {name}: set its mode to 600, or to 440 if root \
+             owns it and its group is the daemon's"
         );
         let key = decode(text.trim()).with_context(|| format!("{name}: line 1"))?;
         Ok(Self(key))
@@ -74,4 +81,29 @@ pub(super) fn write_private(path: &Path, text: &str) -> Result<()> {
     let file = options.write(true).create_new(true).mode(0o600).open(path);
     file.and_then(|mut file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot create {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::{Permissions, set_permissions};
+    use std::os::unix::fs::{PermissionsExt, chown};
+
+    use super::*;
+
+    #[test]
+    fn only_roots_key_may_be_read_by_a_group() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("host.key");
+        PrivateKey::generate().save(&path).unwrap();
+        let loads = |mode| {
+            set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+            PrivateKey::load(&path).is_ok()
+        };
+        let modes = [0o600, 0o440, 0o660, 0o444];
+        if geteuid().is_root() {
+            assert_eq!(modes.map(loads), [true, true, false, false]);
+            chown(&path, Some(54_399), None).unwrap();
+        }
+        assert_eq!(modes.map(loads), [true, false, false, false]);
+    }
 }
