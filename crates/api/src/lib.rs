@@ -31,6 +31,11 @@ pub const KEY_HEADER: &str = "tagflow-key";
 /// The header of a read that has the CRC-32C of the whole flow, in decimal.
 pub const CRC32C_HEADER: &str = "tagflow-crc32c";
 
+/// The path of a source that every host has and any tenant may send, to try the network with. It
+/// holds the big-endian 64-bit numbers from 0 up.
+pub const FILLER_PATH: &str = "tagflow:filler";
+pub const FILLER_BYTES: u64 = 256 << 10;
+
 /// Where a packaged daemon listens.
 pub const DEFAULT_SOCKET: &str = "/run/tagflow/api.sock";
 

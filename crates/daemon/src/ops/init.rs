@@ -11,6 +11,7 @@ use tagflow_protocol::HostId;
 use tagflow_protocol::control::Roster;
 
 use super::check::header_bytes;
+use super::inherit::{Model, move_listener};
 use crate::config::{
     self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, Tenant, config_path,
 };
@@ -24,7 +25,7 @@ pub struct Plan {
     pub mtu: u32,
     /// Leaves the paths relative to each host's directory, in place of the package's.
     pub in_place: bool,
-    /// Beside those that new hosts take over from the last of the old ones.
+    /// Beside those that new hosts inherit from the last of the old ones.
     pub tenants: Vec<Tenant>,
     pub replace: Option<Replace>,
 }
@@ -39,7 +40,12 @@ type Addresses = Vec<(HostId, SocketAddr)>;
 type RackNames = BTreeMap<HostId, String>;
 
 /// Provisions the hosts of the `addresses` file that `dir` lacks, and returns them.
-pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
+pub fn init(
+    addresses: &Path,
+    dir: &Path,
+    plan: &Plan,
+    mut warn: impl FnMut(String),
+) -> Result<Addresses> {
     let (wanted, mut racks) =
         parse(&config::read_text(addresses)?).with_context(|| addresses.display().to_string())?;
     let list_path = dir.join(HOSTS_FILE);
@@ -48,6 +54,11 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
         .then(|| HostList::load(&list_path))
         .transpose()?;
     let known = list.as_ref().map_or(&[][..], HostList::entries);
+    let unchanged = known
+        .iter()
+        .filter(|entry| wanted.iter().all(|line| line.0 != entry.host));
+    let unchanged = unchanged.map(|entry| (entry.host, entry.address));
+    check_reach(wanted.iter().copied().chain(unchanged))?;
     let replaced = match (&plan.replace, &list) {
         (None, _) => Vec::new(),
         (Some(Replace::Host(host)), _) => vec![*host],
@@ -97,15 +108,20 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
             .map(|(_, address)| header_bytes(address))
             .max();
         let datagram_bytes = plan.mtu - headers.unwrap_or_default();
-        let mut written = known.iter().rev().map(|entry| config_path(dir, entry.host));
-        let model = written.find(|path| path.exists());
-        let model = model
-            .map(|path| Config::load_as_written(&path))
-            .transpose()?;
+        let model = known
+            .iter()
+            .rev()
+            .find(|entry| config_path(dir, entry.host).exists());
+        let model = model.map(|entry| Model::load(dir, entry)).transpose()?;
+        let address_of = BTreeMap::from_iter(new.iter().copied());
         config::provision(dir, &new, |config| {
+            if !plan.in_place {
+                config.hosts_file = HOSTS_FILE.into();
+                config.storage.dir = "/var/lib/tagflow".into();
+                config.api.socket = tagflow_api::DEFAULT_SOCKET.into();
+            }
             if let Some(model) = &model {
-                config.tenants.clone_from(&model.tenants);
-                config.limits.clone_from(&model.limits);
+                model.pass_on(config, address_of[&config.host], &mut warn);
             }
             adjust(config, plan, datagram_bytes)
         })?;
@@ -115,6 +131,20 @@ pub fn init(addresses: &Path, dir: &Path, plan: &Plan) -> Result<Addresses> {
         config::write_host_list(dir, &list_text(list.entries(), &racks))?;
     }
     Ok(new)
+}
+
+/// Many installers map a machine's own name to a loopback address.
+fn check_reach(hosts: impl Iterator<Item = (HostId, SocketAddr)>) -> Result<()> {
+    let (local, remote): (Addresses, Addresses) =
+        hosts.partition(|(_, address)| address.ip().to_canonical().is_loopback());
+    if let (Some((host, address)), Some((other, _))) = (local.first(), remote.first()) {
+        bail!(
+            "host {host} has the loopback address {}, where host {other} cannot reach it: give \
+             its IP address in place of its name",
+            address.ip()
+        );
+    }
+    Ok(())
 }
 
 /// Whether the list names racks, but too few for every coflow to outlast the loss of one.
@@ -172,19 +202,15 @@ fn adjust(config: &mut Config, plan: &Plan, datagram_bytes: u32) {
     }
     config.link.gbps = plan.gbps;
     config.link.datagram_bytes = datagram_bytes;
-    if !plan.in_place {
-        config.hosts_file = HOSTS_FILE.into();
-        config.storage.dir = "/var/lib/tagflow".into();
-        config.api.socket = tagflow_api::DEFAULT_SOCKET.into();
-    }
 }
 
 /// The old machines' keys are dropped from the list, so that they cannot come back as these hosts.
 fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses) -> Result<()> {
-    let (mut entries, mut keys) = (known.to_vec(), Vec::new());
+    let (mut entries, mut keys, mut moves) = (known.to_vec(), Vec::new(), Vec::new());
     for &(host, address) in hosts {
         let private = PrivateKey::generate();
         if let Some(entry) = entries.iter_mut().find(|entry| entry.host == host) {
+            moves.push((config_path(dir, host), entry.address, address));
             (entry.address, entry.key) = (address, private.public());
         }
         keys.push((config_path(dir, host).with_file_name("host.key"), private));
@@ -197,6 +223,9 @@ fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses
         private.save(&staged)?;
         fs::rename(staged, path)?;
     }
+    for (path, from, to) in moves {
+        move_listener(&path, from, to)?;
+    }
     config::write_host_list(dir, &list)
 }
 
@@ -208,6 +237,12 @@ fn parse(text: &str) -> Result<(Addresses, RackNames)> {
     let mut next = Some(0);
     let mut add = |line: &str| {
         let (line, rack) = config::split_rack(line)?;
+        if let Some(name) = rack.as_ref().filter(|name| !is_plain_rack_name(name)) {
+            bail!(
+                "the rack's name {name:?} must be letters and digits, with only - _ . : or / \
+                 between them"
+            );
+        }
         let (host, address) = match line.split_whitespace().collect::<Vec<_>>()[..] {
             [] if rack.is_none() => return Ok(()),
             [address] => (next.context("host numbers end at 65535")?, address),
@@ -235,6 +270,12 @@ fn parse(text: &str) -> Result<(Addresses, RackNames)> {
     }
     ensure!(!hosts.is_empty(), "no host is listed");
     Ok((hosts.into_iter().collect(), racks))
+}
+
+/// A stray mark would make two racks of one, and so put too many of a coflow's keepers in it.
+pub fn is_plain_rack_name(name: &str) -> bool {
+    let plain = |c: char| c.is_alphanumeric() || "-_.:/".contains(c);
+    name.chars().all(plain) && name.trim_matches(|c: char| !c.is_alphanumeric()) == name
 }
 
 fn resolve(text: &str) -> Result<SocketAddr> {
@@ -282,7 +323,7 @@ mod tests {
         };
         fs::write(dir.join("addresses"), text).unwrap();
         let written =
-            init(&dir.join("addresses"), dir, &plan).map_err(|error| format!("{error:#}"))?;
+            init(&dir.join("addresses"), dir, &plan, drop).map_err(|error| format!("{error:#}"))?;
         Ok(written.into_iter().map(|(host, _)| host).collect())
     }
 
@@ -348,6 +389,31 @@ mod tests {
     }
 
     #[test]
+    fn a_loopback_address_among_remote_ones_is_refused() {
+        let temp = tempfile::tempdir().unwrap();
+        let refusal = run(temp.path(), "192.0.2.1\n127.0.1.1", None).unwrap_err();
+        assert!(refusal.starts_with("host 1 has the loopback"), "{refusal}");
+        run(temp.path(), "192.0.2.1", None).unwrap();
+        assert!(run(temp.path(), "1 127.0.1.1", None).is_err());
+    }
+
+    #[test]
+    fn the_apis_listener_follows_hosts_that_are_added_or_replaced() {
+        let temp = tempfile::tempdir().unwrap();
+        let dir = temp.path();
+        let load = |host| Config::load_as_written(&config_path(dir, host)).unwrap();
+        run(dir, "192.0.2.1", None).unwrap();
+        let mut first = load(0);
+        first.tenants[0].token = Some("0123456789abcdef".into());
+        first.api.listen = "192.0.2.1:7401".parse().ok();
+        fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
+        run(dir, "192.0.2.1\n192.0.2.2", None).unwrap();
+        assert_eq!(load(1).api.listen, "192.0.2.2:7401".parse().ok());
+        run(dir, "192.0.2.1\n192.0.2.9", Some(1)).unwrap();
+        assert_eq!(load(1).api.listen, "192.0.2.9:7401".parse().ok());
+    }
+
+    #[test]
     fn racks_can_be_named_later_and_outlast_a_replacement() {
         let temp = tempfile::tempdir().unwrap();
         let dir = temp.path();
@@ -372,6 +438,12 @@ mod tests {
         for (line, cause) in [
             ("127.0.0.1:7400", "127.0.0.1:7400 is listed twice"),
             ("0 127.0.0.2", "host 0 is listed twice"),
+            ("::1 rack=\"a\"", "the rack's name \"\\\"a\\\"\" must be"),
+            ("::1 rack=a.", "the rack's name \"a.\" must be"),
+            (
+                "::1 rack=a\u{200b}1",
+                "the rack's name \"a\\u{200b}1\" must be",
+            ),
             ("127.0.0.010", "\"127.0.0.010\" is not an IP address"),
             ("127.0.0.2 127.0.0.3", "\"127.0.0.2\" is not a host number"),
         ] {

@@ -166,6 +166,11 @@ impl Roots {
         if self.roots.is_empty() {
             return Err(forbidden("is for a tenant that its host does not list"));
         }
+        if path == tagflow_api::FILLER_PATH {
+            let opened = crate::ops::filler::open().and_then(|file| Ok((file.metadata()?, file)));
+            let (meta, file) = opened.map_err(|cause| io_fault(path, cause))?;
+            return Ok((file, Version::from(&meta)));
+        }
         let inside = self.find(Path::new(path));
         let (mut root, mut below) =
             inside.ok_or_else(|| forbidden("is not under a configured root"))?;

@@ -68,6 +68,7 @@ pub fn run(args: Args) -> Result<()> {
             tenants,
             replace,
         },
+        |warning| eprintln!("warning: {warning}"),
     )?;
     for (host, address) in &written {
         println!(
