@@ -158,6 +158,8 @@ pub struct Limits {
     pub retention_ms: u64,
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 30 }>")]
     pub max_coflows: usize,
+    #[serde(deserialize_with = "within::<_, _, 1, { 1 << 30 }>")]
+    pub max_records: usize,
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 32 }>")]
     pub max_host_flows: u64,
     #[serde(deserialize_with = "within::<_, _, 1, { 1 << 30 }>")]
@@ -185,6 +187,7 @@ impl Default for Limits {
             max_lease_ms: control.max_lease / MILLISECOND,
             retention_ms: control.retention / MILLISECOND,
             max_coflows: control.max_coflows,
+            max_records: control.max_records,
             max_host_flows: control.max_host_flows,
             max_calls: control.max_calls,
             tenant_bytes: control.default_quota.bytes,
@@ -322,6 +325,7 @@ impl Config {
             max_lease: limits.max_lease_ms * MILLISECOND,
             retention: limits.retention_ms * MILLISECOND,
             max_coflows: limits.max_coflows,
+            max_records: limits.max_records,
             max_host_flows: limits.max_host_flows,
             max_calls: limits.max_calls,
             racks: hosts.racks().clone(),

@@ -30,9 +30,11 @@ pub struct Config {
     pub max_lease: Nanos,
     /// How long a verdict is kept after its coflow's release. An ID older than this may be refused.
     pub retention: Nanos,
-    /// The most unreleased coflows that a host takes part in, keeps, or is steward of. A host that
-    /// keeps more released ones than this expires them early, though not within a minute.
+    /// The most unreleased coflows that a host takes part in, keeps, or is steward of.
     pub max_coflows: usize,
+    /// The most registers that a host keeps, those that wait to expire included. Each of those takes
+    /// about 400 bytes: see `journal/deleting-on-proof.md`.
+    pub max_records: usize,
     /// The most flows of unreleased coflows that a host sends or receives.
     pub max_host_flows: u64,
     /// The most calls in progress at a host.
@@ -54,6 +56,7 @@ impl Default for Config {
             max_lease: 86_400 * SECOND,
             retention: 3_600 * SECOND,
             max_coflows: 100_000,
+            max_records: 400_000,
             max_host_flows: 2_000_000,
             max_calls: 100_000,
             default_quota: Quota::default(),

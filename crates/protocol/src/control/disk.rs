@@ -29,6 +29,10 @@ pub enum Key {
     Stamp(Ticket, FlowId),
     /// The tenant of a coflow that this host takes part in, and the room promised to it.
     Charge(Ticket),
+    /// Takes the place of `Member`, once a receiver knows that the ticket is admitted.
+    Admitted(Ticket),
+    /// A numbered page of released tickets whose records have expired.
+    Tombstones(u32),
 }
 
 impl Key {

@@ -1,7 +1,8 @@
 //! Hands each message, timer and link event to the roles that it concerns.
 
 use super::context::{Context, Timer};
-use super::message::{Answer, Ask, Message, Op, Route, ToMember};
+use super::keeper::Payer;
+use super::message::{Answer, Ask, Findings, Message, Op, Route, ToMember};
 use super::steward::{End, Steward};
 use super::{Control, disk, link};
 use crate::request::{Code, Error};
@@ -37,6 +38,24 @@ impl Control {
                 self.members.leave(cx, net, last.record.ticket);
                 self.with_steward(id, |steward, _| steward.stop(End::Released(last)));
             }
+            Message::Tombstone(id, ticket) => {
+                self.members.leave(cx, net, ticket);
+                self.with_steward(id, |steward, _| steward.on_tombstone(ticket));
+            }
+            Message::Inquiry(number, tickets) => {
+                let stewarded = self
+                    .stewards
+                    .values()
+                    .filter_map(|steward| steward.ticket());
+                let live = self.keeper.tickets().chain(stewarded);
+                let findings = Findings {
+                    number,
+                    released: self.keeper.released_among(&tickets),
+                    live: live.filter(|ticket| tickets.contains(ticket)).collect(),
+                };
+                cx.send(from, Message::Findings(findings));
+            }
+            Message::Findings(findings) => self.members.on_findings(cx, net, from, findings),
             Message::Packed(_) => {}
             Message::Hello(hello) => self.keeper.on_hello(cx, from, hello),
             Message::Welcome(welcome) => self.keeper.on_welcome(cx, from, welcome),
@@ -53,7 +72,7 @@ impl Control {
                 Route::Keeper { avoid: Some(term) } => term.round,
                 _ => 0,
             };
-            self.take_over(id, avoided);
+            self.start_steward(id, avoided, Payer::of(&ask.caller.tenant));
             if let Route::Keeper { avoid: Some(term) } = ask.route {
                 self.cx.hear_rumour(term.host);
             }
@@ -92,9 +111,13 @@ impl Control {
 
     /// Starts a term above `round`, unless this host has one running.
     pub(super) fn take_over(&mut self, id: CoflowId, round: u32) {
+        self.start_steward(id, round, Payer::default());
+    }
+
+    fn start_steward(&mut self, id: CoflowId, round: u32, payer: Payer) {
         if !self.stewards.contains_key(&id) {
             let (known, log) = self.keeper.known(id);
-            let steward = Steward::start(&mut self.cx, id, known.max(round), log);
+            let steward = Steward::start(&mut self.cx, id, known.max(round), log, payer);
             self.stewards.insert(id, Box::new(steward));
             self.with_steward(id, |_, _| {});
         }
@@ -203,7 +226,7 @@ impl Control {
             Timer::Supply => self.keeper.continue_supply(cx),
             Timer::Expiry => self.keeper.expire(cx),
             Timer::PreviousList => self.keeper.forget_previous_list(cx),
-            Timer::Orphans => self.members.discard_orphans(cx),
+            Timer::Inquiry => self.members.inquire(cx),
         }
     }
 }

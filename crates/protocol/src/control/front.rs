@@ -16,8 +16,6 @@ use crate::{CoflowId, FlowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
 /// New work is refused while this much waits to be sent to peers.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
-/// An ID from further in the future would hold memory until then.
-const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
 const MIN_LEASE_MS: u64 = 100;
 /// Hops after which a call pauses between tries, as stewards may be duelling.
 const EAGER_HOPS: u32 = 4;
@@ -173,7 +171,7 @@ impl Control {
         };
         let checked = self
             .check_load(&caller.tenant, &call)
-            .and_then(|()| self.op_for(id, call));
+            .and_then(|()| self.op_for(call));
         match checked {
             Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
             Ok(op) => self.start_step(id, caller, op, origin, watch),
@@ -202,19 +200,12 @@ impl Control {
             .retry_after(200))
     }
 
-    fn op_for(&self, id: CoflowId, call: Call) -> Result<Op, Error> {
+    fn op_for(&self, call: Call) -> Result<Op, Error> {
         let cx = &self.cx;
         let pack = |number, batch: Batch| {
             shares::check(&batch, cx.placement())?;
             Entry::pack(number, &batch)
         };
-        if id.created_ms() > cx.wall_ms() + MAX_ID_LEAD_MS {
-            let message = format!(
-                "the time in this ID is over a day ahead of host {}'s clock",
-                cx.host()
-            );
-            return Err(Error::new(Code::BadManifest, message));
-        }
         Ok(match call {
             Call::Submit {
                 whole,
@@ -475,6 +466,12 @@ impl Control {
         let Some(call) = self.take_call(number) else {
             return;
         };
+        if let (Op::Release, Response::Error(error)) = (&call.op, &response)
+            && call.caller.operator
+            && matches!(error.code, Code::NotFound | Code::Expired)
+        {
+            self.members.release_unknown(&mut self.cx, net, call.id);
+        }
         match (call.origin, response) {
             (Origin::Client(request), response) => self.cx.reply(request, response),
             (Origin::Waiter(request, until), response) => {
@@ -484,9 +481,8 @@ impl Control {
                 self.end_read(net, (number, call), request, response)
             }
             (Origin::Member(ticket), Response::Error(error)) => {
-                if matches!(error.code, Code::NotFound | Code::Released | Code::Expired) {
-                    self.members.leave(&mut self.cx, net, ticket);
-                }
+                self.members
+                    .on_rejected(&mut self.cx, net, ticket, error.code)
             }
             (Origin::Member(_), _) => {}
             (Origin::Lease(ticket), response) => {

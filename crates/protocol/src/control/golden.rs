@@ -4,6 +4,7 @@
 use serde::Serialize;
 
 use super::clock::Clock;
+use super::keeper::Payer;
 use super::link::Link;
 use super::message::*;
 use super::packed::Packed;
@@ -107,11 +108,14 @@ fn votes() -> [(&'static str, String); 2] {
         previous: 54,
     };
     let to_keeper = [
-        ToKeeper::Prepare {
+        ToKeeper::Prepare(Prepare {
             ballot,
+            poll: 80,
             have,
             lists,
-        },
+            payer: Payer::of("etl"),
+            old: true,
+        }),
         ToKeeper::Accept {
             version,
             value: Some(record()),
@@ -120,17 +124,20 @@ fn votes() -> [(&'static str, String); 2] {
         },
         ToKeeper::Copy(slot(), vec![entry()]),
         ToKeeper::Withdraw(ballot),
+        ToKeeper::CaughtUp { boot: 81 },
     ];
-    let promise = |flag| Promise {
+    let promise = |flag: usize| Promise {
         slot: slot(),
         entries: Some(Vec::new()),
         sets: vec![Keepers {
             hosts: vec![55],
             size: 2,
         }],
-        memory: Memory::sure_if(flag == 0),
-        full: flag == 1,
-        alone: flag == 2,
+        poll: 82,
+        memory: [Memory::Unsure { boot: 83 }, Memory::Unreliable][flag],
+        full: [Some(Full::Coflows), Some(Full::Records)][flag],
+        ahead: flag == 0,
+        alone: flag == 1,
     };
     let report = Report {
         serial: 56,
@@ -210,7 +217,7 @@ fn orders() -> [(&'static str, String); 2] {
 }
 
 fn others() -> [(&'static str, String); 2] {
-    let (want, number) = (Want::Trust, 67);
+    let (want, number) = (Want::Receipt, 67);
     let messages = [
         Message::Check(ID, BALLOT),
         Message::Vacant(ID, BALLOT),
@@ -228,8 +235,15 @@ fn others() -> [(&'static str, String); 2] {
             in_use: true,
         }),
         Message::Packed(Packed::new(b"short")),
+        Message::Tombstone(ID, TICKET),
+        Message::Inquiry(84, [TICKET].into()),
+        Message::Findings(Findings {
+            number: 85,
+            released: vec![TICKET],
+            live: Vec::new(),
+        }),
     ];
-    let wants = [Want::Lists, Want::Restock, Want::Trust, Want::Receipt];
+    let wants = [Want::Lists, Want::Restock, Want::Receipt];
     [("others", all(messages)), ("wants", all(wants))]
 }
 

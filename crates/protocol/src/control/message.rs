@@ -3,10 +3,12 @@
 //! Messages to one peer arrive in order. They may be repeated, and if any may have been lost both
 //! ends are told (see [`super::link`]), so every handler can run twice.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::keeper::Payer;
 use super::packed::Packed;
 use super::placement::Digests;
 use super::record::{Entry, Leases, Record, Tip, Value};
@@ -37,6 +39,20 @@ pub enum Message {
     Welcome(Welcome),
     /// A long `Member` message.
     Packed(Packed),
+    /// This ticket had the ID and was released, and its record has expired.
+    Tombstone(CoflowId, Ticket),
+    /// A numbered question to every host, about bytes that no steward claims.
+    Inquiry(u32, BTreeSet<Ticket>),
+    Findings(Findings),
+}
+
+/// What a host knows of the tickets in an inquiry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Findings {
+    pub number: u32,
+    pub released: Vec<Ticket>,
+    /// It keeps these unreleased, or is their steward.
+    pub live: Vec<Ticket>,
 }
 
 /// A question from a keeper that has just started, or has a new host list.
@@ -53,8 +69,6 @@ pub enum Want {
     Lists,
     /// The registers that the asker should keep, because its disk is empty.
     Restock,
-    /// The same, because it is one of three keepers and is not trusted until it has them.
-    Trust,
     /// Only the answer, which shows that the registers sent before the question have arrived.
     Receipt,
 }
@@ -154,13 +168,7 @@ pub enum Answer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToKeeper {
-    Prepare {
-        ballot: Ballot,
-        /// The log that the steward already has.
-        have: Tip,
-        /// The steward's host lists.
-        lists: Digests,
-    },
+    Prepare(Prepare),
     /// A write. Its log is the one that ends at `base`, followed by `entries`.
     Accept {
         version: Version,
@@ -172,6 +180,32 @@ pub enum ToKeeper {
     Copy(Slot<Value>, Vec<Entry>),
     /// The term has ended without a write, so nothing rests on a promise to it.
     Withdraw(Ballot),
+    /// In this boot the keeper has come to hold all that it may have forgotten.
+    CaughtUp {
+        boot: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Prepare {
+    pub ballot: Ballot,
+    /// Tells a term's requests apart.
+    pub poll: u32,
+    /// The log that the steward already has.
+    pub have: Tip,
+    /// The steward's host lists.
+    pub lists: Digests,
+    /// The tenant whose call started the term.
+    pub payer: Payer,
+    /// By the steward's clock, the ID is old enough to have expired.
+    pub old: bool,
+}
+
+/// What a keeper has no more room for, from this tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Full {
+    Coflows,
+    Records,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -199,14 +233,16 @@ pub enum ToSteward {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Promise {
+    pub poll: u32,
     pub slot: Slot<Value>,
     /// The slot's log, unless the steward has it.
     pub entries: Option<Vec<Entry>>,
     /// The coflow's keepers as this one sees them, if its host lists are not the steward's.
     pub sets: Vec<Keepers>,
     pub memory: Memory,
-    /// The keeper has no room for another coflow.
-    pub full: bool,
+    pub full: Option<Full>,
+    /// The ID is over a day ahead of its clock.
+    pub ahead: bool,
     /// It holds no other term's promise or write.
     pub alone: bool,
 }

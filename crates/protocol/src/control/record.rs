@@ -86,8 +86,25 @@ impl Record {
             && (!earlier.released || self.released)
     }
 
+    /// Whether it only stands for the release of an ID that was never admitted.
+    fn is_void(&self) -> bool {
+        self.released
+            && self
+                .failure()
+                .is_some_and(|error| error.code == Code::NotFound)
+    }
+
     /// Refuses a call that can never succeed on this coflow.
     pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
+        if self.is_void() {
+            let submits = matches!(op, Op::Submit { .. });
+            let message = "this ID was released before it was admitted, and cannot be used";
+            return Err(if submits {
+                Error::new(Code::Released, message)
+            } else {
+                not_found()
+            });
+        }
         permit_owner(caller, &self.tenant, &self.key)?;
         match op {
             Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(

@@ -53,7 +53,7 @@ pub struct Cluster {
     pub network: Network<Input>,
     /// May make up a packet to arrive just before each real one.
     pub forger: Option<Forger>,
-    pub clock_jumps: BTreeMap<HostId, Nanos>,
+    pub clock_jumps: BTreeMap<HostId, i64>,
     /// If set, hosts hear the checksum of each flow that they save, after missing this many.
     pub checksums_missed: Option<u32>,
     pub checksum: u32,
@@ -117,7 +117,7 @@ impl Cluster {
         let disk = self.disks.entry(host).or_default().clone();
         let boot = Boot {
             now: self.now,
-            unix_nanos: EPOCH + self.now,
+            unix_nanos: self.wall(host),
             seed: self.rng.u64(..),
             records: disk.records.into_iter().collect(),
             flows: disk.flows.into_values().collect(),
@@ -125,6 +125,10 @@ impl Cluster {
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);
         self.drain(host);
+    }
+
+    fn wall(&self, host: HostId) -> Nanos {
+        (EPOCH + self.now).strict_add_signed(*self.clock_jumps.get(&host).unwrap_or(&0))
     }
 
     pub fn kill(&mut self, host: HostId) {
@@ -139,9 +143,9 @@ impl Cluster {
     }
 
     pub fn on<T>(&mut self, host: HostId, action: impl FnOnce(&mut Host, Nanos) -> T) -> T {
+        let wall = self.wall(host);
         let running = self.hosts.get_mut(&host).expect("the host is up");
-        let jump = self.clock_jumps.get(&host).unwrap_or(&0);
-        running.handle_wall_clock(self.now, EPOCH + self.now + jump);
+        running.handle_wall_clock(self.now, wall);
         let result = action(running, self.now);
         self.drain(host);
         result
@@ -235,7 +239,7 @@ impl Cluster {
                 self.on(host, Host::handle_timeout);
             }
             _ if input_at <= until => {
-                self.now = input_at;
+                self.now = self.now.max(input_at);
                 let (to, input) = self.network.poll(input_at).unwrap();
                 if self.hosts.contains_key(&to) {
                     self.deliver(to, input);

@@ -167,12 +167,12 @@ fn a_vanished_client_leaves_nothing_and_its_id_expires() {
             .values()
             .all(|host| host.next_deadline().is_none())
     );
-    // The low-water mark stays.
+    // The low-water mark and a tombstone stay.
     assert!(
         cluster
             .disks
             .values()
-            .all(|disk| disk.records.len() <= baseline + 1)
+            .all(|disk| disk.records.len() <= baseline + 2)
     );
     (0..8).for_each(|host| cluster.boot(host));
     assert_eq!(
@@ -211,7 +211,9 @@ fn clocks_that_jump_ahead_expire_nothing_early() {
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     cluster.ok(0, id, Call::Wait);
     cluster.ok(0, id, Call::Release);
-    cluster.clock_jumps = (0..6).map(|host| (host, 365 * 86_400 * SECOND)).collect();
+    cluster.clock_jumps = (0..6)
+        .map(|host| (host, 365 * 86_400 * SECOND as i64))
+        .collect();
     cluster.sleep(3_000 * SECOND);
     assert_eq!(
         cluster.ok(3, id, Call::Status).verdict,

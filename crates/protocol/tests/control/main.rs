@@ -1,6 +1,7 @@
 //! The control plane, one situation at a time. The simulator's soak covers them in combination.
 
 mod calls;
+mod clocks;
 mod cluster;
 mod cost;
 mod cuts;
@@ -12,8 +13,10 @@ mod membership;
 mod network;
 mod overload;
 mod portions;
+mod proof;
 mod racks;
 mod restarts;
+mod restored;
 mod room;
 mod storms;
 mod troubles;

@@ -7,7 +7,7 @@ use tagflow_protocol::{CoflowId, HostId, SECOND};
 use crate::cluster::*;
 
 const LIMIT: usize = 20;
-const HOUR_MS: i64 = 3_600_000;
+pub const HOUR_MS: i64 = 3_600_000;
 
 fn small(hosts: HostId) -> Cluster {
     let limits = Config {
@@ -17,7 +17,7 @@ fn small(hosts: HostId) -> Cluster {
     Cluster::with(hosts, limits)
 }
 
-fn dated(cluster: &mut Cluster, ahead_ms: i64) -> CoflowId {
+pub fn dated(cluster: &mut Cluster, ahead_ms: i64) -> CoflowId {
     let id = u128::from_be_bytes(cluster.id().0);
     CoflowId((id.wrapping_add_signed(i128::from(ahead_ms) << 80)).to_be_bytes())
 }
@@ -47,7 +47,7 @@ fn lookups_of_unknown_and_expired_ids_leave_nothing() {
         ] {
             for _ in 0..LIMIT {
                 let id = dated(&mut cluster, ahead_ms);
-                let calls = [Call::Status, Call::Wait, Call::Release, locate(0, 0)];
+                let calls = [Call::Status, Call::Wait, Call::Cancel, locate(0, 0)];
                 let hosts = (0..size).cycle();
                 let start = |(call, host)| cluster.start(host, id, call);
                 for call in Vec::from_iter(calls.into_iter().zip(hosts).map(start)) {
@@ -113,4 +113,54 @@ fn a_lookup_is_not_answered_from_promises_older_than_itself() {
     cluster.sleep(SECOND);
     cluster.network.cuts.clear();
     assert!(matches!(cluster.finish(lookup), Response::Status(_)));
+}
+
+#[test]
+fn a_tenant_that_fills_the_keepers_with_records_locks_out_only_itself() {
+    let floods: [fn(&mut Cluster, CoflowId); 3] = [
+        |cluster, id| drop(cluster.call(0, id, Call::Release)),
+        |cluster, id| {
+            cluster.call(0, id, open());
+            cluster.call(0, id, Call::Release);
+        },
+        |cluster, id| {
+            cluster.files.insert("data-3".into(), None);
+            let race = [0, 1].map(|host| cluster.start(host, id, whole(shuffle(&[3], &[0]))));
+            race.into_iter().for_each(|call| drop(cluster.finish(call)));
+        },
+    ];
+    for flood in floods {
+        let limits = Config {
+            max_records: LIMIT,
+            quotas: [("other".into(), Default::default())].into(),
+            ..Config::default()
+        };
+        let mut cluster = Cluster::with(4, limits);
+        for _ in 0..10 * LIMIT {
+            let id = dated(&mut cluster, 23 * HOUR_MS);
+            flood(&mut cluster, id);
+        }
+        let kept = held(&mut cluster).0 as usize / 4;
+        assert!((LIMIT / 2..LIMIT).contains(&kept), "{kept}");
+        cluster.caller.tenant = "other".into();
+        let id = cluster.submit(0, shuffle(&[1], &[0]));
+        cluster.ok(0, id, Call::Release);
+        cluster.sleep(3_700 * SECOND);
+        assert_eq!(held(&mut cluster).0, 0);
+    }
+}
+
+#[test]
+fn a_busy_cluster_keeps_verdicts_and_takes_ids_for_the_whole_retention_time() {
+    let mut cluster = small(3);
+    let planned = cluster.id();
+    let release = |_| {
+        let id = cluster.submit(0, shuffle(&[1], &[0]));
+        cluster.ok(0, id, Call::Release);
+        id
+    };
+    let released = Vec::from_iter((0..20 * LIMIT).map(release));
+    cluster.sleep(3_500 * SECOND);
+    assert!(cluster.ok(1, released[0], Call::Status).released);
+    cluster.ok(0, planned, open());
 }

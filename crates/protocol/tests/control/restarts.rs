@@ -25,6 +25,10 @@ fn orphans_go_and_a_coflow_that_has_no_quorum_stays() {
     (3..6).for_each(|host| cluster.kill(host));
     cluster.boot(2);
     cluster.sleep(100 * SECOND);
+    assert_eq!(cluster.disks[&2].flows.len(), 2);
+    // Only now can every host say that it has never heard of the ticket.
+    (3..6).for_each(|host| cluster.boot(host));
+    cluster.sleep(200 * SECOND);
     assert!(cluster.disks[&2].flows.keys().eq([&key]));
 }
 

@@ -41,8 +41,8 @@ pub enum Timer {
     Supply,
     /// Forgets the previous host list.
     PreviousList,
-    /// Discards stored flows that no coflow has claimed since the host started.
-    Orphans,
+    /// Asks every host about the bytes that no steward claims.
+    Inquiry,
 }
 
 pub struct Context {

@@ -1,22 +1,28 @@
-//! The last records of released coflows, kept until they expire.
+//! The last records of released coflows, kept until they expire, and what is left of them then.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
 
+use super::quota::{Charge, Payer, Usage};
+use super::tombstones::Tombstones;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
 use crate::control::message::{Final, Mark};
-use crate::{CoflowId, MILLISECOND, Nanos, SECOND};
+use crate::{CoflowId, MILLISECOND, Nanos, SECOND, Ticket};
 
-/// How long a record is kept when there are too many, if the retention is longer.
-const LEAST_RETENTION: Nanos = 60 * SECOND;
+struct Queued {
+    came: Nanos,
+    id: CoflowId,
+    ticket: Ticket,
+}
 
 #[derive(Default)]
 pub struct Archive {
     /// Encoded, as they are many and seldom read.
     records: BTreeMap<CoflowId, Box<[u8]>>,
-    /// When each came, oldest first.
-    queue: VecDeque<(Nanos, CoflowId)>,
+    /// Oldest first.
+    queue: VecDeque<Queued>,
+    pub tombstones: Tombstones,
     mark: Mark,
 }
 
@@ -33,16 +39,25 @@ impl Archive {
         disk::decode(self.records.get(&id)?)
     }
 
-    pub fn add(&mut self, cx: &mut Context, id: CoflowId, last: &Final) {
+    /// Those of these tickets that this keeper knows to be released.
+    pub fn released_among(&self, tickets: &BTreeSet<Ticket>) -> Vec<Ticket> {
+        let kept = self.queue.iter().map(|queued| queued.ticket);
+        let all = kept.chain(self.tombstones.tickets());
+        all.filter(|ticket| tickets.contains(ticket)).collect()
+    }
+
+    pub fn add(&mut self, cx: &mut Context, usage: &mut Usage, id: CoflowId, last: &Final) {
         if !self.records.contains_key(&id) {
             cx.store(Key::Final(id), last);
-            self.restore(cx, id, disk::encode(last));
+            self.restore(cx, usage, id, last);
         }
     }
 
-    pub fn restore(&mut self, cx: &mut Context, id: CoflowId, encoded: Vec<u8>) {
-        self.records.insert(id, encoded.into());
-        self.queue.push_back((cx.now(), id));
+    pub fn restore(&mut self, cx: &mut Context, usage: &mut Usage, id: CoflowId, last: &Final) {
+        self.records.insert(id, disk::encode(last).into());
+        let (came, ticket) = (cx.now(), last.record.ticket);
+        self.queue.push_back(Queued { came, id, ticket });
+        usage.replace(None, Some(charge(last)));
         self.schedule(cx);
     }
 
@@ -66,29 +81,38 @@ impl Archive {
         }
     }
 
-    /// Lets go of an ID if it was made `age` ago, and raises the mark over it. Callers have held
-    /// it that long by the monotonic clock too, so a jump of the wall clock expires nothing early.
-    pub fn retire(&mut self, cx: &mut Context, id: CoflowId, floor: u32, age: Nanos) -> bool {
-        let old = id.created_ms() + age / MILLISECOND <= cx.wall_ms();
-        if old {
+    /// The floor, if a copy of this ID may have expired here. A mark that a wrong clock has raised
+    /// must not shut out new IDs, so it counts only for those that are old by the clock as it is now.
+    pub fn floor_for(&self, cx: &Context, id: CoflowId) -> Option<u32> {
+        (id.created_ms() < self.mark.before_ms && is_old(cx, id)).then_some(self.mark.floor)
+    }
+
+    /// Lets go of an ID, unless it could pass for a new one. Callers have held it for the retention
+    /// time by the monotonic clock, so no wall clock expires it early, or keeps it for long.
+    pub fn retire(&mut self, cx: &mut Context, id: CoflowId, floor: u32) -> bool {
+        if is_old(cx, id) {
             let before_ms = id.created_ms() + 1;
             self.raise_mark(cx, Mark { before_ms, floor });
         }
-        old
+        id.created_ms().abs_diff(cx.wall_ms()) >= cx.config().retention / MILLISECOND
     }
 
-    pub fn expire(&mut self, cx: &mut Context) {
-        loop {
-            let age = self.retention(cx);
-            let Some((_, id)) = self.queue.pop_front_if(|(came, _)| *came + age <= cx.now()) else {
-                break;
-            };
-            if self.retire(cx, id, self.get(id).map_or(0, |last| last.round), age) {
-                self.records.remove(&id);
-                cx.erase(Key::Final(id));
+    pub fn expire(&mut self, cx: &mut Context, usage: &mut Usage) {
+        let (now, retention, mut gone) = (cx.now(), cx.config().retention, Vec::new());
+        while let Some(queued) = self.queue.pop_front_if(|q| q.came + retention <= now) {
+            let last = self.get(queued.id).expect("what is queued is kept");
+            if self.retire(cx, queued.id, last.round) {
+                self.records.remove(&queued.id);
+                usage.replace(Some(charge(&last)), None);
+                gone.push((queued.id, queued.ticket));
             } else {
-                self.queue.push_back((cx.now() + 1, id));
+                let came = now + 1;
+                self.queue.push_back(Queued { came, ..queued });
             }
+        }
+        self.tombstones.extend(cx, &gone);
+        for (id, _) in gone {
+            cx.erase(Key::Final(id));
         }
         if self.queue.len() < self.queue.capacity() / 4 {
             self.queue.shrink_to_fit();
@@ -96,22 +120,19 @@ impl Archive {
         self.schedule(cx);
     }
 
-    pub fn least_retention(cx: &Context) -> Nanos {
-        cx.config().retention.min(LEAST_RETENTION)
-    }
-
-    fn retention(&self, cx: &Context) -> Nanos {
-        if self.len() > cx.config().max_coflows {
-            Self::least_retention(cx)
-        } else {
-            cx.config().retention
-        }
-    }
-
     fn schedule(&self, cx: &mut Context) {
-        if let Some((came, _)) = self.queue.front() {
-            let at = (came + self.retention(cx)).max(cx.now() + SECOND);
+        if let Some(first) = self.queue.front() {
+            let at = (first.came + cx.config().retention).max(cx.now() + SECOND);
             cx.hasten_timer(Timer::Expiry, at);
         }
     }
+}
+
+/// Whether this host's clock says that the ID was made at least the retention time ago.
+pub fn is_old(cx: &Context, id: CoflowId) -> bool {
+    id.created_ms() + cx.config().retention / MILLISECOND <= cx.wall_ms()
+}
+
+fn charge(last: &Final) -> Charge {
+    Charge::record(Payer::of(&last.record.tenant))
 }

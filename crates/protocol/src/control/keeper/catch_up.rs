@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use super::Keeper;
 use crate::control::context::{Context, Settings};
 use crate::control::link::Watch;
-use crate::control::message::{Hello, Message, ToKeeper, Want, Welcome};
-use crate::control::register::{Ballot, Memory};
+use crate::control::message::{Hello, Message, Prepare, ToKeeper, Want, Welcome};
+use crate::control::register::Ballot;
 use crate::control::roster;
 use crate::{CoflowId, HostId};
 
@@ -28,8 +28,6 @@ pub struct CatchUp {
     /// Questions that have not been answered, each with its latest number. An answer to an earlier
     /// asking proves nothing: what came before it may have gone to an earlier boot.
     asked: BTreeMap<(Want, HostId), u32>,
-    /// Whether, since it started, this host has asked to catch up in a cluster of three.
-    three: bool,
     /// Whether it started with its registers, or has asked for them.
     restocked: bool,
     /// Requests for a promise that came during the repair.
@@ -39,7 +37,7 @@ pub struct CatchUp {
 struct Postponed {
     from: HostId,
     id: CoflowId,
-    prepare: ToKeeper,
+    prepare: Prepare,
 }
 
 impl CatchUp {
@@ -53,21 +51,19 @@ impl CatchUp {
     /// Whether a live peer has yet to help repair an empty disk. A promise made meanwhile could be
     /// counted long after, together with that of the next host to be replaced.
     pub fn is_under_way(&self, cx: &Context) -> bool {
-        let mut asked = self.asked.range(..(Want::Trust, 0));
+        let mut asked = self.asked.range(..(Want::Receipt, 0));
         asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
     }
 
-    pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: ToKeeper) {
+    pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: Prepare) {
         if self.postponed.len() < MAX_POSTPONED {
             self.postponed.push(Postponed { from, id, prepare });
         }
     }
 
     pub fn withdraw(&mut self, id: CoflowId, term: Ballot) {
-        self.postponed.retain(|held| {
-            held.id != id
-                || !matches!(held.prepare, ToKeeper::Prepare { ballot, .. } if ballot == term)
-        });
+        self.postponed
+            .retain(|held| (held.id, held.prepare.ballot) != (id, term));
     }
 
     pub fn unanswered(&self) -> usize {
@@ -127,26 +123,12 @@ impl Keeper {
             guides.dedup();
             self.catch_up.ask(cx, Want::Lists, &guides);
         }
-        self.catch_up_if_three(cx);
         self.store_lists(cx);
     }
 
-    /// One of three keepers needs the copies of both others before a pair is a quorum.
-    pub(super) fn catch_up_if_three(&mut self, cx: &mut Context) {
-        let hosts = cx.placement().current().clone();
-        // Peers that still have the list of three count on a keeper that was sure to stay so.
-        self.catch_up.three = hosts.len() == 3 || self.memory() == Memory::Sure;
-        self.catch_up.forget(cx, |cx, want, host| {
-            want == Want::Trust || !cx.placement().contains(host)
-        });
-        if hosts.len() == 3 {
-            self.catch_up.ask(cx, Want::Trust, &hosts);
-        }
-    }
-
-    /// Whether this keeper has caught up, and so is known to remember all its votes.
-    pub(super) fn memory(&self) -> Memory {
-        Memory::sure_if(self.catch_up.three && !self.catch_up.awaits(Want::Trust))
+    pub(super) fn stop_asking_unlisted(&mut self, cx: &mut Context) {
+        self.catch_up
+            .forget(cx, |cx, _, host| !cx.placement().contains(host));
     }
 
     /// A host with an empty disk may have been added to a cluster whose registers are still with
@@ -162,7 +144,7 @@ impl Keeper {
 
     /// The peer has restarted or come back, so a question to it may have been lost.
     pub fn greet_again(&mut self, cx: &mut Context, peer: HostId) {
-        for want in [Want::Lists, Want::Restock, Want::Trust] {
+        for want in [Want::Lists, Want::Restock] {
             if self.catch_up.owes(want, peer) {
                 self.catch_up.ask(cx, want, &[peer]);
             }
@@ -180,7 +162,6 @@ impl Keeper {
             Want::Lists => cx.link().is_suspect(host),
             // In a larger cluster some other keeper has all that this peer has to give.
             Want::Restock | Want::Receipt => cx.is_lost(host) && cx.placement().current().len() > 3,
-            Want::Trust => false,
         });
         if was_empty && !self.is_empty_disk() {
             self.store_lists(cx);
@@ -191,14 +172,14 @@ impl Keeper {
     fn make_postponed_promises(&mut self, cx: &mut Context) {
         if !self.catch_up.is_under_way(cx) {
             for Postponed { from, id, prepare } in std::mem::take(&mut self.catch_up.postponed) {
-                self.handle(cx, from, id, prepare);
+                self.handle(cx, from, id, ToKeeper::Prepare(prepare));
             }
         }
     }
 
     pub fn on_hello(&mut self, cx: &mut Context, from: HostId, hello: Hello) {
         match hello.want {
-            Want::Restock | Want::Trust => self.supply(cx, Some(from), Some(hello)),
+            Want::Restock => self.supply(cx, Some(from), Some(hello)),
             Want::Lists | Want::Receipt => self.welcome(cx, from, hello),
         }
     }

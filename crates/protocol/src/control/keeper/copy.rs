@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
+use super::quota::Charge;
 use crate::CoflowId;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
@@ -25,9 +26,22 @@ pub struct LogChange {
     pub entries: Vec<Entry>,
 }
 
+/// What a keeper knows of its earlier votes on a register.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Past {
+    /// It has no trace of any.
+    Unseen,
+    /// It has some, and may have lost others.
+    Doubtful,
+    Known,
+}
+
 pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
+    pub past: Past,
+    /// What it is counted as, once it is kept.
+    pub charge: Option<Charge>,
     /// The term whose host is being watched.
     pub watched: Option<Ballot>,
     /// That term is over, and this keeper will take over unless another does first.
@@ -42,6 +56,8 @@ impl RegisterCopy {
         Self {
             slot,
             log,
+            past: Past::Doubtful,
+            charge: None,
             watched: None,
             vacant: false,
             bidders: None,
@@ -49,10 +65,15 @@ impl RegisterCopy {
     }
 
     /// The copy of an ID that this keeper has heard nothing of.
-    pub fn fresh(floor: Option<u32>) -> Self {
+    pub fn fresh(slot: Slot<Value>) -> Self {
         Self {
+            past: if slot.blank {
+                Past::Doubtful
+            } else {
+                Past::Unseen
+            },
             bidders: Some(SmallVec::new()),
-            ..Self::new(Slot::new(floor), Log::default())
+            ..Self::new(slot, Log::default())
         }
     }
 

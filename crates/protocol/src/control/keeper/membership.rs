@@ -9,7 +9,7 @@ use crate::control::disk::{self, Key};
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, list: Roster) {
         cx.change_list(list);
-        self.catch_up_if_three(cx);
+        self.stop_asking_unlisted(cx);
         self.store_lists(cx);
         self.hand_over(cx);
     }
@@ -35,8 +35,17 @@ impl Keeper {
         }
     }
 
-    /// Every register made under the previous list has moved or expired by now.
+    /// Every register made under the previous list has moved or expired by now, unless it has had no
+    /// quorum all this time. Its new keepers must not take it for unknown, so they get this copy.
     pub fn forget_previous_list(&mut self, cx: &mut Context) {
+        for (&id, copy) in &self.copies {
+            let sets = cx.placement().sets(id);
+            if sets.len() > 1 && self.is_leaderless(cx, id, copy) {
+                for &keeper in &sets[0].hosts {
+                    self.send_register(cx, id, keeper);
+                }
+            }
+        }
         cx.set_previous_list(None);
         self.store_lists(cx);
     }

@@ -4,21 +4,31 @@ mod archive;
 mod catch_up;
 mod copy;
 mod membership;
+mod memory;
+mod quota;
 mod supply;
+mod tombstones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::archive::Archive;
+pub use self::archive::is_old;
 use self::catch_up::CatchUp;
-use self::copy::{LogChange, RegisterCopy, StoredBatches};
+use self::copy::{LogChange, Past, RegisterCopy, StoredBatches};
+use self::memory::Boot;
+pub use self::quota::Payer;
+use self::quota::{Charge, Usage};
+pub use self::tombstones::Page as TombstonePage;
 use super::context::{Context, Records, Timer};
 use super::disk::{self, Key};
 use super::link::Watch;
-use super::message::{Final, Message, Promise, ToKeeper, ToSteward};
-use super::placement::Digests;
+use super::message::{Final, Message, Prepare, Promise, ToKeeper, ToSteward};
 use super::record::{Entry, Log, Tip, Value};
-use super::register::{Ballot, Version};
-use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+use super::register::{Ballot, Slot, Version};
+use crate::{CoflowId, HostId, Nanos, Ticket};
+
+/// An ID that is further ahead than this of its keepers' clocks is a client's mistake.
+const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
 
 /// A vote that waits for a sync.
 struct HeldVote {
@@ -31,9 +41,9 @@ struct HeldVote {
 #[derive(Default)]
 pub struct Keeper {
     copies: BTreeMap<CoflowId, Box<RegisterCopy>>,
-    /// How many of them hold an admitted coflow.
-    admitted: usize,
     archive: Archive,
+    usage: Usage,
+    boot: Boot,
     unsynced: VecDeque<HeldVote>,
     last_token: u64,
     synced_token: u64,
@@ -50,14 +60,25 @@ pub struct Keeper {
 
 impl Keeper {
     pub fn boot(cx: &mut Context, records: Vec<(Key, Vec<u8>)>) -> Self {
-        let mut keeper = Self::default();
+        let mut keeper = Self {
+            boot: Boot::new(cx),
+            ..Self::default()
+        };
         let (mut slots, mut batches) = (Vec::new(), StoredBatches::new());
         for (key, bytes) in records {
             match key {
                 Key::Mark => keeper
                     .archive
                     .restore_mark(disk::decode(&bytes).unwrap_or_default()),
-                Key::Final(id) => keeper.archive.restore(cx, id, bytes),
+                Key::Final(id) => {
+                    if let Some(last) = disk::decode(&bytes) {
+                        keeper.archive.restore(cx, &mut keeper.usage, id, &last);
+                    }
+                }
+                Key::Tombstones(number) => {
+                    let page = disk::decode(&bytes).unwrap_or_default();
+                    keeper.archive.tombstones.restore(number, page);
+                }
                 Key::Slot(id) => slots.push((id, disk::decode(&bytes))),
                 Key::Batch(id, chain) => {
                     batches.extend(disk::decode(&bytes).map(|b| ((id, chain), b)))
@@ -90,7 +111,8 @@ impl Keeper {
             assert_eq!(copy.watched, copy.value().map(|_| copy.slot.promised));
         }
         let watched = self.copies.values().filter(|copy| copy.watched.is_some());
-        assert_eq!(self.admitted, watched.count());
+        assert_eq!(self.usage.total.live, watched.count());
+        assert_eq!(self.usage.total.records, self.kept());
         assert!(self.handovers.keys().all(|id| self.copies.contains_key(id)));
         assert!(
             self.unsynced
@@ -107,7 +129,8 @@ impl Keeper {
     pub fn handovers(&self) -> usize {
         let unsynced = usize::from(!self.settings_synced());
         let passing = usize::from(self.passes.contains_key(&None));
-        self.handovers.len() + self.catch_up.unanswered() + passing + unsynced
+        let registers = self.handovers.len() + self.usage.total.unsure;
+        registers + self.catch_up.unanswered() + passing + unsynced
     }
 
     pub fn settings_synced(&self) -> bool {
@@ -116,6 +139,18 @@ impl Keeper {
 
     pub fn last(&self, id: CoflowId) -> Option<Final> {
         self.archive.get(id)
+    }
+
+    /// Those of these tickets that this keeper knows to be released.
+    pub fn released_among(&self, tickets: &BTreeSet<Ticket>) -> Vec<Ticket> {
+        self.archive.released_among(tickets)
+    }
+
+    /// The tickets of the unreleased coflows that it keeps.
+    pub fn tickets(&self) -> impl Iterator<Item = Ticket> + '_ {
+        self.copies
+            .values()
+            .filter_map(|copy| Some(copy.value()?.ticket))
     }
 
     /// The latest term that this keeper knows of.
@@ -133,26 +168,35 @@ impl Keeper {
     }
 
     pub fn handle(&mut self, cx: &mut Context, from: HostId, id: CoflowId, message: ToKeeper) {
-        if let ToKeeper::Withdraw(ballot) = message {
-            return self.withdraw(cx, id, ballot);
+        match message {
+            ToKeeper::Withdraw(ballot) => return self.withdraw(cx, id, ballot),
+            ToKeeper::CaughtUp { boot } => return self.on_caught_up(cx, id, boot),
+            _ => {}
         }
         if let Some(last) = self.last(id) {
             return cx.send(from, Message::Final(id, last));
         }
-        if matches!(message, ToKeeper::Prepare { .. }) && self.catch_up.is_under_way(cx) {
-            return self.catch_up.postpone(from, id, message);
+        if !self.copies.contains_key(&id)
+            && let Some(ticket) = self.archive.tombstones.get(id)
+        {
+            return cx.send(from, Message::Tombstone(id, ticket));
         }
-        let mark = self.archive.mark();
-        let floor = (id.created_ms() < mark.before_ms).then_some(mark.floor);
-        let fresh = || Box::new(RegisterCopy::fresh(floor));
+        let (mut payer, mut slot) = (None, Slot::new(self.archive.floor_for(cx, id)));
+        if let ToKeeper::Prepare(prepare) = message {
+            if self.catch_up.is_under_way(cx) {
+                return self.catch_up.postpone(from, id, prepare);
+            }
+            payer = Some(prepare.payer);
+            if !prepare.old {
+                // One of the two clocks is wrong. If it is this one, a floor would depose every term.
+                slot.promised = Ballot::default();
+            }
+        }
+        let fresh = || Box::new(RegisterCopy::fresh(slot));
         let mut copy = self.copies.remove(&id).unwrap_or_else(fresh);
         let (promised, version) = (copy.slot.promised, copy.slot.version());
         let vote = match message {
-            ToKeeper::Prepare {
-                ballot,
-                have,
-                lists,
-            } => Some(self.prepare(cx, id, &mut copy, ballot, have, lists)),
+            ToKeeper::Prepare(prepare) => Some(self.prepare(cx, id, &mut copy, prepare)),
             ToKeeper::Accept {
                 version,
                 value,
@@ -174,13 +218,17 @@ impl Keeper {
                 }
                 None
             }
-            ToKeeper::Withdraw(_) => None,
+            ToKeeper::Withdraw(_) | ToKeeper::CaughtUp { .. } => None,
         };
         assert!(
             copy.slot.promised >= promised && copy.slot.version() >= version,
             "a keeper takes back no vote"
         );
         if !copy.is_unused() {
+            if copy.charge.is_none() {
+                copy.charge = payer.map(Charge::record);
+                self.usage.replace(None, copy.charge);
+            }
             self.copies.insert(id, copy);
             self.follow(cx, id);
         }
@@ -201,10 +249,16 @@ impl Keeper {
         cx: &mut Context,
         id: CoflowId,
         copy: &mut RegisterCopy,
-        ballot: Ballot,
-        have: Tip,
-        lists: Digests,
+        prepare: Prepare,
     ) -> ToSteward {
+        let Prepare {
+            ballot,
+            poll,
+            have,
+            lists,
+            payer,
+            ..
+        } = prepare;
         // A first round comes from a host that knows nothing of the ID, such as one where a client
         // repeats its submission. It is sent to the steward that there is, and deposes no one.
         let promised = copy.slot.promised;
@@ -215,9 +269,12 @@ impl Keeper {
             return ToSteward::Refused { ballot, promised };
         }
         copy.add_bidder(ballot);
-        copy.store(cx, id, None, self.next_token());
+        if ballot != promised {
+            copy.store(cx, id, None, self.next_token());
+        }
         let same_lists = lists == cx.placement().digests();
         let promise = Promise {
+            poll,
             slot: copy.slot.clone(),
             entries: (copy.log.tip() != have).then(|| copy.log.since(0)),
             sets: if same_lists {
@@ -225,20 +282,12 @@ impl Keeper {
             } else {
                 cx.placement().sets(id)
             },
-            memory: self.memory(),
-            full: self.is_full(cx, id),
+            memory: self.boot.memory(cx, id, copy),
+            full: self.usage.check(cx.config(), payer),
+            ahead: is_far_ahead(cx, id),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
         ToSteward::Promise(ballot, promise)
-    }
-
-    /// Registers that hold no live coflow only wait to expire, so they have room of their own. One
-    /// whose ID is from the future may wait for a day, and such IDs get half of that room.
-    fn is_full(&self, cx: &Context, id: CoflowId) -> bool {
-        let most = cx.config().max_coflows;
-        let soon_ms = cx.wall_ms() + Archive::least_retention(cx) / MILLISECOND;
-        let room = most.saturating_mul(if id.created_ms() > soon_ms { 2 } else { 4 });
-        self.admitted >= most || self.kept().saturating_sub(self.admitted) >= room
     }
 
     fn withdraw(&mut self, cx: &mut Context, id: CoflowId, ballot: Ballot) {
@@ -293,7 +342,7 @@ impl Keeper {
             !copy.slot.is_behind(version),
             "a keeper holds what it votes for, or later"
         );
-        let memory = self.memory();
+        let memory = self.boot.memory(cx, id, copy);
         ToSteward::Accepted { version, memory }
     }
 
@@ -310,7 +359,7 @@ impl Keeper {
     }
 
     pub fn on_final(&mut self, cx: &mut Context, id: CoflowId, last: &Final) {
-        self.archive.add(cx, id, last);
+        self.archive.add(cx, &mut self.usage, id, last);
         self.forget(cx, id);
     }
 
@@ -318,7 +367,7 @@ impl Keeper {
     pub fn forget(&mut self, cx: &mut Context, id: CoflowId) {
         if let Some(mut copy) = self.copies.remove(&id) {
             copy.erase(cx, id);
-            self.admitted -= usize::from(copy.watched.is_some());
+            self.usage.replace(copy.charge, None);
             cx.rewatch(copy.watched.map(|term| term.host), None, Watch::Close);
             cx.set_timer(Timer::Keeper(id), None);
             self.handovers.remove(&id);
@@ -328,25 +377,42 @@ impl Keeper {
     /// A term on this host found that the other keepers have let the register expire.
     pub fn on_expired(&mut self, cx: &mut Context, id: CoflowId) {
         let copy = self.copies.get(&id).filter(|copy| copy.bidders.is_none());
-        let floor = copy.map(|copy| copy.slot.promised.round);
-        if floor.is_some_and(|floor| self.archive.retire(cx, id, floor, 0)) {
+        if let Some(floor) = copy.map(|copy| copy.slot.promised.round) {
+            self.archive.retire(cx, id, floor);
             self.forget(cx, id);
         }
     }
 
+    /// Counts the copy as what it now is.
+    fn recount(&mut self, cx: &Context, id: CoflowId) {
+        let Some(copy) = self.copies.get_mut(&id) else {
+            return;
+        };
+        self.boot.review_past(cx, id, copy);
+        let charge = match copy.value() {
+            Some(record) => Charge {
+                payer: Payer::of(&record.tenant),
+                live: true,
+                unsure: copy.past != Past::Known,
+            },
+            None => Charge::record(copy.charge.map(|old| old.payer).unwrap_or_default()),
+        };
+        self.usage
+            .replace(copy.charge.replace(charge), Some(charge));
+    }
+
     /// Watches the steward of an admitted coflow, and restarts the copy's timer if that changed.
     fn follow(&mut self, cx: &mut Context, id: CoflowId) {
+        self.recount(cx, id);
         let Some(copy) = self.copies.get_mut(&id) else {
             return;
         };
         let term = copy.value().map(|_| copy.slot.promised);
         if term.is_none() || term != copy.watched {
             let old = std::mem::replace(&mut copy.watched, term);
-            self.admitted += usize::from(term.is_some());
-            self.admitted -= usize::from(old.is_some());
             cx.rewatch(old.map(|t| t.host), term.map(|t| t.host), Watch::Close);
             copy.vacant = false;
-            let wait = term.map_or(Archive::least_retention(cx), |_| check_interval(cx));
+            let wait = term.map_or(cx.config().retention, |_| check_interval(cx));
             // A steward on this host cannot end without a word.
             let remote = term.is_none_or(|term| term.host != cx.host());
             cx.set_timer(Timer::Keeper(id), remote.then_some(cx.now() + wait));
@@ -395,9 +461,8 @@ impl Keeper {
         };
         let at = cx.now() + check_interval(cx);
         cx.set_timer(Timer::Keeper(id), at);
-        let wanted = copy.vacant || self.handovers.contains_key(&id);
         match copy.watched {
-            Some(term) if wanted || cx.link().is_suspect(term.host) => {
+            Some(_) if self.is_leaderless(cx, id, copy) => {
                 // In case the attempt comes to nothing.
                 let patience = cx.link().patience();
                 let again = cx.now() + cx.rng().u64(2 * patience..6 * patience);
@@ -406,14 +471,7 @@ impl Keeper {
             }
             Some(term) => cx.send(term.host, Message::Check(id, term)),
             None => {
-                let (floor, age) = (copy.slot.promised.round, cx.config().retention);
-                let crowded = self.copies.len() > cx.config().max_coflows / 2;
-                let age = if crowded {
-                    Archive::least_retention(cx)
-                } else {
-                    age
-                };
-                if self.archive.retire(cx, id, floor, age) {
+                if self.archive.retire(cx, id, copy.slot.promised.round) {
                     self.forget(cx, id);
                 }
             }
@@ -421,9 +479,19 @@ impl Keeper {
         false
     }
 
-    pub fn expire(&mut self, cx: &mut Context) {
-        self.archive.expire(cx);
+    fn is_leaderless(&self, cx: &Context, id: CoflowId, copy: &RegisterCopy) -> bool {
+        let wanted = copy.vacant || self.handovers.contains_key(&id);
+        copy.watched
+            .is_some_and(|term| wanted || cx.link().is_suspect(term.host))
     }
+
+    pub fn expire(&mut self, cx: &mut Context) {
+        self.archive.expire(cx, &mut self.usage);
+    }
+}
+
+pub fn is_far_ahead(cx: &Context, id: CoflowId) -> bool {
+    id.created_ms() > cx.wall_ms() + MAX_ID_LEAD_MS
 }
 
 /// Restarts and silence are noticed per peer. This slow check catches whatever else ends a term.

@@ -81,7 +81,7 @@ impl Keeper {
         peers
     }
 
-    fn send_register(&self, cx: &mut Context, id: CoflowId, to: HostId) {
+    pub(super) fn send_register(&self, cx: &mut Context, id: CoflowId, to: HostId) {
         if let Some(last) = self.archive.get(id) {
             cx.send(to, Message::Final(id, last));
         } else if let Some(copy) = self.copies.get(&id) {

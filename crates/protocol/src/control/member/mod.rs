@@ -14,6 +14,7 @@ mod restart;
 mod room;
 mod source;
 mod sources;
+mod unclaimed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
@@ -27,6 +28,7 @@ pub use self::restart::Promise;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::source::{Tokens, source_changed};
+use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key};
 use super::message::{Brief, Report, Share, Standing, ToMember, ToSteward};
@@ -49,6 +51,7 @@ struct Resources {
     rejoining: BTreeSet<Ticket>,
     /// The lengths of the flows in `stored` whose tenant is not known.
     unowned: BTreeMap<Ticket, u64>,
+    unclaimed: Unclaimed,
     booted_at: Nanos,
     /// Since when the disk has had less free than is promised.
     short_since: Option<Nanos>,
@@ -67,8 +70,12 @@ impl Members {
         let mut this = Self::default();
         this.all.booted_at = cx.now();
         for (key, bytes) in records {
-            if let (Key::Member(ticket), Some(id)) = (*key, disk::decode(bytes)) {
-                this.enrol(id, ticket).rejoin_at = Some(cx.now());
+            if let Key::Member(ticket) | Key::Admitted(ticket) = *key
+                && let Some(id) = disk::decode(bytes)
+            {
+                let member = this.enrol(id, ticket);
+                member.rejoin_at = Some(cx.now());
+                member.admitted |= *key == Key::Admitted(ticket);
                 this.all.rejoining.insert(ticket);
                 cx.set_timer(Timer::Member(ticket), cx.now());
             }
@@ -103,7 +110,7 @@ impl Members {
             .any(|ticket| !this.members.contains_key(ticket))
         {
             // A steward that still wants them notices the restart well before then.
-            cx.set_timer(Timer::Orphans, cx.now() + cx.config().host_timeout);
+            cx.set_timer(Timer::Inquiry, cx.now() + cx.config().host_timeout);
         }
         this
     }
@@ -113,17 +120,6 @@ impl Members {
             self.tickets.entry(id).or_default().push(ticket);
             Box::new(Member::new(id, ticket))
         })
-    }
-
-    pub fn discard_orphans(&mut self, cx: &mut Context) {
-        self.all.stored.retain(|&ticket, _| {
-            let claimed = self.members.contains_key(&ticket);
-            if !claimed {
-                cx.output(Output::Discard(ticket));
-            }
-            claimed
-        });
-        self.all.unowned.clear();
     }
 
     /// Returns how many things it looked at.
@@ -198,6 +194,7 @@ impl Members {
         let member = self.members.get_mut(&ticket)?;
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
+        member.note_admission(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));

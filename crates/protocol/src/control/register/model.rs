@@ -5,7 +5,8 @@
 //! that: complete against cancel or timeout, seal against add, and two admissions of one ID.
 //!
 //! A request that was sent can arrive at any time, any number of times, or never. A reply arrives
-//! at once or never: a late one does no more than a term that is slow to act on it.
+//! at once or never: a late one does no more than a term that is slow to act on it. No term hears
+//! of a restart except from a vote, so it goes on counting votes that have been forgotten.
 
 use std::collections::HashSet;
 use std::hash::{BuildHasher, Hash};
@@ -21,19 +22,29 @@ struct Rules {
     keepers: u16,
     terms: usize,
     writes: u32,
-    /// These keepers, as bits, can go back to an empty disk or to any earlier state.
+    /// These keepers, as bits, can go back to an empty disk, or with `backups` to any earlier state.
     forgetful: u8,
+    backups: bool,
+    /// How often keepers restart, in all.
+    restarts: u32,
+    /// The power has been cut, so every keeper begins unsure.
+    power_cut: bool,
     /// The first term's last write is a release, after which keepers may let their copies expire.
     expiry: bool,
     /// The last term runs under a host list that has this many keepers replaced.
     replaced: u16,
+    /// The new keepers have let later IDs expire, and cannot tell that this one has not.
+    old_id: bool,
     /// A part of the protocol to leave out, to show that the search can tell.
     without: Option<Safeguard>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Safeguard {
-    CatchUp,
+    /// A keeper that restarts is unsure. A wrong clock can take this away.
+    Doubt,
+    /// After news, a promise counts only once it has been asked for again.
+    SecondPoll,
     Floor,
     OldKeepers,
 }
@@ -42,17 +53,22 @@ enum Safeguard {
 struct Node {
     slot: Slot<History>,
     backup: Option<Slot<History>>,
-    /// Peers, as bits, that it has not caught up with, and a copy on its way from one of them.
-    behind: u8,
-    copy: Option<(usize, Slot<History>)>,
+    boot: u32,
+    sure: bool,
+}
+
+impl Node {
+    fn memory(&self) -> Memory {
+        match self.sure {
+            true => Memory::Sure,
+            false => Memory::Unsure { boot: self.boot },
+        }
+    }
 }
 
 #[derive(Clone)]
 struct Term {
     proposer: Proposer<History>,
-    started: bool,
-    /// Its host restarted, so it only leaves requests in flight.
-    dead: bool,
     writes: Vec<History>,
 }
 
@@ -64,6 +80,14 @@ struct State {
     chosen: History,
     released_in: Option<u32>,
     broken: bool,
+}
+
+/// What becomes of a request for a promise.
+#[derive(Clone, Copy, PartialEq)]
+enum Request {
+    Unanswered,
+    Old,
+    New,
 }
 
 fn starts_with(mut long: History, short: History) -> bool {
@@ -82,29 +106,25 @@ impl Rules {
         let term = |n: usize| {
             let mut proposer = Proposer::new(Ballot {
                 round: n as u32 + 1,
-                host: n as HostId % self.keepers,
-                nonce: 0,
+                ..Ballot::default()
             });
             let moved = n + 1 == self.terms && self.replaced > 0;
-            proposer.require(set(if moved { self.replaced } else { 0 }));
-            if self.without != Some(Safeguard::OldKeepers) {
-                proposer.require(set(0));
-            }
+            let new = moved.then(|| set(self.replaced));
+            let old = (!moved || self.without != Some(Safeguard::OldKeepers)).then(|| set(0));
+            proposer.require(new.into_iter().chain(old).collect());
             Term {
                 proposer,
-                started: false,
-                dead: false,
                 writes: Vec::new(),
             }
         };
-        let node = Node {
-            slot: Slot::new(None),
+        let node = |k| Node {
+            slot: Slot::new((self.old_id && k >= self.keepers).then_some(0)),
             backup: None,
-            behind: 0,
-            copy: None,
+            boot: 0,
+            sure: !self.power_cut && (k < self.keepers || !self.old_id),
         };
         State {
-            nodes: vec![node; usize::from(self.keepers + self.replaced)],
+            nodes: (0..self.keepers + self.replaced).map(node).collect(),
             terms: (0..self.terms).map(term).collect(),
             chosen: 0,
             released_in: None,
@@ -112,53 +132,48 @@ impl Rules {
         }
     }
 
-    /// In a cluster of three every steward is a keeper too, and hears itself first.
-    fn home(self, term: &Term) -> Option<usize> {
-        (self.keepers == 3).then_some(term.proposer.ballot.host.into())
-    }
-
-    fn prepare(self, state: &mut State, t: usize, k: usize, heard: bool) -> bool {
+    fn prepare(state: &mut State, t: usize, k: usize, request: Request) {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let promised = node.slot.promise(term.proposer.ballot).is_ok();
-        if promised && heard && !term.dead && term.writes.is_empty() {
-            term.proposer.on_promise(
-                k as HostId,
-                node.slot.clone(),
-                Memory::sure_if(node.behind == 0),
-            );
+        if promised && request != Request::Unanswered && term.writes.is_empty() {
+            let poll = term
+                .proposer
+                .poll()
+                .wrapping_sub((request == Request::Old).into());
+            (term.proposer).on_promise(k as HostId, poll, node.slot.clone(), node.memory());
         }
-        promised
+    }
+
+    fn is_prepared(self, term: &Term) -> bool {
+        match self.without {
+            Some(Safeguard::SecondPoll) => term.proposer.is_nearly_prepared(),
+            _ => term.proposer.is_prepared(),
+        }
     }
 
     fn write(self, state: &mut State, t: usize) {
         let term = &mut state.terms[t];
-        let before = term.writes.last().copied();
-        let before = before.or_else(|| term.proposer.take_latest()).unwrap_or(0);
-        if before == 0 && term.proposer.saw_blank() {
-            return term.dead = true;
-        }
-        let number = term.writes.len() as u32 + 1;
+        let found = term.proposer.latest.take().map(|latest| latest.1);
+        let before = term.writes.last().copied().or(found).unwrap_or(0);
+        let number = term.proposer.next_write();
         let releases = self.expiry && t == 0 && number == self.writes;
         term.writes.push(match before & 0xf {
             RELEASE => before,
             _ if releases => before << 4 | RELEASE,
             _ => before << 4 | (t as u32 * self.writes + number),
         });
-        if let Some(home) = self.home(term) {
-            state.terms[t].dead |= !self.accept(state, t, home, number);
-        }
     }
 
-    fn accept(self, state: &mut State, t: usize, k: usize, write: u32) -> bool {
+    fn accept(state: &mut State, t: usize, k: usize, write: u32) {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let (ballot, value) = (term.proposer.ballot, term.writes[write as usize - 1]);
         if node.slot.accept(Version { ballot, write }, value).is_err() {
-            return false;
-        } else if term.dead {
-            return true;
+            return;
         }
-        term.proposer
-            .on_accepted(k as HostId, write, Memory::sure_if(node.behind == 0));
+        for (host, boot) in term.proposer.on_accepted(k as HostId, write, node.memory()) {
+            let node = &mut state.nodes[usize::from(host)];
+            node.sure |= node.boot == boot;
+        }
         for (write, &value) in (1..).zip(&term.writes) {
             if term.proposer.is_chosen(write) {
                 let (short, long) = (value.min(state.chosen), value.max(state.chosen));
@@ -169,59 +184,43 @@ impl Rules {
                 }
             }
         }
-        true
-    }
-
-    fn restart(self, state: &mut State, k: usize, slot: Slot<History>) {
-        let catches_up = self.keepers == 3 && self.without != Some(Safeguard::CatchUp);
-        let node = &mut state.nodes[k];
-        (node.slot, node.copy) = (slot, None);
-        node.behind = if catches_up { 0b111 & !(1 << k) } else { 0 };
-        for term in &mut state.terms {
-            term.dead |= term.started && self.home(term) == Some(k);
-        }
     }
 
     fn term_steps(self, state: &State, t: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
         let term = &state.terms[t];
-        if !term.started {
-            return step(&|next| {
-                next.terms[t].started = true;
-                let refused = self
-                    .home(term)
-                    .is_some_and(|k| !self.prepare(next, t, k, true));
-                next.terms[t].dead |= refused;
-            });
-        }
-        if !term.dead && term.proposer.is_prepared() && (term.writes.len() as u32) < self.writes {
+        let prepared = !term.writes.is_empty() || self.is_prepared(term);
+        if prepared && (term.writes.len() as u32) < self.writes {
             step(&|next| self.write(next, t));
         }
         for k in term.proposer.keepers().map(usize::from) {
-            step(&|next| _ = self.prepare(next, t, k, true));
-            step(&|next| _ = self.prepare(next, t, k, false));
+            for request in [Request::Unanswered, Request::Old, Request::New] {
+                step(&|next| Self::prepare(next, t, k, request));
+            }
             for write in 1..=term.writes.len() as u32 {
-                step(&|next| _ = self.accept(next, t, k, write));
+                step(&|next| Self::accept(next, t, k, write));
             }
         }
     }
 
     fn keeper_steps(self, state: &State, k: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
         let node = &state.nodes[k];
-        if self.forgetful >> k & 1 == 1 {
-            step(&|next| next.nodes[k].backup = Some(node.slot.clone()));
-            step(&|next| self.restart(next, k, Slot::new(None)));
-            if let Some(backup) = &node.backup {
-                step(&|next| self.restart(next, k, backup.clone()));
+        let restart = |next: &mut State, slot| {
+            next.nodes[k] = Node {
+                slot,
+                backup: None,
+                boot: node.boot + 1,
+                sure: self.without == Some(Safeguard::Doubt),
             }
-        }
-        for peer in (0..state.nodes.len()).filter(|peer| node.behind >> peer & 1 == 1) {
-            step(&|next| next.nodes[k].copy = Some((peer, state.nodes[peer].slot.clone())));
-        }
-        if let Some((peer, slot)) = &node.copy {
-            step(&|next| {
-                next.nodes[k].slot.merge(slot.clone());
-                (next.nodes[k].behind, next.nodes[k].copy) = (node.behind & !(1 << peer), None);
-            });
+        };
+        let restarts: u32 = state.nodes.iter().map(|node| node.boot).sum();
+        if self.forgetful >> k & 1 == 1 && restarts < self.restarts {
+            step(&|next| restart(next, Slot::new(None)));
+            if self.backups {
+                step(&|next| next.nodes[k].backup = Some(node.slot.clone()));
+            }
+            if let Some(backup) = &node.backup {
+                step(&|next| restart(next, backup.clone()));
+            }
         }
         if let Some(round) = state.released_in {
             let floor = (self.without != Some(Safeguard::Floor)).then_some(round);
@@ -238,27 +237,19 @@ impl Rules {
         let keeper = |(k, node): (usize, &Node)| {
             let host = k as HostId;
             let vote = |term: &Term| {
-                let vote = term.proposer.votes.iter().find(|vote| vote.host == host)?;
-                // Promises no longer matter once a term writes, and nothing does once it is dead.
-                let promise = term
-                    .writes
-                    .is_empty()
-                    .then_some((vote.promised, vote.blank));
-                (!term.dead).then_some((promise, vote.accepted, vote.accepted_sure))
+                let vote = term.proposer.vote(host)?;
+                let doubt = term.proposer.doubts.iter().find(|doubt| doubt.host == host);
+                let doubt = doubt.map(|doubt| (doubt.boot, doubt.write));
+                // Promises no longer matter once a term writes.
+                let promise = vote.promised.filter(|_| term.writes.is_empty());
+                Some((promise, vote.accepted, vote.sure, doubt))
             };
             let lists = (host < self.keepers, host >= self.replaced);
-            let part = (
-                self.forgetful >> k & 1,
-                lists,
-                (self.keepers == 3).then_some(k),
-            );
-            hash((part, node, state.terms.iter().map(vote).collect::<Vec<_>>()))
+            let votes = Vec::from_iter(state.terms.iter().map(vote));
+            hash((self.forgetful >> k & 1, lists, node, votes))
         };
-        let term = |t: &Term| hash((t.started, t.dead, &t.writes, &t.proposer.latest));
-        let keepers = state
-            .nodes
-            .iter()
-            .enumerate()
+        let term = |t: &Term| hash((&t.writes, &t.proposer.latest, &t.proposer.sets));
+        let keepers = (state.nodes.iter().enumerate())
             .map(keeper)
             .fold(0, u64::wrapping_add);
         let terms: Vec<_> = state.terms.iter().map(term).collect();
@@ -289,142 +280,98 @@ impl Rules {
     }
 }
 
+/// Two terms of one write, and as many restarts as there are forgetful keepers.
 fn rules(keepers: u16, forgetful: u8) -> Rules {
     Rules {
         keepers,
         forgetful,
+        restarts: forgetful.count_ones(),
         terms: 2,
         writes: 1,
         ..Rules::default()
     }
 }
 
+impl Rules {
+    fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
+        change(&mut self);
+        self
+    }
+
+    fn without(self, safeguard: Safeguard) -> Self {
+        self.with(|rules| rules.without = Some(safeguard))
+    }
+}
+
 #[test]
 fn one_keeper_is_safe_only_while_it_remembers() {
-    assert!(
-        Rules {
-            terms: 3,
-            writes: 2,
-            ..rules(1, 0)
-        }
-        .holds()
-    );
+    assert!(rules(1, 0).with(|r| (r.terms, r.writes) = (3, 2)).holds());
     assert!(!rules(1, 0b1).holds());
 }
 
 #[test]
-fn one_of_two_four_or_six_keepers_may_forget() {
-    assert!(
-        Rules {
-            writes: 2,
-            ..rules(2, 0b1)
-        }
-        .holds()
-    );
-    assert!(rules(4, 0b1).holds());
-    assert!(rules(6, 0b1).holds());
+fn all_but_one_keeper_of_a_quorum_may_forget() {
+    let twice = |r: &mut Rules| (r.writes, r.restarts, r.backups) = (2, 2, true);
+    assert!(rules(2, 0b1).with(twice).holds());
+    assert!(rules(3, 0b1).with(|r| r.backups = true).holds());
+    assert!(rules(3, 0b1).with(|r| r.power_cut = true).holds());
+    assert!(!rules(3, 0b11).holds());
+    assert!(rules(4, 0b11).holds());
 }
 
 #[test]
-fn two_keepers_may_not() {
-    assert!(!rules(4, 0b11).holds());
-    assert!(!rules(6, 0b11).holds());
-}
-
-#[test]
-fn one_of_three_may_forget_because_it_catches_up() {
-    for keeper in 0..3 {
-        assert!(rules(3, 1 << keeper).holds());
+fn one_may_forget_and_still_think_itself_sure() {
+    for keepers in [2, 4] {
+        assert!(rules(keepers, 0b1).without(Safeguard::Doubt).holds());
     }
+    assert!(!rules(3, 0b1).without(Safeguard::Doubt).holds());
+    assert!(!rules(4, 0b11).without(Safeguard::Doubt).holds());
+}
+
+#[test]
+fn a_forgotten_promise_is_asked_for_again() {
     assert!(
-        !Rules {
-            without: Some(Safeguard::CatchUp),
-            ..rules(3, 0b100)
-        }
-        .holds()
+        !rules(3, 0b1)
+            .with(|r| r.writes = 2)
+            .without(Safeguard::SecondPoll)
+            .holds()
     );
+    assert!(rules(3, 0b1).with(|r| r.writes = 2).holds());
 }
 
 #[test]
 fn an_expired_id_gets_no_second_life() {
-    let expiry = Rules {
-        expiry: true,
-        writes: 2,
-        ..rules(4, 0)
-    };
-    assert!(expiry.holds());
-    assert!(
-        !Rules {
-            keepers: 2,
-            without: Some(Safeguard::Floor),
-            ..expiry
-        }
-        .holds()
-    );
+    let expiry = |r: &mut Rules| (r.expiry, r.writes) = (true, 2);
+    assert!(rules(4, 0).with(expiry).holds());
+    assert!(!rules(2, 0).with(expiry).without(Safeguard::Floor).holds());
 }
 
 #[test]
 fn keepers_can_be_replaced_while_old_terms_run() {
-    let moving = Rules {
-        replaced: 2,
-        ..rules(4, 0)
-    };
+    let moving = rules(4, 0).with(|r| r.replaced = 2);
     assert!(moving.holds());
-    assert!(
-        !Rules {
-            without: Some(Safeguard::OldKeepers),
-            ..moving
-        }
-        .holds()
-    );
+    assert!(moving.with(|r| r.old_id = true).holds());
+    assert!(!moving.without(Safeguard::OldKeepers).holds());
 }
 
-#[test]
-#[ignore = "takes minutes"]
-fn longer_races_are_safe() {
-    assert!(
-        Rules {
-            writes: 2,
-            ..rules(4, 0b1)
-        }
-        .holds()
-    );
-    assert!(
-        Rules {
-            terms: 3,
-            ..rules(4, 0b1)
-        }
-        .holds()
-    );
-    assert!(
-        Rules {
-            writes: 2,
-            ..rules(6, 0b1)
-        }
-        .holds()
-    );
-    assert!(
-        Rules {
-            expiry: true,
-            writes: 2,
-            ..rules(4, 0b1)
-        }
-        .holds()
-    );
-    assert!(
-        Rules {
-            replaced: 2,
-            ..rules(4, 0b100)
-        }
-        .holds()
-    );
-    for keeper in 0..3 {
-        assert!(
-            Rules {
-                writes: 2,
-                ..rules(3, 1 << keeper)
-            }
-            .holds()
-        );
-    }
+/// Each takes from a minute to half an hour.
+macro_rules! longer_races {
+    ($($name:ident: $rules:expr,)*) => {
+        $(#[test]
+        #[ignore = "takes minutes"]
+        fn $name() {
+            assert!($rules.holds());
+        })*
+    };
+}
+
+longer_races! {
+    six_of_which_one_is_wrongly_sure: rules(6, 0b1).without(Safeguard::Doubt),
+    six_of_which_two_forget: rules(6, 0b11),
+    four_after_a_power_cut: rules(4, 0b11).with(|r| r.power_cut = true),
+    four_with_backups: rules(4, 0b11).with(|r| r.backups = true),
+    four_with_two_writes: rules(4, 0b11).with(|r| r.writes = 2),
+    four_that_move: rules(4, 0b100).with(|r| r.replaced = 2),
+    three_with_two_restarts: rules(3, 0b1).with(|r| (r.writes, r.restarts) = (2, 2)),
+    three_with_three_terms: rules(3, 0b1).with(|r| r.terms = 3),
 }

@@ -8,11 +8,11 @@ use super::crew::{Crew, Farewell, Phase};
 use super::{Asked, Steward};
 use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
-use crate::control::message::{Answer, Op};
-use crate::control::record::{Log, Record, Saved};
+use crate::control::message::{Answer, Ask, Full, Op};
+use crate::control::record::{self, Leases, Log, Record, Saved, Tip};
 use crate::control::shares;
 use crate::control::stewarded::check_quota;
-use crate::request::{Code, Error};
+use crate::request::{Code, Error, Verdict};
 use crate::transport::Basis;
 
 /// A coflow whose bytes may be moving, but that no keeper has been told of.
@@ -38,27 +38,13 @@ impl Steward {
         let batch = whole.as_ref().and_then(|entry| entry.unpack());
         let log: Log = whole.iter().cloned().collect();
         let record = Record {
-            ticket: cx.issue_ticket(),
-            tenant: ask.caller.tenant.clone(),
-            key: ask.caller.key,
-            label: ask.caller.label.clone(),
-            lease: *lease,
-            basis: Basis {
-                rate: Basis::rate_of(cx.link_bytes_per_s()),
-                weight: ask.caller.weight,
-                priority: ask.caller.priority,
-            },
             estimate: *estimate,
             whole: whole.as_ref().map(|entry| entry.digest),
             tip: log.tip(),
             flows: batch.as_ref().map_or(0, shares::flows),
             bytes: batch.as_ref().map_or(Some(0), shares::bytes),
             sealed: whole.is_some(),
-            verdict: None,
-            saved: Saved::default(),
-            sources: Vec::new(),
-            contents: Vec::new(),
-            released: false,
+            ..empty_record(cx, ask, *lease)
         };
         let mut crew = Crew::new(cx, self.id, self.term.ballot(), &record, batch.as_ref());
         match (batch, whole) {
@@ -91,11 +77,13 @@ impl Steward {
         let (Some(draft), Some(crew)) = (&self.draft, &self.crew) else {
             return;
         };
-        let refusal = if self.term.is_too_old() {
+        let refusal = if self.term.is_too_old(cx) {
             Some(expired())
-        } else if self.term.crowded {
-            let message = "a keeper of this ID holds as many coflows as it may";
-            Some(Error::new(Code::Overloaded, message).retry_after(1_000))
+        } else if self.term.ahead {
+            let message = "the time in this ID is over a day ahead of its keepers' clocks";
+            Some(Error::new(Code::BadManifest, message))
+        } else if let Some(full) = self.term.full {
+            Some(overloaded(full))
         } else if let Err(error) =
             check_quota(cx, &draft.record.tenant, self.holding, draft.log.bytes())
         {
@@ -123,11 +111,37 @@ impl Steward {
         }
     }
 
+    /// Releases an ID that is not admitted, so that a submission which is still on its way cannot
+    /// admit it. The client would never come back for that coflow.
+    pub(super) fn void(&mut self, cx: &mut Context, asked: &Asked) {
+        if self.term.full == Some(Full::Records) {
+            return self.deny(cx, asked, overloaded(Full::Records));
+        }
+        let lease = Leases {
+            ms: 0,
+            complete_ms: None,
+        };
+        let record = Record {
+            verdict: Some(Verdict::Failed(record::not_found())),
+            released: true,
+            ..empty_record(cx, &asked.ask, lease)
+        };
+        self.term.value = Some(Arc::new(record));
+        self.take_charge(cx);
+        self.hold(
+            cx,
+            asked.from,
+            asked.ask.call,
+            Hold::Error(record::not_found()),
+        );
+    }
+
     /// Answers a call about an ID that is not admitted. Whatever is written for that stays on the
     /// keepers until it expires, so a write is made only to shut out an admission still on its way.
     pub(super) fn deny(&mut self, cx: &mut Context, asked: &Asked, error: Error) {
         let Asked { from, ask, .. } = asked;
         let must_fence = match ask.op {
+            Op::Submit { .. } if self.term.full == Some(Full::Records) => false,
             Op::Submit { .. } => ask.again || !self.term.alone,
             // The member will delete its bytes.
             Op::Rejoin(_) => true,
@@ -139,6 +153,43 @@ impl Steward {
             cx.answer(*from, ask.call, Answer::Error(error));
         }
     }
+}
+
+/// The record of an open coflow with no flows, for this caller.
+fn empty_record(cx: &mut Context, ask: &Ask, lease: Leases) -> Record {
+    Record {
+        ticket: cx.issue_ticket(),
+        tenant: ask.caller.tenant.clone(),
+        key: ask.caller.key,
+        label: ask.caller.label.clone(),
+        lease,
+        basis: Basis {
+            rate: Basis::rate_of(cx.link_bytes_per_s()),
+            weight: ask.caller.weight,
+            priority: ask.caller.priority,
+        },
+        estimate: None,
+        whole: None,
+        tip: Tip::default(),
+        flows: 0,
+        bytes: Some(0),
+        sealed: false,
+        verdict: None,
+        saved: Saved::default(),
+        sources: Vec::new(),
+        contents: Vec::new(),
+        released: false,
+    }
+}
+
+fn overloaded(full: Full) -> Error {
+    let message = match full {
+        Full::Coflows => "a keeper of this ID holds as many coflows as it may",
+        Full::Records => {
+            "a keeper of this ID holds as many records as it may, until some expire; raise limits.max_records, or lower the retention time"
+        }
+    };
+    Error::new(Code::Overloaded, message).retry_after(1_000)
 }
 
 pub fn expired() -> Error {

@@ -114,8 +114,9 @@ impl Steward {
                 let outcome = self.apply_to(cx, &record, asked.ask);
                 self.hold(cx, from, call, outcome.unwrap_or_else(Hold::Error));
             }
-            None if self.term.is_too_old() => self.deny(cx, &asked, expired()),
+            None if self.term.is_too_old(cx) => self.deny(cx, &asked, expired()),
             None if matches!(asked.ask.op, Op::Submit { .. }) => self.draft(cx, asked),
+            None if matches!(asked.ask.op, Op::Release) => self.void(cx, &asked),
             None => self.deny(cx, &asked, record::not_found()),
         }
     }
@@ -128,7 +129,7 @@ impl Steward {
             _ => ask.caller.is_owner(&record.tenant, &record.key),
         };
         if renews {
-            self.renewed_at = cx.now();
+            self.lease.renew(cx.now());
         }
         match ask.op {
             Op::Add(entry) => {
@@ -214,7 +215,7 @@ impl Steward {
             cx.count_verdict(self.id, &verdict);
             if verdict == Verdict::Complete {
                 // It may be a shorter lease that starts now.
-                self.renewed_at = self.renewed_at.max(cx.now());
+                self.lease.renew(cx.now());
             }
             let crew = self.crew.as_ref();
             let saved = crew.map(Crew::saved).unwrap_or_default();

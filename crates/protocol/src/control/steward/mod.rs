@@ -7,6 +7,7 @@
 mod admission;
 mod calls;
 mod crew;
+mod lease;
 mod term;
 
 use std::collections::VecDeque;
@@ -15,15 +16,17 @@ use self::admission::Draft;
 use self::calls::{Held, Hold};
 pub use self::crew::host_lost;
 use self::crew::{Crew, Farewell, Phase};
+use self::lease::Lease;
 use self::term::{Outcome, Term};
 use super::context::{Context, Stewardship, Timer};
 use super::earlier;
+use super::keeper::Payer;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::record::{Log, Record};
 use super::register::Ballot;
 use super::stewarded::Holding;
 use crate::request::{Code, Error, Listed, Verdict};
-use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
 /// Fronts number their calls from 1.
 const NO_CALL: u64 = 0;
@@ -63,24 +66,23 @@ pub struct Steward {
     parked: VecDeque<Asked>,
     held: Vec<Held>,
     holding: Holding,
-    /// When the lease began.
-    renewed_at: Nanos,
+    lease: Lease,
     end: Option<Box<End>>,
 }
 
 impl Steward {
     /// Starts a term above `round`. `log` is a copy at hand, which may save fetching one.
-    pub fn start(cx: &mut Context, id: CoflowId, round: u32, log: Log) -> Self {
+    pub fn start(cx: &mut Context, id: CoflowId, round: u32, log: Log, payer: Payer) -> Self {
         Self {
             id,
-            term: Term::start(cx, id, round, log),
+            term: Term::start(cx, id, round, log, payer),
             raised: false,
             draft: None,
             crew: None,
             parked: VecDeque::new(),
             held: Vec::new(),
             holding: Holding::default(),
-            renewed_at: 0,
+            lease: Lease::default(),
             end: None,
         }
     }
@@ -98,6 +100,24 @@ impl Steward {
             label: record.label.clone(),
             bytes: 0,
         })
+    }
+
+    /// The ticket that it has admitted or found, or has in its draft.
+    pub fn ticket(&self) -> Option<Ticket> {
+        let drafted = self.draft.as_ref().map(|draft| &draft.record);
+        Some(self.term.value.as_deref().or(drafted)?.ticket)
+    }
+
+    /// A keeper has proof that this ticket of the ID was released, long ago.
+    pub fn on_tombstone(&mut self, ticket: Ticket) {
+        if self
+            .term
+            .value
+            .as_ref()
+            .is_none_or(|record| record.ticket == ticket)
+        {
+            self.stop(End::Expired);
+        }
     }
 
     pub fn holding(&self) -> Holding {
@@ -184,7 +204,7 @@ impl Steward {
     fn start_again(&mut self, cx: &mut Context, above_round: u32) {
         self.term.end(cx, None);
         let log = std::mem::take(&mut self.term.log);
-        self.term = Term::start(cx, self.id, above_round, log);
+        self.term = Term::start(cx, self.id, above_round, log, self.term.payer);
         self.parked.iter_mut().for_each(|asked| asked.early = true);
     }
 
@@ -198,7 +218,7 @@ impl Steward {
     /// The term has admitted or found a coflow. Its lease starts afresh.
     fn take_charge(&mut self, cx: &mut Context) {
         if let Some(record) = &self.term.value {
-            self.renewed_at = cx.now() + lease_slack(record);
+            self.lease.renew(cx.now() + lease_slack(record));
         }
         self.charge_tenant(cx);
     }
@@ -334,7 +354,9 @@ impl Steward {
         let Some(record) = self.term.value.as_ref().filter(|record| !record.released) else {
             return;
         };
-        if self.lease_ends().is_some_and(|at| at <= cx.now()) {
+        let connected = || self.term.hears_quorum(cx);
+        let lapsed = |ms| self.lease.has_lapsed(cx.now(), ms * MILLISECOND, connected);
+        if record.lease_ms().is_some_and(lapsed) {
             let message = format!("its owner made no call for {} ms", record.lease.ms);
             self.release(cx, Error::new(Code::LeaseExpired, message));
         } else if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
@@ -384,15 +406,16 @@ impl Steward {
         }
     }
 
-    fn lease_ends(&self) -> Option<Nanos> {
-        Some(self.renewed_at + self.term.value.as_ref()?.lease_ms()? * MILLISECOND)
+    fn next_look_at_lease(&self) -> Option<Nanos> {
+        let length = self.term.value.as_ref()?.lease_ms()? * MILLISECOND;
+        Some(self.lease.next_look(length))
     }
 
     fn deadline(&self, cx: &Context) -> Option<Nanos> {
         let checking = self.draft.is_some() || self.held.iter().any(Held::awaits_checks);
         let own = [
             self.draft.as_ref().map(|draft| draft.until),
-            self.lease_ends(),
+            self.next_look_at_lease(),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
             (self.crew.as_ref().filter(|_| checking)).and_then(|crew| crew.rumour_deadline(cx)),

@@ -4,11 +4,15 @@ use std::collections::VecDeque;
 
 use crate::control::context::Context;
 use crate::control::earlier;
+use crate::control::keeper::{self, Payer};
 use crate::control::link::Watch;
-use crate::control::message::{Message, Promise, ToKeeper, ToSteward};
+use crate::control::message::{Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
 use crate::{CoflowId, HostId, Nanos};
+
+/// A log that takes longer to send than a round trip to ask whether it is still wanted.
+const LONG_LOG_BYTES: u64 = 64 << 10;
 
 /// A value as one of the term's writes had it.
 pub struct Write {
@@ -55,15 +59,19 @@ pub struct Term {
     id: CoflowId,
     proposer: Proposer<Found>,
     prepared: bool,
-    /// A keeper has no room for another coflow.
-    pub crowded: bool,
+    /// The latest poll that every keeper has been sent.
+    polled: u32,
+    pub payer: Payer,
+    /// What some keeper has no room for.
+    pub full: Option<Full>,
+    /// The ID is over a day ahead, by this host's clock and that of each keeper that has promised.
+    pub ahead: bool,
     /// No keeper that has promised knows of another term.
     pub alone: bool,
     /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
     pub value: Value,
     pub log: Log,
     dirty: bool,
-    last_write: u32,
     /// How much of the log was sent with it.
     sent: u32,
     unchosen: VecDeque<Write>,
@@ -73,11 +81,12 @@ pub struct Term {
     /// Keepers that were sent the log again, and with which write.
     repaired: Vec<(HostId, u32)>,
     /// Keepers that lack the log and whose links are busy, with how much of it they have.
-    behind: Vec<(HostId, Tip)>,
+    /// For a long log that is forgotten while they wait, since a peer's copy may come meanwhile.
+    behind: Vec<(HostId, Option<Tip>)>,
 }
 
 impl Term {
-    pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log) -> Self {
+    pub fn start(cx: &mut Context, id: CoflowId, above_round: u32, log: Log, payer: Payer) -> Self {
         let ballot = Ballot {
             round: above_round.saturating_add(1),
             host: cx.host(),
@@ -87,12 +96,14 @@ impl Term {
             id,
             proposer: Proposer::new(ballot),
             prepared: false,
-            crowded: false,
+            polled: 0,
+            payer,
+            full: None,
+            ahead: keeper::is_far_ahead(cx, id),
             alone: true,
             value: None,
             log,
             dirty: false,
-            last_write: 0,
             sent: 0,
             unchosen: VecDeque::new(),
             chosen: Write {
@@ -104,9 +115,8 @@ impl Term {
             repaired: Vec::new(),
             behind: Vec::new(),
         };
-        for set in cx.placement().sets(id) {
-            term.require(cx, set);
-        }
+        let sets = cx.placement().sets(id);
+        term.require(cx, sets);
         term
     }
 
@@ -118,17 +128,22 @@ impl Term {
         self.prepared
     }
 
-    /// Whether the ID is below some keeper's low-water mark.
-    pub fn is_too_old(&self) -> bool {
-        self.proposer.saw_blank()
+    /// Whether the ID may have been used and have expired. It takes two hosts' clocks to say so.
+    pub fn is_too_old(&self, cx: &Context) -> bool {
+        keeper::is_old(cx, self.id) && self.proposer.blanks().any(|keeper| keeper != cx.host())
+    }
+
+    pub fn hears_quorum(&self, cx: &Context) -> bool {
+        self.proposer
+            .has_quorum_of(|keeper| !cx.link().is_suspect(keeper))
     }
 
     pub fn has_keeper(&self, host: HostId) -> bool {
         self.proposer.keepers().any(|keeper| keeper == host)
     }
 
-    fn require(&mut self, cx: &mut Context, set: Keepers) {
-        for keeper in self.proposer.require(set) {
+    fn require(&mut self, cx: &mut Context, sets: Vec<Keepers>) {
+        for keeper in self.proposer.require(sets) {
             cx.rewatch(None, Some(keeper), Watch::Loose);
             self.repeat_to(cx, keeper);
         }
@@ -142,7 +157,7 @@ impl Term {
 
     /// The write that will hold the value as it now stands.
     pub fn latest_write(&self) -> u32 {
-        self.last_write + u32::from(self.dirty)
+        self.proposer.last_write() + u32::from(self.dirty)
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -159,9 +174,8 @@ impl Term {
             Tip::of(&self.value),
             "a record names its log"
         );
-        self.last_write += 1;
         self.unchosen.push_back(Write {
-            number: self.last_write,
+            number: self.proposer.next_write(),
             value: self.value.clone(),
             sent_at: cx.now(),
         });
@@ -176,7 +190,7 @@ impl Term {
         let accept = ToKeeper::Accept {
             version: Version {
                 ballot: self.ballot(),
-                write: self.last_write,
+                write: self.proposer.last_write(),
             },
             value: self.value.clone(),
             base: self.log.tip_at(from),
@@ -192,17 +206,29 @@ impl Term {
         }
     }
 
+    fn repeat_to_all(&mut self, cx: &mut Context) {
+        self.polled = self.proposer.poll();
+        for keeper in self.proposer.keepers().collect::<Vec<_>>() {
+            if !cx.link().is_suspect(keeper) {
+                self.repeat_to(cx, keeper);
+            }
+        }
+    }
+
     /// Sends a keeper the term's last word again. This also repairs one that lost its disk.
     fn repeat_to(&mut self, cx: &mut Context, keeper: HostId) {
         self.repaired.retain(|repair| repair.0 != keeper);
         if !self.prepared {
-            let prepare = ToKeeper::Prepare {
+            let prepare = Prepare {
                 ballot: self.ballot(),
+                poll: self.proposer.poll(),
+                payer: self.payer,
+                old: keeper::is_old(cx, self.id),
                 have: self.log.tip(),
                 lists: cx.placement().digests(),
             };
-            cx.tell_keeper(keeper, self.id, prepare);
-        } else if self.last_write > 0 {
+            cx.tell_keeper(keeper, self.id, ToKeeper::Prepare(prepare));
+        } else if self.proposer.last_write() > 0 {
             self.send_write(cx, keeper, self.sent);
         }
     }
@@ -217,7 +243,10 @@ impl Term {
                 return Some(Outcome::Deposed(promised));
             }
             ToSteward::Accepted { version, memory } if version.ballot == ours => {
-                self.proposer.on_accepted(from, version.write, memory);
+                for (keeper, boot) in self.proposer.on_accepted(from, version.write, memory) {
+                    cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot });
+                }
+                self.dirty |= self.proposer.wants_write();
                 let proposer = &self.proposer;
                 while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.number))
                 {
@@ -237,7 +266,7 @@ impl Term {
                     |&(host, write): &(HostId, u32)| host == from && write >= version.write;
                 if !self.repaired.iter().any(covered) {
                     self.behind.retain(|keeper| keeper.0 != from);
-                    self.behind.push((from, have));
+                    self.behind.push((from, Some(have)));
                 }
             }
             _ => {}
@@ -250,23 +279,30 @@ impl Term {
     fn repair(&mut self, cx: &mut Context) {
         for (keeper, have) in std::mem::take(&mut self.behind) {
             if cx.link().is_congested(keeper) {
-                self.behind.push((keeper, have));
+                let short = self.log.bytes() < LONG_LOG_BYTES;
+                self.behind.push((keeper, have.filter(|_| short)));
                 continue;
             }
+            let Some(have) = have else {
+                self.repeat_to(cx, keeper);
+                continue;
+            };
             self.repaired.retain(|repair| repair.0 != keeper);
-            self.repaired.push((keeper, self.last_write));
+            self.repaired.push((keeper, self.proposer.last_write()));
             let kept = self.log.starts_with(have).then_some(have.len);
             self.send_write(cx, keeper, kept.unwrap_or(0));
         }
     }
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
-        self.crowded |= promise.full;
+        self.full = self.full.max(promise.full);
         self.alone &= promise.alone;
-        for mut set in promise.sets {
+        self.ahead &= promise.ahead;
+        let mut sets = promise.sets;
+        for set in &mut sets {
             set.hosts.retain(|&host| !cx.placement().has_left(host));
-            self.require(cx, set);
         }
+        self.require(cx, sets);
         let Slot {
             promised,
             accepted,
@@ -279,10 +315,14 @@ impl Term {
             accepted,
             blank,
         };
-        self.proposer.on_promise(from, slot, promise.memory);
+        self.proposer
+            .on_promise(from, promise.poll, slot, promise.memory);
         if self.proposer.is_expired() {
             return Some(Outcome::Expired);
         } else if !self.proposer.is_prepared() {
+            if self.proposer.is_nearly_prepared() && self.polled != self.proposer.poll() {
+                self.repeat_to_all(cx);
+            }
             return None;
         }
         let latest = self.proposer.take_latest();
@@ -333,18 +373,14 @@ impl Term {
             since,
             repeated_at: cx.now(),
         });
-        for keeper in self.proposer.keepers().collect::<Vec<_>>() {
-            if !cx.link().is_suspect(keeper) {
-                self.repeat_to(cx, keeper);
-            }
-        }
+        self.repeat_to_all(cx);
         cx.now() < since + cx.config().call_timeout + cx.link().patience()
     }
 
     /// Ends the term, perhaps with a last word to its keepers.
     pub fn end(&self, cx: &mut Context, farewell: Option<Message>) {
         for keeper in self.proposer.keepers() {
-            if self.last_write == 0 {
+            if self.proposer.last_write() == 0 {
                 cx.tell_keeper(keeper, self.id, ToKeeper::Withdraw(self.ballot()));
             }
             farewell

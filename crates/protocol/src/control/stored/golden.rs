@@ -196,6 +196,11 @@ fn records_keep_their_bytes() {
             "charge",
             stored(Key::Charge(TICKET), hex(&("etl", promise))),
         ),
+        ("admitted", stored(Key::Admitted(TICKET), hex(&ID))),
+        (
+            "tombstones",
+            stored(Key::Tombstones(45), hex(&vec![(ID, TICKET)])),
+        ),
         ("complete", hex(&Verdict::Complete)),
         // A client that repeats a submission after an upgrade must get the same digest.
         ("manifest", hex(&(batch(), digest))),

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use super::Lists;
 use super::context::{Context, Records};
 use super::disk::{self, Key};
+use super::keeper::TombstonePage;
 use super::member::Promise;
 use super::message::{Final, Mark};
 use super::record::{Entry, Value};
@@ -54,7 +55,8 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Batch(..) => {
             disk::decode::<(u64, Entry)>(value).is_some_and(|(_, entry)| entry.unpack().is_some())
         }
-        Key::Member(_) => is::<CoflowId>(value),
+        Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
+        Key::Tombstones(_) => is::<TombstonePage>(value),
         Key::Charge(_) => is::<(String, Promise)>(value),
         Key::Stamp(..) => is::<Tally>(value),
     }

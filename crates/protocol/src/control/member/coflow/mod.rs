@@ -35,6 +35,8 @@ pub struct Member {
     pub tenant: String,
     /// The owner's key, once the ticket is known to be admitted.
     pub key: Option<[u8; 16]>,
+    /// Whether the disk says so too.
+    pub admitted: bool,
     pub label: Box<str>,
     pub lease: Lease,
     pub verdict: Option<Box<Verdict>>,
@@ -78,6 +80,7 @@ impl Member {
             rejoin_at: None,
             tenant: String::new(),
             key: None,
+            admitted: false,
             label: Box::default(),
             lease: Lease::default(),
             verdict: None,
@@ -467,6 +470,9 @@ impl Member {
         all.rejoining.remove(&self.ticket);
         cx.output(Output::Discard(self.ticket));
         cx.erase(Key::Member(self.ticket));
+        if self.admitted {
+            cx.erase(Key::Admitted(self.ticket));
+        }
         cx.erase(Key::Charge(self.ticket));
         all.unowned.remove(&self.ticket);
         if let charge @ Some(_) = self.charge() {

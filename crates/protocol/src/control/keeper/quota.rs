@@ -1,0 +1,88 @@
+//! How many records a keeper holds for each tenant, so that none can take the room of the others.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::control::Config;
+use crate::control::message::Full;
+
+/// Stands for a tenant in four bytes. Two that collide only share their room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Payer([u8; 4]);
+
+impl Payer {
+    pub fn of(tenant: &str) -> Self {
+        Self((xxh3_64(tenant.as_bytes()) as u32).to_le_bytes())
+    }
+}
+
+/// What one register counts as.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Charge {
+    pub payer: Payer,
+    /// It holds an unreleased coflow, and the keeper has yet to catch up on that.
+    pub live: bool,
+    pub unsure: bool,
+}
+
+impl Charge {
+    /// That of a register which only waits to expire.
+    pub fn record(payer: Payer) -> Self {
+        Self {
+            payer,
+            live: false,
+            unsure: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub records: usize,
+    pub live: usize,
+    pub unsure: usize,
+}
+
+#[derive(Default)]
+pub struct Usage {
+    pub total: Counts,
+    payers: BTreeMap<Payer, Counts>,
+}
+
+impl Usage {
+    pub fn replace(&mut self, old: Option<Charge>, new: Option<Charge>) {
+        for (charge, step) in [(new, 1), (old, -1)] {
+            let Some(charge) = charge.filter(|_| old != new) else {
+                continue;
+            };
+            let own = self.payers.entry(charge.payer).or_default();
+            for counts in [&mut *own, &mut self.total] {
+                counts.records = counts.records.strict_add_signed(step);
+                counts.live = counts
+                    .live
+                    .strict_add_signed(step * isize::from(charge.live));
+                counts.unsure =
+                    (counts.unsure).strict_add_signed(step * isize::from(charge.unsure));
+            }
+            if own.records == 0 {
+                self.payers.remove(&charge.payer);
+            }
+        }
+    }
+
+    /// What the tenant has used up its portion of.
+    pub fn check(&self, config: &Config, payer: Payer) -> Option<Full> {
+        let own = self.payers.get(&payer).copied().unwrap_or_default();
+        let is_over = |count: fn(Counts) -> usize, limit: usize| {
+            let others = count(self.total) - count(own);
+            count(own) as u64 >= config.portion(limit as u64, others as u64)
+        };
+        if is_over(|counts| counts.records, config.max_records) {
+            Some(Full::Records)
+        } else {
+            is_over(|counts| counts.live, config.max_coflows).then_some(Full::Coflows)
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Bytes that no steward claims. That the keepers know nothing of them is no reason to delete them:
+//! the record may be with other hosts, or lost. So every host is asked, and they go when one has
+//! proof of their release, or when none knows a ticket that this host never heard was admitted.
+
+use std::collections::BTreeSet;
+
+use super::Members;
+use super::coflow::Member;
+use crate::control::context::{Context, Flows, Records, Timer};
+use crate::control::disk::Key;
+use crate::control::message::{Findings, Message};
+use crate::io::Output;
+use crate::request::Code;
+use crate::transport::Port;
+use crate::{CoflowId, HostId, Nanos, Ticket};
+
+/// A member that its keepers do not know asks them again after this many host timeouts, and the
+/// pause between two inquiries doubles up to as many.
+const LONGEST_PAUSE_TIMEOUTS: u64 = 16;
+
+#[derive(Default)]
+pub struct Unclaimed {
+    /// The members whose keepers do not know them.
+    members: BTreeSet<Ticket>,
+    inquiry: Inquiry,
+    pause: Nanos,
+}
+
+#[derive(Default)]
+struct Inquiry {
+    number: u32,
+    /// Each ticket that was asked about, and those of them that some host says are in use.
+    tickets: BTreeSet<Ticket>,
+    live: BTreeSet<Ticket>,
+    awaited: BTreeSet<HostId>,
+}
+
+impl Member {
+    /// Stores that the ticket is admitted, once that is known to a host that may save its bytes.
+    pub fn note_admission(&mut self, cx: &mut Context) {
+        if !self.admitted && self.key.is_some() && self.incoming.len() > 0 {
+            self.admitted = true;
+            cx.store(Key::Admitted(self.ticket), &self.id);
+            cx.erase(Key::Member(self.ticket));
+        }
+    }
+}
+
+impl Members {
+    /// The member asked for its share again, and got this error.
+    pub fn on_rejected(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket, code: Code) {
+        let Some(member) = self.members.get_mut(&ticket) else {
+            return;
+        };
+        let has_bytes = member.incoming.len() > 0 || self.all.stored.contains_key(&ticket);
+        match code {
+            Code::Released => self.leave(cx, net, ticket),
+            // The keepers have chosen another ticket, or none.
+            Code::NotFound if !member.admitted => self.leave(cx, net, ticket),
+            Code::NotFound | Code::Expired if !has_bytes => self.leave(cx, net, ticket),
+            Code::NotFound | Code::Expired => {
+                let pause = LONGEST_PAUSE_TIMEOUTS * cx.config().host_timeout;
+                member.rejoin_at = member.rejoin_at.and(Some(cx.now() + pause));
+                if self.all.unclaimed.members.insert(ticket) {
+                    // Others are likely to follow, and one inquiry serves them all.
+                    self.all.unclaimed.pause = 0;
+                    cx.hasten_timer(Timer::Inquiry, cx.now() + cx.link().patience());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// An operator has released an ID that its keepers do not know.
+    pub fn release_unknown(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId) {
+        let adrift = self.of(id).filter(|member| member.rejoin_at.is_some());
+        for ticket in Vec::from_iter(adrift.map(|member| member.ticket)) {
+            self.leave(cx, net, ticket);
+        }
+    }
+
+    /// Asks the hosts that have yet to answer, or all of them if there is a new question.
+    pub fn inquire(&mut self, cx: &mut Context) {
+        self.all.unowned.clear();
+        let Self { members, all, .. } = self;
+        let Unclaimed {
+            inquiry,
+            pause,
+            members: rejected,
+        } = &mut all.unclaimed;
+        rejected.retain(|ticket| members.get(ticket).is_some_and(|m| m.rejoin_at.is_some()));
+        let orphans = all.stored.keys().filter(|t| !members.contains_key(t));
+        let tickets = BTreeSet::from_iter(orphans.chain(&*rejected).copied());
+        if tickets.is_empty() {
+            return all.unclaimed = Unclaimed::default();
+        }
+        inquiry
+            .awaited
+            .retain(|&host| cx.placement().contains(host));
+        if inquiry.awaited.is_empty() || !tickets.is_subset(&inquiry.tickets) {
+            *inquiry = Inquiry {
+                number: cx.rng().u32(..),
+                tickets,
+                live: BTreeSet::new(),
+                awaited: cx.placement().current().iter().copied().collect(),
+            };
+        }
+        for &host in &inquiry.awaited {
+            cx.send(
+                host,
+                Message::Inquiry(inquiry.number, inquiry.tickets.clone()),
+            );
+        }
+        let timeout = cx.config().host_timeout;
+        *pause = (2 * *pause).clamp(timeout, LONGEST_PAUSE_TIMEOUTS * timeout);
+        cx.set_timer(Timer::Inquiry, cx.now() + *pause);
+    }
+
+    pub fn on_findings(&mut self, cx: &mut Context, net: &mut Port, from: HostId, found: Findings) {
+        let (inquiry, mut dead) = (&mut self.all.unclaimed.inquiry, found.released);
+        if found.number == inquiry.number && inquiry.awaited.remove(&from) {
+            inquiry.live.extend(found.live);
+            if inquiry.awaited.is_empty() {
+                let never_admitted = |ticket: &&Ticket| {
+                    let member = self.members.get(ticket);
+                    member.is_none_or(|member| !member.admitted && member.rejoin_at.is_some())
+                };
+                dead.extend(
+                    inquiry
+                        .tickets
+                        .difference(&inquiry.live)
+                        .filter(never_admitted),
+                );
+            }
+        }
+        for ticket in dead {
+            self.leave(cx, net, ticket);
+            if self.all.stored.remove(&ticket).is_some() {
+                self.all.unowned.remove(&ticket);
+                cx.output(Output::Discard(ticket));
+            }
+        }
+    }
+}

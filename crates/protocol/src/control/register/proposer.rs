@@ -1,0 +1,324 @@
+//! Counts the votes of one term, and finds when a keeper that may have forgotten has caught up.
+//!
+//! A quorum is of sure keepers, or else of all keepers. The hard part is a vote that its keeper
+//! forgets while the term still counts it. `journal/restored-keepers.md` has the races that each
+//! rule here closes.
+
+use super::{Ballot, Keepers, Memory, Slot, Version};
+use crate::HostId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Promised {
+    sure: bool,
+    blank: bool,
+    /// It holds the latest value that the term has heard of.
+    latest: bool,
+    /// It was asked after the term's last news, and so has outlasted any restart that this showed.
+    informed: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Vote {
+    pub host: HostId,
+    pub promised: Option<Promised>,
+    /// The latest write that it accepted, and whether it is sure of that.
+    pub accepted: u32,
+    pub sure: bool,
+}
+
+/// A keeper that has said that it is unsure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Doubt {
+    pub host: HostId,
+    pub boot: u32,
+    /// The first write that is made after the term heard so. `None` once it has caught up.
+    pub write: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Set {
+    keepers: Keepers,
+    /// Whether these keepers must remember. Those that a register is moving to only have to agree.
+    remembers: bool,
+    /// A quorum of them is blank, so the register has expired or moved away.
+    spent: bool,
+}
+
+/// While the host list changes, every list's keepers must agree.
+#[derive(Clone, Debug)]
+pub struct Proposer<V> {
+    pub ballot: Ballot,
+    pub(super) sets: Vec<Set>,
+    pub(super) votes: Vec<Vote>,
+    pub(super) doubts: Vec<Doubt>,
+    pub(super) latest: Option<Box<(Version, V)>>,
+    /// Rises with each piece of news: a later value, or a keeper's restart.
+    poll: u32,
+    written: u32,
+}
+
+impl<V> Proposer<V> {
+    pub fn new(ballot: Ballot) -> Self {
+        Self {
+            ballot,
+            sets: Vec::new(),
+            votes: Vec::new(),
+            doubts: Vec::new(),
+            latest: None,
+            poll: 0,
+            written: 0,
+        }
+    }
+
+    /// Requires a quorum of each set, from the newest host list to the oldest. Returns the keepers
+    /// that are new to this term.
+    pub fn require(&mut self, sets: Vec<Keepers>) -> Vec<HostId> {
+        let (mut new, count) = (Vec::new(), sets.len());
+        for (place, keepers) in (1..).zip(sets) {
+            for &host in &keepers.hosts {
+                if self.vote(host).is_none() && !new.contains(&host) {
+                    new.push(host);
+                }
+            }
+            let remembers = place == count;
+            match self.sets.iter_mut().find(|set| set.keepers == keepers) {
+                Some(set) => set.remembers |= remembers,
+                None => {
+                    self.sets.reserve_exact(1);
+                    self.sets.push(Set {
+                        keepers,
+                        remembers,
+                        spent: false,
+                    });
+                }
+            }
+        }
+        self.votes.reserve_exact(new.len());
+        self.votes.extend(new.iter().map(|&host| Vote {
+            host,
+            ..Vote::default()
+        }));
+        new
+    }
+
+    pub fn set_count(&self) -> usize {
+        self.sets.len()
+    }
+
+    pub fn keepers(&self) -> impl Iterator<Item = HostId> + '_ {
+        self.votes.iter().map(|vote| vote.host)
+    }
+
+    /// The number for a request for promises, which its answers repeat.
+    pub fn poll(&self) -> u32 {
+        self.poll
+    }
+
+    pub fn on_promise(&mut self, from: HostId, poll: u32, slot: Slot<V>, memory: Memory) {
+        let Some(at) = self.votes.iter().position(|vote| vote.host == from) else {
+            return;
+        };
+        let (version, known) = (slot.version(), self.latest.as_ref().map(|held| held.0));
+        if self.note_doubt(from, memory) || version > known {
+            self.poll += 1;
+            for promised in self.votes.iter_mut().flat_map(|vote| &mut vote.promised) {
+                promised.informed = false;
+                promised.latest &= version <= known;
+            }
+        }
+        self.votes[at].promised = Some(Promised {
+            sure: memory == Memory::Sure && !slot.blank,
+            blank: slot.blank,
+            latest: version >= known,
+            informed: poll == self.poll,
+        });
+        if version > known {
+            self.latest = slot.accepted.map(Box::new);
+        }
+        for at in 0..self.sets.len() {
+            let keepers = &self.sets[at].keepers;
+            self.sets[at].spent |= self.promises(keepers, |p| p.blank) >= keepers.quorum();
+        }
+    }
+
+    /// Whether the term may write. Its writes must build on [`Self::take_latest`].
+    pub fn is_prepared(&self) -> bool {
+        self.has_promises(|promised| promised.informed)
+    }
+
+    /// Whether the keepers that have promised would be enough, if they were asked again.
+    pub fn is_nearly_prepared(&self) -> bool {
+        self.has_promises(|_| true)
+    }
+
+    fn has_promises(&self, informed: impl Fn(Promised) -> bool) -> bool {
+        let enough = |keepers: &Keepers, remembers: bool| {
+            let count = |counts: &dyn Fn(Promised) -> bool| self.promises(keepers, counts);
+            let (all, quorum) = (count(&|_| true), keepers.quorum());
+            all == keepers.hosts.len()
+                || (all >= quorum && !remembers)
+                || count(&|p| p.sure && p.latest) >= quorum
+                || (count(&informed) >= quorum
+                    && count(&|p| p.sure && informed(p)) >= keepers.witnesses())
+        };
+        !self.is_expired() && self.in_every_set(enough)
+    }
+
+    /// The latest value that an earlier term may have had chosen.
+    pub fn take_latest(&mut self) -> Option<V> {
+        assert!(self.is_prepared(), "only a quorum shows the latest value");
+        self.latest.take().map(|latest| latest.1)
+    }
+
+    /// The keepers that may have let the register expire.
+    pub fn blanks(&self) -> impl Iterator<Item = HostId> + '_ {
+        let blank = |vote: &&Vote| vote.promised.is_some_and(|promised| promised.blank);
+        self.votes.iter().filter(blank).map(|vote| vote.host)
+    }
+
+    /// Whether a quorum under every list is blank. That shows no release: they may never have
+    /// been given the register.
+    pub fn is_expired(&self) -> bool {
+        self.sets.iter().all(|set| set.spent)
+    }
+
+    /// Whether the keepers that are `up` include a quorum.
+    pub fn has_quorum_of(&self, up: impl Fn(HostId) -> bool) -> bool {
+        self.in_every_set(|keepers, _| {
+            self.count(keepers, |vote| up(vote.host)) >= keepers.quorum()
+        })
+    }
+
+    /// Numbers the term's next write.
+    pub fn next_write(&mut self) -> u32 {
+        self.written += 1;
+        self.written
+    }
+
+    pub fn last_write(&self) -> u32 {
+        self.written
+    }
+
+    /// Whether a keeper can catch up only if there is another write, even of the same value.
+    pub fn wants_write(&self) -> bool {
+        let unmade = |doubt: &Doubt| doubt.write > Some(self.written);
+        self.written > 0 && self.doubts.iter().any(unmade)
+    }
+
+    /// Returns the keepers that have now caught up, each with its boot.
+    pub fn on_accepted(&mut self, from: HostId, write: u32, memory: Memory) -> Vec<(HostId, u32)> {
+        let Some(at) = self.votes.iter().position(|vote| vote.host == from) else {
+            return Vec::new();
+        };
+        self.note_doubt(from, memory);
+        let caught_up = |boot| {
+            let (host, write) = (from, None);
+            self.doubts.contains(&Doubt { host, boot, write })
+        };
+        if write >= self.votes[at].accepted {
+            self.votes[at].sure = match memory {
+                Memory::Sure => true,
+                Memory::Unsure { boot } => caught_up(boot),
+                Memory::Unreliable => false,
+            };
+            self.votes[at].accepted = write;
+        }
+        let mut caught_up = Vec::new();
+        for at in 0..self.doubts.len() {
+            let Doubt { host, boot, write } = self.doubts[at];
+            // The write shows that no later term had its promises when the keeper started.
+            let shown = |write| self.has_accepted(write, Keepers::witnesses);
+            let holds = |vote: &Vote| write.is_some_and(|w| vote.accepted >= w && shown(w));
+            if let Some(vote) = self.votes.iter().position(|v| v.host == host && holds(v)) {
+                (self.votes[vote].sure, self.doubts[at].write) = (true, None);
+                caught_up.push((host, boot));
+            }
+        }
+        caught_up
+    }
+
+    /// Returns whether the keeper is unsure in a boot that the term has not heard of.
+    fn note_doubt(&mut self, host: HostId, memory: Memory) -> bool {
+        let Memory::Unsure { boot } = memory else {
+            self.doubts.retain(|doubt| doubt.host != host);
+            return false;
+        };
+        let news = !self.doubts.iter().any(|d| (d.host, d.boot) == (host, boot));
+        if news {
+            let write = Some(self.written + 1);
+            self.doubts.retain(|doubt| doubt.host != host);
+            self.doubts.push(Doubt { host, boot, write });
+        }
+        news
+    }
+
+    /// The keeper restarted, so it must vote again. That keeps one long term from counting on
+    /// several keepers that lost their disks in turn.
+    pub fn on_restart(&mut self, host: HostId) {
+        self.doubts.retain(|doubt| doubt.host != host);
+        if let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == host) {
+            *vote = Vote {
+                host,
+                ..Vote::default()
+            };
+        }
+    }
+
+    /// Whether every later term will build on this write.
+    pub fn is_chosen(&self, write: u32) -> bool {
+        self.has_accepted(write, Keepers::quorum)
+    }
+
+    /// Whether a quorum has accepted the write, of whom enough are sure.
+    fn has_accepted(&self, write: u32, sure_needed: fn(&Keepers) -> usize) -> bool {
+        self.in_every_set(|keepers, remembers| {
+            let all = self.count(keepers, |vote| vote.accepted >= write);
+            let sure = self.count(keepers, |vote| vote.accepted >= write && vote.sure);
+            all == keepers.hosts.len()
+                || (all >= keepers.quorum() && (!remembers || sure >= sure_needed(keepers)))
+        })
+    }
+
+    /// Where the keepers that should remember are spent, the others must.
+    fn in_every_set(&self, holds: impl Fn(&Keepers, bool) -> bool) -> bool {
+        assert!(
+            !self.sets.is_empty(),
+            "a term with no keepers would choose anything"
+        );
+        let moved = self.sets.iter().any(|set| set.remembers && set.spent);
+        (self.sets.iter()).all(|set| holds(&set.keepers, !set.spent && (set.remembers || moved)))
+    }
+
+    fn promises(&self, keepers: &Keepers, counts: impl Fn(Promised) -> bool) -> usize {
+        self.count(keepers, |vote| vote.promised.is_some_and(&counts))
+    }
+
+    fn count(&self, keepers: &Keepers, counts: impl Fn(&Vote) -> bool) -> usize {
+        let votes = keepers.hosts.iter().filter_map(|&host| self.vote(host));
+        votes.filter(|vote| counts(vote)).count()
+    }
+
+    pub(super) fn vote(&self, host: HostId) -> Option<&Vote> {
+        self.votes.iter().find(|vote| vote.host == host)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_keeper_that_restarts_must_vote_again() {
+        let mut term = Proposer::<()>::new(Ballot::default());
+        term.require(vec![Keepers {
+            hosts: (0..6).collect(),
+            size: 6,
+        }]);
+        (0..3).for_each(|host| drop(term.on_accepted(host, 1, Memory::Sure)));
+        term.on_restart(0);
+        term.on_accepted(3, 1, Memory::Sure);
+        assert!(!term.is_chosen(1));
+        term.on_accepted(0, 1, Memory::Sure);
+        assert!(term.is_chosen(1));
+    }
+}

@@ -1,0 +1,212 @@
+//! Saved bytes go only on proof of a release or of a lapsed lease, however long ago that was.
+
+use std::sync::Arc;
+
+use tagflow_protocol::control::Config;
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::{CoflowId, HostId, Nanos, SECOND};
+
+use crate::cluster::*;
+use crate::membership::change_list;
+
+pub const RETENTION: Nanos = 20 * SECOND;
+
+/// A cluster whose deadlines pass in seconds.
+pub fn brisk(hosts: HostId) -> Cluster {
+    let limits = Config {
+        retention: RETENTION,
+        host_timeout: 6 * SECOND,
+        ..Config::default()
+    };
+    Cluster::with(hosts, limits)
+}
+
+/// Complete coflows from host 0 to host 1.
+pub fn complete(cluster: &mut Cluster, count: usize) -> Vec<CoflowId> {
+    let ids = Vec::from_iter((0..count).map(|_| cluster.submit(0, shuffle(&[0], &[1]))));
+    cluster.sleep(SECOND);
+    ids
+}
+
+/// Lets later IDs expire on every keeper, which raises its low-water mark.
+pub fn raise_marks(cluster: &mut Cluster) {
+    for _ in 0..40 {
+        let id = cluster.submit(0, shuffle(&[0], &[0]));
+        cluster.ok(0, id, Call::Release);
+    }
+    cluster.sleep(2 * RETENTION);
+}
+
+#[track_caller]
+fn assert_readable(cluster: &mut Cluster, ids: &[CoflowId]) {
+    assert_eq!(cluster.stored_bytes(1), ids.len() as u64 * FLOW_BYTES);
+    cluster.boot(1);
+    for &id in ids {
+        let read = cluster.call(1, id, locate(0, 0));
+        assert!(matches!(read, Response::Located { .. }), "{read:?}");
+    }
+}
+
+fn name_racks(cluster: &mut Cluster) {
+    let names = (0..).zip("aaaaaaaabbcc".chars().map(String::from));
+    cluster.limits.racks = Arc::new(names.collect());
+    for host in Vec::from_iter(cluster.hosts.keys().copied()) {
+        let (list, limits) = (cluster.list.clone(), cluster.limits.clone());
+        (cluster.on(host, |host, now| host.reconfigure(now, list, limits))).unwrap();
+    }
+}
+
+#[test]
+fn coflows_older_than_the_retention_outlast_changes_of_the_host_list() {
+    let changes: [fn(&mut Cluster); 3] = [
+        name_racks,
+        |cluster| change_list(cluster, 0..60),
+        |cluster| change_list(cluster, 0..10),
+    ];
+    for change in changes {
+        let mut cluster = brisk(12);
+        let ids = complete(&mut cluster, 40);
+        raise_marks(&mut cluster);
+        change(&mut cluster);
+        for _ in 0..2 {
+            cluster.sleep(40 * SECOND);
+            assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+            assert_readable(&mut cluster, &ids);
+        }
+    }
+}
+
+#[test]
+fn a_register_that_had_no_quorum_while_the_previous_list_counted_is_not_lost() {
+    let mut cluster = brisk(6);
+    let ids = complete(&mut cluster, 20);
+    raise_marks(&mut cluster);
+    (3..6).for_each(|host| cluster.kill(host));
+    cluster.list = (0..60).collect();
+    for host in 0..3 {
+        let list = cluster.list.clone();
+        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+    }
+    (6..60).for_each(|host| cluster.boot(host));
+    cluster.sleep(150 * SECOND);
+    for &id in &ids {
+        match cluster.call(1, id, Call::Status) {
+            Response::Status(status) => assert_eq!(status.verdict, Some(Verdict::Complete)),
+            Response::Error(error) => assert_eq!(error.code, Code::Unavailable),
+            other => panic!("{other:?}"),
+        }
+    }
+    (3..6).for_each(|host| cluster.boot(host));
+    cluster.sleep(30 * SECOND);
+    assert_readable(&mut cluster, &ids);
+}
+
+#[test]
+fn a_host_that_missed_a_release_frees_its_bytes_long_after_the_record_expired() {
+    for (restored, grown) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = brisk(8);
+        let ids = complete(&mut cluster, 10);
+        let backup = cluster.disks[&1].clone();
+        if !restored {
+            cluster.kill(1);
+        }
+        ids[1..]
+            .iter()
+            .for_each(|&id| drop(cluster.ok(0, id, Call::Release)));
+        raise_marks(&mut cluster);
+        (2..8).for_each(|host| cluster.boot(host));
+        cluster.disks.insert(1, backup);
+        match grown {
+            true => change_list(&mut cluster, 0..40),
+            false => cluster.boot(1),
+        }
+        cluster.sleep(30 * SECOND);
+        assert_readable(&mut cluster, &ids[..1]);
+        assert_eq!(cluster.hosts[&1].stats().coflows_joined, 1);
+    }
+}
+
+#[test]
+fn bytes_whose_every_keeper_is_lost_stay_until_an_operator_releases_them() {
+    for old in [false, true] {
+        let mut cluster = brisk(12);
+        let ids = complete(&mut cluster, 10);
+        (0..12).for_each(|host| cluster.kill(host));
+        (0..12).filter(|&h| h != 1).for_each(|h| cluster.replace(h));
+        cluster.sleep(20 * SECOND);
+        if old {
+            raise_marks(&mut cluster);
+        }
+        cluster.boot(1);
+        cluster.sleep(300 * SECOND);
+        assert_eq!(cluster.stored_bytes(1), 10 * FLOW_BYTES);
+        let known =
+            |id: &&CoflowId| matches!(cluster.call(1, **id, Call::Release), Response::Status(_));
+        let lost = 10 - ids.iter().filter(known).count() as u64;
+        cluster.sleep(300 * SECOND);
+        assert!(lost > 0 && cluster.stored_bytes(1) == lost * FLOW_BYTES);
+        cluster.caller.operator = true;
+        ids.iter()
+            .for_each(|&id| drop(cluster.call(1, id, Call::Release)));
+        assert_eq!(cluster.stored_bytes(1), 0);
+    }
+}
+
+#[test]
+fn bytes_whose_own_record_is_lost_wait_for_their_steward_however_long() {
+    let mut cluster = brisk(6);
+    let ids = complete(&mut cluster, 2);
+    cluster.kill(1);
+    cluster.ok(0, ids[1], Call::Release);
+    cluster.sleep(SECOND);
+    cluster.disks.get_mut(&1).unwrap().records.clear();
+    // One host is there to tell of the release, and no term has a quorum.
+    (0..6).for_each(|host| cluster.kill(host));
+    (1..3).for_each(|host| cluster.boot(host));
+    cluster.sleep(100 * SECOND);
+    assert_eq!(cluster.stored_bytes(1), FLOW_BYTES);
+    [0, 3, 4, 5].into_iter().for_each(|host| cluster.boot(host));
+    cluster.sleep(100 * SECOND);
+    assert_readable(&mut cluster, &ids[..1]);
+}
+
+#[test]
+fn a_lease_does_not_run_while_its_owner_cannot_be_heard() {
+    let outages: [fn(&mut Cluster); 2] = [
+        |cluster| cluster.now += 100 * SECOND,
+        |cluster| {
+            cluster.network.loss = 1.0;
+            cluster.sleep(100 * SECOND);
+            cluster.network.loss = 0.0;
+        },
+    ];
+    for (outage, size) in [(outages[0], 1), (outages[0], 6), (outages[1], 6)] {
+        let mut cluster = Cluster::new(size);
+        let id = cluster.id();
+        let submit = Call::Submit {
+            whole: None,
+            estimate: None,
+            lease_ms: Some(30_000),
+        };
+        cluster.ok(0, id, submit);
+        cluster.start(size - 1, id, Call::Wait);
+        cluster.sleep(SECOND);
+        outage(&mut cluster);
+        cluster.sleep(5 * SECOND);
+        assert_eq!(cluster.ok(0, id, Call::Status).verdict, None);
+        cluster.sleep(60 * SECOND);
+    }
+}
+
+#[test]
+fn an_id_that_was_released_is_not_admitted_by_a_call_still_on_its_way() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    assert_eq!(cluster.refusal(1, id, Call::Release).code, Code::NotFound);
+    for (wait, code) in [(0, Code::Released), (4_000 * SECOND, Code::Expired)] {
+        cluster.sleep(wait);
+        let late = cluster.refusal(0, id, whole(shuffle(&[2], &[3])));
+        cluster.sleep(SECOND);
+        assert_eq!((late.code, cluster.stored_bytes(3)), (code, 0));
+    }
+}
