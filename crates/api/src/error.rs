@@ -57,6 +57,7 @@ pub enum Code {
     Cancelled,
     LeaseExpired,
     Released,
+    Decided,
     /// A code from a later version.
     #[serde(other)]
     Unknown,
@@ -71,7 +72,7 @@ impl Code {
             Forbidden | SourceForbidden => 403,
             NotFound => 404,
             Conflict | Sealed | WrongHost | SourceMissing | SourceChanged | HostLost
-            | Cancelled => 409,
+            | Cancelled | Decided => 409,
             Expired | DataLost | LeaseExpired | Released => 410,
             TooLarge => 413,
             Overloaded | NoSpace | OverQuota => 429,

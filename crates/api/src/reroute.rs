@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{FlowRange, HostId};
+use crate::{Extent, FlowRange, HostId, Slices};
 
 /// A coflow's flows, by the host that now receives them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -20,4 +20,65 @@ pub struct Stock {
     pub answered: bool,
     pub saved: Vec<FlowRange>,
     pub missing: Vec<FlowRange>,
+}
+
+/// Gives flows of an undecided coflow to other hosts. They keep their numbers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Reroute {
+    pub senders: Vec<Move>,
+    pub receivers: Vec<Move>,
+}
+
+impl Reroute {
+    /// Has `to` send and receive all that `from` did, from files of the same names.
+    pub fn host(from: HostId, to: HostId) -> Self {
+        Self {
+            senders: vec![Move::new(from, to)],
+            receivers: vec![Move::new(from, to)],
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Move {
+    #[schema(value_type = u16, maximum = 65535)]
+    pub from: HostId,
+    #[schema(value_type = u16, maximum = 65535)]
+    pub to: HostId,
+    /// Move only the manifest's entry that has this flow, and not all of the host's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flow: Option<u32>,
+    /// The batch of `flow`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<u32>,
+    /// For a sender with `flow`, its files on the new host. Otherwise they keep their names.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source: Option<Source>,
+    /// For a sender, the files do not exist on the new host yet.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub late: bool,
+}
+
+impl Move {
+    pub fn new(from: HostId, to: HostId) -> Self {
+        Self {
+            from,
+            to,
+            ..Self::default()
+        }
+    }
+}
+
+/// A sender's files, with the fields that a manifest has for them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Source {
+    pub path: Option<String>,
+    pub index: Option<String>,
+    pub extents: Option<Vec<Extent>>,
+    pub slices: Option<Slices>,
+    pub bytes: Option<u64>,
+    pub crc32c: Option<u32>,
 }

@@ -15,6 +15,7 @@ pub mod io;
 pub mod manifest;
 pub mod meter;
 pub mod request;
+pub mod reroute;
 mod runs;
 mod small_map;
 mod stamp;

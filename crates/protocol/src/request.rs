@@ -5,6 +5,7 @@ use std::num::NonZeroU16;
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::Batch;
+use crate::reroute::Reroute;
 use crate::{CoflowId, FlowId, FlowKey, HostId, Run, Ticket};
 
 /// The driver's name for a call in progress.
@@ -48,6 +49,11 @@ pub enum Call {
     Add {
         number: u32,
         batch: Batch,
+    },
+    /// Gives some of an undecided coflow's flows to other hosts.
+    Reroute {
+        number: u32,
+        reroute: Reroute,
     },
     Seal,
     /// Answered at once. Like every call by the owner, it renews the lease.
@@ -261,4 +267,6 @@ pub enum Code {
     Cancelled,
     LeaseExpired,
     Released,
+    /// The coflow is complete, and can no longer be changed.
+    Decided,
 }

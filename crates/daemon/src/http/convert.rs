@@ -288,6 +288,7 @@ pub fn code(code: Code) -> api::Code {
         Code::Cancelled => api::Code::Cancelled,
         Code::LeaseExpired => api::Code::LeaseExpired,
         Code::Released => api::Code::Released,
+        Code::Decided => api::Code::Decided,
     }
 }
 

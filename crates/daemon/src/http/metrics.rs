@@ -44,6 +44,7 @@ pub fn timed_name(call: &Call) -> Option<&'static str> {
     match call {
         Call::Submit { .. } => Some("submit"),
         Call::Add { .. } => Some("add"),
+        Call::Reroute { .. } => Some("reroute"),
         Call::Seal => Some("seal"),
         Call::Status => Some("status"),
         Call::Cancel => Some("cancel"),

@@ -7,6 +7,8 @@ use crate::{Nanos, SECOND};
 
 /// The most flows in one coflow.
 pub const MAX_FLOWS: u64 = 4_000_000;
+/// A steward goes through all of a coflow's reroutes whenever it deals a share again.
+pub const MAX_REROUTES: usize = 1_000;
 /// The most bytes that one batch may encode to.
 pub const MAX_BATCH_BYTES: usize = 64 << 20;
 /// The most bytes that a coflow's batches may compress to.

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use super::Control;
 use super::context::{Clients, Context, Timer};
 use super::link::Watch;
 use super::message::{Answer, Ask, Message, Op, Route, Standing};
 use super::portion::Holders;
 use super::record::{Entry, Leases};
 use super::register::Ballot;
-use super::{Control, shares};
+use super::shares::{self, routes};
 use crate::manifest::Batch;
 use crate::request::{Call, Caller, Code, Error, Request, RequestId, Response, Troubles};
 use crate::transport::Port;
@@ -230,6 +231,10 @@ impl Control {
                 }
             }
             Call::Add { number, batch } => Op::Add(pack(number, batch)?),
+            Call::Reroute { number, reroute } => {
+                routes::check_alone(&reroute, cx.placement())?;
+                Op::Reroute(Entry::pack_reroute(number, &reroute)?)
+            }
             Call::Seal => Op::Seal,
             Call::Status => Op::Status,
             Call::Wait => Op::Wait,

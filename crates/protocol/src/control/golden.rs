@@ -9,8 +9,10 @@ use super::link::Link;
 use super::message::*;
 use super::packed::Packed;
 use super::placement::Digests;
+use super::record::Entry;
 use super::register::{Keepers, Memory};
 use super::shares;
+use super::shares::routes::{Plan, Routed};
 use super::stored::golden::*;
 use super::survey::Survey;
 use crate::request::{Caller, Holdup, Inventory, Status, Stock, Trouble, Verdict};
@@ -47,6 +49,7 @@ fn calls() -> [(&'static str, String); 4] {
         Op::Rejoin(TICKET),
         Op::Renew,
         Op::Watch(vec![(71, Trouble::Slow)]),
+        Op::Reroute(Entry::pack_reroute(83, &reroute()).unwrap()),
         Op::Inventory,
     ];
     let ask = |route| Ask {
@@ -141,6 +144,7 @@ fn votes() -> [(&'static str, String); 2] {
     };
     let report = Report {
         serial: 56,
+        routed: 84,
         checked: 57,
         saved: TALLY,
         opened: TALLY.plus(TALLY),
@@ -177,6 +181,7 @@ fn votes() -> [(&'static str, String); 2] {
 fn orders() -> [(&'static str, String); 2] {
     let mut survey = Survey::of(&record(), Some(&batch()));
     let parts = shares::split(&mut survey, 60, batch(), |_| true);
+    let changes = Routed::new(0, 0, batch()).apply(&Plan::new(1, reroute()), |_| true);
     let share = |parts| Share { upto: 61, parts };
     let decision = Decision {
         verdict: Verdict::Complete,
@@ -209,6 +214,7 @@ fn orders() -> [(&'static str, String); 2] {
         Order::Confirm([0xee; 16]),
         Order::Decided(decision),
         Order::TakeStock,
+        Order::Add(share(changes.unwrap().into_values().collect())),
     ];
     [
         ("member", all(to_member.map(|m| Message::Member(TICKET, m)))),

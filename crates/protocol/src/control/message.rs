@@ -140,6 +140,7 @@ pub enum Op {
     /// The asking host has a reader.
     Renew,
     Watch(Troubles),
+    Reroute(Entry),
     Inventory,
 }
 
@@ -252,6 +253,8 @@ pub struct Promise {
 pub struct Report {
     /// The latest order that it has had.
     pub serial: u32,
+    /// It has acted on the reroutes that concern it, up to one before this position in the log.
+    pub routed: u32,
     /// It has opened its sources, late ones aside, in the log's first `checked` batches.
     pub checked: u32,
     /// The flows that it has saved, and those whose sources it has opened.

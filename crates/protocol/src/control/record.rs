@@ -13,6 +13,7 @@ use super::message::{Decision, Op};
 use super::packed::Packed;
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
+use crate::reroute::Reroute;
 use crate::transport::Basis;
 use crate::{HostId, Ticket};
 
@@ -81,8 +82,9 @@ impl Record {
     pub fn builds_on(&self, earlier: &Self) -> bool {
         self.ticket == earlier.ticket
             && self.tip.len >= earlier.tip.len
-            && (!earlier.sealed || (self.sealed && self.tip == earlier.tip))
-            && (earlier.verdict.is_none() || self.verdict == earlier.verdict)
+            && (!earlier.sealed || (self.sealed && self.flows == earlier.flows))
+            && (earlier.verdict.is_none()
+                || (self.verdict == earlier.verdict && self.tip == earlier.tip))
             && (!earlier.released || self.released)
     }
 
@@ -110,7 +112,9 @@ impl Record {
             Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
                 Error::new(Code::Conflict, "this ID is in use with another manifest"),
             ),
-            Op::Add(_) | Op::Locate(..) | Op::Rejoin(_) | Op::Inventory if self.released => {
+            Op::Add(_) | Op::Reroute(_) | Op::Locate(..) | Op::Rejoin(_) | Op::Inventory
+                if self.released =>
+            {
                 Err(released())
             }
             Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
@@ -184,7 +188,7 @@ impl Tip {
     }
 
     pub fn after(self, entry: &Entry) -> Self {
-        let seed = self.chain ^ u64::from(entry.number);
+        let seed = self.chain ^ entry.key;
         Self {
             len: self.len.saturating_add(1),
             chain: xxh3_64_with_seed(&entry.digest.to_le_bytes(), seed),
@@ -192,17 +196,27 @@ impl Tip {
     }
 }
 
-/// A batch as it is stored and sent: encoded and compressed.
+/// Added to a reroute's number, to keep it apart from the batches'.
+const REROUTE: u64 = 1 << 32;
+
+/// A batch or a reroute as it is stored and sent: encoded and compressed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    pub number: u32,
+    key: u64,
     pub digest: u64,
     body: Arc<Packed>,
 }
 
 impl Entry {
     pub fn pack(number: u32, batch: &Batch) -> Result<Self, Error> {
-        let plain = disk::encode(batch);
+        Self::of(number.into(), disk::encode(batch))
+    }
+
+    pub fn pack_reroute(number: u32, reroute: &Reroute) -> Result<Self, Error> {
+        Self::of(REROUTE + u64::from(number), disk::encode(reroute))
+    }
+
+    fn of(key: u64, plain: Vec<u8>) -> Result<Self, Error> {
         if plain.len() > MAX_BATCH_BYTES {
             let message = format!(
                 "the batch encodes to {} bytes, and the limit is {MAX_BATCH_BYTES}",
@@ -212,23 +226,38 @@ impl Entry {
         }
 
         Ok(Self {
-            number,
+            key,
             digest: xxh3_64(&plain),
             body: Arc::new(Packed::new(&plain)),
         })
     }
 
+    /// `None` for a reroute.
+    pub fn batch_number(&self) -> Option<u32> {
+        self.key.try_into().ok()
+    }
+
     pub fn unpack(&self) -> Option<Batch> {
-        self.body.unpack()
+        self.batch_number().and_then(|_| self.body.unpack())
+    }
+
+    pub fn unpack_reroute(&self) -> Option<Reroute> {
+        (self.key >= REROUTE).then(|| self.body.unpack())?
+    }
+
+    /// `None` if it cannot be decoded.
+    pub fn expanded_bytes(&self) -> Option<u64> {
+        let batch = self.unpack().map(|batch| batch.expanded_bytes());
+        batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes()))
     }
 }
 
-/// A coflow's batches, in the order that they were added.
+/// A coflow's batches and reroutes, in the order that they were added.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     entries: Vec<(Tip, Entry)>,
-    /// Positions by batch number. Most logs have one entry, so the first is left out.
-    later: BTreeMap<u32, u32>,
+    /// Positions by key. Most logs have one entry, so the first is left out.
+    later: BTreeMap<u64, u32>,
     bytes: usize,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
@@ -258,10 +287,31 @@ impl Log {
     }
 
     pub fn position_of(&self, number: u32) -> Option<u32> {
+        self.find(number.into())
+    }
+
+    /// The position of the entry that has this one's kind and number.
+    pub fn position_like(&self, entry: &Entry) -> Option<u32> {
+        self.find(entry.key)
+    }
+
+    fn find(&self, key: u64) -> Option<u32> {
         match self.entries.first() {
-            Some((_, first)) if first.number == number => Some(0),
-            _ => self.later.get(&number).copied(),
+            Some((_, first)) if first.key == key => Some(0),
+            _ => self.later.get(&key).copied(),
         }
+    }
+
+    /// Their positions, in order.
+    pub fn reroutes(&self) -> Vec<u32> {
+        let first = self
+            .entries
+            .first()
+            .filter(|(_, first)| first.key >= REROUTE);
+        let later = self.later.range(REROUTE..).map(|(_, &position)| position);
+        let mut positions = Vec::from_iter(first.map(|_| 0).into_iter().chain(later));
+        positions.sort_unstable();
+        positions
     }
 
     pub fn since(&self, len: u32) -> Vec<Entry> {
@@ -275,8 +325,8 @@ impl Log {
     /// What the entries expand to. Each is unpacked once, and only if this is asked.
     pub fn expanded_bytes(&mut self) -> u64 {
         let (counted, sum) = self.expanded;
-        let rest = (counted..self.len()).filter_map(|at| self.get(at).unpack());
-        let sum = sum + rest.map(|batch| batch.expanded_bytes()).sum::<u64>();
+        let rest = (counted..self.len()).filter_map(|at| self.get(at).expanded_bytes());
+        let sum = sum + rest.sum::<u64>();
         self.expanded = (self.len(), sum);
         sum
     }
@@ -288,7 +338,7 @@ impl Log {
     pub fn push(&mut self, entry: Entry) {
         match self.len() {
             0 => self.entries.reserve_exact(1),
-            position => _ = self.later.insert(entry.number, position),
+            position => _ = self.later.insert(entry.key, position),
         }
         self.bytes += entry.body.len();
         self.entries.push((self.tip().after(&entry), entry));
@@ -297,7 +347,7 @@ impl Log {
     /// Removes the last entry, and returns the tip that it had.
     pub fn pop(&mut self) -> Option<Tip> {
         let (tip, entry) = self.entries.pop()?;
-        self.later.remove(&entry.number);
+        self.later.remove(&entry.key);
         self.bytes -= entry.body.len();
         self.expanded = (0, 0);
         Some(tip)

@@ -4,6 +4,7 @@
 //! order. That is a running stable matching between uplinks and downlinks, with no one in charge.
 //! Nothing here is stored: after a crash, the control plane opens the coflows again.
 
+mod bars;
 mod coflows;
 mod common;
 mod config;
@@ -51,6 +52,7 @@ pub use shape::Shape;
 pub use types::*;
 pub use wire::{DataHeader, ENVELOPE_BYTES, News};
 
+use self::bars::Bars;
 use self::coflows::Coflows;
 use self::common::Common;
 use self::early::EarlyOffers;
@@ -70,6 +72,7 @@ pub struct Transport {
     sender: Sender,
     receiver: Receiver,
     early: EarlyOffers,
+    bars: Bars,
     /// Coflows whose totals may have changed since the [`Port`] last took them.
     touched: FxHashSet<Ticket>,
     loss: RecentLoss,
@@ -82,6 +85,7 @@ impl Transport {
             sender: Sender::new(&config, Handles::new(&mut rng)),
             receiver: Receiver::new(&config, Handles::new(&mut rng)),
             early: EarlyOffers::default(),
+            bars: Bars::default(),
             touched: FxHashSet::default(),
             loss: RecentLoss::default(),
             common: Common {
@@ -136,6 +140,13 @@ impl Transport {
         }
     }
 
+    /// Turns away a flow's offers from this sender, or with `None` from any.
+    pub fn bar(&mut self, key: FlowKey, sender: Option<HostId>) {
+        if self.common.coflows.slot(key.ticket).is_some() {
+            self.bars.add(key, sender);
+        }
+    }
+
     /// Forgets whatever was received of a flow.
     pub fn forget(&mut self, key: FlowKey) {
         if let Some(slot) = self.common.coflows.slot(key.ticket) {
@@ -164,6 +175,7 @@ impl Transport {
             self.sender.close(&mut self.common, slot);
             self.receiver.close(&mut self.common, slot);
             self.common.coflows.close(slot);
+            self.bars.close(ticket);
         }
     }
 
@@ -275,12 +287,14 @@ impl Transport {
         } = self;
         match frame {
             Frame::Offer(offer) => match common.coflows.slot(offer.key.ticket) {
-                Some(slot) => {
+                Some(slot) if !self.bars.has(offer.key, from) => {
                     self.touched.insert(offer.key.ticket);
                     receiving.handle_offer(now, common, slot, from, offer)
                 }
-                None => {
-                    early.keep(now, from, offer);
+                known => {
+                    if known.is_none() {
+                        early.keep(now, from, offer);
+                    }
                     common.outbox.push(
                         from,
                         Frame::Later {

@@ -12,6 +12,7 @@ use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Op, Standing};
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
+use crate::control::shares::routes::{Routed, no_flow};
 use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error, Status, Stock, Troubles, Verdict};
 use crate::{FlowId, HostId, MILLISECOND, Nanos};
@@ -132,8 +133,11 @@ impl Steward {
             self.lease.renew(cx.now());
         }
         match ask.op {
-            Op::Add(entry) => {
-                let position = self.add(cx, record, entry)?;
+            Op::Add(entry) | Op::Reroute(entry) => {
+                let position = match entry.batch_number() {
+                    Some(number) => self.add(cx, record, number, entry)?,
+                    None => self.reroute(cx, record, entry)?,
+                };
                 let until = cx.now() + cx.link().patience();
                 return Ok(Hold::Added { position, until });
             }
@@ -143,6 +147,10 @@ impl Steward {
             Op::Status if record.verdict.is_none() => {
                 let until = self.crew.as_mut().map_or(cx.now(), |crew| crew.poll(cx));
                 return Ok(Hold::Progress { until });
+            }
+            // The host may not have heard that a reroute has taken the flow from it.
+            Op::Locate(flow, Standing::Receives) if !self.term.log.reroutes().is_empty() => {
+                return Ok(Hold::Locate(flow, Standing::Joined));
             }
             Op::Locate(flow, standing) => return Ok(Hold::Locate(flow, standing)),
             Op::Rejoin(_) => return Ok(Hold::Rejoin),
@@ -155,8 +163,14 @@ impl Steward {
     }
 
     /// Appends a batch to the log, unless it is there, and returns its position.
-    fn add(&mut self, cx: &mut Context, record: &Record, entry: Entry) -> Result<u32, Error> {
-        let (log, number) = (&self.term.log, entry.number);
+    fn add(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        number: u32,
+        entry: Entry,
+    ) -> Result<u32, Error> {
+        let log = &self.term.log;
         if let Some(position) = log.position_of(number) {
             let message = format!("batch {number} was added with other flows");
             let same = log.get(position).digest == entry.digest;
@@ -349,8 +363,7 @@ impl Steward {
         standing: Standing,
     ) -> Result<(), Error> {
         let (log, FlowId { batch, index }) = (&self.term.log, flow);
-        let position = log.position_of(batch).filter(|&at| at < record.tip.len);
-        let found = position.and_then(|at| log.get(at).unpack());
+        let found = Routed::of(log, record.tip.len, batch);
         let ends = found.and_then(|found| shares::ends(&found, [index].into_iter()).next());
         match (ends, &mut self.crew) {
             (Some((_, _, receiver)), _) if receiver != reader => {
@@ -363,10 +376,7 @@ impl Steward {
             (Some(_), Some(crew)) => {
                 crew.share_again(cx, log, record, Phase::Admitted, |host| host == reader)
             }
-            _ => {
-                let message = format!("the coflow has no flow {index} in batch {batch}");
-                return Err(Error::new(Code::NotFound, message));
-            }
+            _ => return Err(no_flow(flow)),
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod admission;
 mod calls;
 mod crew;
 mod lease;
+mod reroute;
 mod term;
 
 use std::collections::VecDeque;
@@ -342,8 +343,12 @@ impl Steward {
         // Two clients may race for one batch number, so a batch moves only once it is chosen.
         while crew.shared < record.tip.len {
             let entry = self.term.log.get(crew.shared);
+            let Some(number) = entry.batch_number() else {
+                crew.share_reroutes(cx, &self.term.log, record);
+                continue;
+            };
             match crew.unpack(entry) {
-                Some(batch) => crew.share(cx, record, Phase::Admitted, entry.number, batch),
+                Some(batch) => crew.share(cx, record, Phase::Admitted, number, batch),
                 None => crew.shared += 1,
             }
         }

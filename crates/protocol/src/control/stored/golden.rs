@@ -11,6 +11,7 @@ use crate::control::record::{Leases, Record, Saved, Tip};
 use crate::control::register::{Ballot, Version};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
+use crate::reroute::{Move, Reroute, SenderMove};
 use crate::transport::Basis;
 use crate::{FlowId, HostId, Ticket};
 
@@ -97,6 +98,28 @@ pub fn roster(hosts: &[HostId]) -> Roster {
     Roster::new(hosts.into(), &Arc::new(racks.into()))
 }
 
+pub fn reroute() -> Reroute {
+    let sender = &batch().groups[0].senders[0];
+    let flow = Some(FlowId { batch: 0, index: 0 });
+    Reroute {
+        senders: vec![SenderMove {
+            hosts: Move {
+                from: sender.host,
+                to: 85,
+                flow,
+            },
+            source: Some((sender.source.clone(), Some(86))),
+            late: true,
+        }],
+        receivers: vec![Move {
+            from: batch().groups[0].receivers[0].host,
+            to: 87,
+            flow: None,
+        }],
+        user: Some(88),
+    }
+}
+
 pub fn batch() -> Batch {
     let extent = Extent {
         path: "e".into(),
@@ -176,6 +199,7 @@ fn records_keep_their_bytes() {
         previous: Some(roster(&[0, 1])),
     };
     let digest = Entry::pack(0, &batch()).unwrap().digest;
+    let rerouting = Entry::pack_reroute(91, &reroute()).unwrap();
     let mut limited = batch();
     limited.limit_to(41);
     let promise = Promise {
@@ -189,6 +213,10 @@ fn records_keep_their_bytes() {
         ("mark", stored(Key::Mark, hex(&MARK))),
         ("slot", stored(Key::Slot(ID), hex(&slot()))),
         ("batch", stored(Key::Batch(ID, 39), hex(&(40u64, entry())))),
+        (
+            "reroute",
+            stored(Key::Batch(ID, 89), hex(&(90u64, rerouting))),
+        ),
         ("final", stored(Key::Final(ID), hex(&last()))),
         ("member", stored(Key::Member(TICKET), hex(&ID))),
         ("stamp", stored(Key::Stamp(TICKET, FLOW), hex(&TALLY))),
@@ -214,7 +242,7 @@ fn records_keep_their_bytes() {
 fn error_codes_keep_their_numbers() {
     let codes = "BadManifest TooLarge NotFound Expired Forbidden Conflict Sealed Overloaded \
         NoSpace OverQuota Draining Unavailable WrongHost SourceMissing SourceChanged \
-        SourceForbidden HostLost DataLost Cancelled LeaseExpired Released";
+        SourceForbidden HostLost DataLost Cancelled LeaseExpired Released Decided";
     for (number, name) in (0..).zip(codes.split_whitespace()) {
         let code: Code = disk::decode(&[number]).unwrap();
         assert_eq!(format!("{code:?}"), name);

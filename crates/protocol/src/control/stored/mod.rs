@@ -52,9 +52,8 @@ fn is_understood(key: Key, value: &[u8]) -> bool {
         Key::Mark => is::<Mark>(value),
         Key::Slot(_) => is::<Slot<Value>>(value),
         Key::Final(_) => is::<Final>(value),
-        Key::Batch(..) => {
-            disk::decode::<(u64, Entry)>(value).is_some_and(|(_, entry)| entry.unpack().is_some())
-        }
+        Key::Batch(..) => disk::decode::<(u64, Entry)>(value)
+            .is_some_and(|(_, entry)| entry.expanded_bytes().is_some()),
         Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
         Key::Tombstones(_) => is::<TombstonePage>(value),
         Key::Charge(_) => is::<(String, Promise)>(value),

@@ -19,6 +19,7 @@ impl Member {
     pub fn report(&mut self, cx: &mut Context, net: &Port, ahead: Option<CoflowId>) {
         let report = Report {
             serial: self.serial,
+            routed: 0,
             checked: self.sources.checked(self.upto),
             saved: self.saved,
             opened: self.sources.opened(),

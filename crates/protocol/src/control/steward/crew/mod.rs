@@ -16,6 +16,7 @@ use crate::control::link::Watch;
 use crate::control::message::{Brief, Message, Order, Report, Share, ToMember};
 use crate::control::record::{Entry, Log, Record, Saved};
 use crate::control::register::Ballot;
+use crate::control::shares::routes::{Plan, Routed, undecodable};
 use crate::control::shares::{self, Part};
 use crate::control::survey::Survey;
 use crate::control::tally::Tally;
@@ -57,6 +58,8 @@ struct MemberView {
     /// It has parts in the log's first `shared` batches, and has checked the first `checked`.
     shared: u32,
     checked: u32,
+    /// What its reports must say of reroutes. Any other is about flows that it has had or will have.
+    routed: u32,
     /// How many flows it receives and sends, and what it last said of them.
     receives: u32,
     sends: u32,
@@ -82,6 +85,11 @@ impl MemberView {
         self.opened.flows == self.sends
     }
 
+    /// Whether reroutes have taken all its flows. It stays in the crew, to hear of that.
+    fn is_replaced(&self) -> bool {
+        self.receives == 0 && self.sends == 0
+    }
+
     fn is_done(&self) -> bool {
         self.is_saved() && !self.sending
     }
@@ -105,7 +113,12 @@ impl MemberView {
     fn take_on(&mut self, parts: &[Part], upto: u32) {
         self.receives += parts.iter().map(Part::flows_in).sum::<u64>() as u32;
         self.sends += parts.iter().map(Part::flows_out).sum::<u64>() as u32;
-        self.sending |= parts.iter().any(|part| !part.sends.is_empty());
+        for change in parts.iter().filter_map(|part| part.change.as_ref()) {
+            self.receives -= change.flows_in() as u32;
+            self.sends -= change.flows_out as u32;
+        }
+        self.routed = self.routed.max(shares::routed(parts));
+        self.sending |= self.sends > 0 && parts.iter().any(|part| !part.sends.is_empty());
         self.busy_serial = self.serial + 1;
         self.shared = upto;
     }
@@ -230,27 +243,68 @@ impl Crew {
         phase: Phase,
         wanted: impl Fn(HostId) -> bool,
     ) {
+        for (host, parts) in self.deal(log, wanted) {
+            self.join(cx, record, phase, Sending::Again, host, parts);
+        }
+    }
+
+    /// Shares out the reroutes that come next in the log. Each host that they concern gets its
+    /// whole share, so that it cannot act on one and lack what came before.
+    pub fn share_reroutes(&mut self, cx: &mut Context, log: &Log, record: &Record) {
+        let before = self.shared;
+        while self.shared < record.tip.len && log.get(self.shared).batch_number().is_none() {
+            self.shared += 1;
+        }
+        for (host, parts) in self.deal(log, |_| true) {
+            if shares::routed(&parts) > before {
+                let sending = if self.has(host) {
+                    Sending::Again
+                } else {
+                    Sending::First
+                };
+                self.join(cx, record, Phase::Admitted, sending, host, parts);
+            }
+        }
+    }
+
+    /// These hosts' parts of all that has been shared out: each batch's, and then the changes to it.
+    fn deal(&mut self, log: &Log, wanted: impl Fn(HostId) -> bool) -> BTreeMap<HostId, Vec<Part>> {
         self.survey.rewind();
         let mut shares: BTreeMap<HostId, Vec<Part>> = BTreeMap::new();
-        for entry in (0..self.shared).map(|position| log.get(position)) {
-            let Some(batch) = self.unpack(entry) else {
+        let plans = Plan::all(log, self.shared).unwrap_or_else(|error| {
+            self.fault = Some(error.into());
+            Vec::new()
+        });
+        for position in 0..self.shared {
+            let entry = log.get(position);
+            let Some((number, batch)) = entry
+                .batch_number()
+                .and_then(|n| Some((n, self.unpack(entry)?)))
+            else {
                 continue;
             };
-            for (host, part) in shares::split(&mut self.survey, entry.number, batch, &wanted) {
+            let routed = (!plans.is_empty()).then(|| Routed::new(number, position, batch.clone()));
+            let mut parts = Vec::from_iter(shares::split(&mut self.survey, number, batch, &wanted));
+            if let Some(mut routed) = routed {
+                for plan in &plans {
+                    match routed.apply(plan, &wanted) {
+                        Ok(changes) => parts.extend(changes),
+                        Err(error) => self.fault = Some(error.into()),
+                    }
+                }
+            }
+            for (host, part) in parts {
                 shares.entry(host).or_default().push(part);
             }
         }
-        for (host, parts) in shares {
-            self.join(cx, record, phase, Sending::Again, host, parts);
-        }
+        shares
     }
 
     /// A batch that cannot be read fails the coflow, which must never complete without it.
     pub fn unpack(&mut self, entry: &Entry) -> Option<Batch> {
         let batch = entry.unpack();
         if batch.is_none() {
-            let message = format!("batch {} cannot be decoded", entry.number);
-            self.fault = Some(Box::new(Error::new(Code::BadManifest, message)));
+            self.fault = Some(undecodable().into());
         }
         batch
     }
@@ -281,6 +335,9 @@ impl Crew {
             ..MemberView::default()
         };
         member.take_on(&parts, self.shared);
+        if member.is_replaced() {
+            (member.checked, member.progress) = (self.shared, Saved::default());
+        }
         member.serial += 1;
         let brief = Brief {
             id: self.id,
@@ -326,6 +383,9 @@ impl Crew {
             (report.pulse).inspect(|&pulse| stragglers.on_pulse(from, pulse));
         }
         let member = &mut self.members[at];
+        if report.routed != member.routed || member.is_replaced() {
+            return;
+        }
         member.heard_serial = report.serial;
         member.answer_by = None;
         member.checked = member.checked.max(report.checked);
@@ -358,11 +418,11 @@ impl Crew {
         flows.sort_unstable();
         let mut by_sender: BTreeMap<HostId, Vec<FlowId>> = BTreeMap::new();
         for run in flows.chunk_by(|a, b| a.batch == b.batch) {
-            let position = log.position_of(run[0].batch);
-            let Some(batch) = position.and_then(|at| log.get(at).unpack()) else {
+            let Some(batch) = Routed::of(log, self.shared, run[0].batch) else {
                 continue;
             };
-            for (index, sender, _) in shares::ends(&batch, run.iter().map(|flow| flow.index)) {
+            let ends = shares::ends(&batch, run.iter().map(|flow| flow.index));
+            for (index, sender, _) in ends.filter(|ends| ends.2 == receiver) {
                 let batch = run[0].batch;
                 by_sender
                     .entry(sender)

@@ -1,5 +1,7 @@
 //! Checks a batch, and cuts it into one part for each host.
 
+pub mod routes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -23,6 +25,44 @@ pub struct Part {
     /// Declared bytes to receive.
     pub reserve: u64,
     pub stake: Stake,
+    /// Set if the part is what a reroute changes. The rest of it is then what the host gains.
+    pub change: Option<Box<Change>>,
+}
+
+/// What one reroute takes from a host in one batch, and what it does to the other ends of its flows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Change {
+    /// The reroute's, in the log.
+    pub position: u32,
+    /// Flows that it no longer receives, with the host that does, and their declared bytes.
+    pub leaving: Vec<(Receives, HostId)>,
+    pub unreserve: u64,
+    /// The first flows of the sources that it no longer sends, and what those counted for.
+    pub closing: Vec<u32>,
+    pub flows_out: u64,
+    pub source_bytes: u64,
+    pub retargets: Vec<Retarget>,
+    /// Flows that it receives from another host now, each with the one before.
+    pub barred: Vec<(u32, HostId)>,
+    /// The first flows of the entries whose declared sizes no longer bind.
+    pub resized: Vec<u32>,
+}
+
+impl Change {
+    pub fn flows_in(&self) -> u64 {
+        self.leaving
+            .iter()
+            .map(|(run, _)| u64::from(run.count))
+            .sum()
+    }
+}
+
+/// New hosts for some of the targets of one group's sources.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Retarget {
+    /// The first flow of each source.
+    pub firsts: Vec<u32>,
+    pub targets: Vec<(u32, HostId)>,
 }
 
 /// One host's sources that go to the same targets.
@@ -33,7 +73,7 @@ pub struct Sends {
 }
 
 /// A group's receivers, and in a declared mesh their hosts' loads.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Targets {
     pub hosts: Vec<HostId>,
     pub loads: Vec<Level>,
@@ -52,9 +92,9 @@ pub struct Feed {
 /// One receiver's flows in one group.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Receives {
-    first: u32,
-    stride: u32,
-    count: u32,
+    pub first: u32,
+    pub stride: u32,
+    pub count: u32,
     /// Their declared total.
     pub bytes: Option<u64>,
 }
@@ -91,16 +131,7 @@ pub fn check(batch: &Batch, placement: &Placement) -> Result<(), Error> {
         let message = format!("the batch has {flows} flows, and the limit is {MAX_FLOWS}");
         return Err(Error::new(Code::TooLarge, message));
     }
-    let mut longest = 0;
-    for sender in batch.senders() {
-        sender
-            .source
-            .path_lengths(|length| longest = longest.max(length));
-    }
-    if longest > MAX_PATH_BYTES {
-        let message = format!("a path has {longest} bytes, and the limit is {MAX_PATH_BYTES}");
-        return Err(Error::new(Code::BadManifest, message));
-    }
+    check_paths(batch.senders().map(|sender| &sender.source))?;
     let expanded = batch.expanded_bytes();
     if expanded > MAX_EXPANDED_BATCH_BYTES {
         let message = format!(
@@ -108,10 +139,27 @@ pub fn check(batch: &Batch, placement: &Placement) -> Result<(), Error> {
         );
         return Err(Error::new(Code::TooLarge, message));
     }
-    let mut hosts = batch.groups.iter().flat_map(|group| {
+    let hosts = batch.groups.iter().flat_map(|group| {
         let senders = group.senders.iter().map(|sender| sender.host);
         senders.chain(group.receivers.iter().map(|receiver| receiver.host))
     });
+    check_hosts(hosts, placement)
+}
+
+pub fn check_paths<'a>(sources: impl Iterator<Item = &'a Source>) -> Result<(), Error> {
+    let mut longest = 0;
+    sources.for_each(|source| source.path_lengths(|length| longest = longest.max(length)));
+    if longest > MAX_PATH_BYTES {
+        let message = format!("a path has {longest} bytes, and the limit is {MAX_PATH_BYTES}");
+        return Err(Error::new(Code::BadManifest, message));
+    }
+    Ok(())
+}
+
+pub fn check_hosts(
+    mut hosts: impl Iterator<Item = HostId>,
+    placement: &Placement,
+) -> Result<(), Error> {
     match hosts.find(|&host| !placement.contains(host)) {
         Some(host) => {
             let message = format!("host {host} is not in the cluster's host list");
@@ -154,6 +202,12 @@ pub fn ends<'a>(
 enum SameTargets {
     Host(HostId),
     Group { first: u32 },
+}
+
+/// The position in the log just past the last reroute that these parts tell of.
+pub fn routed(parts: &[Part]) -> u32 {
+    let changes = parts.iter().filter_map(|part| part.change.as_ref());
+    changes.map(|change| change.position + 1).max().unwrap_or(0)
 }
 
 /// Cuts the log's next batch into parts, for the hosts that are `wanted`.

@@ -1,0 +1,466 @@
+//! Which host has each entry of a batch, once the log's reroutes are applied.
+//!
+//! A batch is always shared out as it was submitted, and each later reroute as a change to that. So
+//! the rank stays, and every steward deals the same shares. An entry never returns to a host that
+//! has had it. What a host was once told to give up therefore stays so, however late it hears.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::control::placement::Placement;
+use crate::control::record::Log;
+use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets};
+use crate::manifest::{Batch, Group, Source};
+use crate::request::{Code, Error};
+use crate::reroute::{Move, Reroute, SenderMove};
+use crate::transport::Load;
+use crate::{FlowId, HostId};
+
+const SENDS: usize = 0;
+const RECEIVES: usize = 1;
+
+/// A reroute, with its moves by what they name. Arrays are for senders, then receivers.
+pub struct Plan {
+    position: u32,
+    reroute: Reroute,
+    by_host: [FxHashMap<HostId, usize>; 2],
+    by_flow: [BTreeMap<FlowId, usize>; 2],
+}
+
+impl Plan {
+    pub fn new(position: u32, reroute: Reroute) -> Self {
+        let (mut by_host, mut by_flow) = <([FxHashMap<_, _>; 2], [BTreeMap<_, _>; 2])>::default();
+        let senders = reroute.senders.iter().map(|it| (SENDS, &it.hosts));
+        let receivers = reroute.receivers.iter().map(|it| (RECEIVES, it));
+        for (at, (side, one)) in senders.enumerate().chain(receivers.enumerate()) {
+            match one.flow {
+                Some(flow) => by_flow[side].insert(flow, at),
+                None => by_host[side].insert(one.from, at),
+            };
+        }
+        Self {
+            position,
+            reroute,
+            by_host,
+            by_flow,
+        }
+    }
+
+    /// Those among the first `len` entries of the log, in order.
+    pub fn all(log: &Log, len: u32) -> Result<Vec<Self>, Error> {
+        let positions = log.reroutes().into_iter().filter(|&at| at < len);
+        positions
+            .map(|at| {
+                Ok(Self::new(
+                    at,
+                    log.get(at).unpack_reroute().ok_or_else(undecodable)?,
+                ))
+            })
+            .collect()
+    }
+
+    fn hosts(&self, side: usize, at: usize) -> Move {
+        match side {
+            SENDS => self.reroute.senders[at].hosts,
+            _ => self.reroute.receivers[at],
+        }
+    }
+}
+
+/// The entries of one group that move, each with the number of its move.
+type Moving = [BTreeMap<usize, usize>; 2];
+
+/// A batch, as some of the reroutes after it have left it.
+pub struct Routed {
+    number: u32,
+    position: u32,
+    pub batch: Batch,
+    /// Each group's first flow.
+    firsts: Vec<u32>,
+    /// Group, side and entry, with a host that has had it.
+    formers: FxHashSet<(usize, usize, usize, HostId)>,
+    /// Groups with a source of another name, whose receivers' sizes are no longer promises.
+    resized: FxHashSet<usize>,
+}
+
+impl Routed {
+    pub fn new(number: u32, position: u32, mut batch: Batch) -> Self {
+        (batch.groups).retain(|group| !group.senders.is_empty() && !group.receivers.is_empty());
+        Self {
+            number,
+            position,
+            firsts: shares::groups(&batch).map(|(first, _)| first).collect(),
+            batch,
+            formers: FxHashSet::default(),
+            resized: FxHashSet::default(),
+        }
+    }
+
+    /// The batch with this number, as the first `len` entries of the log have it.
+    pub fn of(log: &Log, len: u32, number: u32) -> Option<Batch> {
+        let position = log.position_of(number).filter(|&at| at < len)?;
+        let mut routed = Self::new(number, position, log.get(position).unpack()?);
+        for plan in Plan::all(log, len).ok()? {
+            routed.apply(&plan, |_| false).ok()?;
+        }
+        Some(routed.batch)
+    }
+
+    /// Applies the log's next reroute, and returns what that means for the hosts that are `wanted`.
+    pub fn apply(
+        &mut self,
+        plan: &Plan,
+        wanted: impl Fn(HostId) -> bool,
+    ) -> Result<BTreeMap<HostId, Part>, Error> {
+        let mut parts = Parts {
+            all: BTreeMap::new(),
+            batch: self.number,
+            position: plan.position,
+            wanted,
+        };
+        if plan.position > self.position {
+            for (at, moving) in self.moving(plan)? {
+                self.move_entries(plan, at, &moving, &mut parts)?;
+            }
+        }
+        Ok(parts.all)
+    }
+
+    fn moving(&self, plan: &Plan) -> Result<BTreeMap<usize, Moving>, Error> {
+        let mut moving: BTreeMap<usize, Moving> = BTreeMap::new();
+        for side in [SENDS, RECEIVES] {
+            let by_host = &plan.by_host[side];
+            let groups = self.batch.groups.iter().take_while(|_| !by_host.is_empty());
+            for (at, group) in groups.enumerate() {
+                for entry in 0..entries(group, side) {
+                    if let Some(&one) = by_host.get(&host_of(group, side, entry)) {
+                        moving.entry(at).or_default()[side].insert(entry, one);
+                    }
+                }
+            }
+            let batch = self.number;
+            let named = FlowId { batch, index: 0 }..=FlowId {
+                batch,
+                index: u32::MAX,
+            };
+            for (&flow, &one) in plan.by_flow[side].range(named) {
+                let (at, entry) = self.find(flow, side).ok_or_else(|| no_flow(flow))?;
+                let (host, wanted) = (
+                    host_of(&self.batch.groups[at], side, entry),
+                    plan.hosts(side, one),
+                );
+                if host == wanted.from {
+                    moving.entry(at).or_default()[side].insert(entry, one);
+                } else if host != wanted.to {
+                    let (verb, index) = (["sent", "received"][side], flow.index);
+                    let message = format!("flow {index} of batch {batch} is {verb} by host {host}");
+                    return Err(Error::new(Code::Conflict, message).at(host));
+                }
+            }
+        }
+        Ok(moving)
+    }
+
+    /// A flow's group, and its entry there.
+    fn find(&self, flow: FlowId, side: usize) -> Option<(usize, usize)> {
+        let at = (self.firsts.partition_point(|&first| first <= flow.index)).checked_sub(1)?;
+        let (group, offset) = (
+            &self.batch.groups[at],
+            (flow.index - self.firsts[at]) as usize,
+        );
+        let entries = [
+            offset / group.receivers.len(),
+            offset % group.receivers.len(),
+        ];
+        (entries[SENDS] < group.senders.len()).then_some((at, entries[side]))
+    }
+
+    fn move_entries(
+        &mut self,
+        plan: &Plan,
+        at: usize,
+        moving: &Moving,
+        parts: &mut Parts<impl Fn(HostId) -> bool>,
+    ) -> Result<(), Error> {
+        let group = &mut self.batch.groups[at];
+        let shape = Shape::of(self.firsts[at], group);
+        for side in [SENDS, RECEIVES] {
+            for (&entry, &one) in &moving[side] {
+                let Move { from, to, .. } = plan.hosts(side, one);
+                if self.formers.contains(&(at, side, entry, to)) {
+                    let (index, batch) = (shape.first_of(side, entry), self.number);
+                    let message =
+                        format!("flow {index} of batch {batch} cannot go back to host {to}");
+                    return Err(Error::new(Code::Conflict, message).at(to));
+                }
+                self.formers.insert((at, side, entry, from));
+            }
+        }
+        let renamed = |&one: &usize| plan.reroute.senders[one].source.is_some();
+        let resized = moving[SENDS].values().any(renamed);
+        if resized {
+            self.resized.insert(at);
+        }
+        let checked = !self.resized.contains(&at);
+
+        for (&entry, &one) in &moving[RECEIVES] {
+            let (receiver, to) = (&mut group.receivers[entry], plan.hosts(RECEIVES, one).to);
+            let run = shape.run(entry, receiver.bytes.filter(|_| checked));
+            let reserve = shares::declared(receiver.bytes, shape.total.unwrap_or(0), shape.stride);
+            parts.change(std::mem::replace(&mut receiver.host, to), |change| {
+                change.leaving.push((run, to));
+                change.unreserve = change.unreserve.saturating_add(reserve);
+            });
+            parts.add(to, RECEIVES, shape.load(RECEIVES, reserve), |part| {
+                part.receives.push(run);
+                part.reserve = part.reserve.saturating_add(reserve);
+            });
+        }
+        tell_of_other_ends(group, shape, moving, resized, parts);
+
+        let hosts = group
+            .receivers
+            .iter()
+            .map(|receiver| receiver.host)
+            .collect();
+        let targets = Arc::new(Targets {
+            hosts,
+            loads: Vec::new(),
+        });
+        for (&entry, &one) in &moving[SENDS] {
+            let (sender, first) = (&mut group.senders[entry], shape.first_of(SENDS, entry));
+            let SenderMove {
+                hosts,
+                source,
+                late,
+            } = &plan.reroute.senders[one];
+            parts.change(std::mem::replace(&mut sender.host, hosts.to), |change| {
+                change.closing.push(first);
+                change.flows_out += shape.stride as u64;
+                change.source_bytes += sender.source.expanded_bytes();
+            });
+            let (files, bytes) =
+                (source.clone()).unwrap_or((sender.source.unwrapped().clone(), sender.bytes));
+            (sender.source, sender.bytes) = (as_user(files, plan.reroute.user), bytes);
+            sender.late = *late || (sender.late && source.is_none());
+            let bytes = shares::declared(bytes, shape.total.unwrap_or(0), shape.count);
+            parts.add(hosts.to, SENDS, shape.load(SENDS, bytes), |part| {
+                let feed = Feed {
+                    first,
+                    source: sender.source.clone(),
+                    late: sender.late,
+                    bytes: sender.bytes,
+                };
+                match part
+                    .sends
+                    .last_mut()
+                    .filter(|sends| Arc::ptr_eq(&sends.targets, &targets))
+                {
+                    Some(sends) => sends.feeds.push(feed),
+                    None => part.sends.push(Sends {
+                        targets: targets.clone(),
+                        feeds: vec![feed],
+                    }),
+                }
+            });
+        }
+        Ok(())
+    }
+}
+
+/// Tells the entries that stay of those that move. The group has its new receivers and old senders.
+fn tell_of_other_ends(
+    group: &Group,
+    shape: Shape,
+    moving: &Moving,
+    resized: bool,
+    parts: &mut Parts<impl Fn(HostId) -> bool>,
+) {
+    let staying = |side: usize| {
+        let concerned = (0..entries(group, side)).take_while(move |_| !moving[1 - side].is_empty());
+        concerned.filter(move |entry| !moving[side].contains_key(entry))
+    };
+    let mut sources: BTreeMap<HostId, Vec<u32>> = BTreeMap::new();
+    for entry in staying(SENDS) {
+        let firsts = sources.entry(group.senders[entry].host).or_default();
+        firsts.push(shape.first_of(SENDS, entry));
+    }
+    let target = |&entry: &usize| (entry as u32, group.receivers[entry].host);
+    for (host, firsts) in sources {
+        parts.change(host, |change| {
+            let targets = moving[RECEIVES].keys().map(target).collect();
+            change.retargets.push(Retarget { firsts, targets });
+        });
+    }
+    for column in staying(RECEIVES) {
+        parts.change(group.receivers[column].host, |change| {
+            let former = |&row: &usize| {
+                (
+                    shape.first_of(SENDS, row) + column as u32,
+                    group.senders[row].host,
+                )
+            };
+            change.barred.extend(moving[SENDS].keys().map(former));
+            change
+                .resized
+                .extend(resized.then(|| shape.first_of(RECEIVES, column)));
+        });
+    }
+}
+
+/// A group's flows.
+#[derive(Clone, Copy)]
+struct Shape {
+    first: u32,
+    stride: usize,
+    count: usize,
+    total: Option<u64>,
+}
+
+impl Shape {
+    fn of(first: u32, group: &Group) -> Self {
+        Self {
+            first,
+            stride: group.receivers.len(),
+            count: group.senders.len(),
+            total: shares::total(group),
+        }
+    }
+
+    fn first_of(self, side: usize, entry: usize) -> u32 {
+        self.first + (entry * [self.stride, 1][side]) as u32
+    }
+
+    fn run(self, entry: usize, bytes: Option<u64>) -> Receives {
+        Receives {
+            first: self.first_of(RECEIVES, entry),
+            stride: self.stride as u32,
+            count: self.count as u32,
+            bytes,
+        }
+    }
+
+    fn load(self, side: usize, bytes: u64) -> Load {
+        Load {
+            flows: [self.stride, self.count][side] as u32,
+            bytes: self.total.and(Some(bytes)),
+        }
+    }
+}
+
+/// What one reroute means for each host in one batch.
+struct Parts<F> {
+    all: BTreeMap<HostId, Part>,
+    batch: u32,
+    position: u32,
+    wanted: F,
+}
+
+impl<F: Fn(HostId) -> bool> Parts<F> {
+    fn of(&mut self, host: HostId) -> Option<&mut Part> {
+        let fresh = || {
+            let mut part = Part {
+                batch: self.batch,
+                ..Part::default()
+            };
+            part.change.get_or_insert_default().position = self.position;
+            part.stake.loads = [Load {
+                flows: 0,
+                bytes: Some(0),
+            }; 2];
+            part
+        };
+        (self.wanted)(host).then(|| self.all.entry(host).or_insert_with(fresh))
+    }
+
+    fn change(&mut self, host: HostId, edit: impl FnOnce(&mut Change)) {
+        if let Some(change) = self.of(host).and_then(|part| part.change.as_mut()) {
+            edit(change);
+        }
+    }
+
+    fn add(&mut self, host: HostId, side: usize, more: Load, edit: impl FnOnce(&mut Part)) {
+        if let Some(part) = self.of(host) {
+            let load = &mut part.stake.loads[side];
+            load.flows += more.flows;
+            load.bytes = (load.bytes.zip(more.bytes)).map(|(had, more)| had.saturating_add(more));
+            edit(part);
+        }
+    }
+}
+
+fn entries(group: &Group, side: usize) -> usize {
+    [group.senders.len(), group.receivers.len()][side]
+}
+
+fn host_of(group: &Group, side: usize, entry: usize) -> HostId {
+    match side {
+        SENDS => group.senders[entry].host,
+        _ => group.receivers[entry].host,
+    }
+}
+
+fn as_user(source: Source, user: Option<u32>) -> Source {
+    match user {
+        Some(user) => Source::AsUser {
+            user,
+            source: source.into(),
+        },
+        None => source,
+    }
+}
+
+pub fn undecodable() -> Error {
+    Error::new(Code::BadManifest, "a batch or a reroute cannot be decoded")
+}
+
+pub fn no_flow(FlowId { batch, index }: FlowId) -> Error {
+    let message = format!("the coflow has no flow {index} in batch {batch}");
+    Error::new(Code::NotFound, message)
+}
+
+/// Refuses a reroute that cannot follow this log.
+pub fn check(log: &Log, reroute: Reroute) -> Result<(), Error> {
+    let is_unknown = |flow: &FlowId| log.position_of(flow.batch).is_none();
+    if let Some(flow) = reroute.moves().filter_map(|one| one.flow).find(is_unknown) {
+        return Err(no_flow(flow));
+    }
+    let mut plans = Plan::all(log, log.len())?;
+    plans.push(Plan::new(log.len(), reroute));
+    for position in 0..log.len() {
+        let entry = log.get(position);
+        if let Some(number) = entry.batch_number() {
+            let mut routed = Routed::new(number, position, entry.unpack().ok_or_else(undecodable)?);
+            (plans.iter()).try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a reroute that no coflow could take.
+pub fn check_alone(reroute: &Reroute, placement: &Placement) -> Result<(), Error> {
+    shares::check_paths(reroute.sources())?;
+    shares::check_hosts(reroute.moves().map(|one| one.to), placement)?;
+    let unnamed = |it: &SenderMove| it.source.is_some() && it.hosts.flow.is_none();
+    let reason = if reroute.moves().next().is_none() {
+        "the reroute has no senders or receivers".into()
+    } else if let Some(one) = reroute.moves().find(|one| one.from == one.to) {
+        format!("host {} cannot stand in for itself", one.to)
+    } else if reroute.senders.iter().any(unnamed) {
+        "a new source is for one entry, so name one of its flows".into()
+    } else if has_repeats(reroute.senders.iter().map(|it| &it.hosts))
+        || has_repeats(reroute.receivers.iter())
+    {
+        "the reroute names a host or a flow twice on one side".into()
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(Code::BadManifest, reason))
+}
+
+fn has_repeats<'a>(mut moves: impl Iterator<Item = &'a Move>) -> bool {
+    let mut seen = FxHashSet::default();
+    !moves.all(|one| seen.insert(one.flow.ok_or(one.from)))
+}

@@ -1,0 +1,53 @@
+//! Adds a reroute to the log. Like a batch, it is chosen first and shared afterwards.
+
+use super::Steward;
+use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTES};
+use crate::control::context::Context;
+use crate::control::record::{Entry, Record};
+use crate::control::shares::routes;
+use crate::control::stewarded::check_quota;
+use crate::request::{Code, Error};
+
+impl Steward {
+    /// Appends it, unless it is there, and returns its position.
+    pub(super) fn reroute(
+        &mut self,
+        cx: &mut Context,
+        record: &Record,
+        entry: Entry,
+    ) -> Result<u32, Error> {
+        let log = &mut self.term.log;
+        if let Some(position) = log.position_like(&entry) {
+            let message = "a reroute with this number has other moves";
+            let same = log.get(position).digest == entry.digest;
+            return same
+                .then_some(position)
+                .ok_or(Error::new(Code::Conflict, message));
+        } else if let Some(error) = record.failure() {
+            return Err(error.clone());
+        } else if record.verdict.is_some() {
+            let message = "the coflow is complete, so its flows stay where they are";
+            return Err(Error::new(Code::Decided, message));
+        }
+        let unreadable = || Error::new(Code::BadManifest, "the reroute cannot be decoded");
+        let reroute = entry.unpack_reroute().ok_or_else(unreadable)?;
+        let manifest_bytes = log.bytes_with(&entry);
+        if log.reroutes().len() >= MAX_REROUTES
+            || manifest_bytes > MAX_MANIFEST_BYTES as u64
+            || log.expanded_bytes() + reroute.expanded_bytes() > MAX_EXPANDED_BYTES
+        {
+            let message = format!(
+                "a coflow may have {MAX_REROUTES} reroutes, which with its manifests compress to \
+                 {MAX_MANIFEST_BYTES} bytes and expand to {MAX_EXPANDED_BYTES}"
+            );
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
+        routes::check(log, reroute)?;
+        log.push(entry);
+        let tip = log.tip();
+        self.charge_tenant(cx);
+        self.change(|record| record.tip = tip);
+        Ok(tip.len - 1)
+    }
+}
