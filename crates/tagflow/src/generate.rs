@@ -3,28 +3,43 @@
 use std::io::{self, BufWriter, Write};
 
 use clap::value_parser;
-use tagflow_measure::workload::Shape;
+use tagflow_measure::workload::{Named, Shape};
 
 use crate::run_args::{positive, share};
 
+/// The shape of a workload that has no name.
+const PLAIN: Shape = Shape {
+    hosts: 24,
+    link_gbps: 0.1,
+    stages: 200,
+    seconds: 20.0,
+    load: 0.5,
+    width: 200,
+    undeclared: 0.0,
+};
+
 #[derive(clap::Args)]
 pub struct Args {
+    /// Start from this workload, in place of the defaults below
+    name: Option<Named>,
     /// The same seed and flags give the same workload
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    #[arg(long, default_value_t = 24, value_parser = value_parser!(u16).range(2..))]
-    hosts: u16,
-    /// Each host's link rate, in each direction
-    #[arg(long, default_value_t = 0.1, value_parser = positive)]
-    link_gbps: f64,
-    #[arg(long, default_value_t = 200, value_parser = value_parser!(u32).range(1..=1_000_000))]
-    stages: u32,
-    /// The time of the last arrival
-    #[arg(long, default_value_t = 20.0, value_parser = positive)]
-    seconds: f64,
-    /// The mean offered share of a link
-    #[arg(long, default_value_t = 0.5, value_parser = positive)]
-    load: f64,
+    /// [default: 24]
+    #[arg(long, value_parser = value_parser!(u16).range(2..))]
+    hosts: Option<u16>,
+    /// Each host's link rate, in each direction [default: 0.1]
+    #[arg(long, value_parser = positive)]
+    link_gbps: Option<f64>,
+    /// [default: 200]
+    #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
+    stages: Option<u32>,
+    /// The time of the last arrival [default: 20]
+    #[arg(long, value_parser = positive)]
+    seconds: Option<f64>,
+    /// The mean offered share of a link [default: 0.5]
+    #[arg(long, value_parser = positive)]
+    load: Option<f64>,
     /// The most senders, and the most receivers, in a stage [default: the hosts, up to 200]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1000))]
     width: Option<u16>,
@@ -37,13 +52,15 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let base = args.name.map_or(PLAIN, Named::shape);
+    let hosts = args.hosts.map_or(base.hosts, usize::from);
     let shape = Shape {
-        hosts: args.hosts.into(),
-        link_gbps: args.link_gbps,
-        stages: args.stages as usize,
-        seconds: args.seconds,
-        load: args.load,
-        width: args.width.unwrap_or(args.hosts.min(200)).into(),
+        hosts,
+        link_gbps: args.link_gbps.unwrap_or(base.link_gbps),
+        stages: args.stages.map_or(base.stages, |stages| stages as usize),
+        seconds: args.seconds.unwrap_or(base.seconds),
+        load: args.load.unwrap_or(base.load),
+        width: args.width.map_or(base.width.min(hosts), usize::from),
         undeclared: args.undeclared,
     };
     let mut out = BufWriter::new(io::stdout().lock());

@@ -38,6 +38,7 @@ mod daemon;
 mod demo;
 mod fabric;
 mod generate;
+mod ideal;
 mod operator;
 mod replay;
 mod run_args;
@@ -82,6 +83,8 @@ subcommands! {
     Reload => operator::reload,
     /// Run a workload on simulated hosts
     Sim => sim,
+    /// Run a workload through a fluid model of fair sharing and of central schedulers
+    Ideal => ideal,
     /// Check the promises on many small simulated clusters, under seeded faults
     Soak => soak,
     /// Compare fair sharing with the default policy on a small local cluster

@@ -54,6 +54,8 @@ pub struct Report {
 pub enum Kind {
     Real,
     Simulated,
+    /// Of the fluid model, which moves no bytes.
+    Fluid,
 }
 
 /// What the run was given. Sizes and rates are those after scaling.

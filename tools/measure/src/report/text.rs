@@ -31,9 +31,12 @@ pub fn count(number: u64) -> String {
     }
 }
 
-/// One row for each report, under a row of headings. Gain is against the `fair` run, if any.
+/// One row for each report, under a row of headings. Gain is against the fastest run of fair
+/// sharing, if there is one.
 pub(crate) fn table(reports: &[Report]) -> Vec<Vec<String>> {
-    let fair = reports.iter().find(|report| report.policy == "fair");
+    let is_fair = |report: &&Report| ["fair", "ideal-fair"].contains(&&*report.policy);
+    let mean = |report: &Report| report.summary().mean_ms;
+    let fair = (reports.iter().filter(is_fair)).min_by(|a, b| mean(a).total_cmp(&mean(b)));
     let headings = [
         "policy",
         "mean",
@@ -57,7 +60,12 @@ pub(crate) fn table(reports: &[Report]) -> Vec<Vec<String>> {
             duration(summary.largest_mean_ms),
             format!("{:.1}", summary.slowdown_p99),
             format!("{} of {}", summary.complete, report.stages.len()),
-            if report.verified { "yes" } else { "NO" }.into(),
+            match (report.kind, report.verified) {
+                (Kind::Fluid, _) => "-",
+                (_, true) => "yes",
+                (_, false) => "NO",
+            }
+            .into(),
         ]
     };
     std::iter::once(headings.map(String::from).to_vec())
@@ -80,10 +88,10 @@ pub fn comparison(reports: &[Report]) -> String {
 
 impl Display for Kind {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Kind::Real {
-            "real"
-        } else {
-            "simulated"
+        f.write_str(match self {
+            Self::Real => "real",
+            Self::Simulated => "simulated",
+            Self::Fluid => "fluid model",
         })
     }
 }

@@ -2,6 +2,7 @@
 
 mod generate;
 mod layout;
+mod named;
 mod parse;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use generate::Shape;
 pub use layout::{Group, Numbering};
+pub use named::Named;
 pub use parse::ParseError;
 
 /// Bytes a second on a link of one gigabit.
