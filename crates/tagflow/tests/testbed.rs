@@ -61,6 +61,28 @@ fn both_systems_run_the_workload_beside_other_traffic() {
     assert_eq!(report["ratios"]["worst"], run["ratios"]);
 }
 
+/// Only lower bounds on times, which a slow machine cannot break.
+#[test]
+fn racks_slow_disks_and_faults_hold_both_systems_back_as_they_do_the_model() {
+    if !can_run() {
+        return;
+    }
+    for conditions in [
+        "--rack-hosts 2 --oversubscription 8 --fault gray-link",
+        "--disk-share 0.25 --fault dead-host",
+    ] {
+        let report = report(&format!("versus --scale 0.04 --source-root . {conditions}"));
+        let run = &report["runs"][0];
+        let longest = |system: &str| run[system]["max_ms"].as_f64().unwrap();
+        // Without the conditions, the last stage ends soon after the 320 ms of arrivals.
+        assert!(longest("ideal") > 300.0, "{run}");
+        for system in ["cubic", "tagflow"] {
+            assert!(longest(system) > 0.5 * longest("ideal"), "{run}");
+            assert!(run[system]["involved_mean_ms"].is_f64(), "{run}");
+        }
+    }
+}
+
 /// Only upper bounds, which a slow machine cannot break.
 #[test]
 fn the_links_hold_a_transfer_back() {

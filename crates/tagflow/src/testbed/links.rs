@@ -31,7 +31,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         subject: args.common.subject()?,
         systems: args.systems,
         link_gbps: args.link_gbps,
-        mtu: args.common.mtu,
+        mtu: args
+            .common
+            .mtu
+            .unwrap_or(tagflow_lab::testbed::STANDARD_MTU),
         seconds: args.seconds,
         data_root: args.common.data_root.clone(),
     };

@@ -17,9 +17,9 @@ struct CommonArgs {
     /// Write the report to this file
     #[arg(long, value_name = "FILE", value_parser = writable)]
     json: Option<PathBuf>,
-    /// The network's MTU
-    #[arg(long, default_value_t = 9_000, value_parser = clap::value_parser!(u32).range(1_400..=65_000))]
-    mtu: u32,
+    /// The network's MTU [default: 9000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1_400..=65_000))]
+    mtu: Option<u32>,
     /// Where hosts save what they receive. Memory stands in for a fast disk on each
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     data_root: PathBuf,

@@ -155,6 +155,7 @@ impl Trial<'_> {
             told_gbps: options.link_gbps,
             source: self.source,
             data_root: &options.data_root,
+            disk_bytes_per_s: None,
         };
         self.system.start(&options.subject, site)
     }

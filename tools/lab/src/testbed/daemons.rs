@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tagflow_api::{Client, CoflowId, Extent, FlowId, FlowRange, HostId, State, Submission, new_id};
+use tagflow_store::faults::Switches;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -42,7 +43,11 @@ impl Daemons {
     pub fn start(subject: &Subject, site: Site) -> Result<Self> {
         let (network, hosts, source) = (site.network, site.hosts, site.source);
         let (homes, data) = (Scratch::short()?, Scratch::under(site.data_root)?);
-        let addresses = (0..hosts).map(|host| format!("{}\n", Network::address(host)));
+        let addresses = (0..hosts).map(|host| match network.rack_name(host) {
+            Some(rack) => format!("{} rack={rack}\n", Network::address(host)),
+            None => format!("{}\n", Network::address(host)),
+        });
+        let disk_of = |host: HostId| data.path().join(host.to_string());
         fs::write(homes.path().join("addresses"), String::from_iter(addresses))?;
         let program = subject.program.display();
         let init = Command::new(&subject.program)
@@ -64,9 +69,13 @@ impl Daemons {
         for host in 0..hosts {
             let home = homes.path().join(format!("host-{host}"));
             let config = home.join("tagflow.toml");
-            adjust(&config, &data.path().join(host.to_string()), subject)?;
+            adjust(&config, &disk_of(host), subject)?;
             let mut command = network.host(host).command(&subject.program);
             command.args(["daemon", "--config"]).arg(config);
+            if site.disk_bytes_per_s.is_some() {
+                Switches::install(&disk_of(host))?.set_rate(site.disk_bytes_per_s)?;
+                command.arg("--fault-switches");
+            }
             if subject.no_realtime {
                 deny_realtime(&mut command);
             }
@@ -135,11 +144,8 @@ impl Daemons {
             sleep_until(due);
             let id = new_id();
             let call = async move {
-                let mut status = client.submit(id, &submission).await?;
-                if !status.state.is_verdict() {
-                    let verdict = timeout(PATIENCE, client.wait(id)).await;
-                    status = verdict.context("a stage never ended")??;
-                }
+                let verdict = timeout(PATIENCE, client.submit_and_wait(id, &submission)).await;
+                let status = verdict.context("a stage never ended")??;
                 let failure = status.failure;
                 ensure!(
                     status.state == State::Complete,

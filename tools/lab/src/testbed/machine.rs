@@ -8,10 +8,11 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use procfs::process::Process;
-use procfs::{Current, Meminfo};
+use procfs::{Current, CurrentSI, KernelStats, Meminfo};
 use rustix::fs::FallocateFlags;
 use rustix::process::{Resource, Rlimit, setrlimit};
 use rustix::thread::{CapabilitySet, remove_capability_from_bounding_set};
+use serde::Serialize;
 
 use super::in_parallel;
 use crate::cluster::process::Process as Child;
@@ -23,12 +24,24 @@ const SPARE_BYTES: u64 = 6 << 30;
 /// Puts this thread ahead of ordinary ones, if it may, so that busy cores do not make it late.
 /// Threads and processes that it starts are ordinary.
 pub fn hurry() {
-    let policy = libc::SCHED_RR | libc::SCHED_RESET_ON_FORK;
+    let _ = set_priority(1);
+}
+
+/// Gives this thread a real-time priority, or with 0 makes it ordinary.
+pub fn set_priority(priority: i32) -> io::Result<()> {
+    let policy = match priority {
+        0 => libc::SCHED_OTHER,
+        _ => libc::SCHED_RR,
+    };
     // SAFETY: the parameters are plain integers, and outlive the call.
-    unsafe {
+    let result = unsafe {
         let mut parameters: libc::sched_param = std::mem::zeroed();
-        parameters.sched_priority = 1;
-        libc::sched_setscheduler(0, policy, &parameters);
+        parameters.sched_priority = priority;
+        libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &parameters)
+    };
+    match result {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 
@@ -129,6 +142,43 @@ impl Usage {
         Self {
             cpu_seconds: self.cpu_seconds - earlier.cpu_seconds,
             disk_read_bytes: self.disk_read_bytes - earlier.disk_read_bytes,
+        }
+    }
+}
+
+/// How all the machine's cores have spent their time so far.
+#[derive(Clone, Copy)]
+pub struct Ticks {
+    busy: u64,
+    idle: u64,
+    stolen: u64,
+}
+
+/// A run with a busy share near 1, or much stolen, says more of the machine than of the system.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Load {
+    pub busy_share: f64,
+    /// By the hypervisor, if this is a virtual machine.
+    pub stolen_share: f64,
+}
+
+impl Ticks {
+    pub fn now() -> Result<Self> {
+        let all = KernelStats::current()?.total;
+        let interrupts = all.irq.unwrap_or(0) + all.softirq.unwrap_or(0);
+        Ok(Self {
+            busy: all.user + all.nice + all.system + interrupts,
+            idle: all.idle + all.iowait.unwrap_or(0),
+            stolen: all.steal.unwrap_or(0),
+        })
+    }
+
+    pub fn since(self, earlier: Self) -> Load {
+        let passed = |ticks: fn(Self) -> u64| ticks(self).saturating_sub(ticks(earlier)) as f64;
+        let all = passed(|ticks| ticks.busy + ticks.idle + ticks.stolen).max(1.0);
+        Load {
+            busy_share: passed(|ticks| ticks.busy) / all,
+            stolen_share: passed(|ticks| ticks.stolen) / all,
         }
     }
 }

@@ -13,6 +13,7 @@ mod network;
 mod scratch;
 mod source;
 pub mod tcp;
+pub(crate) mod thief;
 mod wire;
 
 use std::fmt;
@@ -24,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use tagflow_api::HostId;
 
 pub use namespace::check_machine;
-pub use network::STANDARD_QUEUE_MS;
 pub(crate) use network::{Links, Network};
+pub use network::{STANDARD_MTU, STANDARD_QUEUE_MS};
 pub(crate) use scratch::Scratch;
 pub(crate) use source::Source;
 pub(crate) use wire::{Conditions, Wire};
@@ -61,6 +62,8 @@ pub(crate) struct Site<'a> {
     pub told_gbps: f64,
     pub source: &'a Source,
     pub data_root: &'a Path,
+    /// The most that each host's disk writes.
+    pub disk_bytes_per_s: Option<u64>,
 }
 
 impl Contender {
@@ -127,7 +130,7 @@ pub(crate) trait System: Sync {
     fn pids(&self) -> &[u32];
 }
 
-fn sleep_until(time: SystemTime) {
+pub(crate) fn sleep_until(time: SystemTime) {
     std::thread::sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
 }
 

@@ -2,14 +2,21 @@
 
 use std::net::Ipv4Addr;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Deserialize;
 use tagflow_api::HostId;
+use tagflow_fabric::model::Racks;
 
 use super::Wire;
 use super::namespace::Namespace;
 
+pub const STANDARD_MTU: u32 = 9_000;
 pub const STANDARD_QUEUE_MS: f64 = 1.3;
+
+/// TCP's least timeout, as data centres set it. The kernel's own is 200 ms.
+const LEAST_TIMEOUT: &str = "5ms";
+/// A tuned host has this many queues, and picks a packet's by its source port.
+const HOST_QUEUES: u32 = 128;
 
 const HOSTS_SUBNET: &str = "10.80.0.0/16";
 const GATEWAY: &str = "10.78.0.1";
@@ -33,12 +40,17 @@ impl Links {
     }
 
     fn limit(self, namespace: &Namespace, device: &str) -> Result<()> {
+        self.limit_to(1.0, namespace, device)
+    }
+
+    /// The queue holds the same bytes at any share of the rate.
+    fn limit_to(self, share: f64, namespace: &Namespace, device: &str) -> Result<()> {
         let bytes_of = |ms: f64| (self.bytes_per_s() * ms / 1e3) as u64;
         // With a smaller bucket, the kernel's timers cannot keep a fast link full.
         let burst = bytes_of(0.5).max(128 << 10);
         let limit = burst + bytes_of(self.queue_ms).max(256 << 10);
-        let rate = (self.gbps * 1e9) as u64;
-        let bucket = format!("tbf rate {rate}bit burst {burst} limit {limit}");
+        let rate = (self.gbps * share * 1e9) as u64;
+        let bucket = format!("handle 1: tbf rate {rate}bit burst {burst} limit {limit}");
         (namespace.run(&format!("tc qdisc replace dev {device} root {bucket}"))).map(drop)
     }
 
@@ -62,6 +74,7 @@ impl Links {
 
 pub struct Network {
     pub links: Links,
+    pub racks: Option<Racks>,
     hosts: Vec<Namespace>,
     switches: Vec<Namespace>,
 }
@@ -72,7 +85,35 @@ impl Network {
 
     /// Hosts on one switch.
     pub fn switched(hosts: HostId, links: Links) -> Result<Self> {
-        let mut network = Self::bridge(links)?;
+        Self::in_racks(hosts, links, None)
+    }
+
+    /// Hosts on a switch for each rack, and those on one more.
+    pub fn in_racks(hosts: HostId, links: Links, racks: Option<Racks>) -> Result<Self> {
+        let mut network = Self {
+            links,
+            racks,
+            hosts: Vec::new(),
+            switches: vec![Namespace::new()?],
+        };
+        let switches = &network.switches[0];
+        let add = |name: &str| {
+            switches.run(&format!(
+                "ip link add name {name} mtu {} up type bridge",
+                links.mtu
+            ))
+        };
+        add("core")?;
+        if let Some(racks) = racks {
+            let gbps = links.gbps * f64::from(racks.hosts_per_rack) / racks.oversubscription;
+            for rack in 0..hosts.div_ceil(racks.hosts_per_rack) {
+                let (up, down) = (format!("up{rack}"), format!("down{rack}"));
+                add(&format!("rack{rack}"))?;
+                Links { gbps, ..links }.cable([(switches, &up), (switches, &down)])?;
+                switches.run(&format!("ip link set dev {up} master rack{rack}"))?;
+                switches.run(&format!("ip link set dev {down} master core"))?;
+            }
+        }
         for _ in 0..hosts {
             network.plug(|ends| links.cable(ends))?;
         }
@@ -120,6 +161,7 @@ impl Network {
         }
         Ok(Self {
             links,
+            racks: None,
             hosts,
             switches: routers,
         })
@@ -138,31 +180,80 @@ impl Network {
         Links { gbps, ..self.links }.limit(&self.switches[0], &format!("port{host}"))
     }
 
+    pub fn rack_name(&self, host: HostId) -> Option<String> {
+        Some(format!("rack{}", host / self.racks?.hosts_per_rack))
+    }
+
+    /// Leaves a host's link this share of its rate, both ways.
+    pub fn set_link_share(&self, host: HostId, share: f64) -> Result<()> {
+        self.links.limit_to(share, self.host(host), "eth0")?;
+        (self.links).limit_to(share, &self.switches[0], &format!("port{host}"))
+    }
+
+    /// While it is cut, the switch drops all that a host sends or is sent, and tells no one.
+    pub fn set_cut(&self, host: HostId, cut: bool) -> Result<()> {
+        let state = if cut { "disabled" } else { "forwarding" };
+        let line = format!("bridge link set dev port{host} state {state}");
+        self.switches[0].run(&line).map(drop)
+    }
+
+    /// Sets hosts up as a data centre would for TCP: timeouts are short, and connections take turns
+    /// in a host's own queue, which drops nothing. That is `fq`'s work, but many kernels lack it.
+    pub fn tune(&self) -> Result<()> {
+        let turn = (2 * self.links.mtu).max(16 << 10);
+        let filter = "filter add dev eth0 parent 2: prio 1 protocol ip";
+        // The source port leads the word after the IP header. Sockets that connect get even ones.
+        let port_bits = (HOST_QUEUES - 1) << 17;
+        let mut script = format!(
+            "qdisc add dev eth0 parent 1:1 handle 2: htb default 1\n\
+             {filter} handle a: u32 divisor {HOST_QUEUES}\n\
+             {filter} u32 link a: hashkey at 20 mask {port_bits:#x} match u32 0 0\n"
+        );
+        for (bucket, class) in (0..HOST_QUEUES).zip(1..) {
+            script += &format!(
+                "class add dev eth0 classid 2:{class:x} htb quantum {turn} rate 400gbit burst 256m cburst 256m\n\
+                 {filter} u32 ht a:{bucket:x}: match u32 0 0 classid 2:{class:x}\n"
+            );
+        }
+        let file = tempfile::NamedTempFile::with_prefix_in("tagflow-testbed-", "/tmp")?;
+        std::fs::write(&file, script)?;
+        self.hosts.iter().try_for_each(|host| {
+            host.run(&format!("tc -batch {}", file.path().display()))?;
+            let tuning = format!("congctl cubic rto_min {LEAST_TIMEOUT}");
+            (host.run(&format!(
+                "ip route replace {HOSTS_SUBNET} dev eth0 {tuning}"
+            )))
+            .map(drop)
+        })
+    }
+
+    /// Has each host's device cut batches into packets, and join those that arrive, as a card does.
+    pub fn send_one_by_one(&self) -> Result<()> {
+        let no_batches = "tso off tx-udp-segmentation off tx-gso-list off";
+        let set = |(number, host): (usize, &Namespace)| {
+            host.run(&format!("ethtool -K eth0 {no_batches} gro on"))?;
+            // A virtual device joins packets only if its peer could not have sent them joined.
+            (self.switches[0].run(&format!("ethtool -K port{number} {no_batches}"))).map(drop)
+        };
+        let all = self.hosts.iter().enumerate().try_for_each(set);
+        all.context("sending packets one by one needs `ethtool`")
+    }
+
     /// Packets that have found a queue full. One may be a batch of datagrams or segments.
     pub fn drops(&self) -> Result<u64> {
         #[derive(Deserialize)]
         struct Queue {
+            kind: String,
             drops: u64,
         }
         let of_namespace = |namespace: &Namespace| {
             let queues: Vec<Queue> = serde_json::from_slice(&namespace.run("tc -s -j qdisc")?)?;
-            Ok(queues.iter().map(|queue| queue.drops).sum::<u64>())
+            // A limit's count includes those of the queues within it.
+            let limits = queues.iter().filter(|queue| queue.kind == "tbf");
+            Ok(limits.map(|queue| queue.drops).sum::<u64>())
         };
         let all = self.hosts.iter().chain(&self.switches);
         all.map(of_namespace).sum()
-    }
-
-    fn bridge(links: Links) -> Result<Self> {
-        let switch = Namespace::new()?;
-        switch.run(&format!(
-            "ip link add name switch mtu {} up type bridge",
-            links.mtu
-        ))?;
-        Ok(Self {
-            links,
-            hosts: Vec::new(),
-            switches: vec![switch],
-        })
     }
 
     /// Adds a host, whose link `connect` makes.
@@ -170,7 +261,8 @@ impl Network {
         let (host, number) = (Namespace::new()?, self.hosts.len() as HostId);
         let (switch, port) = (&self.switches[0], format!("port{number}"));
         let made = connect([(&host, "eth0"), (switch, &port)])?;
-        switch.run(&format!("ip link set dev {port} master switch"))?;
+        let own = self.rack_name(number).unwrap_or("core".into());
+        switch.run(&format!("ip link set dev {port} master {own}"))?;
         configure(&host, number, "")?;
         self.hosts.push(host);
         Ok(made)

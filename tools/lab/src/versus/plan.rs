@@ -5,8 +5,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tagflow_api::HostId;
-use tagflow_measure::workload::{Shape, Workload};
+use tagflow_measure::workload::Workload;
 
+use super::Conditions;
+use super::outage::Outage;
 use crate::testbed::{Flow, Network, Stage};
 
 /// More than a processor caches, or copying would be faster than it is in real use.
@@ -15,39 +17,13 @@ const CACHED_SOURCE_BYTES: u64 = 1 << 30;
 const OTHER_TRANSFER_SECONDS: f64 = 0.02;
 const MAX_FLOWS: u64 = 200_000;
 
-/// The built-in workloads.
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-pub enum Preset {
-    Laptop,
-    Fast,
-    Pod,
-    Shelf,
-}
-
-impl Preset {
-    pub fn generate(self, seed: u64) -> Workload {
-        let (hosts, link_gbps, stages, seconds) = match self {
-            Self::Laptop => (4, 0.5, 150, 8.0),
-            Self::Fast => (4, 25.0, 360, 6.0),
-            Self::Pod => (8, 5.0, 360, 12.0),
-            Self::Shelf => (16, 1.0, 400, 20.0),
-        };
-        let shape = Shape {
-            hosts,
-            link_gbps,
-            stages,
-            seconds,
-            load: 0.6,
-            width: hosts,
-            undeclared: 0.0,
-        };
-        shape.generate(seed)
-    }
-}
-
 pub struct Plan {
     pub hosts: HostId,
+    pub seed: u64,
     pub stages: Vec<Stage>,
+    /// The same stages, for the fluid model.
+    pub workload: Workload,
+    pub outage: Option<Outage>,
     /// Other TCP traffic, as stages of one flow.
     pub others: Vec<Stage>,
     /// The length of source that the stages are cut from.
@@ -55,15 +31,16 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Leaves out what uses no link, and has every sender ready when its stage arrives. If `cold`,
-    /// no two flows share a byte of the source, so that none is cached by an earlier read.
-    pub fn new(workload: &Workload, cold: bool, beside: f64, seed: u64) -> Result<Self> {
+    /// Leaves out what uses no link, and has every sender ready when its stage arrives. With cold
+    /// sources no two flows share a byte, so that none is cached by an earlier read.
+    pub fn new(workload: &Workload, conditions: &Conditions, seed: u64) -> Result<Self> {
         ensure!(
             workload.hosts <= Network::MAX_HOSTS.into() && workload.flows() <= MAX_FLOWS,
             "one machine can compare at most {} hosts and {MAX_FLOWS} flows",
             Network::MAX_HOSTS
         );
         let (mut stages, mut total, mut longest) = (Vec::new(), 0u64, 0);
+        let mut kept = Vec::new();
         for stage in &workload.stages {
             let mut flows = Vec::new();
             for (entry, sender) in stage.senders.iter().enumerate() {
@@ -82,21 +59,31 @@ impl Plan {
             if !flows.is_empty() {
                 let arrival = Duration::try_from_secs_f64(stage.arrival_ms / 1e3)?;
                 stages.push(Stage { arrival, flows });
+                let mut prompt = stage.clone();
+                (prompt.senders.iter_mut()).for_each(|sender| sender.ready_ms = 0.0);
+                kept.push(prompt);
             }
         }
         ensure!(total > 0, "no flow of the workload crosses a link");
 
         let (rng, mut source_bytes) = (&mut Rng::with_seed(seed), total);
-        if !cold {
+        if !conditions.cold {
             source_bytes = total.min(CACHED_SOURCE_BYTES).max(longest);
             for flow in stages.iter_mut().flat_map(|stage| &mut stage.flows) {
                 flow.offset = rng.u64(..=source_bytes - flow.length);
             }
         }
+        let hosts = workload.hosts as HostId;
         Ok(Self {
-            hosts: workload.hosts as HostId,
+            hosts,
+            seed,
+            outage: (conditions.fault).map(|fault| Outage::plan(fault, hosts, &stages)),
             stages,
-            others: other_traffic(workload, beside, rng),
+            workload: Workload {
+                stages: kept,
+                ..*workload
+            },
+            others: other_traffic(workload, conditions.beside, rng),
             source_bytes,
         })
     }
@@ -135,6 +122,16 @@ fn other_traffic(workload: &Workload, share: f64, rng: &mut Rng) -> Vec<Stage> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::versus::Case;
+
+    fn plan(cold: bool, beside: f64) -> Plan {
+        let conditions = Conditions {
+            cold,
+            beside,
+            ..Conditions::default()
+        };
+        Plan::new(&Case::Pod.shape().generate(1), &conditions, 1).unwrap()
+    }
 
     fn flows(stages: &[Stage]) -> Vec<Flow> {
         stages
@@ -145,8 +142,7 @@ mod tests {
 
     #[test]
     fn flows_lie_in_the_source_and_cold_ones_share_no_byte() {
-        let workload = Preset::Pod.generate(1);
-        let [cached, cold] = [false, true].map(|cold| Plan::new(&workload, cold, 0.0, 1).unwrap());
+        let [cached, cold] = [false, true].map(|cold| plan(cold, 0.0));
         assert_eq!(cached.bytes(), cold.bytes());
         assert!(cached.others.is_empty());
         for plan in [&cached, &cold] {
@@ -159,8 +155,10 @@ mod tests {
 
     #[test]
     fn other_traffic_offers_its_share() {
-        let workload = Preset::Pod.generate(1);
-        let others = flows(&Plan::new(&workload, false, 0.2, 1).unwrap().others);
+        let Plan {
+            others, workload, ..
+        } = plan(false, 0.2);
+        let others = flows(&others);
         assert!(others.iter().all(|flow| flow.from != flow.to));
         let bytes: u64 = others.iter().map(|flow| flow.length).sum();
         let share = bytes as f64 / (8.0 * 12.0 * workload.link_bytes_per_s() as f64);

@@ -8,13 +8,14 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde_json::{Value, to_value};
 use tagflow_api::HostId;
 use tagflow_fabric::control;
 
+use super::disk::SlowDisk;
 use super::log::Log;
 use super::{Request, Setup};
 use crate::replay::pool::Pool;
@@ -30,6 +31,7 @@ struct Host {
     /// For each peer. The last one used goes first, since its window is the most open.
     idle: Vec<Mutex<Vec<TcpStream>>>,
     logs: Mutex<Vec<Arc<Log>>>,
+    disk: Option<Arc<SlowDisk>>,
 }
 
 /// The body of `tagflow tcp-host`.
@@ -41,6 +43,7 @@ pub fn serve(setup: &str) -> Result<()> {
         source: File::open(&setup.source)?,
         idle: (0..setup.hosts).map(|_| Mutex::default()).collect(),
         logs: Mutex::default(),
+        disk: setup.disk_bytes_per_s.map(SlowDisk::new).map(Arc::new),
         setup,
     });
     let accepting = Arc::clone(&host);
@@ -120,7 +123,16 @@ impl Host {
     }
 
     fn connect(&self, peer: HostId) -> io::Result<TcpStream> {
-        let stream = TcpStream::connect((Network::address(peer), self.setup.port))?;
+        let (address, start) = ((Network::address(peer), self.setup.port), Instant::now());
+        let stream = loop {
+            match TcpStream::connect(address) {
+                // The peer is cut off, and the kernel has spent seconds in asking for it.
+                Err(e)
+                    if e.kind() == io::ErrorKind::HostUnreachable && start.elapsed() < PATIENCE => {
+                }
+                outcome => break outcome?,
+            }
+        };
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
@@ -141,12 +153,13 @@ impl Host {
             let log = log.map(Arc::new);
             logs.extend(log.clone());
             // On an error the connection closes, and the flow's sender reports it.
-            std::thread::spawn(move || receive(stream, log.as_deref()));
+            let disk = self.disk.clone();
+            std::thread::spawn(move || receive(stream, log.as_deref(), disk.as_deref()));
         }
     }
 }
 
-fn receive(mut stream: TcpStream, log: Option<&Log>) -> io::Result<()> {
+fn receive(mut stream: TcpStream, log: Option<&Log>, disk: Option<&SlowDisk>) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut buffer = vec![0; RECEIVE_BYTES];
     loop {
@@ -156,7 +169,12 @@ fn receive(mut stream: TcpStream, log: Option<&Log>) -> io::Result<()> {
         for done in (0..length).step_by(RECEIVE_BYTES) {
             let piece = &mut buffer[..RECEIVE_BYTES.min((length - done) as usize)];
             stream.read_exact(piece)?;
-            log.iter().try_for_each(|log| log.append(piece))?;
+            match (log, disk) {
+                (None, _) => {}
+                (Some(log), None) => log.append(piece)?,
+                (Some(log), Some(disk)) => (piece.chunks(SlowDisk::TURN_BYTES))
+                    .try_for_each(|turn| disk.take_turn(turn.len(), || log.append(turn)))?,
+            }
         }
         (log.iter()).try_for_each(|log| log.finish_flow(offset, length))?;
         stream.write_all(&[0])?;

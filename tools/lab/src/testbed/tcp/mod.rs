@@ -3,6 +3,7 @@
 //! It has every advantage: no encryption, checksum or admission, a plan known in advance,
 //! connections that are already open, `sendfile`, and one file to append to for each connection.
 
+mod disk;
 mod host;
 mod log;
 
@@ -36,6 +37,7 @@ struct Setup {
     seed: u64,
     /// Without a directory, what arrives is discarded.
     data: Option<PathBuf>,
+    disk_bytes_per_s: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,6 +80,7 @@ impl Hosts {
                 source: source.path(),
                 seed: source.pool.seed,
                 data: data.as_ref().map(|data| data.path().join(host.to_string())),
+                disk_bytes_per_s: site.disk_bytes_per_s,
             };
             // Unlike the program's path, this still works after a new build has replaced it.
             let mut command = network.host(host).command("/proc/self/exe");
