@@ -5,6 +5,7 @@
 pub mod config;
 pub mod engine;
 pub mod http;
+mod latch;
 pub mod log;
 mod net;
 pub mod ops;

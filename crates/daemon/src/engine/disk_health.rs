@@ -6,10 +6,9 @@
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use tagflow_protocol::control::Plane;
 use tagflow_protocol::{Nanos, SECOND};
-use tagflow_store::Error;
-
-use super::node::Node;
+use tagflow_store::{Error, Store};
 
 const LOOK_PERIOD: Nanos = SECOND;
 /// A disk is broken after this many failures in a row, if they span half the host timeout.
@@ -57,8 +56,8 @@ impl DiskHealth {
         self.streak > 0 && !self.failed_when_full
     }
 
-    pub fn on_failure(&mut self, now: Nanos, node: &Node, error: &Error, host_timeout: Nanos) {
-        let saved = node.host.transport().counters().bytes_saved > 0;
+    /// `saved` says whether the boot that failed had saved any bytes.
+    pub fn on_failure(&mut self, now: Nanos, saved: bool, error: &Error, host_timeout: Nanos) {
         if self.streak == 0 || (saved && now - self.failed_at > host_timeout / 4) {
             (self.streak, self.streak_began) = (0, now);
         }
@@ -93,11 +92,17 @@ impl DiskHealth {
 
     /// Tells the protocol how the disk stands, since other programs use it too. Returns whether a
     /// broken disk works again, and so needs a new boot.
-    pub fn look(&mut self, now: Nanos, node: &mut Node, host_timeout: Nanos) -> bool {
+    pub fn look(
+        &mut self,
+        now: Nanos,
+        plane: &mut Plane,
+        store: &Store,
+        host_timeout: Nanos,
+    ) -> bool {
         self.next_look = now + LOOK_PERIOD;
-        let (capacity, stats) = (node.store.capacity_bytes(), node.store.stats());
-        node.host.handle_disk_capacity(now, capacity);
-        node.host.handle_free_space(now, stats.free_bytes);
+        let (capacity, stats) = (store.capacity_bytes(), store.stats());
+        plane.handle_disk_capacity(now, capacity);
+        plane.handle_free_space(now, stats.free_bytes);
 
         let progress = (stats.bytes_written, stats.syncs);
         let waiting = stats.buffered_bytes > 0 && !stats.full;
@@ -118,13 +123,13 @@ impl DiskHealth {
                 }
                 None => tracing::info!("the disk writes again"),
             }
-            node.host.handle_disk_fault(now, self.fault().cloned());
+            plane.handle_disk_fault(now, self.fault().cloned());
         }
         self.watching = waiting || self.is_broken();
 
         // The pause gives every coflow the time to hear of the fault, even if trials miss it.
         let mended =
-            self.is_broken() && self.failed_at + host_timeout / 2 <= now && self.passes(node);
+            self.is_broken() && self.failed_at + host_timeout / 2 <= now && self.passes(store);
         if mended {
             tracing::info!("the disk writes again");
             (self.broken, self.mended) = (None, true);
@@ -133,12 +138,12 @@ impl DiskHealth {
     }
 
     /// Whether a trial write has succeeded. If none is under way, it starts one.
-    fn passes(&mut self, node: &Node) -> bool {
+    fn passes(&mut self, store: &Store) -> bool {
         let ended = self.trial.take_if(|trial| trial.is_finished());
         let passed = ended.is_some_and(|trial| matches!(trial.join(), Ok(Ok(()))));
         if !passed && self.trial.is_none() {
             let thread = thread::Builder::new().name("store".into());
-            self.trial = thread.spawn(node.store.segment_trial()).ok();
+            self.trial = thread.spawn(store.segment_trial()).ok();
         }
         passed
     }

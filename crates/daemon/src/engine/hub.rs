@@ -1,220 +1,275 @@
-//! The state that the engine and its lanes share, and what any of them may do with it.
+//! What the workers share: the transport, and the control plane while none of them has it.
 //!
-//! Whichever thread has news for the protocol takes the lock and tells it, so no burst is handed
-//! from thread to thread. Reading, sealing, system calls and copies all happen outside the lock.
+//! The latch is held only to tell the transport something, or to ask it. Reading, sealing, system
+//! calls, copies and all of control's work happen outside it.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, MutexGuard, OnceLock};
+use std::thread::Thread;
 
+use rustc_hash::FxHashMap;
+use tagflow_protocol::io::{Burst, Fresh, kind};
+use tagflow_protocol::transport::{DataHeader, Transport};
 use tagflow_protocol::{HostId, Nanos};
+use tagflow_store::{Event, Fill, Store};
 
-use super::limits::Limits;
-use super::node::Node;
+use super::node::{End, Node};
 use super::rota::Rota;
+use super::waiters::Waiters;
 use super::{Mail, Mailer, clock};
-use crate::net::{Job, Route, Shipper, Sockets};
-use crate::seal::{Inbound, Item, Peers, STRIPES};
+use crate::latch::Latch;
+use crate::net::{Job, Route, Shipped, Shipper, Sockets};
+use crate::seal::{Inbound, Item, Keyring, Kind, STRIPES, Signal};
+use crate::source::Opened;
+
+/// Datagrams that may wait for the control plane. More are dropped, as by a socket's buffer.
+const MOST_POSTED: usize = 8_192;
+
+/// What workers leave for the control plane.
+pub enum Post {
+    Datagram(HostId, Vec<u8>),
+    Signal(Signal),
+    WrongVersion(HostId, u8),
+    Disk(Event),
+}
 
 pub struct Hub {
-    state: Mutex<State>,
-    /// Sending lanes sleep on this.
-    pub work: Condvar,
+    state: Latch<State>,
+    /// The opened sources, by the protocol's tokens.
+    pub sources: Latch<FxHashMap<u64, Arc<Opened>>>,
+    pub store: Store,
+    pub waiters: Waiters,
+    pub workers: OnceLock<Vec<Thread>>,
+    pub outside: Outside,
+}
+
+/// What outlasts a boot.
+#[derive(Clone)]
+pub struct Outside {
+    pub host: HostId,
+    pub relay: Option<SocketAddr>,
     pub sockets: Arc<Sockets>,
-    mailer: Mailer,
-    host: HostId,
-    relay: Option<SocketAddr>,
+    pub keyring: Keyring,
+    pub mailer: Mailer,
 }
 
 pub struct State {
-    /// `None` while the disk is being recovered.
-    pub node: Option<Node>,
-    pub peers: Peers,
-    pub limits: Limits,
+    pub transport: Transport,
     pub rota: Rota,
-    /// When the engine will next look, if nobody wakes it. 0 while it is awake.
-    pub engine_wakes_at: Nanos,
+    /// `None` while a worker runs it.
+    pub node: Option<Box<Node>>,
+    pub posted: Vec<Post>,
+    /// When the control plane next has something to do of its own accord.
+    pub node_due: Nanos,
+    /// The burst that each worker is sending, and since when.
+    pub in_hand: Vec<Option<(Nanos, Arc<Job>)>>,
+    pub end: Option<End>,
     stripe: u8,
 }
 
 impl State {
-    pub fn next_burst(&self) -> Option<Nanos> {
-        self.node.as_ref()?.host.next_burst()
+    pub fn new(transport: Transport, rota: Rota, workers: usize) -> Self {
+        Self {
+            transport,
+            rota,
+            node: None,
+            posted: Vec::new(),
+            node_due: 0,
+            in_hand: vec![None; workers],
+            end: None,
+            stripe: 0,
+        }
     }
 
-    /// When the engine has something to do.
-    pub fn engine_deadline(&self) -> Option<Nanos> {
-        let deadlines = [
-            self.node.as_ref()?.host.next_deadline(),
-            self.peers.next_deadline(),
-            self.next_burst().filter(|_| self.rota.is_at_rest()),
-        ];
-        deadlines.into_iter().flatten().min()
+    /// When a worker should run the control plane, unless one is.
+    pub fn control_due(&self) -> Option<Nanos> {
+        let has_news = !self.posted.is_empty() || self.transport.has_events();
+        (self.node.as_ref()).map(|_| if has_news { 0 } else { self.node_due })
+    }
+
+    /// Whether any flow has credit, or awaits an answer.
+    pub fn is_moving(&self) -> bool {
+        (self
+            .transport
+            .next_burst()
+            .or_else(|| self.transport.next_deadline()))
+        .is_some()
+    }
+
+    fn post(&mut self, post: Post) {
+        if self.posted.len() < MOST_POSTED {
+            self.posted.push(post);
+        }
+    }
+
+    pub fn next_stripe(&mut self) -> u8 {
+        self.stripe = (self.stripe + 1) % STRIPES;
+        self.stripe
     }
 }
 
 impl Hub {
-    pub fn new(
-        (host, relay): (HostId, Option<SocketAddr>),
-        sockets: Arc<Sockets>,
-        mailer: Mailer,
-        peers: Peers,
-        limits: Limits,
-        rota: Rota,
-    ) -> Self {
-        let state = State {
-            node: None,
-            peers,
-            limits,
-            rota,
-            engine_wakes_at: 0,
-            stripe: 0,
-        };
+    pub fn new(outside: Outside, store: Store, waiters: Waiters, state: State) -> Self {
         Self {
-            state: Mutex::new(state),
-            work: Condvar::new(),
-            sockets,
-            mailer,
-            host,
-            relay,
+            state: Latch::new(state),
+            sources: Latch::default(),
+            store,
+            waiters,
+            workers: OnceLock::new(),
+            outside,
         }
     }
 
     pub fn lock(&self) -> MutexGuard<'_, State> {
-        self.state.lock().unwrap()
+        self.state.lock()
     }
 
-    fn address(&self, peers: &Peers, to: HostId) -> Option<SocketAddr> {
-        self.relay.or_else(|| Some(peers.hosts().get(to)?.address))
+    pub fn into_parts(self) -> (State, Store) {
+        (self.state.into_inner(), self.store)
     }
 
-    /// Does and sends all that the protocol has ready but bursts, and lets go of the lock.
-    pub fn flush(&self, now: Nanos, mut guard: MutexGuard<State>) {
-        let state = &mut *guard;
-        if let Some(node) = &mut state.node {
-            loop {
-                while let Some((to, bytes)) = node.host.poll_datagram(now) {
-                    match to == self.host {
-                        true => node.host.handle_datagram(now, to, &bytes),
-                        false => state.peers.send(now, to, bytes),
-                    }
-                }
-                if !node.perform_outputs() {
-                    break;
-                }
+    /// Lets go of the latch, sends the transport's frames, and makes sure that another worker will
+    /// look while this one is busy.
+    pub fn release(&self, now: Nanos, mut state: MutexGuard<State>) {
+        let mut frames = Vec::new();
+        self.take_frames(now, &mut state, &mut frames);
+        let moving = state.is_moving();
+        let called = state.rota.call(now, moving);
+        drop(state);
+        self.send_messages(now, frames);
+        self.wake(called);
+    }
+
+    pub fn take_frames(&self, now: Nanos, state: &mut State, frames: &mut Vec<(HostId, Vec<u8>)>) {
+        while let Some((to, bytes)) = state.transport.poll_datagram(now) {
+            match to == self.outside.host {
+                true => state.transport.handle_datagram(now, to, &bytes),
+                false => frames.push((to, bytes)),
             }
         }
-        let mut messages = Vec::new();
-        while let Some((to, bytes)) = state.peers.poll() {
-            messages.extend(self.address(&state.peers, to).map(|to| (to, bytes)));
+    }
+
+    pub fn wake(&self, worker: Option<usize>) {
+        if let Some((worker, threads)) = worker.zip(self.workers.get()) {
+            threads[worker].unpark();
         }
-        let call_lane = state.rota.call(now, state.next_burst());
-        let undone = state.node.as_ref().is_some_and(|node| node.uncommitted);
-        let due = if undone {
-            Some(0)
-        } else {
-            state.engine_deadline()
-        };
-        let call_engine = due.is_some_and(|due| due < state.engine_wakes_at);
-        if call_engine {
-            state.engine_wakes_at = 0;
-        }
-        drop(guard);
-        if call_lane {
-            self.work.notify_one();
-        }
+    }
+
+    /// Seals and sends datagrams. Those for a peer with no keys wait for a handshake.
+    pub fn send_messages(&self, now: Nanos, messages: Vec<(HostId, Vec<u8>)>) {
         for (to, bytes) in messages {
-            self.sockets.send_message(to, &bytes);
-        }
-        if call_engine {
-            self.mailer.wake();
+            let Some(route) = self.route(now, to, 0) else {
+                self.signal(Signal::Unsent(to, bytes));
+                continue;
+            };
+            if let Some(sealed) = route.session.seal(Kind::Message, &bytes) {
+                (self.outside.sockets).send_message(now, route.address, &sealed);
+            }
         }
     }
 
-    /// Hands received datagrams to the protocol, and their flow bytes to the log. If `more` are
-    /// coming, the answers wait to share datagrams with theirs.
-    pub fn deliver(&self, batch: &mut Inbound, more: bool) {
-        let mut guard = self.lock();
-        let (state, now, mut fills) = (&mut *guard, clock::now(), Vec::new());
+    fn route(&self, now: Nanos, to: HostId, stripe: u8) -> Option<Route> {
+        let session = self.outside.keyring.sealing(now, to);
+        if session.as_ref().is_none_or(|session| session.is_worn(now)) {
+            self.signal(Signal::Wanted(to));
+        }
+        session.map(|session| Route {
+            address: self.outside.relay.unwrap_or(session.address),
+            session,
+            stripe,
+        })
+    }
+
+    fn signal(&self, signal: Signal) {
+        self.lock().post(Post::Signal(signal));
+        self.outside.mailer.bell.ring();
+    }
+
+    /// Hands received datagrams to the transport or the control plane, and flow bytes to the log.
+    pub fn deliver(&self, batch: &mut Inbound, bulk: bool) {
+        let (mut state, mut fills) = (self.lock(), Vec::new());
+        let now = clock::now();
         for item in batch.items.drain(..) {
-            match (item, &mut state.node) {
-                (
-                    Item::Data {
-                        from,
-                        header,
-                        bytes,
-                    },
-                    Some(node),
-                ) => {
-                    fills.extend(node.handle_data(now, from, header, &batch.plain[bytes]));
+            match item {
+                Item::Data {
+                    from,
+                    header,
+                    bytes,
+                } => {
+                    fills.extend(self.take_data(now, &mut state, from, header, &batch.plain[bytes]))
                 }
-                (Item::Message { from, bytes }, Some(node)) => {
-                    node.host.handle_datagram(now, from, &batch.plain[bytes]);
-                }
-                (Item::Data { .. } | Item::Message { .. }, None) => {}
-                (Item::Signal(signal), _) => state.peers.handle(now, signal),
-                (Item::WrongVersion { from, version }, _) => {
-                    state.limits.wrong_version(now, from, version)
+                Item::Message { from, bytes } => match &batch.plain[bytes] {
+                    bytes @ [kind::CONTROL, ..] => state.post(Post::Datagram(from, bytes.to_vec())),
+                    bytes => state.transport.handle_datagram(now, from, bytes),
+                },
+                Item::Signal(signal) => state.post(Post::Signal(signal)),
+                Item::WrongVersion { from, version } => {
+                    state.post(Post::WrongVersion(from, version))
                 }
             }
         }
-        match more {
-            true => drop(guard),
-            false => self.flush(now, guard),
+        if bulk {
+            state.rota.note_bulk(now);
         }
+        self.release(now, state);
         drop(fills);
     }
 
-    /// Takes the bursts that are due, until they come to `bytes`.
-    pub fn take_jobs(&self, now: Nanos, state: &mut State, bytes: u32, jobs: &mut Vec<Job>) {
-        let Some(node) = &mut state.node else {
-            return;
-        };
-        let mut taken = 0;
-        while taken < bytes
-            && let Some(burst) = node.host.poll_burst(now)
-        {
-            taken += burst.length;
-            let Some(source) = node.sources.get(burst.source.token).cloned() else {
-                continue;
-            };
-            state.stripe = (state.stripe + 1) % STRIPES;
-            let route = || {
-                Some(Route {
-                    session: state.peers.session(now, burst.to)?,
-                    address: self.address(&state.peers, burst.to)?,
-                    stripe: state.stripe,
-                })
-            };
-            let route = (burst.to != self.host).then(route);
-            if !matches!(route, Some(None)) {
-                jobs.push(Job {
-                    burst,
-                    source,
-                    route: route.flatten(),
-                    boot: node.boot,
-                });
-            }
-        }
+    /// Drop the result, which copies the new bytes into the log, once the latch is free.
+    fn take_data<'a>(
+        &self,
+        now: Nanos,
+        state: &mut State,
+        from: HostId,
+        header: DataHeader,
+        bytes: &'a [u8],
+    ) -> Option<Fill<'a>> {
+        self.store.has_room().then_some(())?;
+        let length = bytes.len() as u32;
+        let Fresh { skip, piece } = state.transport.handle_data(now, from, header, length)?;
+        let new = &bytes[skip as usize..];
+        Some(self.store.append(piece, &new[..piece.length as usize]))
     }
 
-    /// Sends a job, or reports its source's fault. Returns false if the disk or the socket was not
-    /// ready. The caller must not hold the lock.
-    pub fn ship(&self, shipper: &mut Shipper, job: &Job) -> bool {
-        match shipper.ship(job) {
-            Ok(None) => return false,
-            Ok(Some(bytes)) if job.route.is_none() => {
+    /// Passes on the disk's news, in its order. Returns whether there was any.
+    pub fn poll_store(&self, now: Nanos, state: &mut State) -> bool {
+        let events = self.store.poll();
+        let any = !events.is_empty();
+        for event in events {
+            match event {
+                Event::Saved(piece) => state.transport.handle_saved(now, piece),
+                event => state.posted.push(Post::Disk(event)),
+            }
+        }
+        any
+    }
+
+    /// With no source or no keys a burst is dropped, like a loss.
+    pub fn job_for(&self, now: Nanos, burst: Burst, stripe: u8) -> Option<Job> {
+        let source = self.sources.lock().get(&burst.source.token).cloned()?;
+        let route = match burst.to == self.outside.host {
+            true => None,
+            false => Some(self.route(now, burst.to, stripe)?),
+        };
+        Some(Job::new(burst, source, route))
+    }
+
+    /// Finishes what [`Shipper::ship`] began. Returns false if the disk or the socket was not ready.
+    pub fn settle(&self, job: &Job, shipped: Shipped, shipper: &Shipper) -> bool {
+        match shipped {
+            Shipped::Sent => {}
+            Shipped::NotReady => return false,
+            Shipped::Read => {
                 let (mut state, now) = (self.lock(), clock::now());
-                let node = state.node.as_mut().filter(|node| node.boot == job.boot);
-                let fill =
-                    node.and_then(|node| node.handle_data(now, self.host, job.burst.header, bytes));
-                self.flush(now, state);
+                let (host, bytes) = (self.outside.host, shipper.last_read());
+                let fill = self.take_data(now, &mut state, host, job.burst.header, bytes);
+                self.release(now, state);
                 drop(fill);
             }
-            Ok(Some(_)) => {}
-            Err(error) => self.mailer.send(Mail::Source {
-                boot: job.boot,
+            Shipped::Failed(error) => self.outside.mailer.send(Mail::Unreadable {
+                source: Arc::downgrade(&job.source),
                 token: job.burst.source.token,
-                result: Err(error),
+                error,
             }),
         }
         true

@@ -68,7 +68,7 @@ impl Limits {
         if self.realtime_refused {
             met.push(
                 "real-time priority was refused, so other programs that keep the cores busy will \
-                 slow the link: raise RLIMIT_RTPRIO to 1 (systemd: LimitRTPRIO=1)"
+                 slow the link: raise RLIMIT_RTPRIO to 2 (systemd: LimitRTPRIO=2)"
                     .into(),
             );
         }

@@ -1,15 +1,18 @@
 //! What other threads tell the engine.
 
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::thread::Thread;
 
 use rustc_hash::FxHashSet;
 use tagflow_protocol::request::{Error, Request, RequestId, Response};
 use tagflow_protocol::{CoflowId, FlowKey};
 use tokio::sync::oneshot;
 
-use super::{Snapshot, Waker};
+use super::{Bell, Snapshot};
 use crate::config::{Config, HostList};
 use crate::source::{Confined, Opened};
 
@@ -33,30 +36,39 @@ pub enum Mail {
     Reload(Arc<Config>, HostList, Confined, Sender<Result<(), Error>>),
     Drain(bool),
     Stop,
-    /// A source was opened, or failed to open or to be read.
+    /// A source was opened, or failed to open.
     Source {
         boot: u64,
         token: u64,
         result: Result<Opened, Error>,
     },
+    Unreadable {
+        source: Weak<Opened>,
+        token: u64,
+        error: Error,
+    },
 }
 
 /// A locked queue, because a lock-free channel spins on a sender that was preempted, and a
-/// real-time engine may be what preempted it.
+/// real-time worker may be what preempted it.
 #[derive(Clone)]
 pub struct Mailer {
     /// `None` once the engine has stopped.
     queue: Arc<Mutex<Option<VecDeque<Mail>>>>,
     looks: Arc<Mutex<Weak<Looks>>>,
-    pub(super) waker: Arc<Waker>,
+    has_mail: Arc<AtomicBool>,
+    pub(super) bell: Arc<Bell>,
+    pub(super) engine: Arc<OnceLock<Thread>>,
 }
 
 impl Mailer {
-    pub fn new(waker: Waker) -> Self {
+    pub fn new(bell: Bell) -> Self {
         Self {
             queue: Arc::new(Mutex::new(Some(VecDeque::new()))),
             looks: Arc::default(),
-            waker: Arc::new(waker),
+            has_mail: Arc::default(),
+            bell: Arc::new(bell),
+            engine: Arc::default(),
         }
     }
 
@@ -64,8 +76,9 @@ impl Mailer {
     pub fn send(&self, mail: Mail) {
         if let Some(queue) = &mut *self.queue.lock().unwrap() {
             queue.push_back(mail);
+            self.has_mail.store(true, SeqCst);
         }
-        self.wake();
+        self.bell.ring();
     }
 
     /// Nobody waits for an answer to this, so calls are merged to keep them from piling up.
@@ -84,8 +97,9 @@ impl Mailer {
         self.send(Mail::LookForSources(looks));
     }
 
-    pub fn wake(&self) {
-        self.waker.wake();
+    /// It takes no lock, which a client's thread might hold.
+    pub(super) fn has_mail(&self) -> bool {
+        self.has_mail.load(SeqCst)
     }
 
     pub(super) fn take(&self) -> Option<Mail> {
@@ -94,6 +108,7 @@ impl Mailer {
         if queue.is_empty() {
             queue.shrink_to(KEPT_SLOTS);
         }
+        self.has_mail.store(queue.len() > 1, SeqCst);
         queue.pop_front()
     }
 
@@ -108,7 +123,7 @@ mod tests {
 
     #[test]
     fn a_flood_of_looks_is_one_letter_of_bounded_size() {
-        let mailer = Mailer::new(Waker::new().unwrap());
+        let mailer = Mailer::new(Bell::new().unwrap());
         let look = |n: u128| mailer.look_for_sources(CoflowId(n.to_be_bytes()));
         let take = || match mailer.take()? {
             Mail::LookForSources(looks) => Some(looks.lock().unwrap().take()?.len()),

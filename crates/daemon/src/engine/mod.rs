@@ -2,25 +2,28 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | `engine` | Takes messages, mail and timers. Sends small cached bursts, and on a slow link receives the data too. |
-//! | `send` | Reads, seals and sends the other bursts. |
-//! | `receive` | On a fast link, decrypts data and copies it into the log. |
+//! | `worker` | Takes messages, data and timers, sends bursts whose bytes are cached, and runs the control plane. All are alike, and none waits for a disk. |
+//! | `waiter` | Sends the other bursts. |
+//! | `engine` | Boots the host, and then sleeps. |
 //! | `sources` | Opens sources, waits for late ones, and checks their checksums. Two when idle, and up to 16. |
 //! | `store` | Writes and syncs. They exist only while there is work. |
 
+mod bell;
 pub(crate) mod clock;
 mod disk_health;
 mod driver;
 mod hub;
-mod lanes;
+mod letters;
 mod limits;
 mod mail;
 mod node;
 mod rota;
+mod sizing;
 mod snapshot;
 mod sources;
 pub(crate) mod tuning;
-mod waker;
+mod waiters;
+mod worker;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -36,10 +39,10 @@ use tokio::sync::oneshot;
 
 use crate::config::{Config, HostList, PrivateKey};
 use crate::source::{Confined, Roots};
+use bell::Bell;
 use driver::Driver;
 pub(crate) use mail::{Mail, Mailer};
 pub use snapshot::{QueueEntry, SealingCounters, Snapshot, Traffic};
-pub(crate) use waker::Waker;
 
 const RETRY_MS: u64 = 100;
 
@@ -86,16 +89,16 @@ impl Engine {
             config_path: config_path.to_owned(),
             fault_switches,
             settings: RwLock::new((Arc::new(config), hosts)),
-            roots: roots.clone(),
+            roots,
             confined: Arc::new(RwLock::new(confined)),
-            mailer: Mailer::new(Waker::new()?),
+            mailer: Mailer::new(Bell::new()?),
             reader: RwLock::default(),
             next_request: AtomicU64::new(0),
             thread: Mutex::default(),
         });
         let (report, started) = mpsc::channel();
         let engine = environment.clone();
-        let run = move || match Driver::start(engine, key, address, roots) {
+        let run = move || match Driver::start(engine, key, address) {
             Ok(serve) => {
                 let _ = report.send(Ok(()));
                 serve();

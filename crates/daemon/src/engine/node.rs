@@ -1,212 +1,265 @@
-//! One boot of the protocol and its store. A failed write or sync ends it.
+//! The control plane of one boot, with all that only it uses. One worker at a time runs it, and the
+//! others move bytes meanwhile.
 
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, MutexGuard};
 
-use anyhow::Result;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::{Boot, Fresh, Output};
+use tagflow_protocol::control::Plane;
+use tagflow_protocol::io::Output;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
-use tagflow_protocol::transport::{self, DataHeader};
-use tagflow_protocol::{FlowKey, Host, HostId, Nanos};
-use tagflow_store::{Event, Fill, Store};
+use tagflow_protocol::{FlowKey, MILLISECOND, Nanos};
+use tagflow_store::{Event, Fill};
 use tokio::sync::oneshot;
 
 use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
+use super::hub::{Hub, Post, State};
+use super::limits::Limits;
 use super::sources::Sources;
-use super::{Environment, Mail, random};
-use crate::source::{Confined, Opener, Wanted};
+use super::tuning::Trimmer;
+use super::{Environment, Mail};
+use crate::priority::{self, Ration};
+use crate::seal::Peers;
+use crate::source::Wanted;
+
+/// The most mail in one pass, so that it starves nothing else.
+const MAIL_PER_PASS: usize = 256;
+/// The transport takes this many flows in one hold of the latch, which lasts about 30 us.
+const FLOWS_PER_HOLD: usize = 64;
+
+/// Why a boot ended.
+pub enum End {
+    Stopped,
+    DiskFailed(tagflow_store::Error),
+    DiskMended,
+}
+
+/// What outlasts a boot.
+pub struct Lasting {
+    pub environment: Arc<Environment>,
+    pub peers: Peers,
+    pub limits: Limits,
+    pub disk: DiskHealth,
+    pub wall: WallClock,
+    /// Beyond this, control work runs at ordinary priority. `None` if all work does.
+    pub ration: Option<Ration>,
+}
 
 pub struct Node {
     /// Tells this boot's mail from that of earlier ones.
     pub boot: u64,
-    pub host: Host,
-    pub store: Store,
+    pub plane: Plane,
     pub sources: Sources,
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
-    /// Outputs wait for [`Node::commit`], which only the engine calls.
-    pub uncommitted: bool,
-    confined: Arc<RwLock<Confined>>,
-    /// A write of flow bytes would only end this boot too.
-    broken_disk: bool,
+    pub lasting: Lasting,
+    pub trimmer: Trimmer,
 }
 
 impl Node {
-    /// Recovers the disk and starts the protocol from what it holds.
-    pub fn boot(
-        environment: &Environment,
-        transport: &transport::Config,
-        wall: &mut WallClock,
-        disk: &DiskHealth,
-    ) -> Result<Self> {
-        let (config, hosts) = environment.settings.read().unwrap().clone();
-        let mut options = tagflow_store::Options {
-            // 16 ms of the link, which is a third of what the transport lets be unsynced.
-            batch_bytes: (config.link.gbps * 2e6) as usize,
-            capacity_bytes: config.storage.max_bytes,
-            keep_free_bytes: config.storage.keep_free_bytes,
-            direct_io: config.storage.direct_io,
-            host: config.host,
-            fault_switches: environment.fault_switches,
-            ..Default::default()
-        };
-        if disk.is_broken() {
-            // The store then never has room, so whatever data arrives is dropped.
-            options.buffer_bytes = 0;
-        }
-        let waker = environment.mailer.waker.clone();
-        let (store, found) = Store::open(&config.storage.dir, options, move || waker.wake())?;
-        if disk.doubts_journal() {
-            store.try_journal()?;
-        }
-        for damage in &found.damage {
-            tracing::warn!(damage, "the disk has lost data");
-        }
-        let (records, flows) = (found.records.len(), found.flows.len());
-        tracing::info!(records, flows, "recovered the disk");
+    /// Does one pass of control work, and puts itself back. It lets go of the latch meanwhile.
+    pub fn run(mut self: Box<Self>, hub: &Hub, began: Nanos, mut state: MutexGuard<State>) {
+        (self.plane.port).exchange(began, &mut state.transport, usize::MAX);
+        let posted = std::mem::take(&mut state.posted);
+        state.node_due = Nanos::MAX;
+        hub.release(began, state);
 
-        let (boot, mailer) = (random(), environment.mailer.clone());
-        let opener = Opener::start(move |token, result| {
-            mailer.send(Mail::Source {
-                boot,
-                token,
-                result,
-            })
-        })?;
-        tagflow_protocol::control::check_boot(&found.records, &hosts.ids())?;
+        let ration = self.lasting.ration.clone();
+        let lowered = ration.as_ref().is_some_and(|ration| ration.is_spent(began));
+        if lowered {
+            let _ = priority::schedule(None, false);
+        }
+        let end = self.take_news(hub, posted).err();
+        if lowered {
+            let _ = priority::schedule(Some(priority::DATA), false);
+        } else if let Some(ration) = ration {
+            let now = clock::now();
+            ration.spend(now, now - began);
+        }
+        self.perform(hub);
+
         let now = clock::now();
-        let mut host = Host::new(
-            tagflow_protocol::Config {
-                host: config.host,
-                hosts: hosts.ids(),
-                transport: transport.clone(),
-                control: config.control(&hosts),
-            },
-            Boot {
-                now,
-                unix_nanos: wall.unix_nanos(now),
-                seed: random(),
-                records: found.records,
-                flows: found.flows,
-            },
-        );
-        host.handle_disk_capacity(now, store.capacity_bytes());
-        host.handle_free_space(now, store.free_bytes());
-        host.handle_disk_fault(now, disk.fault().cloned());
-        *environment.reader.write().unwrap() = Some(store.reader());
-        Ok(Self {
-            boot,
-            host,
-            store,
-            sources: Sources::new(opener),
-            calls: FxHashMap::default(),
-            confined: environment.confined.clone(),
-            uncommitted: false,
-            broken_disk: disk.is_broken(),
-        })
-    }
-
-    /// Drop the result, which copies the new bytes into the log, once the hub's lock is free.
-    pub fn handle_data<'a>(
-        &mut self,
-        now: Nanos,
-        from: HostId,
-        header: DataHeader,
-        bytes: &'a [u8],
-    ) -> Option<Fill<'a>> {
-        // A discard or record that is already decided must reach the log before these bytes.
-        self.perform_outputs();
-        self.store.has_room().then_some(())?;
-        let Fresh { skip, piece } = self
-            .host
-            .handle_data(now, from, header, bytes.len() as u32)?;
-        let new = &bytes[skip as usize..];
-        Some(self.store.append(piece, &new[..piece.length as usize]))
-    }
-
-    /// Starts on what the outputs asked of the disk and the sources. Returns whether any source was
-    /// closed.
-    pub fn commit(&mut self) -> bool {
-        self.uncommitted = false;
-        self.store.commit();
-        self.sources.flush()
-    }
-
-    pub fn handle_damage(&mut self, now: Nanos, keys: &[FlowKey], error: &str) {
-        // A read that races a release finds its bytes gone, which is no damage.
-        if keys
-            .iter()
-            .any(|key| self.host.coflow_of(key.ticket).is_some())
-        {
-            tracing::warn!(error, flows = keys.len(), "fetching flows again");
+        let has_news = self.plane.port.has_notices() || hub.outside.mailer.has_mail();
+        let deadlines = [
+            has_news.then_some(0),
+            self.plane.next_deadline(),
+            self.lasting.peers.next_deadline(),
+            self.lasting.disk.deadline(),
+            self.trimmer.pass(now),
+            hub.waiters.look(now, hub),
+        ];
+        let mut state = hub.lock();
+        state.node_due = deadlines
+            .into_iter()
+            .flatten()
+            .fold(state.node_due, Nanos::min);
+        state.node = Some(self);
+        if end.is_some() {
+            state.end = end;
+            drop(state);
+            hub.outside
+                .mailer
+                .engine
+                .get()
+                .inspect(|engine| engine.unpark());
         }
-        keys.iter()
-            .for_each(|&key| self.host.handle_damage(now, key));
     }
 
-    /// Passes on the disk's news. An error means that nothing more may be acknowledged.
-    pub fn poll_store(&mut self, now: Nanos) -> Result<(), tagflow_store::Error> {
-        for event in self.store.poll() {
-            match event {
-                Event::Saved(piece) => self.host.handle_saved(now, piece),
-                Event::Whole(key, sums) => self.host.handle_checksum(key, sums.crc32c),
-                Event::Persisted(token) => self.host.handle_persisted(now, token),
-                Event::FreeSpace(bytes) => self.host.handle_free_space(now, bytes),
-                Event::Failed(error) => return Err(error),
+    /// Tells the control plane of the transport, the disk, its peers, the mail and the time.
+    fn take_news(&mut self, hub: &Hub, posted: Vec<Post>) -> Result<(), End> {
+        let now = clock::now();
+        (self.plane).handle_wall_clock(now, self.lasting.wall.unix_nanos(now));
+        let mut datagrams = Vec::new();
+        for post in posted {
+            match post {
+                Post::Datagram(from, bytes) => datagrams.push((from, bytes)),
+                Post::Signal(signal) => self.lasting.peers.handle(now, signal),
+                Post::WrongVersion(from, version) => {
+                    self.lasting.limits.wrong_version(now, from, version)
+                }
+                Post::Disk(event) => self.handle_disk(now, event)?,
             }
+        }
+        self.plane.handle_notices(now);
+        for (from, bytes) in datagrams {
+            self.plane.handle_datagram(now, from, &bytes);
+        }
+        let (timeout, disk) = (self.host_timeout(), &mut self.lasting.disk);
+        if disk.is_due(now) && disk.look(now, &mut self.plane, &hub.store, timeout) {
+            return Err(End::DiskMended);
+        }
+        for mail in std::iter::from_fn(|| hub.outside.mailer.take()).take(MAIL_PER_PASS) {
+            if let Mail::Stop = mail {
+                return Err(End::Stopped);
+            }
+            self.handle_mail(now, hub, mail);
+        }
+        self.lasting.peers.handle_timeout(now);
+        self.plane.handle_timeout(now);
+        Ok(())
+    }
+
+    /// After an error nothing more may be acknowledged.
+    fn handle_disk(&mut self, now: Nanos, event: Event) -> Result<(), End> {
+        match event {
+            Event::Saved(_) => unreachable!("the transport takes these"),
+            Event::Whole(key, sums) => self.plane.handle_checksum(key, sums.crc32c),
+            Event::Persisted(token) => self.plane.handle_persisted(now, token),
+            Event::FreeSpace(bytes) => self.plane.handle_free_space(now, bytes),
+            Event::Failed(error) => return Err(End::DiskFailed(error)),
         }
         Ok(())
     }
 
-    /// Does the work that the protocol asks for. Returns whether there was any.
-    pub fn perform_outputs(&mut self) -> bool {
-        let mut any = false;
-        while let Some(output) = self.host.poll_output() {
-            (any, self.uncommitted) = (true, true);
-            match output {
-                Output::Persist { key, value, token } => self.store.persist(key, value, token),
-                Output::AppendEmpty(_) if self.broken_disk => {}
-                Output::AppendEmpty(piece) => drop(self.store.append(piece, &[])),
-                Output::DiscardFlow(key) => self.store.discard_flow(key),
-                Output::Discard(ticket) => self.store.discard(ticket),
-                Output::OpenSource {
+    pub fn host_timeout(&self) -> Nanos {
+        let settings = self.lasting.environment.settings.read().unwrap();
+        settings.0.limits.host_timeout_ms * MILLISECOND
+    }
+
+    pub fn handle_damage(&mut self, now: Nanos, keys: &[FlowKey], error: &str) {
+        // A read that races a release finds its bytes gone, which is no damage.
+        if (keys.iter()).any(|key| self.plane.coflow_of(key.ticket).is_some()) {
+            tracing::warn!(error, flows = keys.len(), "fetching flows again");
+        }
+        (keys.iter()).for_each(|&key| self.plane.handle_damage(now, key));
+    }
+
+    /// Sends what the control plane has to say, and does the work that it asks for.
+    pub fn perform(&mut self, hub: &Hub) {
+        let now = clock::now();
+        let messages = Vec::from_iter(std::iter::from_fn(|| self.plane.poll_datagram(now)));
+        let mut sizes = Vec::from_iter(messages.iter().map(|(_, bytes)| bytes.len()));
+        for (to, bytes) in messages {
+            self.lasting.peers.send(now, to, bytes);
+        }
+        while let Some((address, bytes)) = self.lasting.peers.poll() {
+            let address = hub.outside.relay.unwrap_or(address);
+            hub.outside.sockets.send_message(now, address, &bytes);
+        }
+
+        // The disk keeps the order of its work, and a discard must follow the command that stops
+        // its flows.
+        let mut after_commands = Vec::new();
+        while let Some(output) = self.plane.poll_output() {
+            let discards = matches!(output, Output::Discard(_) | Output::DiscardFlow(_));
+            match self.perform_at_once(hub, output) {
+                Some(work) if discards || !after_commands.is_empty() => after_commands.push(work),
+                Some(work) => drop(self.queue_for_disk(hub, work)),
+                None => {}
+            }
+        }
+        let (mut fills, reopens) = (Vec::new(), self.plane.port.reopens());
+        let most = if reopens { usize::MAX } else { FLOWS_PER_HOLD };
+        while self.plane.port.has_requests() || !sizes.is_empty() {
+            let (mut state, now) = (hub.lock(), clock::now());
+            (sizes.drain(..)).for_each(|bytes| state.transport.charge(now, bytes));
+            self.plane.port.exchange(now, &mut state.transport, most);
+            if reopens {
+                let work = after_commands.drain(..);
+                fills.extend(work.filter_map(|work| self.queue_for_disk(hub, work)));
+            }
+            hub.release(now, state);
+        }
+        drop(fills);
+        for work in after_commands {
+            self.queue_for_disk(hub, work);
+        }
+        self.sources.flush();
+        hub.store.commit();
+    }
+
+    fn queue_for_disk(&self, hub: &Hub, work: Output) -> Option<Fill<'static>> {
+        match work {
+            Output::Persist { key, value, token } => hub.store.persist(key, value, token),
+            // A write of flow bytes would only end this boot too.
+            Output::AppendEmpty(_) if self.lasting.disk.is_broken() => {}
+            Output::AppendEmpty(piece) => return Some(hub.store.append(piece, &[])),
+            Output::DiscardFlow(key) => hub.store.discard_flow(key),
+            Output::Discard(ticket) => hub.store.discard(ticket),
+            _ => unreachable!("it is not for the disk"),
+        }
+        None
+    }
+
+    /// Gives back the work that is for the disk.
+    fn perform_at_once(&mut self, hub: &Hub, output: Output) -> Option<Output> {
+        match output {
+            Output::OpenSource {
+                token,
+                ticket,
+                source,
+                parts,
+                late,
+            } => {
+                // With no tenant, the coflow has been released since it asked.
+                let tenant = self.plane.tenant_of(ticket)?;
+                let (user, source) = match source {
+                    Source::AsUser { user, source } => (Some(user), *source),
+                    source => (None, source),
+                };
+                let confined = self.lasting.environment.confined.read().unwrap();
+                let wanted = Wanted {
+                    roots: confined.get(tenant, user),
+                    earlier: self.plane.fingerprint(token),
                     token,
-                    ticket,
                     source,
                     parts,
                     late,
-                } => {
-                    // With no tenant, the coflow has been released since it asked.
-                    let Some(tenant) = self.host.tenant_of(ticket) else {
-                        continue;
-                    };
-                    let (user, source) = match source {
-                        Source::AsUser { user, source } => (Some(user), *source),
-                        source => (None, source),
-                    };
-                    let wanted = Wanted {
-                        roots: self.confined.read().unwrap().get(tenant, user),
-                        earlier: self.host.fingerprint(token),
-                        token,
-                        source,
-                        parts,
-                        late,
-                    };
-                    self.sources.open(ticket, wanted);
-                }
-                Output::CloseSource { token } => self.sources.close(token),
-                Output::Blame { coflow, host } => {
-                    let coflow = tagflow_api::CoflowId::from_bytes(coflow.0);
-                    tracing::warn!(%coflow, silent = host, "giving up on a host");
-                }
-                Output::Reply { id, response } => {
-                    if let Some(caller) = self.calls.remove(&id) {
-                        let _ = caller.send(response);
-                    }
+                };
+                self.sources.open(ticket, wanted);
+            }
+            Output::CloseSource { token } => self.sources.close(hub, token),
+            Output::Blame { coflow, host } => {
+                let coflow = tagflow_api::CoflowId::from_bytes(coflow.0);
+                tracing::warn!(%coflow, silent = host, "giving up on a host");
+            }
+            Output::Reply { id, response } => {
+                if let Some(caller) = self.calls.remove(&id) {
+                    let _ = caller.send(response);
                 }
             }
+            work => return Some(work),
         }
-        any
+        None
     }
 }

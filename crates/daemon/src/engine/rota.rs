@@ -1,128 +1,139 @@
-//! Decides when each sending lane wakes.
+//! Decides how each worker sleeps, so that one which loses its core only misses its own turn.
 //!
-//! Lanes that have credit to spend sleep until staggered times, and each takes whatever burst is then
-//! best. So a burst costs one wake-up at most, no thread uses enough of a core to lose its place to
-//! other programs, and one that is held up leaves its burst to the next.
-
-use std::collections::VecDeque;
+//! | The link | Who looks next | Who stands in |
+//! |---|---|---|
+//! | Carries bulk data | Nobody watches. Workers wake one by one, a tick apart | The next in turn |
+//! | Carries less | The worker that last had work watches the sockets and the bell | One naps, and looks after `patience` |
+//! | Is quiet | The same | A second one watches, or none while no flow moves on a slow link |
+//!
+//! See `journal/workers.md`.
 
 use tagflow_protocol::Nanos;
 
-use crate::net::Job;
+/// Polling goes on for this many ticks after the last bulk data.
+const LINGER_TICKS: u64 = 6;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Lane {
-    Working,
-    Sleeping(Nanos),
-    Resting,
-    /// It is stuck in a read, or has ended.
-    Absent,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sleep {
+    /// Until then, whatever arrives.
+    Nap(Nanos),
+    /// Until something arrives, or then.
+    Watch(Nanos),
+    /// Until it is called.
+    Rest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Seat {
+    Working { since: Nanos },
+    Asleep(Sleep),
+}
+
+#[derive(Clone, Copy)]
+pub struct Timing {
+    /// The time between two workers' turns under bulk data.
+    pub tick: Nanos,
+    /// How long work waits for a late worker before another takes it.
+    pub patience: Nanos,
+    /// Under bulk data, a resting worker is called while fewer than this wait for their turns.
+    pub lined_up: usize,
+    /// Whether a stand-in is kept while no flow moves.
+    pub always_covered: bool,
 }
 
 pub struct Rota {
-    lanes: Vec<Lane>,
-    stagger: Nanos,
-    /// A lane has been told to wake, and has not yet.
-    called: bool,
-    /// What the engine took, and could not send without waiting. It takes no more meanwhile.
-    pub left_over: VecDeque<Job>,
-    pub closed: bool,
+    pub timing: Timing,
+    seats: Vec<Seat>,
+    polling_until: Nanos,
+    worked_at: Nanos,
 }
 
 impl Rota {
-    pub fn new(stagger: Nanos) -> Self {
+    pub fn new(workers: usize, timing: Timing) -> Self {
         Self {
-            lanes: Vec::new(),
-            stagger,
-            called: false,
-            left_over: VecDeque::new(),
-            closed: false,
+            timing,
+            seats: vec![Seat::Working { since: 0 }; workers],
+            polling_until: 0,
+            worked_at: 0,
         }
     }
 
-    /// While the lanes rest, the engine takes the bursts. It sends the small ones itself, since
-    /// that costs less than waking a thread.
-    pub fn is_at_rest(&self) -> bool {
-        self.left_over.is_empty()
-            && self
-                .lanes
-                .iter()
-                .all(|lane| matches!(lane, Lane::Resting | Lane::Absent))
+    pub fn begin_turn(&mut self, worker: usize, now: Nanos) {
+        self.seats[worker] = Seat::Working { since: now };
     }
 
-    fn alarms(&self) -> impl Iterator<Item = Nanos> {
-        self.lanes.iter().filter_map(|lane| match lane {
-            Lane::Sleeping(until) => Some(*until),
+    pub fn note_bulk(&mut self, now: Nanos) {
+        self.polling_until = now + LINGER_TICKS * self.timing.tick;
+    }
+
+    pub fn is_polling(&self, now: Nanos) -> bool {
+        now < self.polling_until
+    }
+
+    /// When naps will end. One that is overdue by a tick has lost its core.
+    fn alarms(&self, now: Nanos) -> impl Iterator<Item = Nanos> {
+        self.seats.iter().filter_map(move |seat| match *seat {
+            Seat::Asleep(Sleep::Nap(until)) if until + self.timing.tick > now => Some(until),
             _ => None,
         })
     }
 
-    /// Whether to wake a lane, because none will be in time for the next burst.
-    pub fn call(&mut self, now: Nanos, next_burst: Option<Nanos>) -> bool {
-        let unwatched = |due: Nanos| self.alarms().all(|at| at > due.max(now) + self.stagger);
-        let needed =
-            !self.left_over.is_empty() || (!self.is_at_rest() && next_burst.is_some_and(unwatched));
-        let call = needed
-            && !self.called
-            && self
-                .lanes
-                .iter()
-                .any(|lane| matches!(lane, Lane::Resting | Lane::Sleeping(_)));
-        self.called |= call;
-        call
+    /// How many watch, and will wake by `due` at the latest.
+    fn watchers(&self, due: Nanos) -> usize {
+        let in_time = |seat: &&Seat| matches!(seat, Seat::Asleep(Sleep::Watch(at)) if *at <= due);
+        self.seats.iter().filter(in_time).count()
     }
 
-    /// Notes that a lane has nothing to send now. Returns when it is to look again, if ever.
-    pub fn sleep(&mut self, lane: usize, next_burst: Option<Nanos>) -> Option<Nanos> {
-        let after_others = self.alarms().max().map_or(0, |at| at + self.stagger);
-        let until = next_burst.map(|due| due.max(after_others));
-        self.lanes[lane] = until.map_or(Lane::Resting, Lane::Sleeping);
-        until
+    /// A resting worker that the caller must wake, if too few would look in its place. `moving` says
+    /// whether any flow does.
+    pub fn call(&mut self, now: Nanos, moving: bool) -> Option<usize> {
+        let lacking = match self.is_polling(now) {
+            true => self.alarms(now).count() < self.timing.lined_up,
+            false => {
+                (moving || self.timing.always_covered)
+                    && self.alarms(now).next().is_none()
+                    && self.watchers(Nanos::MAX) == 0
+            }
+        };
+        let resting = |seat: &Seat| lacking && *seat == Seat::Asleep(Sleep::Rest);
+        let worker = self.seats.iter().position(resting)?;
+        self.seats[worker] = Seat::Asleep(Sleep::Nap(now));
+        Some(worker)
     }
 
-    /// Counts on a lane no longer.
-    pub fn excuse(&mut self, lane: usize) {
-        self.lanes[lane] = Lane::Absent;
-    }
-
-    /// How many lanes can be counted on.
-    pub fn present(&self) -> usize {
-        self.lanes
-            .iter()
-            .filter(|&&lane| lane != Lane::Absent)
-            .count()
-    }
-
-    /// Also takes in a lane that has just started.
-    pub fn wake(&mut self, lane: usize) {
-        self.lanes
-            .resize(self.lanes.len().max(lane + 1), Lane::Absent);
-        (self.lanes[lane], self.called) = (Lane::Working, false);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn lanes_wake_one_by_one_and_are_called_only_when_none_will_be_in_time() {
-        let mut rota = Rota::new(100);
-        (0..4).for_each(|lane| rota.wake(lane));
-        rota.excuse(3);
-        assert_eq!(rota.sleep(0, Some(1_000)), Some(1_000));
-        assert_eq!(rota.sleep(1, Some(1_000)), Some(1_100));
-        assert!(!rota.call(900, Some(1_000)));
-        assert!(rota.call(500, Some(0)), "credit has come early");
-        assert!(!rota.call(500, Some(0)), "one is on its way");
-        for lane in 0..3 {
-            assert!(!rota.is_at_rest());
-            rota.wake(lane);
-            assert_eq!(rota.sleep(lane, None), None);
+    /// Ends a worker's turn. `due` is the next timer, and `worked` whether it found anything to do.
+    pub fn sleep(
+        &mut self,
+        worker: usize,
+        now: Nanos,
+        due: Nanos,
+        (worked, moving): (bool, bool),
+    ) -> Sleep {
+        let Timing { tick, patience, .. } = self.timing;
+        self.seats[worker] = Seat::Asleep(Sleep::Rest);
+        if worked {
+            self.worked_at = now;
         }
-        assert!(
-            rota.is_at_rest() && !rota.call(2_000, Some(0)),
-            "the engine takes it"
-        );
+        let is_recent = |since: Nanos| now < since + patience;
+        let about_to_look = (self.seats.iter())
+            .any(|seat| matches!(*seat, Seat::Working { since } if is_recent(since)));
+        let sleep = if self.is_polling(now) {
+            Sleep::Nap(self.alarms(now).fold(now, Nanos::max) + tick)
+        } else if worked || (self.watchers(due) == 0 && !about_to_look) {
+            Sleep::Watch(due)
+        } else if !moving && !self.timing.always_covered {
+            Sleep::Rest
+        } else if about_to_look || is_recent(self.worked_at) {
+            match self.alarms(now).any(|at| at > now) {
+                true => Sleep::Rest,
+                false => Sleep::Nap(now + patience),
+            }
+        } else if self.watchers(due.saturating_add(patience)) < 2 {
+            Sleep::Watch(due.saturating_add(patience))
+        } else {
+            Sleep::Rest
+        };
+        self.seats[worker] = Seat::Asleep(sleep);
+        sleep
     }
 }

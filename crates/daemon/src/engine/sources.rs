@@ -1,85 +1,89 @@
 //! The sources that the protocol has asked for, by its tokens.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::Ticket;
 use tagflow_protocol::io::SourceInfo;
 use tagflow_protocol::request::Error;
 
+use super::hub::Hub;
 use crate::source::{Opened, Opener, Wanted};
 
-enum State {
-    Opening(Ticket),
-    Open(Arc<Opened>),
-}
+const KEPT: usize = 64;
 
+/// Those that are open are in [`Hub::sources`], where the workers find them.
 pub struct Sources {
     opener: Opener,
-    states: FxHashMap<u64, State>,
+    opening: FxHashMap<u64, Ticket>,
     /// How many of each coflow's sources the opener has.
     awaited: FxHashMap<Ticket, usize>,
-    closed_any: bool,
 }
 
 impl Sources {
     pub fn new(opener: Opener) -> Self {
         Self {
             opener,
-            states: FxHashMap::default(),
+            opening: FxHashMap::default(),
             awaited: FxHashMap::default(),
-            closed_any: false,
-        }
-    }
-
-    pub fn get(&self, token: u64) -> Option<&Arc<Opened>> {
-        match self.states.get(&token)? {
-            State::Open(opened) => Some(opened),
-            State::Opening(_) => None,
         }
     }
 
     pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
-        self.states.insert(wanted.token, State::Opening(ticket));
+        self.opening.insert(wanted.token, ticket);
         *self.awaited.entry(ticket).or_default() += 1;
         self.opener.open(ticket, wanted);
     }
 
-    pub fn close(&mut self, token: u64) {
-        self.closed_any = true;
-        if let Some(State::Opening(ticket)) = self.remove(token) {
-            self.opener.forget(ticket, token);
+    pub fn close(&mut self, hub: &Hub, token: u64) {
+        if let Some(ticket) = self.end_opening(token) {
+            return self.opener.forget(ticket, token);
         }
-        if self.states.is_empty() {
-            self.states.shrink_to(64);
+        let mut open = hub.sources.lock();
+        let _closed = open.remove(&token);
+        if open.is_empty() {
+            open.shrink_to(KEPT);
         }
+        drop(open);
     }
 
-    fn remove(&mut self, token: u64) -> Option<State> {
-        let state = self.states.remove(&token)?;
-        if let State::Opening(ticket) = &state
-            && let Some(count) = self.awaited.get_mut(ticket)
-        {
+    fn end_opening(&mut self, token: u64) -> Option<Ticket> {
+        let ticket = self.opening.remove(&token)?;
+        if let Some(count) = self.awaited.get_mut(&ticket) {
             *count -= 1;
             if *count == 0 {
-                self.awaited.remove(ticket);
+                self.awaited.remove(&ticket);
             }
         }
-        Some(state)
+        if self.opening.is_empty() {
+            self.opening.shrink_to(KEPT);
+        }
+        Some(ticket)
     }
 
-    /// Takes a thread's report. Returns what to tell the protocol, if it still has the token.
+    /// Takes the opener's report. Returns what to tell the protocol, if it still has the token.
     pub fn settle(
         &mut self,
+        hub: &Hub,
         token: u64,
         result: Result<Opened, Error>,
     ) -> Option<Result<SourceInfo, Error>> {
-        self.remove(token)?;
+        self.end_opening(token)?;
         Some(result.map(|opened| {
-            let info = opened.info();
-            self.states.insert(token, State::Open(Arc::new(opened)));
+            let (info, opened) = (opened.info(), Arc::new(opened));
+            hub.sources.lock().insert(token, opened);
             info
         }))
+    }
+
+    /// Closes a source that could not be read. Returns whether the token still stood for it.
+    pub fn fail(&mut self, hub: &Hub, token: u64, source: &Weak<Opened>) -> bool {
+        let is_same = |open: &Arc<Opened>| Arc::as_ptr(open) == source.as_ptr();
+        let stands = hub.sources.lock().get(&token).is_some_and(is_same);
+        if stands {
+            self.close(hub, token);
+        }
+        stands
     }
 
     /// Looks now for the late sources of the coflows that `chosen` accepts.
@@ -89,9 +93,8 @@ impl Sources {
         }
     }
 
-    /// Starts on the calls above. Returns whether any of them closed a source.
-    pub fn flush(&mut self) -> bool {
+    /// Starts on the calls above.
+    pub fn flush(&mut self) {
         self.opener.flush();
-        std::mem::take(&mut self.closed_any)
     }
 }

@@ -1,12 +1,11 @@
 //! What the engine asks of the kernel's scheduler and of the allocator.
 
-use std::io;
 use std::num::NonZero;
 
-use tagflow_protocol::{MICROSECOND, Nanos, SECOND};
+use tagflow_protocol::{Nanos, SECOND};
 
-/// The shortest time slice that Linux grants. A thread with a short one gets a core sooner.
-const SLICE: Nanos = 100 * MICROSECOND;
+use crate::priority::{self, schedule};
+
 /// Memory is returned after a quiet second, if at least this many passes came before it.
 const QUIET: Nanos = SECOND;
 const PASSES_BEFORE_TRIM: u32 = 64;
@@ -17,30 +16,11 @@ const PASSES_BEFORE_TRIM: u32 = 64;
 pub fn be_prompt(realtime: bool) -> bool {
     // By default the kernel may end each sleep 50 us late.
     let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
-    let granted = realtime && schedule(libc::SCHED_RR, 1, 0).is_ok();
+    let granted = realtime && schedule(Some(priority::DATA), false).is_ok();
     if !granted {
-        // Kernels before 6.12 ignore the slice.
-        let _ = schedule(libc::SCHED_OTHER, 0, SLICE);
+        let _ = schedule(None, false);
     }
     granted
-}
-
-fn schedule(policy: libc::c_int, priority: u32, slice: Nanos) -> io::Result<()> {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: policy as u32,
-        sched_flags: 0,
-        sched_nice: rustix::process::getpriority_process(None)?,
-        sched_priority: priority,
-        sched_runtime: slice,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads `attributes`, which outlives the call and states its size.
-    match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
 }
 
 /// Returns a buffer's whole pages to the system. They read as zeros afterwards.
@@ -62,7 +42,7 @@ pub struct Trimmer {
 }
 
 impl Trimmer {
-    /// Counts a pass of the engine's loop. Returns when to call again at the latest.
+    /// Counts a pass of control work. Returns when to call again at the latest.
     pub fn pass(&mut self, now: Nanos) -> Option<Nanos> {
         self.passes = self.passes.saturating_add(1);
         if now >= self.mark.0 + QUIET {

@@ -1,7 +1,6 @@
-//! Receives and decrypts the datagrams of one socket.
+//! Receives and decrypts datagrams. Any number of threads may do so at once.
 
 use std::io::IoSliceMut;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use quinn_udp::RecvMeta;
@@ -9,44 +8,65 @@ use quinn_udp::RecvMeta;
 use super::Sockets;
 use super::count::Count;
 use crate::engine::tuning;
-use crate::seal::{Inbound, Unsealer};
+use crate::seal::{Inbound, Keyring};
 
 /// Room for the datagrams that the kernel joins into one.
 const BUFFER_BYTES: usize = 1 << 16;
-/// Buffers filled by one system call. They and their plaintext fit in a core's own cache.
+/// Buffers filled by one system call. They are used again at once, and so stay in the core's cache.
 const BUFFERS: usize = 4;
+/// The most calls for one batch.
+const CALLS: usize = 2;
 
 pub struct Reader {
     sockets: Arc<Sockets>,
-    socket: usize,
-    unsealer: Unsealer,
+    keyring: Keyring,
     buffers: Box<[u8]>,
-    /// What the last call of `receive` got.
+    /// The socket for data that is read first.
+    next: usize,
+    /// What was received last.
     pub batch: Inbound,
 }
 
 impl Reader {
-    /// Socket 0 gets the messages, and the data too if it is the only one.
-    pub fn new(sockets: &Arc<Sockets>, socket: usize, unsealer: &Unsealer) -> Self {
+    pub fn new(sockets: &Arc<Sockets>, keyring: &Keyring) -> Self {
         Self {
             sockets: sockets.clone(),
-            socket,
-            unsealer: unsealer.clone(),
+            keyring: keyring.clone(),
             buffers: vec![0; BUFFERS * BUFFER_BYTES].into(),
-            batch: Inbound::new(BUFFERS * BUFFER_BYTES),
+            next: 0,
+            batch: Inbound::new((CALLS + 1) * BUFFERS * BUFFER_BYTES),
         }
     }
 
-    /// Opens what has arrived, without waiting. Returns whether more may have.
-    pub fn receive(&mut self) -> bool {
+    /// Opens the messages that have arrived, and the data too if it has no sockets of its own.
+    /// Returns whether more may have.
+    pub fn receive_messages(&mut self) -> bool {
         self.batch.clear();
+        self.drain(0, 4 * CALLS)
+    }
+
+    pub fn receive_data(&mut self) -> bool {
+        self.batch.clear();
+        let count = self.sockets.listening().count() - 1;
+        self.next += 1;
+        (0..count).any(|at| self.drain(1 + (self.next + at) % count, 2 * CALLS))
+    }
+
+    /// Reads a socket until it is empty or the batch is full. Returns whether more may be there.
+    fn drain(&mut self, socket: usize, calls: usize) -> bool {
+        (0..calls).all(|_| {
+            self.batch.bytes() >= CALLS * BUFFERS * BUFFER_BYTES || self.receive(socket) == BUFFERS
+        })
+    }
+
+    fn receive(&mut self, socket: usize) -> usize {
         let mut meta = [RecvMeta::default(); BUFFERS];
         let mut chunks = self.buffers.chunks_mut(BUFFER_BYTES);
         let mut buffers: [_; BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let filled = self.sockets.receive(self.socket, &mut buffers, &mut meta);
+        let filled = self.sockets.receive(socket, &mut buffers, &mut meta);
         if filled == 0 {
-            return false;
+            return 0;
         }
         let datagrams = buffers.iter().zip(&meta[..filled]);
         let datagrams =
@@ -56,9 +76,9 @@ impl Reader {
             0 => counted.message(bytes),
             _ => counted.data(1, bytes, flow_bytes),
         };
-        self.unsealer.open(datagrams, &mut self.batch, count);
+        self.keyring.open(datagrams, &mut self.batch, count);
         self.sockets.count_received(counted);
-        filled == BUFFERS
+        filled
     }
 
     /// Gives up its buffers' memory until more arrives.
@@ -66,11 +86,5 @@ impl Reader {
         self.batch.clear();
         tuning::release(&mut self.buffers);
         tuning::release(&mut self.batch.plain);
-    }
-}
-
-impl AsFd for Reader {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.sockets.listening(self.socket)
     }
 }

@@ -3,29 +3,33 @@
 use std::io::{self, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Mutex;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
+use tagflow_protocol::{MILLISECOND, Nanos};
 
 use super::count::{Count, Totals};
 use super::{Route, steering};
 use crate::config::{HostList, Link};
 use crate::engine::{Traffic, clock};
+use crate::latch::Latch;
 use crate::seal::STRIPES;
 use crate::source::Wait;
 
 /// The most that one send may carry: an IP packet, less its headers.
 pub const SEND_BYTES: usize = 65_000;
-/// How long a lane waits for room in the send buffer before it gives up a batch as lost.
+/// How long a thread waits for room in the send buffer before it gives up a batch as lost.
 const SEND_PATIENCE: Timespec = Timespec {
     tv_sec: 0,
     tv_nsec: 100_000_000,
 };
+
+/// Messages leave from this many ports in turn, each for so long. Where a network spreads packets
+/// by their ports, a dead path then costs a repeat, and not every message to some peer.
+const MESSAGE_PORTS: usize = 8;
+const MESSAGE_PORT_SPELL: Nanos = 20 * MILLISECOND;
 
 pub enum Unsent {
     /// The path's first hop refused a datagram for its size.
@@ -82,15 +86,17 @@ fn bind_unlisted(any_port: SocketAddr, hosts: &HostList) -> io::Result<UdpSocket
 }
 
 pub struct Sockets {
-    /// All at the host's address. The first also sends the messages.
+    /// All at the host's address.
     listening: Vec<Socket>,
+    /// Send messages, in turn with the first of those.
+    messaging: Vec<Socket>,
     /// Send data, each from its own port. A buffer full of it holds up no message.
     sending: Vec<Socket>,
     /// The most datagrams in one send.
-    segments: AtomicUsize,
+    segments: usize,
     receive_buffer_bytes: usize,
-    sent: Mutex<Totals>,
-    received: Mutex<Totals>,
+    sent: Latch<Totals>,
+    received: Latch<Totals>,
 }
 
 impl Sockets {
@@ -111,11 +117,15 @@ impl Sockets {
         let listening = listen().with_context(|| format!("cannot listen for UDP at {address}"))?;
         let mut any_port = address;
         any_port.set_port(0);
-        let ports = if link.relay.is_some() { 1 } else { STRIPES };
-        let sending = (0..ports).map(|_| Socket::new(bind_unlisted(any_port, hosts)?, 0, buffer));
-        let sending: Vec<_> = sending
-            .collect::<io::Result<_>>()
-            .context("cannot open a UDP socket")?;
+        let open = |ports: usize| {
+            let sockets =
+                (0..ports).map(|_| Socket::new(bind_unlisted(any_port, hosts)?, 0, buffer));
+            (sockets.collect::<io::Result<Vec<_>>>()).context("cannot open a UDP socket")
+        };
+        let (sending, messaging) = match link.relay {
+            Some(_) => (open(1)?, Vec::new()),
+            None => (open(STRIPES.into())?, open(MESSAGE_PORTS - 1)?),
+        };
         let segments = if link.offload {
             sending[0].state.max_gso_segments()
         } else {
@@ -127,9 +137,10 @@ impl Sockets {
             receive_buffer_bytes: state.recv_buffer_size(io.into())? / 2,
             listening,
             sending,
-            segments: AtomicUsize::new(segments),
-            sent: Mutex::new(Totals::new(link.bytes_per_s())),
-            received: Mutex::new(Totals::new(link.bytes_per_s())),
+            messaging,
+            segments,
+            sent: Latch::new(Totals::new(link.bytes_per_s())),
+            received: Latch::new(Totals::new(link.bytes_per_s())),
         })
     }
 
@@ -150,27 +161,31 @@ impl Sockets {
     }
 
     pub fn has_offload(&self) -> bool {
-        self.segments.load(Relaxed) > 1
+        self.segments > 1
     }
 
     /// How many datagrams of `size` fit in one send.
     pub fn batch_datagrams(&self, size: usize) -> usize {
-        self.segments.load(Relaxed).min(SEND_BYTES / size)
+        self.segments.min(SEND_BYTES / size)
     }
 
     /// What was sent, and what was received.
     pub fn traffic(&self) -> (Traffic, Traffic) {
-        let read = |tallies: &Mutex<Totals>| tallies.lock().unwrap().read();
+        let read = |tallies: &Latch<Totals>| tallies.lock().read();
         (read(&self.sent), read(&self.received))
     }
 
     /// Sends one datagram without waiting. A failure is a loss, which the protocol repairs.
-    pub fn send_message(&self, to: SocketAddr, datagram: &[u8]) {
-        match self.listening[0].send(to, datagram, None) {
+    pub fn send_message(&self, now: Nanos, to: SocketAddr, datagram: &[u8]) {
+        // The hash keeps repeats at even intervals from all taking one port.
+        let spell = (now / MESSAGE_PORT_SPELL).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
+        let turn = spell as usize % (self.messaging.len() + 1);
+        let socket = self.messaging.get(turn).unwrap_or(&self.listening[0]);
+        match socket.send(to, datagram, None) {
             Ok(()) => {
                 let mut counted = Count::default();
                 counted.message(datagram.len());
-                self.sent.lock().unwrap().add(clock::now(), counted);
+                self.count_sent(counted);
             }
             Err(error) => tracing::debug!(%to, %error, "cannot send a message"),
         }
@@ -194,14 +209,11 @@ impl Sockets {
                 Some(Errno::AGAIN) if wait == Wait::AsNeeded && socket.wait_for_room() => {}
                 Some(Errno::AGAIN) => return Err(Unsent::NoRoom),
                 Some(Errno::MSGSIZE) => return Err(Unsent::TooLarge),
-                // A device that cannot segment gives EIO. Older kernels give EINVAL both for that
-                // and for a segment over the MTU, so the datagrams are tried singly to tell which.
+                // A device that cannot segment gives EIO or EINVAL. So do a refused route and, on
+                // older kernels, a segment over the MTU, so nothing is concluded for later batches.
                 Some(Errno::IO | Errno::INVAL) if batch.len() > size => {
-                    for datagram in batch.chunks(size) {
-                        self.send_data(route, datagram, size, wait)?;
-                    }
-                    self.segments.store(1, Relaxed);
-                    return Ok(());
+                    let mut datagrams = batch.chunks(size);
+                    return datagrams.try_for_each(|one| self.send_data(route, one, size, wait));
                 }
                 _ => {
                     tracing::debug!(%to, %error, "cannot send data");
@@ -211,10 +223,8 @@ impl Sockets {
         }
     }
 
-    pub(super) fn count_sent(&self, batch: &[u8], size: usize, flow_bytes: usize) {
-        let mut counted = Count::default();
-        counted.data(batch.len().div_ceil(size), batch.len(), flow_bytes);
-        self.sent.lock().unwrap().add(clock::now(), counted);
+    pub(super) fn count_sent(&self, counted: Count) {
+        self.sent.lock().add(clock::now(), counted);
     }
 
     /// Fills some of `buffers` without waiting, and says how many.
@@ -229,11 +239,12 @@ impl Sockets {
     }
 
     pub(super) fn count_received(&self, counted: Count) {
-        self.received.lock().unwrap().add(clock::now(), counted);
+        self.received.lock().add(clock::now(), counted);
     }
 
-    pub(super) fn listening(&self, socket: usize) -> BorrowedFd<'_> {
-        self.listening[socket].io.as_fd()
+    /// The socket for messages, and then those for data.
+    pub fn listening(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.listening.iter().map(|socket| socket.io.as_fd())
     }
 }
 

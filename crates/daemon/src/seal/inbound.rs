@@ -1,23 +1,39 @@
 //! Turns received datagrams into authenticated plaintext.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, RwLock};
 
-use rustc_hash::FxHashMap;
 use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 
 use super::envelope::{Header, Kind, Unreadable};
 use super::handshake;
-use super::session::{Refusal, Session};
+use super::keyring::Keyring;
+use super::session::Session;
 
 /// A batch of opened datagrams, in the order of arrival.
 pub struct Inbound {
     pub items: Vec<Item>,
     pub plain: Box<[u8]>,
     used: usize,
+    /// Decrypted datagrams of one session, not yet checked against replays. One hold of its window
+    /// then serves them all.
+    run: Vec<Authentic>,
+}
+
+struct Authentic {
+    number: u32,
+    datagram_bytes: usize,
+    body: Body,
+}
+
+enum Body {
+    Data(DataHeader, Range<usize>),
+    Message(Range<usize>),
+    Padding,
+    Malformed,
 }
 
 pub enum Item {
@@ -46,6 +62,10 @@ pub enum Signal {
     Confirmed(Arc<Session>),
     /// The peer seems to use keys that this host has forgotten.
     UnknownSession(HostId),
+    /// The keys for this peer are missing or worn.
+    Wanted(HostId),
+    /// A message that found none.
+    Unsent(HostId, Vec<u8>),
     Refused {
         replayed: bool,
     },
@@ -58,6 +78,7 @@ impl Inbound {
             items: Vec::new(),
             plain: vec![0; capacity].into(),
             used: 0,
+            run: Vec::new(),
         }
     }
 
@@ -66,23 +87,79 @@ impl Inbound {
         self.used = 0;
     }
 
-    /// Keeps `length` flow bytes that were just decrypted.
-    fn keep_data(&mut self, from: HostId, header: DataHeader, length: usize) {
+    /// How much plaintext it has.
+    pub fn bytes(&self) -> usize {
+        self.used
+    }
+
+    /// Decrypts a datagram of `session`. Returns whether it is authentic.
+    fn decrypt(&mut self, session: &Session, header: Header, datagram: &[u8]) -> bool {
         let start = self.used;
-        self.used += length;
-        if let Some(Item::Data {
-            from: last_from,
-            header: last,
-            bytes,
-        }) = self.items.last_mut()
-            && *last_from == from
-            && last.after(bytes.len()) == header
-        {
-            bytes.end = self.used;
-            return;
+        let plain = &mut self.plain[start..][..datagram.len() - ENVELOPE_BYTES];
+        if !session.open(header.counter, datagram, plain) {
+            return false;
         }
-        let bytes = start..self.used;
-        self.items.push(Item::Data {
+        let body = match header.kind {
+            Kind::Data => DataHeader::decode(plain).map_or(Body::Malformed, |(header, body)| {
+                Body::Data(header, start..start + body.len())
+            }),
+            Kind::Message => Body::Message(start..start + plain.len()),
+            Kind::Padding | Kind::Hello | Kind::Welcome => Body::Padding,
+        };
+        if let Body::Data(_, bytes) | Body::Message(bytes) = &body {
+            self.used = bytes.end;
+        }
+        self.run.push(Authentic {
+            number: header.counter as u32,
+            datagram_bytes: datagram.len(),
+            body,
+        });
+        true
+    }
+
+    /// Turns the datagrams of the run that are no replays into items.
+    fn end_run(&mut self, session: Option<Arc<Session>>, count: &mut impl FnMut(usize, usize)) {
+        let Some(session) = session.filter(|_| !self.run.is_empty()) else {
+            return;
+        };
+        if !session.confirmed.load(Relaxed) {
+            session.confirmed.store(true, Relaxed);
+            (self.items).push(Item::Signal(Signal::Confirmed(session.clone())));
+        }
+        let (from, mut window) = (session.peer, session.window.lock());
+        for datagram in self.run.drain(..) {
+            let (is_new, mut flow_bytes) = (window.accept(datagram.number), 0);
+            match datagram.body {
+                _ if !is_new => self.items.push(refused(true)),
+                Body::Data(header, bytes) => {
+                    flow_bytes = bytes.len();
+                    add_data(&mut self.items, from, header, bytes);
+                }
+                Body::Message(bytes) => self.items.push(Item::Message { from, bytes }),
+                Body::Padding => {}
+                Body::Malformed => self.items.push(refused(false)),
+            }
+            count(datagram.datagram_bytes, flow_bytes);
+        }
+    }
+}
+
+fn refused(replayed: bool) -> Item {
+    Item::Signal(Signal::Refused { replayed })
+}
+
+fn add_data(items: &mut Vec<Item>, from: HostId, header: DataHeader, bytes: Range<usize>) {
+    if let Some(Item::Data {
+        from: last_from,
+        header: last,
+        bytes: before,
+    }) = items.last_mut()
+        && (*last_from, before.end) == (from, bytes.start)
+        && last.after(before.len()) == header
+    {
+        before.end = bytes.end;
+    } else {
+        items.push(Item::Data {
             from,
             header,
             bytes,
@@ -90,16 +167,7 @@ impl Inbound {
     }
 }
 
-/// Every session that may receive, by this host's number for it.
-type Sessions = FxHashMap<u32, Arc<Session>>;
-
-#[derive(Clone)]
-pub struct Unsealer {
-    pub(super) host: HostId,
-    pub(super) sessions: Arc<RwLock<Sessions>>,
-}
-
-impl Unsealer {
+impl Keyring {
     /// Adds datagrams to `batch`, and tells `count` each one's size and its flow bytes.
     pub fn open<'a>(
         &self,
@@ -107,23 +175,34 @@ impl Unsealer {
         batch: &mut Inbound,
         mut count: impl FnMut(usize, usize),
     ) {
-        let sessions = self.sessions.read().unwrap();
+        let mut current: Option<Arc<Session>> = None;
         for datagram in datagrams {
-            let opened = self.try_open(&sessions, datagram, batch);
-            count(datagram.len(), *opened.as_ref().unwrap_or(&0));
-            batch.items.extend(opened.err());
+            let item = match self.sealed_header(datagram) {
+                Ok(header) => {
+                    if (current.as_ref()).is_none_or(|session| session.id != header.session) {
+                        batch.end_run(current, &mut count);
+                        current = self.opening(header.session);
+                    }
+                    match current
+                        .as_ref()
+                        .filter(|session| session.peer == header.from)
+                    {
+                        Some(session) if batch.decrypt(session, header, datagram) => continue,
+                        Some(_) => refused(false),
+                        None => Item::Signal(Signal::UnknownSession(header.from)),
+                    }
+                }
+                Err(item) => item,
+            };
+            batch.end_run(current.take(), &mut count);
+            count(datagram.len(), 0);
+            batch.items.push(item);
         }
+        batch.end_run(current, &mut count);
     }
 
-    /// Returns how many flow bytes the datagram had.
-    /// The error is the item to report for a datagram that is not sealed under a known key.
-    fn try_open(
-        &self,
-        sessions: &Sessions,
-        datagram: &[u8],
-        batch: &mut Inbound,
-    ) -> Result<usize, Item> {
-        let refused = |replayed| Item::Signal(Signal::Refused { replayed });
+    /// The error is the item to report for a datagram that is not sealed for this host.
+    fn sealed_header(&self, datagram: &[u8]) -> Result<Header, Item> {
         let header = match Header::decode(datagram) {
             Ok(header) if header.to == self.host => header,
             Err(Unreadable::Version { from, version }) => {
@@ -136,32 +215,6 @@ impl Unsealer {
             let message = message.ok_or(refused(false))?;
             return Err(Item::Signal(Signal::Handshake(header, message)));
         }
-        let from = header.from;
-        let session = sessions.get(&header.session).filter(|s| s.peer == from);
-        let session = session.ok_or(Item::Signal(Signal::UnknownSession(from)))?;
-
-        let bytes = batch.used..batch.used + datagram.len() - ENVELOPE_BYTES;
-        let plain = &mut batch.plain[bytes.clone()];
-        let opened = session.open(header.counter, datagram, plain);
-        opened.map_err(|refusal| refused(matches!(refusal, Refusal::Replayed)))?;
-        let mut signal = |signal| batch.items.push(Item::Signal(signal));
-        if !session.confirmed.load(Relaxed) {
-            session.confirmed.store(true, Relaxed);
-            signal(Signal::Confirmed(session.clone()));
-        }
-        match header.kind {
-            Kind::Data => {
-                let (header, body) = DataHeader::decode(plain).ok_or(refused(false))?;
-                let length = body.len();
-                batch.keep_data(from, header, length);
-                return Ok(length);
-            }
-            Kind::Message => {
-                batch.used = bytes.end;
-                batch.items.push(Item::Message { from, bytes });
-            }
-            Kind::Padding | Kind::Hello | Kind::Welcome => {}
-        }
-        Ok(0)
+        Ok(header)
     }
 }

@@ -4,6 +4,7 @@
 //! repeats the `Hello` that it waits behind.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,15 +12,15 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::Kind;
-use super::handshake::{Identity, Initiation, Message};
-use super::inbound::{Signal, Unsealer};
+use super::handshake::{Agreed, Identity, Initiation, Message};
+use super::inbound::Signal;
+use super::keyring::Keyring;
 use super::session::Session;
-use crate::config::{HostList, PrivateKey};
+use crate::config::{HostEntry, HostList, PrivateKey};
 use crate::engine::SealingCounters;
 
-/// A key is replaced after this much use or time, and is never used twice as much.
+/// A key is replaced after this much use, and is never used twice as much.
 const ROTATE_BYTES: u64 = 1 << 37;
-const ROTATE_AGE: Nanos = 3_600 * SECOND;
 /// A peer that has been sent nothing for this long is forgotten.
 const IDLE: Nanos = 600 * SECOND;
 const HELLO_INTERVAL: Nanos = 5 * MILLISECOND;
@@ -45,11 +46,11 @@ pub struct Settings {
 
 impl Settings {
     pub fn new(host: HostId, datagram_bytes: usize, link_bytes_per_s: u64) -> Self {
-        let datagrams_in_20_ms = link_bytes_per_s as usize / 50 / datagram_bytes;
+        let datagrams_in_100_ms = link_bytes_per_s as usize / 10 / datagram_bytes;
         Self {
             host,
             rotate_datagrams: ROTATE_BYTES / datagram_bytes as u64,
-            replay_span: datagrams_in_20_ms.clamp(448, 8_128),
+            replay_span: datagrams_in_100_ms.max(448),
         }
     }
 }
@@ -78,9 +79,9 @@ pub struct Peers {
     identity: Identity,
     hosts: HostList,
     peers: FxHashMap<HostId, Peer>,
-    unsealer: Unsealer,
+    keyring: Keyring,
     next_id: u32,
-    ready: VecDeque<(HostId, Vec<u8>)>,
+    ready: VecDeque<(SocketAddr, Vec<u8>)>,
     held: usize,
     /// A second of the clock, and the handshakes that peers caused in it.
     budget: (u64, u32),
@@ -97,7 +98,7 @@ impl Peers {
             identity: Identity { host, key },
             hosts,
             peers: FxHashMap::default(),
-            unsealer: Unsealer {
+            keyring: Keyring {
                 host,
                 sessions: Arc::default(),
             },
@@ -110,12 +111,8 @@ impl Peers {
         }
     }
 
-    pub fn unsealer(&self) -> &Unsealer {
-        &self.unsealer
-    }
-
-    pub fn hosts(&self) -> &HostList {
-        &self.hosts
+    pub fn keyring(&self) -> &Keyring {
+        &self.keyring
     }
 
     /// Takes up a new host list. A host that left it, or has a new key, loses its sessions.
@@ -133,7 +130,7 @@ impl Peers {
     }
 
     /// A datagram that can now be sent, and its destination.
-    pub fn poll(&mut self) -> Option<(HostId, Vec<u8>)> {
+    pub fn poll(&mut self) -> Option<(SocketAddr, Vec<u8>)> {
         self.ready.pop_front()
     }
 
@@ -146,31 +143,34 @@ impl Peers {
             self.next_sweep = now + IDLE / 10;
             self.retain(|_, peer| {
                 let patience = if peer.sessions.is_empty() { HOLD } else { IDLE };
-                now < peer.used_at + patience
+                let sealed_at = peer.sessions.last().map(|last| last.used_at.load(Relaxed));
+                now < peer.used_at.max(sealed_at.unwrap_or(0)) + patience
             });
         }
     }
 
     fn retain(&mut self, keep: impl Fn(HostId, &Peer) -> bool) {
-        self.peers.retain(|&host, peer| keep(host, peer));
-        self.held = self.peers.values().map(|peer| peer.held.len()).sum();
-        let mut sessions = self.unsealer.sessions.write().unwrap();
-        sessions.retain(|_, session| self.peers.contains_key(&session.peer));
+        for (host, peer) in self.peers.extract_if(|&host, peer| !keep(host, peer)) {
+            self.held -= peer.held.len();
+            let mut shared = self.keyring.sessions.lock();
+            shared.sealing.remove(&host);
+            for session in
+                (peer.sessions.iter()).chain(peer.offers.iter().map(|offer| &offer.session))
+            {
+                shared.opening.remove(&session.id);
+            }
+        }
     }
 
     /// The keys for a peer, if there are any. It asks for new ones where they are missing or worn.
-    pub fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
+    fn session(&mut self, now: Nanos, to: HostId) -> Option<Arc<Session>> {
         if !self.peers.contains_key(&to) {
             self.hosts.get(to)?;
         }
         let peer = self.peers.entry(to).or_default();
         peer.used_at = now;
         let session = peer.sessions.last().cloned();
-        let worn = |session: &Arc<Session>| {
-            session.datagrams_sealed() >= self.settings.rotate_datagrams
-                || now >= peer.agreed_at + ROTATE_AGE
-        };
-        if session.as_ref().is_none_or(worn) {
+        if session.as_ref().is_none_or(|session| session.is_worn(now)) {
             self.greet(now, to);
         }
         session
@@ -191,7 +191,7 @@ impl Peers {
 
     fn seal(&mut self, session: &Session, kind: Kind, body: &[u8]) {
         let sealed = session.seal(kind, body);
-        let ready = sealed.map(|bytes| (session.peer, bytes));
+        let ready = sealed.map(|bytes| (session.address, bytes));
         self.ready.extend(ready);
     }
 
@@ -204,6 +204,8 @@ impl Peers {
                 };
                 self.counters.rejected += u64::from(accepted.is_none());
             }
+            Signal::Wanted(to) => drop(self.session(now, to)),
+            Signal::Unsent(to, bytes) => self.send(now, to, bytes),
             Signal::Confirmed(session) => self.handle_confirmed(now, session),
             Signal::UnknownSession(from) => {
                 self.counters.rejected += 1;
@@ -231,13 +233,7 @@ impl Peers {
     fn fresh_id(&mut self) -> u32 {
         loop {
             self.next_id = self.next_id.wrapping_add(1);
-            if !self
-                .unsealer
-                .sessions
-                .read()
-                .unwrap()
-                .contains_key(&self.next_id)
-            {
+            if self.keyring.opening(self.next_id).is_none() {
                 return self.next_id;
             }
         }
@@ -260,7 +256,7 @@ impl Peers {
         }
         if let Some(initiation) = &peer.initiation {
             let hello = initiation.hello.to_vec();
-            self.ready.push_back((to, hello));
+            self.ready.push_back((entry.address, hello));
         }
     }
 
@@ -273,13 +269,12 @@ impl Peers {
                 self.spend_budget(now).then_some(())?;
                 let id = self.fresh_id();
                 let (agreed, welcome) = self.identity.respond(&entry, id, &hello)?;
-                let session = Arc::new(Session::new(&self.settings, from, id, agreed));
-                let mut sessions = self.unsealer.sessions.write().unwrap();
-                sessions.insert(id, session.clone());
+                let session = self.begin_session(now, &entry, id, agreed);
                 let peer = self.peers.entry(from).or_default();
                 peer.used_at = now;
                 if peer.offers.len() == MAX_OFFERS {
-                    sessions.remove(&peer.offers.remove(0).session.id);
+                    let oldest = peer.offers.remove(0).session;
+                    self.keyring.sessions.lock().opening.remove(&oldest.id);
                 }
                 peer.offers.reserve_exact(1);
                 peer.offers.push(Offer {
@@ -290,7 +285,7 @@ impl Peers {
                 welcome
             }
         };
-        self.ready.push_back((from, welcome.into()));
+        self.ready.push_back((entry.address, welcome.into()));
         Some(())
     }
 
@@ -305,19 +300,22 @@ impl Peers {
         let initiation = peer.initiation.as_mut().filter(|begun| begun.id == id)?;
         let agreed = initiation.finish(welcome)?;
         peer.initiation = None;
-        let session = Arc::new(Session::new(&self.settings, from, id, agreed));
+        let entry = *self.hosts.get(from)?;
+        let session = self.begin_session(now, &entry, id, agreed);
         session.confirmed.store(true, Relaxed);
-        self.unsealer
-            .sessions
-            .write()
-            .unwrap()
-            .insert(id, session.clone());
         self.adopt(now, session.clone());
         // The peer does not use the keys until something arrives under them.
         if session.datagrams_sealed() == 0 {
             self.seal(&session, Kind::Padding, &[]);
         }
         Some(())
+    }
+
+    /// Opens datagrams under new keys from now on.
+    fn begin_session(&self, now: Nanos, peer: &HostEntry, id: u32, agreed: Agreed) -> Arc<Session> {
+        let session = Arc::new(Session::new(now, &self.settings, peer, id, agreed));
+        (self.keyring.sessions.lock().opening).insert(id, session.clone());
+        session
     }
 
     fn handle_confirmed(&mut self, now: Nanos, session: Arc<Session>) {
@@ -337,8 +335,9 @@ impl Peers {
         let peer = self.peers.entry(to).or_default();
         if peer.sessions.len() == MAX_SESSIONS {
             let oldest = peer.sessions.remove(0);
-            self.unsealer.sessions.write().unwrap().remove(&oldest.id);
+            self.keyring.sessions.lock().opening.remove(&oldest.id);
         }
+        (self.keyring.sessions.lock().sealing).insert(to, session.clone());
         peer.sessions.push(session);
         (peer.agreed_at, peer.used_at) = (now, now);
         let held = std::mem::take(&mut peer.held);

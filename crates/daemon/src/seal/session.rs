@@ -1,50 +1,58 @@
 //! One pair of AES-GCM keys shared with a peer. Keys live only in memory and come from fresh
 //! randomness on both sides, so no restart or restored disk can repeat a nonce.
 
-use std::sync::Mutex;
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
-use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
+use tagflow_protocol::{HostId, Nanos, SECOND};
 
 use super::Settings;
-use super::envelope::{DATA_OVERHEAD, HEADER_BYTES, Header, Kind, TAG_BYTES};
+use super::cipher::Cipher;
+use super::envelope::{DATA_OVERHEAD, HEADER_BYTES, Header, Kind};
 use super::handshake::Agreed;
 use super::replay::ReplayWindow;
+use crate::config::HostEntry;
+use crate::latch::Latch;
+
+/// A key is replaced after this long, if its use has not worn it out before.
+const ROTATE_AGE: Nanos = 3_600 * SECOND;
 
 pub struct Session {
     host: HostId,
     pub peer: HostId,
+    pub address: SocketAddr,
     /// The numbers by which this host and the peer know the session.
     pub(super) id: u32,
     peer_id: u32,
-    sealing: LessSafeKey,
-    opening: LessSafeKey,
+    sealing: Cipher,
+    opening: Cipher,
     /// Datagrams sealed so far, and the most that the key may seal.
     sealed: AtomicU64,
     limit: u64,
-    window: Mutex<ReplayWindow>,
+    begun_at: Nanos,
+    /// When it was last taken to seal with, to within a second.
+    pub(super) used_at: AtomicU64,
+    pub(super) window: Latch<ReplayWindow>,
     /// Whether the peer is known to hold the keys now. A replayed `Hello` never gets that far.
     pub(super) confirmed: AtomicBool,
 }
 
-pub(super) enum Refusal {
-    Forged,
-    Replayed,
-}
-
 impl Session {
-    pub(super) fn new(settings: &Settings, peer: HostId, id: u32, agreed: Agreed) -> Self {
-        let key = |bytes: [u8; 32]| {
-            let key = UnboundKey::new(&AES_128_GCM, &bytes[..AES_128_GCM.key_len()]);
-            LessSafeKey::new(key.expect("the key has the algorithm's length"))
-        };
+    pub(super) fn new(
+        now: Nanos,
+        settings: &Settings,
+        peer: &HostEntry,
+        id: u32,
+        agreed: Agreed,
+    ) -> Self {
+        let key = |bytes: [u8; 32]| Cipher::new(bytes.first_chunk().expect("it is longer"));
         Self {
             host: settings.host,
-            peer,
+            peer: peer.host,
+            address: peer.address,
             id,
             peer_id: agreed.peer_id,
             sealing: key(agreed.sealing),
@@ -52,13 +60,20 @@ impl Session {
             sealed: AtomicU64::new(0),
             // The header has four bytes for a datagram's number.
             limit: (2 * settings.rotate_datagrams).min(1 << 32),
-            window: Mutex::new(ReplayWindow::new(settings.replay_span)),
+            begun_at: now,
+            used_at: AtomicU64::new(now),
+            window: Latch::new(ReplayWindow::new(settings.replay_span)),
             confirmed: AtomicBool::new(false),
         }
     }
 
     pub(super) fn datagrams_sealed(&self) -> u64 {
         self.sealed.load(Relaxed)
+    }
+
+    /// Whether it is time for new keys.
+    pub fn is_worn(&self, now: Nanos) -> bool {
+        self.datagrams_sealed() >= self.limit / 2 || now >= self.begun_at + ROTATE_AGE
     }
 
     /// Takes `count` unused nonces, unless the key is worn out.
@@ -79,16 +94,12 @@ impl Session {
     }
 
     fn seal_into(&self, header: Header, body: &[u8], trailer: &[u8], out: &mut [u8]) {
-        let counter = header.counter;
         let (head, rest) = out.split_at_mut(HEADER_BYTES);
-        let (text, tail) = rest.split_at_mut(body.len());
         head.copy_from_slice(&header.encode());
-        self.sealing
-            .seal_out_of_place_scatter(nonce(counter), Aad::from(head), body, text, trailer, tail)
-            .expect("the buffers have matching lengths");
+        self.sealing.seal(header.counter, head, body, trailer, rest);
     }
 
-    pub(super) fn seal(&self, kind: Kind, body: &[u8]) -> Option<Vec<u8>> {
+    pub fn seal(&self, kind: Kind, body: &[u8]) -> Option<Vec<u8>> {
         let mut datagram = vec![0; body.len() + ENVELOPE_BYTES];
         self.seal_into(
             self.header(kind, 0, self.reserve(1)?),
@@ -130,27 +141,10 @@ impl Session {
         Some((&out[..filled], bytes.len() - rest.len()))
     }
 
-    /// Decrypts a datagram into `plain`, which is shorter than it by the envelope.
-    pub(super) fn open(
-        &self,
-        counter: u64,
-        datagram: &[u8],
-        plain: &mut [u8],
-    ) -> Result<(), Refusal> {
-        let (head, rest) = datagram.split_at(HEADER_BYTES);
-        let (text, tag) = rest.split_at(rest.len() - TAG_BYTES);
-        self.opening
-            .open_separate_gather(nonce(counter), Aad::from(head), text, tag, plain)
-            .map_err(|_| Refusal::Forged)?;
-        if !self.window.lock().unwrap().accept(counter) {
-            return Err(Refusal::Replayed);
-        }
-        Ok(())
+    /// Decrypts a datagram into `plain`, which is shorter than it by the envelope. Returns whether it
+    /// is authentic. It may still be a replay.
+    pub(super) fn open(&self, counter: u64, datagram: &[u8], plain: &mut [u8]) -> bool {
+        let (head, sealed) = datagram.split_at(HEADER_BYTES);
+        self.opening.open(counter, head, sealed, plain)
     }
-}
-
-fn nonce(counter: u64) -> Nonce {
-    let mut bytes = [0; 12];
-    bytes[4..].copy_from_slice(&counter.to_be_bytes());
-    Nonce::assume_unique_for_key(bytes)
 }

@@ -84,7 +84,8 @@ impl Pair {
     }
 
     fn burst(&mut self, offset: u64, length: u32) {
-        let session = self.hosts[0].session(self.now, 1);
+        self.hosts[0].handle(self.now, Signal::Wanted(1));
+        let session = self.hosts[0].keyring().sealing(self.now, 1);
         self.settle();
         if let Some(session) = session {
             let (plain, size) = (vec![7; length as usize], DATAGRAM_BYTES);
@@ -99,7 +100,7 @@ impl Pair {
     /// Carries datagrams until there are no more.
     fn settle(&mut self) {
         while let Some((to, bytes)) = self.hosts.iter_mut().find_map(Peers::poll) {
-            self.carry(to.into(), &[bytes]);
+            self.carry(usize::from(to.port() - 1), &[bytes]);
         }
     }
 
@@ -113,7 +114,7 @@ impl Pair {
         let mut batch = Inbound::new(1 << 16);
         let carried = datagrams.iter().filter(|d| d.len() <= self.mtu);
         self.hosts[to]
-            .unsealer()
+            .keyring()
             .open(carried.map(Vec::as_slice), &mut batch, |_, _| {});
         for item in batch.items {
             match item {
@@ -292,9 +293,9 @@ proptest! {
                 1 => pair.queue(host, b"early"),
                 // A datagram leaves its host, and a later step may deliver it.
                 2 | 3 => if let Some((to, bytes)) = pair.hosts[host].poll() {
-                    pair.recorded.push((to as usize, bytes.clone()));
+                    pair.recorded.push((usize::from(to.port() - 1), bytes.clone()));
                     if step == 3 {
-                        pair.deliver(to as usize, &[bytes]);
+                        pair.deliver(usize::from(to.port() - 1), &[bytes]);
                     }
                 },
                 _ if pair.recorded.is_empty() => {}

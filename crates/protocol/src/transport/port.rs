@@ -245,6 +245,10 @@ impl Port {
         !self.commands.is_empty() || !self.questions.is_empty()
     }
 
+    pub fn has_notices(&self) -> bool {
+        !self.notices.is_empty()
+    }
+
     /// Whether the commands drop flows that may come again. The discards that go with them must
     /// then reach the disk's queue after the exchange, and before the transport takes more data.
     pub fn reopens(&self) -> bool {

@@ -1,0 +1,66 @@
+//! How other threads get a worker's attention, and how a worker waits for that or for a datagram.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+use tagflow_protocol::{Nanos, SECOND};
+
+pub struct Bell {
+    rung: AtomicBool,
+    watchers: AtomicUsize,
+    event: OwnedFd,
+}
+
+impl Bell {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            rung: AtomicBool::new(false),
+            watchers: AtomicUsize::new(0),
+            event: eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?,
+        })
+    }
+
+    /// It costs a system call only if a worker is watching. Otherwise one is about to look.
+    pub fn ring(&self) {
+        if !self.rung.swap(true, SeqCst) && self.watchers.load(SeqCst) > 0 {
+            self.wake_watchers();
+        }
+    }
+
+    pub fn wake_watchers(&self) {
+        let _ = rustix::io::write(&self.event, &1u64.to_ne_bytes());
+    }
+
+    /// Call it before looking for what the bell was rung for.
+    pub fn answer(&self) {
+        self.rung.store(false, SeqCst);
+    }
+
+    /// Sleeps until the bell rings, a socket has a datagram or the time is up. `ppoll` keeps time to
+    /// tens of microseconds, where `epoll_wait` and tokio round up to a millisecond.
+    pub fn watch<'a>(
+        &'a self,
+        sockets: impl Iterator<Item = BorrowedFd<'a>>,
+        timeout: Option<Nanos>,
+    ) {
+        self.watchers.fetch_add(1, SeqCst);
+        if !self.rung.load(SeqCst) {
+            let watched = [self.event.as_fd()].into_iter().chain(sockets);
+            let mut fds =
+                Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
+            let timeout = timeout.map(|nanos| Timespec {
+                tv_sec: (nanos / SECOND) as _,
+                tv_nsec: (nanos % SECOND) as _,
+            });
+            // An interrupted sleep is only a short one.
+            let _ = poll(&mut fds, timeout.as_ref());
+            if !fds[0].revents().is_empty() {
+                let _ = rustix::io::read(&self.event, &mut [0; 8]);
+            }
+        }
+        self.watchers.fetch_sub(1, SeqCst);
+    }
+}

@@ -1,0 +1,138 @@
+//! What the control plane does with each kind of mail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tagflow_protocol::Nanos;
+use tagflow_protocol::io::SourceInfo;
+use tagflow_protocol::request::Error;
+use tagflow_protocol::transport::Queued;
+
+use super::hub::Hub;
+use super::node::Node;
+use super::{Mail, QueueEntry, Snapshot, clock};
+use crate::config::{Config, HostList};
+use crate::source::Confined;
+
+impl Node {
+    pub fn handle_mail(&mut self, now: Nanos, hub: &Hub, mail: Mail) {
+        match mail {
+            Mail::Request(id, request, caller) => {
+                self.calls.insert(id, caller);
+                self.plane.handle_request(now, id, request);
+            }
+            Mail::Abandon(id) => {
+                if self.calls.remove(&id).is_some() {
+                    self.plane.abandon_request(id);
+                }
+            }
+            Mail::Damage(keys, error) => self.handle_damage(now, &keys, &error),
+            Mail::LookForSources(looks) => {
+                let coflows = looks.lock().unwrap().take().unwrap_or_default();
+                let coflow_of = |ticket| self.plane.coflow_of(ticket);
+                self.sources
+                    .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
+            }
+            Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
+            Mail::Reload(config, hosts, confined, caller) => {
+                drop(caller.send(self.reload(now, config, hosts, confined)))
+            }
+            Mail::Drain(draining) => self.plane.set_draining(draining),
+            Mail::Source {
+                boot,
+                token,
+                result,
+            } if boot == self.boot => {
+                let settled = self.sources.settle(hub, token, result);
+                self.report_source(now, hub, token, settled);
+            }
+            Mail::Unreadable {
+                source,
+                token,
+                error,
+            } => {
+                let failed = self.sources.fail(hub, token, &source);
+                self.report_source(now, hub, token, failed.then_some(Err(error)));
+            }
+            Mail::Source { .. } | Mail::Stop => {}
+        }
+    }
+
+    fn report_source(
+        &mut self,
+        now: Nanos,
+        hub: &Hub,
+        token: u64,
+        result: Option<Result<SourceInfo, Error>>,
+    ) {
+        if let Some(mut result) = result {
+            if let Err(error) = &mut result {
+                error.host = Some(hub.outside.host);
+                tracing::info!(%error, "cannot use a source");
+            }
+            self.plane.handle_source(now, token, result);
+        }
+    }
+
+    fn reload(
+        &mut self,
+        now: Nanos,
+        config: Arc<Config>,
+        hosts: HostList,
+        confined: Confined,
+    ) -> Result<(), Error> {
+        (self.plane).reconfigure(now, hosts.ids(), config.control(&hosts))?;
+        self.lasting.peers.set_hosts(hosts.clone());
+        tracing::info!(hosts = hosts.entries().len(), "reloaded");
+        // A new tenant is confined before its token is accepted.
+        let environment = &self.lasting.environment;
+        *environment.confined.write().unwrap() = confined;
+        *environment.settings.write().unwrap() = (config, hosts);
+        Ok(())
+    }
+
+    pub fn limits_met(&self, hub: &Hub) -> Vec<String> {
+        let path = hub.lock().transport.narrowest_path(clock::now());
+        let mut met = (self.lasting.limits).met(&hub.outside.sockets, &hub.store.stats(), path);
+        met.extend(self.lasting.disk.fault().map(|cause| {
+            format!("the disk cannot be written, so this host receives nothing: {cause}")
+        }));
+        met.extend(self.lasting.environment.fault_switches.then(|| {
+            "--fault-switches is on: files in the data directory can now destroy saved bytes".into()
+        }));
+        met
+    }
+
+    fn snapshot(&self, now: Nanos, hub: &Hub, limit: usize) -> Snapshot {
+        let state = hub.lock();
+        let (uplink, downlink) = (
+            state.transport.uplink(limit),
+            state.transport.downlink(limit),
+        );
+        let (transport, disk_bound) = (state.transport.counters(), state.transport.disk_bound());
+        drop(state);
+        let entry = |queued: Queued| QueueEntry {
+            coflow: self.plane.coflow_of(queued.ticket),
+            waited: Duration::from_nanos(now.saturating_sub(queued.last_served)),
+            queued,
+        };
+        let (sent, received) = hub.outside.sockets.traffic();
+        let mut sealing = self.lasting.peers.counters();
+        sealing.wrong_version = self.lasting.limits.wrong_versions;
+        Snapshot {
+            uptime: Duration::from_nanos(now),
+            transport,
+            control: self.plane.stats(),
+            store: hub.store.stats(),
+            uplink: uplink.into_iter().map(entry).collect(),
+            downlink: downlink.into_iter().map(entry).collect(),
+            disk_bound,
+            disk_failures: self.lasting.disk.failures,
+            disk_fault: self.lasting.disk.fault().cloned(),
+            sent,
+            received,
+            sealing,
+            limits_met: self.limits_met(hub),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! How many threads and sockets a link needs, and how often they look. See `journal/workers.md`.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+
+use tagflow_protocol::{MICROSECOND, Nanos, transport};
+
+use super::rota::Timing;
+use crate::config::Link;
+use crate::net::Sockets;
+
+/// What one thread sends, or receives, with room to spare, even in small datagrams.
+const GBPS_PER_LANE: f64 = 9.0;
+/// More lanes than this gain nothing on busy cores.
+const ORDINARY_LANES: usize = 6;
+/// Up to this rate one thread does all the work, and messages and data share a socket.
+const ONE_THREAD_GBPS: f64 = 1.5;
+const GRANTS_PER_BUFFER: usize = 3;
+/// A shorter tick would cost wake-ups, and a longer one would delay every message.
+const TICKS: (Nanos, Nanos) = (80 * MICROSECOND, 160 * MICROSECOND);
+/// An ordinary turn is shorter than this.
+const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
+
+#[derive(Clone, Copy)]
+pub struct Sizing {
+    /// How many threads it takes to fill the link one way.
+    pub lanes: usize,
+    pub workers: usize,
+    pub data_sockets: usize,
+    realtime: bool,
+}
+
+pub fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+
+impl Sizing {
+    /// Without real-time priority there are more threads than the work needs, because only one that
+    /// uses little of a busy core gets it promptly.
+    pub fn new(link: &Link, realtime: bool) -> Self {
+        let needed = (link.gbps / GBPS_PER_LANE).ceil() as usize;
+        let wanted = match realtime {
+            true => needed,
+            false => needed.max(((2.0 * link.gbps).ceil() as usize).min(ORDINARY_LANES)),
+        };
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let lanes = match link.lanes {
+            0 => wanted.clamp(1, cores.div_ceil(2).min(16)),
+            lanes => lanes,
+        };
+        let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
+        Self {
+            lanes,
+            // Each way and as stand-ins, and one for the control plane.
+            workers: knob("WORKERS", if apart { 3 * lanes as u64 + 1 } else { 2 }) as usize,
+            data_sockets: if apart { needed.min(lanes) } else { 0 },
+            realtime,
+        }
+    }
+
+    pub fn timing(&self, link: &Link, config: &transport::Config) -> Timing {
+        let burst = config.time_of(config.burst_bytes.into());
+        Timing {
+            tick: knob("TICK", burst.clamp(TICKS.0, TICKS.1)),
+            patience: knob("PATIENCE", burst.max(LEAST_PATIENCE)),
+            lined_up: knob(
+                "LINED",
+                if self.realtime {
+                    2
+                } else {
+                    self.workers as u64
+                },
+            ) as usize,
+            always_covered: link.gbps > ONE_THREAD_GBPS,
+        }
+    }
+}
+
+pub fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {
+    let mut config = transport::Config::new(link.policy, link.bytes_per_s(), link.datagram_bytes);
+    config.receive_buffer_bytes = sockets.data_buffer_bytes() as u64;
+    // A buffer that held a single grant would leave the link idle for every round trip.
+    let payload = config.payload_bytes();
+    let fitting = (sockets.receive_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / payload;
+    config.burst_bytes = config.burst_bytes.min(config.bytes_of(fitting));
+    let bursts = (sockets.data_buffer_bytes() / GRANTS_PER_BUFFER) as u32 / config.burst_bytes;
+    config.quantum_bytes = config.quantum_bytes.min(bursts.max(1) * config.burst_bytes);
+    if link.relay.is_none() {
+        config.framing_bytes = Sockets::framing_bytes(address);
+    }
+    config
+}
