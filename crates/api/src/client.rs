@@ -327,6 +327,27 @@ impl Client {
         self.call(Method::GET, &path, None).await
     }
 
+    /// How these hosts are, or with none every host. For operators and monitors.
+    pub async fn fleet(&self, hosts: &[HostId]) -> Result<Vec<FleetHost>, Error> {
+        let path = match hosts
+            .iter()
+            .map(u16::to_string)
+            .collect::<Vec<_>>()
+            .join(",")
+        {
+            hosts if hosts.is_empty() => "/v1/fleet".into(),
+            hosts => format!("/v1/fleet?hosts={hosts}"),
+        };
+        self.call(Method::GET, &path, None).await
+    }
+
+    /// Finds unreleased coflows, whichever hosts have them. For operators.
+    pub async fn search(&self, search: &Search) -> Result<Found, Error> {
+        let query = serde_urlencoded::to_string(search).expect("a search is flat");
+        self.call(Method::GET, &format!("/v1/fleet/coflows?{query}"), None)
+            .await
+    }
+
     /// The cluster's host list.
     pub async fn hosts(&self) -> Result<Vec<Peer>, Error> {
         self.call(Method::GET, "/v1/hosts", None).await

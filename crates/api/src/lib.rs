@@ -3,6 +3,7 @@
 
 mod client;
 mod error;
+mod fleet;
 pub mod frame;
 mod host;
 pub mod limits;
@@ -13,6 +14,7 @@ mod status;
 
 pub use client::{Client, Endpoint};
 pub use error::{Code, Error, Problem};
+pub use fleet::*;
 pub use host::*;
 pub use manifest::*;
 pub use read::{FlowReader, FlowsReader, Position};

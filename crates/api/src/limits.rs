@@ -15,5 +15,8 @@ pub const QUEUE_ENTRIES: usize = 1_000;
 /// The most coflows in one page of a host's list.
 pub const LISTED_COFLOWS: usize = 1_000;
 
+/// The most coflows that one search of the fleet finds.
+pub const FOUND_COFLOWS: usize = 10_000;
+
 /// The longest label.
 pub const LABEL_BYTES: usize = 200;

@@ -23,6 +23,9 @@ pub struct Status {
     /// The declared total, if there is one.
     pub bytes: Option<u64>,
     pub bytes_saved: u64,
+    /// The time from its admission to its verdict, once it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub duration_micros: Option<u64>,
     /// Some of the hosts that the coflow is waiting for.
     pub holdups: Vec<Holdup>,
     /// The hosts that an undecided coflow needs, and would do better without.

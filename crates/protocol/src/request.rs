@@ -1,9 +1,10 @@
 //! Client calls and their answers, apart from HTTP. Every call is safe to repeat at any host.
 
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
 
+use crate::control::Accounts;
 use crate::manifest::Batch;
 use crate::reroute::Reroute;
 use crate::{CoflowId, FlowId, FlowKey, HostId, Run, Ticket};
@@ -87,12 +88,38 @@ pub enum Call {
     Hold,
     /// Answered at once, by this host alone. The request's coflow and caller are not looked at.
     List(Selection),
+    /// Likewise.
+    Accounts,
+    Interview(Interview),
+}
+
+/// A step of a question from one host's daemon to another's. Each is answered with a [`Note`].
+#[derive(Clone, Debug)]
+pub enum Interview {
+    /// Answered with the host's reply, if one ever comes.
+    Ask(HostId, String),
+    /// Answered with the next question to this host.
+    Listen,
+    /// That question, with the reply for its text. Answered at once.
+    Answer(Note),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Note {
+    pub host: HostId,
+    pub number: u64,
+    pub text: String,
 }
 
 #[derive(Clone, Debug)]
 pub enum Selection {
     /// In order of ID.
     Page {
+        after: Option<CoflowId>,
+        limit: usize,
+    },
+    /// The same, of those that this host is steward of, with their bytes on all hosts.
+    Stewarded {
         after: Option<CoflowId>,
         limit: usize,
     },
@@ -124,6 +151,8 @@ pub enum Response {
     Status(Status),
     Located { key: FlowKey, length: u64 },
     Listed(Vec<Listed>),
+    Accounts(Accounts),
+    Note(Note),
     Inventory(Vec<Inventory>),
     Error(Error),
 }
@@ -140,6 +169,8 @@ pub struct Status {
     /// The declared total, if there is one.
     pub bytes: Option<u64>,
     pub bytes_saved: u64,
+    /// From its admission to its verdict, if that is known.
+    pub duration_micros: Option<NonZeroU64>,
     /// Some of the hosts that the coflow is waiting for.
     pub holdups: Vec<(HostId, Holdup)>,
     pub troubles: Troubles,

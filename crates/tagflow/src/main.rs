@@ -69,13 +69,15 @@ subcommands! {
     NewId => client::new_id,
     /// Write configurations and keys for a list of hosts
     Init => operator::init,
-    /// Check this machine and its peers, and say what to change
+    /// Check this host, or survey its peers too, and say what to change
     Check => operator::check,
     /// Run one host
     Daemon => daemon,
     /// Watch a host's links and queues
     Top => operator::top,
-    /// List the coflows that a host holds, with their tenants, ages, bytes and labels
+    /// Ask every host how it is, and name those that are silent, draining or slow
+    Fleet => operator::fleet,
+    /// List the coflows that a host or the fleet holds, with their tenants, ages, bytes and labels
     List => operator::list,
     /// Have a host take no new coflows, so that it can be removed
     Drain => operator::drain,

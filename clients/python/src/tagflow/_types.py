@@ -138,6 +138,7 @@ class Status:
     failure: Problem | None = None
     label: str | None = None
     troubles: Sequence[Trouble] = ()
+    duration_micros: int | None = None
 
 
 @dataclass(frozen=True)

@@ -44,6 +44,26 @@ pub struct Author(pub Caller, pub Option<u32>);
 /// A caller that may change the host.
 pub struct Operator;
 
+/// A caller that may see the fleet, and every tenant's metrics.
+pub struct Monitor;
+
+impl Monitor {
+    pub fn of(app: &App, caller: &Caller) -> Option<Self> {
+        let monitors = |tenant: &Tenant| tenant.operator && tenant.name == caller.tenant;
+        (caller.operator || app.engine.config().tenants.iter().any(monitors)).then_some(Self)
+    }
+}
+
+impl FromRequestParts<App> for Monitor {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
+        let Known(caller) = Known::from_request_parts(parts, app).await?;
+        let message = "only an operator, or a tenant with monitor = true, may see this";
+        Self::of(app, &caller).ok_or_else(|| Refusal::new(Code::Forbidden, message))
+    }
+}
+
 impl FromRequestParts<App> for Author {
     type Rejection = Refusal;
 

@@ -232,6 +232,7 @@ pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
         flows_saved: status.flows_saved,
         bytes: status.bytes,
         bytes_saved: status.bytes_saved,
+        duration_micros: status.duration_micros.map(u64::from),
         holdups: status.holdups.into_iter().map(holdup).collect(),
         troubles: status.troubles.into_iter().map(trouble).collect(),
     }

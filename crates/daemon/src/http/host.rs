@@ -84,7 +84,7 @@ pub async fn host(
 }
 
 /// JSON that counts against the client's memory until it has taken it.
-fn long_answer(
+pub fn long_answer(
     app: &App,
     connection: &Connection,
     value: &impl Serialize,

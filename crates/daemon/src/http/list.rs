@@ -37,17 +37,20 @@ pub async fn list(
         after: after.map(protocol_id),
         limit: limit.unwrap_or(usize::MAX).min(limits::LISTED_COFLOWS),
     };
+    let found = select(&app, page).await?;
+    Ok(Json(found.into_iter().map(held).collect()))
+}
+
+pub fn held(listed: Listed) -> Held {
     let now = SystemTime::now().duration_since(UNIX_EPOCH);
     let now_ms = now.unwrap_or_default().as_millis() as u64;
-    let held = |listed: Listed| Held {
+    Held {
         id: convert::coflow_id(listed.id),
         tenant: listed.tenant,
         label: convert::label(listed.label),
         age_ms: now_ms.saturating_sub(listed.ticket.micros / 1_000),
         bytes: listed.bytes,
-    };
-    let found = select(&app, page).await?;
-    Ok(Json(found.into_iter().map(held).collect()))
+    }
 }
 
 /// Adds the labels of the coflows in a host's queues.
@@ -65,7 +68,7 @@ pub async fn label_queues(app: &App, host: &mut HostInfo) -> Result<(), Refusal>
     Ok(())
 }
 
-async fn select(app: &App, selection: Selection) -> Result<Vec<Listed>, Refusal> {
+pub async fn select(app: &App, selection: Selection) -> Result<Vec<Listed>, Refusal> {
     let call = Call::List(selection);
     match app.call(CoflowId::nil(), &Caller::default(), call).await? {
         Response::Listed(found) => Ok(found),

@@ -70,6 +70,7 @@ impl Server {
         });
         let (tcp, socket) = (tcp.transpose()?, socket::bind(&config)?);
         let app = Service::new(engine)?;
+        tokio::spawn(super::fleet::serve(app.clone()));
         // The rest of the descriptors are for the log and the sources.
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let socket_connections = Connections::new(SOCKET_CONNECTIONS.min(descriptors / 2) as usize);

@@ -1,6 +1,8 @@
-//! Prometheus metrics. Every label comes from a fixed set: none names a coflow, peer or tenant.
+//! Prometheus metrics. No label names a coflow or a peer.
 
+use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -13,10 +15,13 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tagflow_api::CoflowId;
 use tagflow_protocol::SECOND;
-use tagflow_protocol::request::{Call, Response};
+use tagflow_protocol::control::Accounts;
+use tagflow_protocol::request::{Call, Caller, Response};
 
-use super::auth::Known;
+use super::auth::{Known, Monitor};
+use super::tenants::Tenants;
 use super::{App, Refusal, convert};
 use crate::engine::Snapshot;
 
@@ -26,6 +31,8 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 pub struct Calls {
     seconds: Family<[(&'static str, &'static str); 1], Histogram>,
     errors: Family<[(&'static str, String); 1], Counter>,
+    /// By tenant and code.
+    tenant_errors: Mutex<BTreeMap<(String, String), u64>>,
 }
 
 impl Default for Calls {
@@ -35,6 +42,7 @@ impl Default for Calls {
                 Histogram::new(exponential_buckets(0.00025, 4.0, 9))
             }),
             errors: Family::default(),
+            tenant_errors: Mutex::default(),
         }
     }
 }
@@ -56,12 +64,20 @@ pub fn timed_name(call: &Call) -> Option<&'static str> {
         | Call::ThenWait { .. }
         | Call::Locate { .. }
         | Call::Hold
-        | Call::List(_) => None,
+        | Call::List(_)
+        | Call::Accounts
+        | Call::Interview(_) => None,
     }
 }
 
 impl Calls {
-    pub fn observe(&self, name: Option<&'static str>, time: Duration, response: &Response) {
+    pub fn observe(
+        &self,
+        tenant: &str,
+        name: Option<&'static str>,
+        time: Duration,
+        response: &Response,
+    ) {
         if let Some(name) = name {
             self.seconds
                 .get_or_create(&[("call", name)])
@@ -69,21 +85,57 @@ impl Calls {
         }
         if let Response::Error(error) = response {
             let code = convert::code(error.code).to_string();
-            self.errors.get_or_create(&[("code", code)]).inc();
+            self.errors.get_or_create(&[("code", code.clone())]).inc();
+            let mut errors = self.tenant_errors.lock().unwrap();
+            *errors.entry((tenant.into(), code)).or_default() += 1;
         }
     }
+}
+
+pub async fn accounts(app: &App) -> Result<Accounts, Refusal> {
+    match app
+        .call(CoflowId::nil(), &Caller::default(), Call::Accounts)
+        .await?
+    {
+        Response::Accounts(accounts) => Ok(accounts),
+        _ => Err(Refusal::stopping()),
+    }
+}
+
+/// The tenants that the caller may see.
+async fn tenants(app: &App, caller: &Caller) -> Result<Tenants, Refusal> {
+    let sees_all = Monitor::of(app, caller).is_some();
+    // After a restart, a coflow has no tenant until its steward has spoken.
+    let sees = |tenant: &str| tenant == caller.tenant || sees_all && !tenant.is_empty();
+    let mut accounts = accounts(app).await?.tenants;
+    accounts.retain(|tenant, _| sees(tenant));
+    let mut errors = app.calls.tenant_errors.lock().unwrap().clone();
+    errors.retain(|(tenant, _), _| sees(tenant));
+    let control = app.engine.config().control(&app.engine.hosts());
+    let quota = |tenant: &String| Some((tenant.clone(), control.quota(tenant).bytes?));
+    Ok(Tenants {
+        quota_bytes: accounts.keys().filter_map(quota).collect(),
+        accounts,
+        errors,
+    })
 }
 
 /// Get metrics in the OpenMetrics text format
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, description = "Metrics", body = String, content_type = "application/openmetrics-text")))]
-pub async fn metrics(State(app): State<App>, _: Known) -> Result<impl IntoResponse, Refusal> {
+pub async fn metrics(
+    State(app): State<App>,
+    Known(caller): Known,
+) -> Result<impl IntoResponse, Refusal> {
     let mut registry = Registry::with_prefix("tagflow");
     registry.register_collector(Box::new(Readings {
         snapshot: app.engine.snapshot(0).await?,
         link_bytes_per_s: app.engine.config().link.bytes_per_s(),
     }));
-    let Calls { seconds, errors } = &app.calls;
+    registry.register_collector(Box::new(tenants(&app, &caller).await?));
+    let Calls {
+        seconds, errors, ..
+    } = &app.calls;
     registry.register(
         "call_seconds",
         "Time to answer client calls",

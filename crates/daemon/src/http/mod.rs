@@ -5,6 +5,7 @@ mod coflows;
 mod connections;
 mod convert;
 mod extract;
+mod fleet;
 mod host;
 mod lease;
 mod list;
@@ -19,6 +20,7 @@ mod refusal;
 mod shares;
 mod socket;
 mod stream;
+mod tenants;
 mod threads;
 mod upload;
 
@@ -68,7 +70,8 @@ impl Service {
             call,
         };
         let response = self.engine.request(request).await;
-        self.calls.observe(name, start.elapsed(), &response);
+        self.calls
+            .observe(&caller.tenant, name, start.elapsed(), &response);
         match response {
             Response::Error(error) => Err(error.into()),
             response => Ok(response),
@@ -96,6 +99,8 @@ fn routes() -> OpenApiRouter<App> {
         .routes(routes!(coflows::ready))
         .routes(routes!(read::read_flow))
         .routes(routes!(read::read_flows))
+        .routes(routes!(fleet::fleet))
+        .routes(routes!(fleet::search))
         .routes(routes!(host::host))
         .routes(routes!(host::hosts))
         .routes(routes!(host::drain, host::undrain))

@@ -56,6 +56,8 @@ impl Control {
                 cx.send(from, Message::Findings(findings));
             }
             Message::Findings(findings) => self.members.on_findings(cx, net, from, findings),
+            Message::Question(number, text) => self.interviews.on_question(cx, from, number, text),
+            Message::Reply(number, text) => self.interviews.on_reply(cx, from, number, text),
             Message::Packed(_) => {}
             Message::Hello(hello) => self.keeper.on_hello(cx, from, hello),
             Message::Welcome(welcome) => self.keeper.on_welcome(cx, from, welcome),

@@ -151,7 +151,10 @@ impl Control {
             call,
         } = call;
         // These cost nothing beyond the connection that they stand for, and must work in overload.
-        let free = matches!(call, Call::Hold | Call::List(_));
+        let free = matches!(
+            call,
+            Call::Hold | Call::List(_) | Call::Accounts | Call::Interview(_)
+        );
         self.cx
             .open_request(request, (!free).then_some(&caller.tenant));
         let now = self.cx.now();
@@ -162,6 +165,11 @@ impl Control {
                 let found = self.list(selection);
                 return self.cx.reply(request, Response::Listed(found));
             }
+            Call::Accounts => {
+                let accounts = self.accounts();
+                return self.cx.reply(request, Response::Accounts(accounts));
+            }
+            Call::Interview(step) => return self.interviews.take(&mut self.cx, request, step),
             Call::ThenWait { first, wait_ms } => (*first, waiter(wait_ms), None),
             Call::ThenWatch {
                 first,
@@ -243,7 +251,12 @@ impl Control {
             Call::Cancel => Op::Cancel,
             Call::Release => Op::Release,
             Call::Locate { flow } => Op::Locate(flow, Standing::Outside),
-            Call::Hold | Call::List(_) | Call::ThenWait { .. } | Call::ThenWatch { .. } => {
+            Call::Hold
+            | Call::List(_)
+            | Call::Accounts
+            | Call::Interview(_)
+            | Call::ThenWait { .. }
+            | Call::ThenWatch { .. } => {
                 unreachable!("these do not leave the host")
             }
         })

@@ -248,6 +248,8 @@ fn others() -> [(&'static str, String); 2] {
             released: vec![TICKET],
             live: Vec::new(),
         }),
+        Message::Question(140, "how".into()),
+        Message::Reply(140, "well".into()),
     ];
     let wants = [Want::Lists, Want::Restock, Want::Receipt];
     [("others", all(messages)), ("wants", all(wants))]

@@ -3,11 +3,27 @@
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 
-use super::Control;
+use super::context::{Clients, Stewardship};
+use super::{Accounts, Control};
 use crate::CoflowId;
 use crate::request::{Listed, Selection};
 
 impl Control {
+    pub(super) fn accounts(&self) -> Accounts {
+        let mut accounts = Accounts::default();
+        self.members.account(&mut accounts);
+        for (tenant, calls) in self.cx.requesters().all() {
+            accounts.of(tenant).calls = calls;
+        }
+        for (tenant, decided) in &self.cx.stewarded().decided {
+            accounts.of(tenant).decided = *decided;
+        }
+        let stewards = self.stewards.values();
+        let slow_hosts = stewards.flat_map(|steward| steward.slow_members(&self.cx));
+        accounts.slow_hosts = slow_hosts.collect();
+        accounts
+    }
+
     /// The unreleased coflows that this host takes part in or is steward of.
     pub(super) fn list(&self, selection: Selection) -> Vec<Listed> {
         let describe = |id| {
@@ -16,6 +32,12 @@ impl Control {
         };
         match selection {
             Selection::These(ids) => ids.into_iter().filter_map(describe).collect(),
+            Selection::Stewarded { after, limit } => {
+                let rest = (after.map_or(Unbounded, Excluded), Unbounded);
+                let stewards = self.stewards.range(rest);
+                let described = stewards.filter_map(|(_, steward)| steward.describe_whole());
+                described.take(limit).collect()
+            }
             Selection::Page { after, limit } => {
                 let rest = (after.map_or(Unbounded, Excluded), Unbounded);
                 let stewards = self.stewards.range(rest);

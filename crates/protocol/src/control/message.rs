@@ -44,6 +44,9 @@ pub enum Message {
     /// A numbered question to every host, about bytes that no steward claims.
     Inquiry(u32, BTreeSet<Ticket>),
     Findings(Findings),
+    /// From one daemon to another, for an operator.
+    Question(u64, String),
+    Reply(u64, String),
 }
 
 /// What a host knows of the tickets in an inquiry.

@@ -7,6 +7,7 @@
 //! - a *keeper* holds a copy of the register that makes those decisions stick;
 //! - a *member* sends or receives its share through the transport.
 
+mod accounts;
 mod audit;
 mod clock;
 mod concern;
@@ -17,6 +18,7 @@ mod dispatch;
 mod front;
 #[cfg(test)]
 mod golden;
+mod interviews;
 mod keeper;
 mod link;
 mod listing;
@@ -40,11 +42,13 @@ mod timers;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use self::accounts::{Account, Accounts, Decided, STAGE_CLASSES_MS};
 pub use self::concern::Concern;
 pub use self::config::{Config, MAX_BATCH_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, Quota, Stats};
 use self::context::{Clients, Context, Pump, Settings};
 use self::disk::Key;
 use self::front::Front;
+use self::interviews::Interviews;
 use self::keeper::Keeper;
 pub use self::member::Fingerprint;
 use self::member::Members;
@@ -81,6 +85,7 @@ fn a_restart_may_remove_no_more_hosts_than_a_reload() {
 pub(crate) struct Control {
     cx: Context,
     front: Front,
+    interviews: Interviews,
     stewards: BTreeMap<CoflowId, Box<Steward>>,
     keeper: Keeper,
     members: Members,
@@ -107,6 +112,7 @@ impl Control {
             keeper.hand_over(&mut cx);
         }
         Self {
+            interviews: Interviews::new(boot.seed),
             front: Front::new(cx.rng().u32(..)),
             cx,
             stewards: BTreeMap::new(),
@@ -257,14 +263,16 @@ impl Control {
     }
 
     pub fn stats(&self) -> Stats {
+        let (stats, own_call) = (self.cx.stats(), self.interviews.is_listening(&self.cx));
         Stats {
+            calls_in_progress: stats.calls_in_progress - u64::from(own_call),
             coflows_joined: self.members.len() as u64,
             coflows_kept: self.keeper.kept() as u64,
             coflows_stewarded: self.stewards.len() as u64,
             handovers_left: self.keeper.handovers() as u64,
             bytes_reserved: self.members.reserved(),
             settings_synced: self.keeper.settings_synced(),
-            ..self.cx.stats()
+            ..stats
         }
     }
 }

@@ -43,6 +43,10 @@ impl Holders {
         self.tenants.get(tenant).copied().unwrap_or(0)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.tenants.iter().map(|(name, held)| (&**name, *held))
+    }
+
     /// Whether the tenant holds more than its portion of `limit`.
     pub fn is_over(&self, config: &Config, tenant: &str, limit: u64) -> bool {
         let own = self.of(tenant);

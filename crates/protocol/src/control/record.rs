@@ -1,6 +1,7 @@
 //! What a coflow's register holds: a small record, and a log of batches that it names by hash.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,8 @@ pub struct Record {
     pub verdict: Option<Verdict>,
     /// What was known to be saved when the verdict was reached.
     pub saved: Saved,
+    /// From the admission to the verdict. Earlier releases did not record it.
+    pub duration_micros: Option<NonZeroU64>,
     /// What each sending host's sources summed to when the coflow completed, in order of host. A
     /// sender that lost its disk proves against this that its files are still the same.
     pub sources: Vec<(HostId, u32)>,
@@ -153,6 +156,7 @@ impl Record {
             flows_saved: self.saved.flows,
             bytes: self.bytes,
             bytes_saved: self.saved.bytes,
+            duration_micros: self.duration_micros,
             holdups: Vec::new(),
             troubles: Vec::new(),
         }

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::iter::Sum;
 
+use super::Decided;
 use super::context::{Context, Stewardship};
 use crate::request::{Code, Error};
 
@@ -24,20 +25,23 @@ impl Sum for Holding {
 }
 
 #[derive(Default)]
-pub struct Stewarded(BTreeMap<String, Holding>);
+pub struct Stewarded {
+    held: BTreeMap<String, Holding>,
+    pub decided: BTreeMap<String, Decided>,
+}
 
 impl Stewarded {
     pub fn total(&self) -> Holding {
-        self.0.values().copied().sum()
+        self.held.values().copied().sum()
     }
 
     /// Replaces what one coflow holds.
     pub fn update(&mut self, tenant: &str, old: Holding, new: Holding) {
-        let sum = self.0.entry(tenant.into()).or_default();
+        let sum = self.held.entry(tenant.into()).or_default();
         sum.coflows = sum.coflows + new.coflows - old.coflows;
         sum.manifest_bytes = sum.manifest_bytes + new.manifest_bytes - old.manifest_bytes;
         if sum.coflows == 0 {
-            self.0.remove(tenant);
+            self.held.remove(tenant);
         }
     }
 }
@@ -50,7 +54,7 @@ pub fn check_quota(
     manifest_bytes: u64,
 ) -> Result<(), Error> {
     let quota = cx.config().quota(tenant);
-    let sum = cx.stewarded().0.get(tenant).copied().unwrap_or_default();
+    let sum = cx.stewarded().held.get(tenant).copied().unwrap_or_default();
     let others_bytes = sum.manifest_bytes - old.manifest_bytes;
     let (limit, could_fit) = match (quota.bytes, quota.coflows) {
         (Some(most), _) if others_bytes + manifest_bytes > most => {

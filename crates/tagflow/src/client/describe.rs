@@ -1,5 +1,7 @@
 //! A coflow's status, in words.
 
+use std::time::Duration;
+
 use tagflow_api::{Cause, Holdup, Obstacle, State, Status, Trouble, TroubleKind};
 use tagflow_measure::report::bytes;
 
@@ -16,7 +18,11 @@ pub fn status(status: &Status) -> String {
     let released = if status.released { " (released)" } else { "" };
     let label = status.label.as_deref().map(plain);
     let label = label.map(|text| format!(" [{text}]")).unwrap_or_default();
-    format!("{state}{released}{label}")
+    let time = status.duration_micros.map(Duration::from_micros);
+    let time = time
+        .map(|time| format!(", after {time:.1?}"))
+        .unwrap_or_default();
+    format!("{state}{time}{released}{label}")
 }
 
 pub fn progress(status: &Status) -> String {

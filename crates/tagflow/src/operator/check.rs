@@ -13,12 +13,16 @@ pub struct Args {
     /// The host's configuration
     #[arg(long, value_name = "FILE", default_value = "/etc/tagflow/tagflow.toml")]
     config: PathBuf,
+    /// Also move data to and from every other host, and fail if any is silent or the data does not pass
+    #[arg(long)]
+    peers: bool,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let mut failures = 0;
     check(
         &args.config,
+        args.peers,
         |Finding {
              level,
              subject,

@@ -1,7 +1,8 @@
-//! `tagflow list`: the coflows that a host holds, oldest first.
+//! `tagflow list`: the coflows that a host or the whole fleet holds, oldest first.
 
 use anyhow::Result;
-use tagflow_api::{Client, Held};
+use tagflow_api::{Client, Held, Search};
+use tagflow_daemon::ops::host_ranges;
 use tagflow_measure::report::bytes;
 
 use crate::client::connect::Connect;
@@ -9,6 +10,9 @@ use crate::output::plain;
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// Ask every host, and give each coflow's bytes on all of them
+    #[arg(long)]
+    fleet: bool,
     /// Only this tenant's
     #[arg(long)]
     tenant: Option<String>,
@@ -29,15 +33,16 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let wanted = |held: &Held| {
-        let (tenant, label) = (held.tenant.as_ref(), held.label.as_deref().unwrap_or(""));
-        args.tenant.as_ref().is_none_or(|name| tenant == Some(name))
-            && args.label.as_ref().is_none_or(|text| label.contains(text))
-            && held.age_ms / 1_000 >= args.older_than
+    let search = Search {
+        tenant: args.tenant,
+        label: args.label,
+        older_than_ms: args.older_than.saturating_mul(1_000),
     };
     args.connect.run(async |session| {
-        let mut coflows = all(&session.client).await?;
-        coflows.retain(wanted);
+        let coflows = match args.fleet {
+            true => of_fleet(&session.client, &search).await?,
+            false => of_host(&session.client, &search).await?,
+        };
         let text = match (args.ids, args.json) {
             (true, _) => coflows.iter().map(|c| format!("{}\n", c.id)).collect(),
             (_, true) => serde_json::to_string_pretty(&coflows)? + "\n",
@@ -48,12 +53,28 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-async fn all(client: &Client) -> Result<Vec<Held>> {
+async fn of_fleet(client: &Client, search: &Search) -> Result<Vec<Held>> {
+    let found = client.search(search).await?;
+    if !found.silent.is_empty() {
+        let hosts = host_ranges(&found.silent);
+        eprintln!("warning: no answer from {hosts}, so some coflows may be missing");
+    }
+    if found.omitted > 0 {
+        eprintln!(
+            "warning: {} more are not shown: narrow the search",
+            found.omitted
+        );
+    }
+    Ok(found.coflows)
+}
+
+async fn of_host(client: &Client, search: &Search) -> Result<Vec<Held>> {
     let mut coflows: Vec<Held> = Vec::new();
     loop {
         let after = coflows.last().map(|last| last.id);
         let page = client.list(after, usize::MAX).await?;
         if page.is_empty() {
+            coflows.retain(|held| search.finds(held));
             return Ok(coflows);
         }
         coflows.extend(page);
@@ -74,7 +95,7 @@ pub fn table(coflows: &[Held]) -> String {
             held.label.as_deref().unwrap_or(""),
         ])
     });
-    row(["coflow", "tenant", "age", "here", "label"]) + &rows.collect::<String>()
+    row(["coflow", "tenant", "age", "bytes", "label"]) + &rows.collect::<String>()
 }
 
 fn age(seconds: u64) -> String {

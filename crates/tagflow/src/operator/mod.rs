@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod drain;
+pub mod fleet;
 pub mod init;
 pub mod list;
 pub mod reload;

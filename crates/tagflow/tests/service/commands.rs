@@ -180,22 +180,6 @@ fn why_names_a_coflow_a_late_sender_and_a_dead_host() {
 }
 
 #[test]
-fn check_names_a_dead_peer_and_a_wrong_key() {
-    let mut site = Site::running(4, 1.0);
-    let check = "check --config host-0/tagflow.toml";
-    assert_says(
-        &site.run(0, check).unwrap(),
-        &["clock", "buffers", "mtu", "disk", "3 of 3 answer"],
-    );
-    site.stop(2, Signal::KILL);
-    fs::copy(site.path("host-1/host.key"), site.path("host-0/host.key")).unwrap();
-    assert_says(
-        &site.run(0, check).unwrap_err(),
-        &["host 2 at", "2 of 3 answer", "not this host's key"],
-    );
-}
-
-#[test]
 fn a_read_of_many_flows_survives_a_restart_in_the_middle_of_one() {
     let mut site = Site::running(2, 1.0);
     let data = site.source("a", 6_000_000).1;

@@ -4,6 +4,7 @@
 mod commands;
 mod confinement;
 mod cuts;
+mod fleet;
 mod hogs;
 mod http;
 mod leases;

@@ -241,7 +241,7 @@ impl<'a> Clients<'a> {
             }
             Response::Error(error) if *step == Step::Submit => (Outcome::Refused, Some(error)),
             Response::Error(error) => (Outcome::Failed, Some(error)),
-            Response::Located { .. } | Response::Listed(_) | Response::Inventory(_) => return,
+            _ => return,
         };
         call(world, self.cast, host, stage as u64, *coflow, Call::Release);
         self.calls.remove(&stage);

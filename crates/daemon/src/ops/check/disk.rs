@@ -34,6 +34,20 @@ pub fn check(config: &Config) -> Finding {
     })
 }
 
+/// Whether a daemon has run here.
+pub fn is_in_use(config: &Config) -> bool {
+    let files = config
+        .storage
+        .dir
+        .read_dir()
+        .into_iter()
+        .flatten()
+        .flatten();
+    files
+        .filter_map(|file| file.file_type().ok())
+        .any(|kind| kind.is_file())
+}
+
 fn measure(dir: &Path, link_gbps: f64) -> io::Result<Finding> {
     let system = rustix::fs::statfs(dir)?;
     let free = system.f_bavail * system.f_bsize as u64;

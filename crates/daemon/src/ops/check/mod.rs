@@ -1,8 +1,10 @@
-//! Checks a machine against a host's configuration. It changes nothing.
+//! Checks a machine against a host's configuration. It leaves nothing behind.
 
+mod daemon;
 mod disk;
 mod machine;
 mod peers;
+mod probe;
 mod roots;
 
 use std::path::Path;
@@ -69,7 +71,8 @@ impl Finding {
 }
 
 /// Passes each finding to `report` as it is made. Fails only if the files cannot be loaded.
-pub fn check(config_path: &Path, mut report: impl FnMut(Finding)) -> Result<()> {
+/// Only with `all_peers` does a finding depend on any one other host.
+pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding)) -> Result<()> {
     let config = Config::load(config_path)?;
     let hosts = HostList::load(&config.hosts_file)?;
     let own = hosts.get(config.host);
@@ -90,7 +93,18 @@ pub fn check(config_path: &Path, mut report: impl FnMut(Finding)) -> Result<()> 
     report(machine::buffers(&config.link));
     report(machine::mtu(&config, &hosts));
     report(disk::check(&config));
-    runtime.block_on(peers::check(&config, &hosts, &mut report));
+    let prober = probe::Prober {
+        client: tagflow_api::Client::unix(&config.api.socket),
+        own: config.host,
+        max_lease_ms: config.limits.max_lease_ms,
+    };
+    runtime.block_on(async {
+        match daemon::check(&prober.client, disk::is_in_use(&config), &mut report).await {
+            Some(own) if all_peers => peers::survey(&prober, &own, &mut report).await,
+            Some(own) => report(peers::sample(&prober, &own, &hosts).await),
+            None => {}
+        }
+    });
     Ok(())
 }
 

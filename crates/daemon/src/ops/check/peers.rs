@@ -1,113 +1,242 @@
-//! The running daemon and its peers. Each peer is sent an empty flow and sends one back, which
-//! tries the route, both keys, the wire version and both disks.
+//! This host among the others. Its own health rests on a few of them, so that it does not depend on
+//! any one. A survey tries them all. See `journal/operator-tools.md`.
 
+use std::collections::BTreeMap;
+use std::future::ready;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use tagflow_api::{Client, Code, Error, Flow, HostId, Submission};
-use tokio::time::timeout;
+use tagflow_api::{Condition, FILLER_BYTES, FleetHost, HostId, HostInfo};
 
 use super::Finding;
-use crate::config::{Config, HostList};
+use super::probe::{Outcome, Prober};
+use crate::config::HostList;
+use crate::ops::host_ranges;
 
-const PROBE_TIME: Duration = Duration::from_secs(5);
-const PROBES_AT_ONCE: usize = 128;
-/// Frees a probe whose release does not get through.
-const PROBE_LEASE_MS: u64 = 15_000;
-const PEERS_NAMED: usize = 10;
+/// How many peers are asked, and how many of them are sent data, to judge this host.
+const ASKED: usize = 32;
+const TRIED: usize = 4;
+/// A survey's probes fill the link for this long at most, and are no more than this many.
+const LINK_TIME: Duration = Duration::from_millis(100);
+const MOST_AT_ONCE: u64 = 64;
+/// It stops once this many have not passed, since each takes long.
+const MOST_MISSES: usize = 64;
+/// A peer is slow if it took this many times as long as most, and this long.
+const SLOW_RATIO: u32 = 10;
+const SLOW: Duration = Duration::from_millis(500);
 
-pub async fn check(config: &Config, hosts: &HostList, report: &mut impl FnMut(Finding)) {
-    let client = Client::unix(&config.api.socket);
-    let host = match timeout(PROBE_TIME, client.host()).await {
-        Ok(Ok(host)) => host,
-        Ok(Err(error)) => {
-            return report(Finding::warning(
-                "daemon",
-                error.to_string(),
-                "Start it, then check again to try the peers.",
-            ));
+const SILENT: &str =
+    "Check that each runs and has the same host list, and that UDP passes both ways.";
+const STALLED: &str =
+    "Look for a firewall, a small MTU or faulty offload on the path, and at both disks.";
+
+/// Fails only for what is this host's own trouble.
+pub async fn sample(prober: &Prober, own: &HostInfo, hosts: &HostList) -> Finding {
+    let mut peers = others(hosts, own.host);
+    peers.sort_by_cached_key(|_| tagflow_api::new_id().as_u128() as u32);
+    peers.truncate(ASKED);
+    let mut answered = Vec::new();
+    if !peers.is_empty() {
+        answered = match prober.client.fleet(&peers).await {
+            Ok(asked) => asked,
+            Err(error) => return Finding::failure("network", error.to_string(), "Check again."),
+        };
+        answered.retain(|peer| peer.condition != Condition::Silent);
+        if answered.is_empty() {
+            // The first host of a new cluster is alone, and keeps nothing.
+            let found = format!("none of the {} peers that were asked answers", peers.len());
+            let in_use = own.kept_coflows + own.live_coflows > 0;
+            return Finding::ok("network", found)
+                .fail_if(in_use, SILENT)
+                .warn_if(true, SILENT);
         }
-        Err(_) => {
-            return report(Finding::failure(
-                "daemon",
-                "it does not answer",
-                "Look at its log, and restart it.",
-            ));
-        }
-    };
-    let found = format!("version {}, up {} s", host.version, host.uptime_ms / 1_000);
-    report(Finding::ok("daemon", found).warn_if(
-        host.draining,
-        "It is draining: `tagflow drain --cancel` ends that.",
-    ));
-    for warning in host.warnings {
-        report(Finding::warning(
-            "daemon",
-            warning,
-            "It works around this, at some cost in speed.",
-        ));
     }
-    if host.draining {
-        return;
+    let asked = format!("{} of {} peers asked answer", answered.len(), peers.len());
+    if own.draining {
+        return Finding::ok("network", asked);
     }
-    let peers: Vec<_> = hosts
-        .entries()
-        .iter()
-        .filter(|peer| peer.host != config.host)
-        .collect();
-    let lease_ms = PROBE_LEASE_MS.min(config.limits.max_lease_ms);
-    let probes = stream::iter(&peers).map(async |peer| {
+    answered.retain(takes_flows);
+    answered.sort_by_key(|peer| {
         (
-            peer,
-            probe(&client, [config.host, peer.host], lease_ms).await,
+            peer.condition != Condition::Ok,
+            peers.iter().position(|&host| host == peer.host),
         )
     });
-    let outcomes: Vec<_> = probes.buffered(PROBES_AT_ONCE).collect().await;
-    let failed: Vec<_> = outcomes
-        .into_iter()
-        .filter_map(|(peer, outcome)| Some((peer, outcome.err()?)))
-        .collect();
-    for (peer, cause) in failed.iter().take(PEERS_NAMED) {
-        let found = format!("host {} at {}: {cause}", peer.host, peer.address);
+    let mut tried: Vec<_> = answered.iter().take(TRIED).map(|peer| peer.host).collect();
+    if tried.is_empty() {
+        tried.push(own.host);
+    }
+    let probes = stream::iter(tried).map(async |peer| (peer, prober.probe(peer).await));
+    judge_own(own.host, &asked, probes.buffered(TRIED).collect().await)
+}
+
+fn judge_own(own: HostId, asked: &str, outcomes: Vec<(HostId, Outcome)>) -> Finding {
+    let (mut passed, mut failure, mut excuse) = (Vec::new(), None, String::new());
+    for (peer, outcome) in outcomes {
+        match outcome {
+            Outcome::Passed(_) => passed.push(peer),
+            Outcome::Failed(cause) => failure = Some(format!("with host {peer}: {cause}")),
+            Outcome::Untried(cause, by) if by == Some(own) => failure = Some(cause),
+            Outcome::Untried(cause, _) => excuse = cause,
+        }
+    }
+    passed.sort_unstable();
+    let survey = "Run `tagflow check --peers`.";
+    match (passed.is_empty(), failure) {
+        (true, Some(failure)) => Finding::failure("network", failure, STALLED),
+        (true, None) => Finding::warning("network", format!("no data was tried: {excuse}"), survey),
+        (false, Some(failure)) => Finding::warning("network", failure, survey),
+        (false, None) => {
+            let found = format!(
+                "{asked}, and data passes to and from {}",
+                host_ranges(&passed)
+            );
+            Finding::ok("network", found)
+        }
+    }
+}
+
+/// Fails if any peer is silent, or data does not pass to it and back.
+pub async fn survey(prober: &Prober, own: &HostInfo, report: &mut impl FnMut(Finding)) {
+    let mut peers = match prober.client.fleet(&[]).await {
+        Ok(peers) => peers,
+        Err(error) => return report(Finding::failure("peers", error.to_string(), "Check again.")),
+    };
+    peers.retain(|peer| peer.host != own.host);
+    let silent = peers
+        .iter()
+        .filter(|peer| peer.condition == Condition::Silent);
+    let silent: Vec<_> = silent.map(|peer| peer.host).collect();
+    if !silent.is_empty() {
+        let found = format!("no answer from {}", host_ranges(&silent));
+        report(Finding::failure("peers", found, SILENT));
+    }
+    for peer in peers
+        .iter()
+        .filter(|peer| peer.condition == Condition::Faulty)
+    {
+        let found = format!("host {}: {}", peer.host, peer.remarks.join("; "));
         report(Finding::failure(
             "peers",
             found,
-            "Check that it runs, has the same host list, and that UDP passes both ways.",
+            "Run `tagflow check` there.",
         ));
     }
-    let found = format!("{} of {} answer", peers.len() - failed.len(), peers.len());
-    let advice = "With many hosts down, a probe of a sound one can fail for lack of keepers.";
-    report(Finding::ok("peers", found).warn_if(!failed.is_empty(), advice));
+    let fitting = own.link_bytes_per_s as f64 * LINK_TIME.as_secs_f64() / FILLER_BYTES as f64;
+    let (mut misses, willing) = (
+        0,
+        peers
+            .iter()
+            .filter(|peer| takes_flows(peer) && !own.draining),
+    );
+    let probes = stream::iter(willing).map(async |peer| (peer.host, prober.probe(peer.host).await));
+    let outcomes = probes.buffer_unordered((fitting as u64).clamp(1, MOST_AT_ONCE) as usize);
+    let outcomes = outcomes.take_while(|(_, outcome)| {
+        misses += usize::from(!matches!(outcome, Outcome::Passed(_)));
+        ready(misses <= MOST_MISSES)
+    });
+    let passed = judge_peers(outcomes.collect().await, report);
+    let (listed, answering) = (peers.len(), peers.len() - silent.len());
+    let found = format!("{answering} of {listed} answer, and data passes to and from {passed}");
+    let advice = format!("The survey stopped when {MOST_MISSES} had not passed.");
+    report(Finding::ok("peers", found).fail_if(misses > MOST_MISSES, advice));
 }
 
-async fn probe(client: &Client, [own, peer]: [HostId; 2], lease_ms: u64) -> Result<(), String> {
-    let empty = |(from, to)| Flow {
-        from,
-        to,
-        extents: Some(Vec::new()),
-        ..Flow::default()
-    };
-    let flows = [(own, peer), (peer, own)].map(empty).into();
-    let submission = Submission {
-        flows,
-        lease_ms: Some(lease_ms),
-        ..Submission::default()
-    };
-    let id = tagflow_api::new_id();
-    let verdict = timeout(PROBE_TIME, async {
-        client.submit(id, &submission).await?;
-        client
-            .wait(id)
-            .await?
-            .failure
-            .map_or(Ok(()), |problem| Err(Error::from(problem)))
-    });
-    let verdict = verdict.await;
-    let _ = timeout(PROBE_TIME / 5, client.release(id)).await;
-    match verdict {
-        // A refusal to take part is an answer too.
-        Ok(Err(error)) if error.code() != Some(Code::Draining) => Err(error.to_string()),
-        Ok(_) => Ok(()),
-        Err(_) => Err(format!("no answer in {PROBE_TIME:?}")),
+/// Peers of which the same is found share a line. Returns how many passed.
+fn judge_peers(outcomes: BTreeMap<HostId, Outcome>, report: &mut impl FnMut(Finding)) -> usize {
+    let (mut times, mut misses) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (host, outcome) in outcomes {
+        match outcome {
+            Outcome::Passed(time) => times.push((time, host)),
+            Outcome::Failed(cause) => misses.entry((cause, STALLED)).or_default().push(host),
+            Outcome::Untried(cause, _) => {
+                let miss = (format!("not tried: {cause}"), "Mend that, and check again.");
+                misses.entry(miss).or_default().push(host);
+            }
+        }
+    }
+    for ((cause, advice), hosts) in misses {
+        let found = format!("{}: {cause}", host_ranges(&hosts));
+        report(Finding::failure("peers", found, advice));
+    }
+    let mut sorted = times.clone();
+    sorted.sort_unstable();
+    let usual = sorted.get(times.len() / 2).map_or(SLOW, |middle| middle.0);
+    let limit = SLOW.max(SLOW_RATIO * usual);
+    let slow: Vec<_> = times
+        .iter()
+        .filter(|one| one.0 > limit)
+        .map(|one| one.1)
+        .collect();
+    if !slow.is_empty() {
+        let (limit, usual) = (limit.as_millis(), usual.as_millis());
+        let found = format!(
+            "{} took over {limit} ms, and most {usual}",
+            host_ranges(&slow)
+        );
+        report(Finding::warning(
+            "peers",
+            found,
+            "Run `tagflow check` there.",
+        ));
+    }
+    times.len()
+}
+
+fn others(hosts: &HostList, own: HostId) -> Vec<HostId> {
+    let all = hosts.entries().iter().map(|entry| entry.host);
+    all.filter(|&host| host != own).collect()
+}
+
+fn takes_flows(peer: &FleetHost) -> bool {
+    matches!(peer.condition, Condition::Ok | Condition::Slow)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ops::check::Level;
+
+    fn passed(ms: u64) -> Outcome {
+        Outcome::Passed(Duration::from_millis(ms))
+    }
+
+    #[test]
+    fn a_host_fails_only_for_trouble_that_no_peer_explains() {
+        let failed = || Outcome::Failed("stalled".into());
+        let refused = |by| Outcome::Untried("full".into(), by);
+        for (outcomes, level) in [
+            ([passed(1), refused(Some(2))], Level::Ok),
+            ([passed(1), failed()], Level::Warning),
+            ([refused(None), refused(Some(2))], Level::Warning),
+            ([refused(Some(1)), failed()], Level::Failure),
+            ([refused(Some(0)), refused(Some(0))], Level::Failure),
+        ] {
+            assert_eq!(judge_own(0, "", (1..).zip(outcomes).collect()).level, level);
+        }
+    }
+
+    #[test]
+    fn a_survey_names_peers_by_what_it_found() {
+        let failed = || Outcome::Failed("stalled".into());
+        let outcomes = [
+            passed(9),
+            failed(),
+            failed(),
+            passed(400),
+            passed(501),
+            failed(),
+            passed(8),
+            passed(7),
+        ];
+        let mut found = Vec::new();
+        let passed = judge_peers((0..).zip(outcomes).collect(), &mut |it| {
+            found.push(it.found)
+        });
+        let expected = [
+            "hosts 1-2, 5: stalled",
+            "host 4 took over 500 ms, and most 9",
+        ];
+        assert_eq!((passed, found), (5, expected.map(String::from).into()));
     }
 }

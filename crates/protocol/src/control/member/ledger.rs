@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Ticket;
+use crate::control::Accounts;
 use crate::control::context::Context;
 use crate::request::{Code, Error};
 
@@ -133,6 +134,14 @@ impl Ledger {
         match self.disk.fault {
             Some(_) => 0,
             None => self.disk.free.unwrap_or(u64::MAX),
+        }
+    }
+
+    pub fn account(&self, accounts: &mut Accounts) {
+        for (tenant, usage) in &self.tenants {
+            let account = accounts.of(tenant);
+            (account.coflows, account.flows) = (usage.coflows, usage.flows);
+            account.bytes = usage.bytes.try_into().unwrap_or(u64::MAX);
         }
     }
 

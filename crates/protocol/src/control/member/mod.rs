@@ -142,6 +142,10 @@ impl Members {
         self.members.len()
     }
 
+    pub fn account(&self, accounts: &mut super::Accounts) {
+        self.all.ledger.account(accounts);
+    }
+
     pub fn reserved(&self) -> u64 {
         self.all.ledger.reserved()
     }

@@ -104,6 +104,7 @@ impl Steward {
         {
             assert!(self.term.value.is_none(), "an ID is admitted once");
             cx.count_admission();
+            self.admitted_here = true;
             self.term.log = draft.log;
             self.term.value = Some(Arc::new(draft.record));
             self.take_charge(cx);
@@ -176,6 +177,7 @@ fn empty_record(cx: &mut Context, ask: &Ask, lease: Leases) -> Record {
         sealed: false,
         verdict: None,
         saved: Saved::default(),
+        duration_micros: None,
         sources: Vec::new(),
         contents: Vec::new(),
         released: false,

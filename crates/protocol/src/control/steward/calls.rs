@@ -236,7 +236,9 @@ impl Steward {
             let sums = crew
                 .filter(|_| verdict == Verdict::Complete)
                 .map(|crew| (crew.sources(), crew.contents()));
+            let duration_micros = self.account_for(cx, &verdict, saved.bytes);
             self.change(|record| {
+                record.duration_micros = duration_micros;
                 assert!(
                     record.sealed || verdict != Verdict::Complete,
                     "an open coflow cannot complete"

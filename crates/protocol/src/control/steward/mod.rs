@@ -4,6 +4,7 @@
 //! goes. A steward stores nothing and has no say in order. Two at once cost time, never a second
 //! verdict, because nothing is reported before the keepers have chosen it.
 
+mod accounting;
 mod admission;
 mod calls;
 mod crew;
@@ -61,6 +62,8 @@ pub struct Steward {
     term: Term,
     /// A refused first ballot may only have been too low, so it is raised once.
     raised: bool,
+    /// It admitted the coflow, and gathered the crew for that.
+    admitted_here: bool,
     draft: Option<Box<Draft>>,
     crew: Option<Crew>,
     /// Calls that must wait for the term to be prepared, or for the draft.
@@ -78,6 +81,7 @@ impl Steward {
             id,
             term: Term::start(cx, id, round, log, payer),
             raised: false,
+            admitted_here: false,
             draft: None,
             crew: None,
             parked: VecDeque::new(),

@@ -74,6 +74,7 @@ pub fn record() -> Arc<Record> {
             flows: 24,
             bytes: 25,
         },
+        duration_micros: 141.try_into().ok(),
         sources: vec![(26, 27)],
         contents: vec![(126, 127)],
         released: false,

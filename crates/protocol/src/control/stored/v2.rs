@@ -172,6 +172,7 @@ fn record(old: impl Into<Record>) -> Arc<record::Record> {
             flows: old.saved.0,
             bytes: old.saved.1,
         },
+        duration_micros: None,
         sources: old.sources,
         contents: old.contents,
         released: old.released,

@@ -138,7 +138,7 @@ pub struct Crew {
     /// When to confirm the ticket to the receivers that have not asked.
     pub confirm_at: Option<Nanos>,
     polled_at: Option<Nanos>,
-    gathered_at: Nanos,
+    pub gathered_at: Nanos,
     /// When to poll next, while a client watches.
     pub look_at: Option<Nanos>,
     /// From the first poll on.

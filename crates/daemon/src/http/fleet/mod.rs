@@ -1,0 +1,145 @@
+//! The view of the whole fleet. Any host makes it when it is asked, by asking every other, so it
+//! costs nothing meanwhile. See `journal/operator-tools.md`.
+
+mod answers;
+mod condition;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::Response;
+use futures_util::{Stream, StreamExt, stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tagflow_api::{Code, FleetHost, Found, HostId, Search, Vitals, limits};
+use tagflow_protocol::request::{self, Interview};
+use tokio::time::{Instant, sleep_until, timeout};
+use utoipa::IntoParams;
+
+pub use self::answers::serve;
+use self::condition::Heard;
+use super::auth::{Monitor, Operator};
+use super::connections::Connection;
+use super::extract::Query;
+use super::host::long_answer;
+use super::{App, Refusal};
+
+/// A host that takes longer is silent. It outlasts several repeats of a handshake.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Questions leave this far apart, in time and in the link's bytes. Most start with a handshake,
+/// which costs the engine 0.2 ms.
+const TIME_PER_QUESTION: Duration = Duration::from_micros(500);
+const LINK_BYTES_PER_QUESTION: u32 = 8 << 10;
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Question {
+    Vitals,
+    Search(Search),
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Choice {
+    /// Only these hosts, as numbers with commas between.
+    hosts: Option<String>,
+}
+
+/// Ask every host how it is (operators and monitors only)
+#[utoipa::path(get, path = "/v1/fleet", params(Choice),
+    responses((status = 200, description = "The hosts, in order", body = Vec<FleetHost>)))]
+pub async fn fleet(
+    State(app): State<App>,
+    _: Monitor,
+    connection: Connection,
+    Query(Choice { hosts }): Query<Choice>,
+) -> Result<Response, Refusal> {
+    let (_long, list) = (connection.begin_long(), app.engine.hosts());
+    let listed = |text: &str| {
+        let host = text.parse().ok().filter(|&host| list.get(host).is_some());
+        host.ok_or_else(|| Refusal::new(Code::BadRequest, format!("no host {text:?} is listed")))
+    };
+    let mut hosts = match hosts {
+        Some(hosts) => hosts.split(',').map(listed).collect::<Result<_, _>>()?,
+        None => list.ids().to_vec(),
+    };
+    hosts.sort_unstable();
+    hosts.dedup();
+    let mut heard = BTreeMap::new();
+    let mut answers = pin!(ask_all::<Vitals>(&app, &hosts, &Question::Vitals));
+    while let Some((host, answer)) = answers.next().await {
+        heard.insert(host, answer?.map(|(vitals, took)| Heard::new(vitals, took)));
+    }
+    long_answer(&app, &connection, &condition::judge(&list, heard))
+}
+
+/// Find unreleased coflows, whichever hosts have them (operators only)
+#[utoipa::path(get, path = "/v1/fleet/coflows", params(Search),
+    responses((status = 200, description = "The oldest that fit", body = Found)))]
+pub async fn search(
+    State(app): State<App>,
+    _: Operator,
+    connection: Connection,
+    Query(search): Query<Search>,
+) -> Result<Response, Refusal> {
+    let (_long, hosts) = (connection.begin_long(), app.engine.hosts().ids());
+    let (mut all, mut coflows) = (Found::default(), BTreeMap::new());
+    let mut answers = pin!(ask_all::<Found>(&app, &hosts, &Question::Search(search)));
+    while let Some((host, answer)) = answers.next().await {
+        let Some((found, _)) = answer? else {
+            all.silent.push(host);
+            continue;
+        };
+        all.omitted += found.omitted;
+        coflows.extend(found.coflows.into_iter().map(|held| (held.id, held)));
+        while coflows.len() > limits::FOUND_COFLOWS {
+            coflows.pop_last();
+            all.omitted += 1;
+        }
+    }
+    all.silent.sort_unstable();
+    all.coflows = coflows.into_values().collect();
+    long_answer(&app, &connection, &all)
+}
+
+/// A host's answer and how long it took, or `None` if it is silent.
+type Answer<T> = Result<Option<(T, Duration)>, Refusal>;
+
+fn ask_all<'a, T: DeserializeOwned>(
+    app: &'a App,
+    hosts: &'a [HostId],
+    question: &Question,
+) -> impl Stream<Item = (HostId, Answer<T>)> + use<'a, T> {
+    let text = serde_json::to_string(question).expect("the API's types are plain JSON");
+    let rate = app.engine.config().link.bytes_per_s() as f64;
+    let gap = (Duration::from_secs(1) * LINK_BYTES_PER_QUESTION).div_f64(rate);
+    let (gap, mut due) = (gap.max(TIME_PER_QUESTION), Instant::now());
+    let paced = stream::iter(hosts.iter().copied()).then(move |host| {
+        // A thread that was held up does not catch up in one burst.
+        due = due.max(Instant::now() - 16 * TIME_PER_QUESTION) + gap;
+        let turn = sleep_until(due);
+        async move { (turn.await, host).1 }
+    });
+    let asked = paced.map(move |host| {
+        let text = text.clone();
+        async move { (host, ask(app, host, text).await) }
+    });
+    asked.buffer_unordered(usize::MAX)
+}
+
+async fn ask<T: DeserializeOwned>(app: &App, host: HostId, text: String) -> Answer<T> {
+    let start = Instant::now();
+    let asking = answers::interview(app, Interview::Ask(host, text));
+    match timeout(PATIENCE, asking).await {
+        Ok(Ok(note)) => Ok(serde_json::from_str(&note.text)
+            .ok()
+            .zip(Some(start.elapsed()))),
+        // A reload has just taken it off the list.
+        Ok(Err(error)) if error.code == request::Code::NotFound => Ok(None),
+        Ok(Err(error)) => Err(error.into()),
+        Err(_) => Ok(None),
+    }
+}
