@@ -352,6 +352,11 @@ impl Chaos<'_> {
                 job.refusal = Some(error.message);
                 return true;
             }
+            // Its ID is over a day ahead of the keepers' clocks.
+            (Code::BadManifest, Ask::Submit) if !call.after_admission && self.wild_clocks && !job.welcome => {
+                job.refusal = Some(error.message);
+                return true;
+            }
             (Code::SourceMissing | Code::SourceChanged, Ask::Submit)
                 if !call.after_admission && job.files.iter().any(|file| file.version > 0) =>
             {

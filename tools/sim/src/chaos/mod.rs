@@ -3,6 +3,7 @@
 //! Clients call any host, across partitions too, and repeat a call elsewhere when it is slow. They
 //! submit whole or in batches, race each other for an ID, cancel, vanish, and read bytes back.
 
+mod ageing;
 mod calls;
 mod faults;
 mod job;
@@ -20,7 +21,7 @@ use tagflow_measure::history::{self, Budget, Event, Fault, FaultKind, History, P
 use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::request::{Code, Error, RequestId, Verdict};
-use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND, control};
+use tagflow_protocol::{HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, control};
 
 use crate::alarms::Alarms;
 use crate::world::{
@@ -81,6 +82,8 @@ struct Chaos<'a> {
     trace: Option<Vec<(f64, String)>>,
     latest_progress: Nanos,
     unswept: bool,
+    /// Some clock has been wrong by a day or more.
+    wild_clocks: bool,
     ended: bool,
 }
 
@@ -93,11 +96,17 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let mut rng = Rng::with_seed(options.seed);
     let mut setup = options.setup(workload);
     (setup.shards, setup.in_step, setup.bug) = (1, true, bug);
-    let operator = Operator::new(&mut rng, &mut setup, workload.stages.len());
-    let plan = Plan::draw(
-        rng.u64(..),
-        &budget(&mut rng, workload, &setup.control, &operator),
-    );
+    let mut habits = Rng::with_seed(options.seed.rotate_left(16));
+    let aged = habits.u32(..3) == 0;
+    let operator = Operator::new(&mut rng, &mut setup, workload.stages.len(), aged);
+    let (seed, limits) = (rng.u64(..), &setup.control);
+    let budget = budget(&mut rng, workload, limits, &operator);
+    let (plan, second_act) = match aged {
+        true => ageing::draw(&mut habits, &budget, limits.retention),
+        false => (Plan::draw(seed, &budget), 0),
+    };
+    // Some clients read again when all is healed, which should be after the operator's first change.
+    let settled = second_act + u64::from(aged) * (nanos(workload.span_ms()) + 12 * SECOND);
     let link = workload.link_bytes_per_s();
     let alone = workload.stages.iter().map(|stage| stage.alone_ms(link));
     let mut chaos = Chaos {
@@ -107,7 +116,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         standing_loss: options.loss,
         cut_links: Vec::new(),
         short: nanos(10.0 + 2.0 * alone.sum::<f64>() / workload.stages.len().max(1) as f64),
-        healed: plan.healed_ms() * MILLISECOND,
+        healed: settled.max(plan.healed_ms() * MILLISECOND),
         jobs: Vec::new(),
         calls: BTreeMap::new(),
         calls_made: 0,
@@ -117,12 +126,18 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         trace: trace.then(Vec::new),
         latest_progress: 0,
         unswept: setup.control.complete_lease.is_none(),
+        wild_clocks: false,
         ended: false,
     };
     let mut world = options.world(setup, 0);
+    chaos.plan_lags(&mut world, &mut habits);
     chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
-    chaos.hire(&mut world, workload);
-    chaos.start_operator(&mut world, nanos(workload.span_ms()) + chaos.short);
+    chaos.hire(&mut world, workload, second_act);
+    chaos.start_operator(
+        &mut world,
+        second_act,
+        nanos(workload.span_ms()) + chaos.short,
+    );
     for step in plan.steps {
         chaos.later(
             &mut world,
@@ -154,21 +169,26 @@ fn budget(
     // Runs with few kinds of fault reach states that the other kinds would disturb.
     let kinds = rng.usize(1..=FaultKind::ALL.len() + 4);
     let duration_ms = workload.span_ms() as u64 + 200;
-    Budget {
+    let mut budget = Budget {
         hosts: workload.hosts as HostId,
         duration_ms,
         faults: rng.usize(3..=30) * (1 + duration_ms as usize / 10_000),
         longest_ms: (limits.host_timeout.min(4 * SECOND) / MILLISECOND) << rng.u32(..5) >> 2,
         clock_offset_ms: 10i64.pow(rng.u32(2..=7)),
-        forgetful_hosts: usize::from(operator.may_lose_disks()),
+        forgetful_hosts: operator.may_forget(),
         kinds: rng.choose_multiple(FaultKind::ALL, kinds),
+    };
+    // A wrong clock can make a restored keeper take an old ID for a new one.
+    if budget.kinds.contains(&FaultKind::Clock) {
+        budget.forgetful_hosts = budget.forgetful_hosts.min(1);
     }
+    budget
 }
 
 impl<'a> Chaos<'a> {
-    /// Makes a job for each stage, in order, then the rivals, and last one that comes when all is
-    /// healed, to show that service has returned.
-    fn hire(&mut self, world: &mut World, workload: &'a Workload) {
+    /// Makes a job for each stage, in order, then the rivals, a few for any second act, and last
+    /// some that come when all is healed, to show that service has returned.
+    fn hire(&mut self, world: &mut World, workload: &'a Workload, second_act: Nanos) {
         for stage in &workload.stages {
             self.jobs
                 .push(Job::new(stage, self.rng.u32(..3) > 0, &mut self.rng));
@@ -187,13 +207,22 @@ impl<'a> Chaos<'a> {
                 self.later(world, start, Alarm::Start(self.jobs.len() - 1));
             }
         }
-        if let Some(stage) = workload.stages.first() {
+        let stages = || workload.stages.iter();
+        let again = stages().take(if second_act > 0 { 4 } else { 0 });
+        let again = again.map(|stage| (stage, second_act + nanos(stage.arrival_ms)));
+        let last = stages().take(2).map(|stage| (stage, self.healed + SECOND));
+        for (stage, start) in Vec::from_iter(again.chain(last)) {
             self.jobs.push(Job::new(stage, true, &mut self.rng));
-            self.later(
-                world,
-                self.healed + SECOND,
-                Alarm::Start(self.jobs.len() - 1),
-            );
+            self.later(world, start, Alarm::Start(self.jobs.len() - 1));
+        }
+    }
+
+    fn plan_lags(&mut self, world: &mut World, rng: &mut Rng) {
+        for node in &mut world.nodes {
+            node.lag = [0, 50 * MICROSECOND, 5 * MILLISECOND][rng.usize(..3)];
+            if let Some(process) = &mut node.process {
+                process.host.set_lag(node.lag);
+            }
         }
     }
 
@@ -252,15 +281,7 @@ impl<'a> Chaos<'a> {
         }
         let limits = &self.limits;
         if self.jobs.iter().all(|job| job.phase == Phase::Gone) && !self.operator.is_busy() {
-            let made = self
-                .jobs
-                .iter()
-                .map(|job| job.id.created_ms() * MILLISECOND)
-                .max();
-            let youngest = made
-                .unwrap_or(0)
-                .saturating_sub(world.node(0).unix_nanos(world.now));
-            let expiry = youngest + 4 * (limits.lease + limits.retention);
+            let expiry = 4 * limits.lease + 5 * limits.retention;
             let next = if self.unswept && !self.unclaimed().is_empty() {
                 Alarm::Sweep
             } else {

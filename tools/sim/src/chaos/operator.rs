@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use tagflow_measure::history::{Disk, Event, Fault};
-use tagflow_protocol::control::{self, Quota};
+use tagflow_protocol::control::{self, Quota, Racks};
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::job::spread;
@@ -16,7 +16,7 @@ use super::{Alarm, Chaos};
 use crate::world::{Input, Setup, World};
 
 pub enum Task {
-    /// Adds or removes a spare, once the last change has settled.
+    /// Names racks, or adds or removes spares, once the last change has settled.
     ChangeList,
     /// Gives a host an empty disk, once the last one has been repaired.
     Replace,
@@ -38,6 +38,11 @@ pub struct Operator {
     pub rationed: bool,
     /// The spares are a rack, and come or go together.
     racked: bool,
+    /// The spares are many, and all are added in one change.
+    leaps: bool,
+    /// The racks that the first change names, and those that hosts are being told.
+    racks_to_name: Option<Racks>,
+    racks: Option<Racks>,
     /// Hosts are started and stopped at any point of a list's rollout.
     careless: bool,
 }
@@ -46,7 +51,7 @@ impl Operator {
     /// Draws the deadlines, limits and spares of a run. Most have deadlines short enough that
     /// faults often outlast them. The rest have the default, so that a recovery which leans on a
     /// deadline shows as a long wait.
-    pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize) -> Self {
+    pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize, aged: bool) -> Self {
         let host_timeout = match rng.u32(..5) {
             0 => control::Config::default().host_timeout,
             _ => rng.u64(2..=4) * SECOND,
@@ -72,9 +77,11 @@ impl Operator {
         }
         let first_spare = setup.hosts.len() as HostId;
         let spares = if rng.u32(..4) == 0 { rng.u16(1..=3) } else { 0 };
+        let leaps = aged && habits.u32(..3) == 0;
+        let spares = if leaps { habits.u16(2..=16) } else { spares };
         setup.hosts = (0..first_spare.saturating_add(spares)).collect();
         setup.listed = setup.hosts[..usize::from(first_spare)].into();
-        if rng.bool() {
+        if rng.bool() && !leaps {
             setup.listed = setup.hosts.clone();
         }
         let racked = first_spare >= 6 && habits.bool();
@@ -83,15 +90,26 @@ impl Operator {
             let names = setup.hosts.iter().map(|&h| (h, rack(h).to_string()));
             setup.control.racks = Arc::new(names.collect());
         }
+        // Lopsided racks move the most keepers.
+        let names_racks = aged && !racked && habits.bool();
+        let name = |&host| (host, habits.u32(..6).saturating_sub(3).to_string());
+        let racks_to_name = names_racks.then(|| Arc::new(setup.hosts.iter().map(name).collect()));
         Self {
             racked,
+            leaps,
+            racks_to_name,
+            racks: None,
             careless: habits.bool(),
             list: setup.listed.clone(),
             first_spare,
             untold: 0,
             unsettled_at: None,
-            changes_left: spares.into(),
-            replacements_left: if spares == 0 && first_spare > 1 && rng.u32(..6) == 0 {
+            changes_left: u32::from(spares) + u32::from(names_racks),
+            replacements_left: if spares == 0
+                && !names_racks
+                && first_spare > 1
+                && rng.u32(..6) == 0
+            {
                 rng.u32(2..=8)
             } else {
                 0
@@ -100,11 +118,18 @@ impl Operator {
         }
     }
 
-    /// Whether a fault may take a host's synced state. The operator uses up that allowance by
-    /// replacing hosts, and by removing one of three or fewer, which may hold one of two copies.
-    pub fn may_lose_disks(&self) -> bool {
+    /// How many hosts may lose their synced state: all but one of a quorum. Each keeper that the
+    /// operator removes or replaces may be one that remembers.
+    pub fn may_forget(&self) -> usize {
         let shrinks = self.list.len() > usize::from(self.first_spare);
-        self.replacements_left == 0 && self.first_spare >= if shrinks { 3 } else { 2 }
+        match self.first_spare {
+            _ if self.replacements_left > 0 => 0,
+            hosts if shrinks => usize::from(hosts >= 3),
+            0..=1 => 0,
+            2..=3 => 1,
+            4..=5 => 2,
+            _ => 3,
+        }
     }
 
     fn has_settled(&self, world: &World) -> bool {
@@ -125,8 +150,8 @@ impl Operator {
 }
 
 impl Chaos<'_> {
-    pub(super) fn start_operator(&mut self, world: &mut World, span: Nanos) {
-        let start = self.rng.u64(..=span);
+    pub(super) fn start_operator(&mut self, world: &mut World, from: Nanos, span: Nanos) {
+        let start = from + self.rng.u64(..=span);
         self.later(world, start, Alarm::Operator(Task::ChangeList));
         self.later(world, start, Alarm::Operator(Task::Replace));
         if self.operator.rationed {
@@ -169,8 +194,9 @@ impl Chaos<'_> {
                 self.trace(world, host, format_args!("gets the list {list:?}"));
                 let was_listed = world.node(host).list.contains(&host);
                 world.node_mut(host).list = list.clone();
+                world.node_mut(host).racks = self.operator.racks.clone();
                 match (was_listed, list.contains(&host)) {
-                    (true, true) => world.input(host, Input::Hosts(list)),
+                    (true, true) => world.input(host, Input::Reload),
                     (true, false) => world.crash(host),
                     (false, true) => world.boot(host),
                     (false, false) => {}
@@ -184,17 +210,19 @@ impl Chaos<'_> {
         let operator = &mut self.operator;
         let (listed, all) = (operator.list.len() as HostId, world.nodes.len());
         let removing = world.node(all as HostId - 1).boots > 0;
-        let count = if operator.racked {
-            operator.changes_left
-        } else {
-            1
+        let naming = operator.racks_to_name.take();
+        let count = match naming {
+            Some(_) => 0,
+            None if operator.racked || operator.leaps => operator.changes_left,
+            None => 1,
         };
+        operator.racks = naming.or(operator.racks.take());
         let changed = match removing {
             true => listed - count as HostId..listed,
             false => listed..listed + count as HostId,
         };
         operator.list = (0..if removing { changed.start } else { changed.end }).collect();
-        operator.changes_left -= count;
+        operator.changes_left -= count.max(1);
         operator.untold = all;
         operator.unsettled_at = Some(world.now);
         let rollout = spread(&mut self.rng, 10 * SECOND);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::control::Stats;
+use tagflow_protocol::control::{self, Racks, Stats};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
@@ -12,7 +12,7 @@ use tagflow_protocol::{Config, FlowId, FlowKey, Host, HostId, Nanos, Ticket};
 
 use super::disk::{Append, Disk, Done};
 use super::network::{Body, Packet, Port};
-use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, SourceRequest, World};
+use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Setup, SourceRequest, World};
 
 /// Room on a disk that is not full.
 const FREE_BYTES: u64 = 1 << 60;
@@ -53,7 +53,8 @@ pub enum Input {
     Damage(FlowKey),
     /// The disk has filled up, or been freed.
     Space,
-    Hosts(Arc<[HostId]>),
+    /// Its configuration has another host list, or other racks.
+    Reload,
     Drain(bool),
 }
 
@@ -93,6 +94,10 @@ pub struct Node {
     pub id: HostId,
     /// The host list in its configuration.
     pub list: Arc<[HostId]>,
+    /// The racks in it, if they are no longer those of the setup.
+    pub racks: Option<Racks>,
+    /// How late its control plane and its transport hear each other.
+    pub lag: Nanos,
     pub process: Option<Process>,
     pub disk: Disk,
     pub port: Port,
@@ -115,6 +120,8 @@ impl Node {
         Self {
             id,
             list,
+            racks: None,
+            lag: 0,
             process: None,
             disk,
             port,
@@ -176,7 +183,7 @@ impl World {
             host: id,
             hosts: node.list.clone(),
             transport,
-            control: setup.control.clone(),
+            control: with_racks(setup, &node.racks),
         };
         if setup.has_bug(Bug::LeasesCompleteCoflows) {
             config.control.complete_lease = Some(config.control.lease);
@@ -196,9 +203,11 @@ impl World {
             records: node.disk.image.records.clone().into_iter().collect(),
             flows,
         };
+        let mut host = Host::new(config, boot);
+        host.set_lag(node.lag);
         node.boots += 1;
         node.process = Some(Process {
-            host: Host::new(config, boot),
+            host,
             booted: now,
             deadline: NEVER,
             sources: FxHashMap::default(),
@@ -292,9 +301,11 @@ impl World {
             }
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
-            Input::Hosts(list) => host
-                .set_hosts(now, list)
-                .expect("one host changes at a time"),
+            Input::Reload => {
+                let control = with_racks(&self.setup, &node.racks);
+                let changed = host.reconfigure(now, node.list.clone(), control);
+                changed.expect("one host or rack is removed at a time")
+            }
             Input::Drain(draining) => host.set_draining(draining),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Space => {
@@ -453,6 +464,13 @@ impl World {
         if self.node(id).boots == request.boot {
             self.input(id, Input::Source(request.token, Box::new(result)));
         }
+    }
+}
+
+fn with_racks(setup: &Setup, racks: &Option<Racks>) -> control::Config {
+    control::Config {
+        racks: racks.as_ref().unwrap_or(&setup.control.racks).clone(),
+        ..setup.control.clone()
     }
 }
 

@@ -27,13 +27,7 @@ impl Boot {
 
     pub fn memory(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) -> Memory {
         self.review_past(cx, id, copy);
-        let placement = cx.placement();
-        let mut lists = [placement.roster()].into_iter().chain(placement.previous());
-        // After a restore, an ID from the future could pass for a new one. Other quorums share a
-        // second keeper, but a pair of three does not.
-        if id.created_ms() > cx.wall_ms() + SHORTEST_RESTORE_MS
-            && lists.any(|list| list.hosts.len() == 3)
-        {
+        if is_unreliable(cx, id) {
             Memory::Unreliable
         } else if copy.past == Past::Known {
             Memory::Sure
@@ -50,6 +44,14 @@ impl Boot {
             copy.past = Past::Known;
         }
     }
+}
+
+/// After a restore, an ID from the future could pass for a new one. Other quorums share a second
+/// keeper, but a pair of three does not.
+pub fn is_unreliable(cx: &Context, id: CoflowId) -> bool {
+    let placement = cx.placement();
+    let mut lists = [placement.roster()].into_iter().chain(placement.previous());
+    id.created_ms() > cx.wall_ms() + SHORTEST_RESTORE_MS && lists.any(|list| list.hosts.len() == 3)
 }
 
 impl Keeper {

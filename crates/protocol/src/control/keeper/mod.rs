@@ -393,7 +393,7 @@ impl Keeper {
             Some(record) => Charge {
                 payer: Payer::of(&record.tenant),
                 live: true,
-                unsure: copy.past != Past::Known,
+                unsure: copy.past != Past::Known && !memory::is_unreliable(cx, id),
             },
             None => Charge::record(copy.charge.map(|old| old.payer).unwrap_or_default()),
         };
