@@ -1,5 +1,6 @@
 //! One host on one thread: the transport and the control plane behind a single interface.
 
+use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
@@ -28,6 +29,8 @@ pub struct Host {
     /// How long the halves wait to meet once one has something for the other, and when they will.
     lag: Nanos,
     meeting: Option<Nanos>,
+    /// Outputs whose commands have been carried out. A discard must not wait for later commands.
+    cleared: VecDeque<Output>,
     now: Nanos,
 }
 
@@ -51,6 +54,7 @@ impl Host {
             transport: Transport::new(config.host, config.transport.clone(), boot.seed),
             lag: 0,
             meeting: None,
+            cleared: VecDeque::new(),
             now: boot.now,
             plane: Plane::new(config, boot),
         }
@@ -95,7 +99,8 @@ impl Host {
 
     pub fn poll_output(&mut self) -> Option<Output> {
         self.meet(self.now.max(self.plane.now()));
-        (!self.plane.port.has_requests()).then(|| self.plane.poll_output())?
+        let later = || (!self.plane.port.has_requests()).then(|| self.plane.poll_output())?;
+        self.cleared.pop_front().or_else(later)
     }
 
     /// A datagram for a peer's `handle_datagram`. A host also sends to itself: the driver hands
@@ -129,7 +134,8 @@ impl Host {
     pub fn next_deadline(&self) -> Option<Nanos> {
         // A poll can leave outputs behind, and a driver that drained those first must come back.
         let undrained = self.plane.has_output() || self.plane.port.has_requests();
-        let own = self.meeting.or(undrained.then(|| self.plane.now()));
+        let own = self.meeting.filter(|_| self.cleared.is_empty());
+        let own = own.or((undrained || !self.cleared.is_empty()).then(|| self.plane.now()));
         let halves = control::earlier(self.transport.next_deadline(), self.plane.next_deadline());
         control::earlier(halves, own)
     }
@@ -160,6 +166,8 @@ impl Host {
             (self.plane.port).exchange(now, &mut self.transport, usize::MAX);
             self.plane.handle_notices(now);
             if !is_due(self) {
+                self.cleared
+                    .extend(std::iter::from_fn(|| self.plane.poll_output()));
                 return true;
             }
         }

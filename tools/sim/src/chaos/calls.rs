@@ -353,7 +353,9 @@ impl Chaos<'_> {
                 return true;
             }
             // Its ID is over a day ahead of the keepers' clocks.
-            (Code::BadManifest, Ask::Submit) if !call.after_admission && self.wild_clocks && !job.welcome => {
+            (Code::BadManifest, Ask::Submit)
+                if !call.after_admission && self.wild_clocks && !job.welcome =>
+            {
                 job.refusal = Some(error.message);
                 return true;
             }
