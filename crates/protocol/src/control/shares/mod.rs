@@ -1,5 +1,7 @@
 //! Checks a batch, and cuts it into one part for each host.
 
+#[cfg(test)]
+mod model;
 pub mod routes;
 
 use std::collections::BTreeMap;
