@@ -34,8 +34,4 @@ impl<T> Latch<T> {
             }
         }
     }
-
-    pub fn into_inner(self) -> T {
-        self.0.into_inner().expect("no holder has panicked")
-    }
 }

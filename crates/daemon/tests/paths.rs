@@ -221,7 +221,7 @@ async fn altered_and_repeated_datagrams_are_counted_and_change_nothing() {
 #[tokio::test]
 async fn a_new_data_directory_is_closed_to_other_users_and_to_clients() {
     let pair = Pair::start(slow(), None);
-    let data = pair.engines[0].config().storage.dir.clone();
+    let data = pair.engines[0].config().storage.dir[0].clone();
     assert_eq!(data.metadata().unwrap().permissions().mode() & 0o077, 0);
     let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
     let answer = pair

@@ -44,7 +44,7 @@ impl Host {
     fn open(directory: &Path) -> Self {
         let (wake, wakes) = channel();
         let notify = move || wake.send(()).unwrap_or_default();
-        let (store, _) = Store::open(directory, Options::default(), notify).unwrap();
+        let (store, _) = Store::open(&[directory], Options::default(), notify).unwrap();
         let mut bytes = vec![0; 1 << 16];
         fastrand::Rng::with_seed(1).fill(&mut bytes);
         Self {
@@ -65,7 +65,7 @@ impl Host {
                     Event::Saved(piece) => self.unsaved -= u64::from(piece.length),
                     Event::Persisted(_) => self.persisted = true,
                     Event::Whole(..) | Event::FreeSpace(_) => {}
-                    Event::Failed(error) => panic!("{error}"),
+                    news @ (Event::Lost(_) | Event::Notice(_)) => panic!("{news:?}"),
                 }
             }
         }

@@ -1,108 +1,90 @@
-//! The batches that wait for a writer, and the order in which they go.
-//!
-//! A deep backlog keeps the disk busy, but it would undo the link's order. So batches with bytes of
-//! a light coflow pass the others. Pieces are indexed in the order of their numbers, which they
-//! therefore get as late as possible: when their batch is taken, or a discard has to cover them.
+//! The batches that wait for a writer, and the order in which they go: that of the link.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tagflow_protocol::Ticket;
 use tagflow_protocol::io::Piece;
 
-use crate::batch::Batch;
-use crate::buffer::{BUFFER_BYTES, Pool};
-use crate::fill::Gaps;
+use crate::batch::{Batch, Gap, Shape};
+use crate::buffer::{BUFFER_BYTES, Buffer};
+use crate::era::Era;
+use crate::volume::VolumeId;
 
 /// Nobody waits for the middle of a flow, so on a slow link it lingers to share a sync.
 const LINGER: Duration = Duration::from_millis(20);
 
-/// A coflow is light until it has brought this much.
-const LIGHT_BYTES: u64 = 8 << 20;
+/// The oldest batch goes next once this many have passed it.
+const MOST_PASSES: u32 = 16;
 
-/// No batch is passed by one that was begun more than this many after it.
-const HEAD_START: u64 = 16;
-
-/// About this many flows and coflows are remembered, each in the place that it hashes to.
-/// Forgetting a flow's end costs it [`LINGER`], and a forgotten coflow is light again.
+/// About this many flows are remembered, each in the place that it hashes to. Forgetting a flow's
+/// end costs it [`LINGER`].
 const REMEMBERED: usize = 509;
 
-/// After a batch of this size the next gets a huge page, which the disk takes much faster.
+/// After a batch of this size the next may get a huge page, which the disk takes much faster.
 const LEAST_STREAMING_BYTES: usize = BUFFER_BYTES / 8;
 
+/// A new batch must be begun, in a buffer of this kind.
+pub struct WantsBuffer {
+    pub huge: bool,
+}
+
 pub struct Backlog {
-    /// Oldest first. Only the last may have room, and those with numbers come first.
-    batches: Vec<Batch>,
+    /// Oldest first. At most one for each home is open.
+    pub batches: Vec<Batch>,
     begun: u64,
-    next_piece: u64,
-    batch_bytes: usize,
+    passes: u32,
     streaming: bool,
     /// Handles of flows whose last byte has come. What else comes fills a gap, and may end them.
     ended: Vec<Option<u64>>,
-    brought: Vec<Option<(Ticket, u64)>>,
-    /// The first piece of the last light batch that was taken.
-    last_light: Option<u64>,
-    /// A batch that was not full is being written. The next such waits, which groups commits.
-    pub writing_part: bool,
 }
 
 impl Backlog {
-    pub fn new(next_piece: u64, batch_bytes: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             batches: Vec::new(),
             begun: 0,
-            next_piece,
-            batch_bytes,
+            passes: 0,
             streaming: false,
             ended: vec![None; REMEMBERED],
-            brought: vec![None; REMEMBERED],
-            last_light: None,
-            writing_part: false,
         }
     }
 
-    /// Makes room for a piece, in gaps that the caller must fill. Also returns the memory taken.
-    pub fn append(&mut self, pool: &Pool, mut piece: Piece, changes_before: u64) -> (Gaps, usize) {
-        let (light, ended) = (self.is_light(&piece), self.has_ended(&piece));
-        let (mut gaps, mut left, mut taken) = (Gaps::new(), piece.length as usize, 0);
-        loop {
-            match self.batches.last().filter(|batch| !batch.is_full()) {
-                Some(open) => taken -= open.bytes() as isize,
-                None => {
-                    let buffer = pool.take(BUFFER_BYTES, self.streaming);
-                    let batch = Batch::new(buffer, self.begun, Instant::now() + LINGER);
-                    self.batches.push(batch);
-                    self.begun += 1;
-                }
+    /// Makes room for the start of a piece, in a gap that the caller must fill.
+    pub fn place(
+        &mut self,
+        now: Instant,
+        (piece, era): (Piece, &Arc<Era>),
+        (home, shape): (VolumeId, Shape),
+        spare: &mut Option<Buffer>,
+    ) -> Result<Gap, WantsBuffer> {
+        let ended = self.has_ended(&piece);
+        let is_open = |batch: &Batch| batch.home == home && batch.is_open();
+        let at = match self.batches.iter().rposition(is_open) {
+            Some(at) => at,
+            None => {
+                let huge = self.streaming && shape.most_bytes >= BUFFER_BYTES / 2;
+                let buffer = spare.take().ok_or(WantsBuffer { huge })?;
+                let (serial, due) = (self.begun, now + LINGER);
+                (self.batches).push(Batch::new(buffer, serial, (home, shape), era, due));
+                self.begun += 1;
+                self.batches.len() - 1
             }
-            let batch = self.batches.last_mut().expect("one is open");
-            let gap = batch.push(piece, left);
-            left -= gap.bytes();
-            piece.offset += gap.bytes() as u64;
-            gaps.push(gap);
-            taken += batch.bytes() as isize;
-            batch.changes_before = changes_before;
-            batch.light |= light;
-            if (ended && left == 0) || batch.data_bytes >= self.batch_bytes {
-                batch.due = batch.due.min(Instant::now());
-            }
-            if let Some(first) = batch.first_piece {
-                self.next_piece = first + batch.pieces.len() as u64;
-            }
-            self.streaming |= batch.is_full();
-            if left == 0 {
-                return (gaps, taken as usize);
+        };
+        let batch = &mut self.batches[at];
+        let gap = batch.push(piece, era);
+        let is_last = gap.bytes() == piece.length as usize;
+        if !batch.is_small() || (is_last && (ended || piece.awaited)) {
+            batch.due = batch.due.min(now);
+        }
+        self.streaming |= batch.data_bytes >= LEAST_STREAMING_BYTES;
+        if is_last && (ended || piece.awaited) {
+            // The flow's earlier bytes may have had another home.
+            let lingering = self.batches.iter_mut().filter(|batch| batch.due > now);
+            for batch in lingering.filter(|batch| batch.tickets.contains(&piece.key.ticket)) {
+                batch.due = now;
             }
         }
-    }
-
-    fn is_light(&mut self, piece: &Piece) -> bool {
-        let ticket = piece.key.ticket;
-        let place = (ticket.micros ^ u64::from(ticket.salt)) % REMEMBERED as u64;
-        let entry = &mut self.brought[place as usize];
-        let known = entry.filter(|(known, _)| *known == ticket);
-        let bytes = known.map_or(0, |(_, bytes)| bytes) + u64::from(piece.length);
-        *entry = Some((ticket, bytes));
-        bytes <= LIGHT_BYTES
+        Ok(gap)
     }
 
     fn has_ended(&mut self, piece: &Piece) -> bool {
@@ -113,64 +95,32 @@ impl Backlog {
         *entry == Some(piece.handle)
     }
 
-    /// A number above those of all the coflow's pieces so far, and below none that come later.
-    pub fn cut(&mut self, ticket: Ticket) -> u64 {
-        let holds = |batch: &Batch| batch.tickets.contains(&ticket);
-        let count = self.batches.iter().rposition(holds).map_or(0, |at| at + 1);
-        for batch in &mut self.batches[..count] {
-            batch.number(&mut self.next_piece);
-            batch.joinable = false;
-        }
-        self.next_piece
+    /// A batch that has gaps to fill, and so has not been taken.
+    pub fn filling(&mut self, serial: u64) -> &mut Batch {
+        let found = self.batches.iter_mut().rfind(|b| b.serial == serial);
+        found.expect("a batch stays while it has gaps")
     }
 
-    /// When some batch may be written, unless a running write ends first.
-    pub fn due(&self, now: Instant) -> Option<Instant> {
-        self.due_of(self.batches.first()?, now)
-    }
-
-    fn due_of(&self, batch: &Batch, now: Instant) -> Option<Instant> {
-        match batch.is_full() {
-            true => Some(now),
-            false => (!self.writing_part).then_some(batch.due),
+    /// Takes the best of the batches that `may_go`. Those of them that are still being filled are
+    /// closed instead, so that they soon are not.
+    pub fn take(&mut self, may_go: impl Fn(&Batch) -> bool) -> Option<Batch> {
+        let (mut oldest, mut best) = (None, None);
+        for (at, batch) in self.batches.iter_mut().enumerate() {
+            if !may_go(batch) {
+                continue;
+            }
+            if batch.is_filling() {
+                batch.close();
+                continue;
+            }
+            oldest.get_or_insert(at);
+            best = Some(best.unwrap_or((batch.rank, at)).min((batch.rank, at)));
         }
-    }
-
-    /// The place of the batch to write next.
-    fn best(&self, now: Instant) -> Option<usize> {
-        let is_due = |(_, batch): &(_, &Batch)| self.due_of(batch, now).is_some_and(|d| d <= now);
-        let rank = |(_, batch): &(_, &Batch)| match batch.first_piece {
-            Some(_) => 0,
-            None if batch.light => batch.serial,
-            None => batch.serial + HEAD_START,
-        };
-        let due = self.batches.iter().enumerate().filter(is_due);
-        Some(due.min_by_key(rank)?.0)
-    }
-
-    /// The batch to write next, with its pieces numbered.
-    pub fn take(&mut self, now: Instant) -> Option<Batch> {
-        let mut batch = self.batches.remove(self.best(now)?);
-        let first_piece = batch.number(&mut self.next_piece);
-        if batch.light {
-            self.last_light = Some(first_piece);
-        }
-        if !batch.is_full() {
-            self.writing_part = true;
-            self.streaming = !self.batches.is_empty() || batch.data_bytes >= LEAST_STREAMING_BYTES;
-        }
+        let (oldest, (_, best)) = (oldest?, best?);
+        let passes = best != oldest && self.passes < MOST_PASSES;
+        self.passes = if passes { self.passes + 1 } else { 0 };
+        let batch = self.batches.remove(if passes { best } else { oldest });
+        self.streaming = !self.batches.is_empty() || batch.data_bytes >= LEAST_STREAMING_BYTES;
         Some(batch)
-    }
-
-    /// The same, for a writer that has not synced the pieces from `unsynced` on. A light batch
-    /// cannot be reported before those, so it gets no heavy one to hold them up further.
-    pub fn take_more(&mut self, now: Instant, unsynced: u64) -> Option<Batch> {
-        let awaited = self.last_light.is_some_and(|light| light >= unsynced);
-        let next = &self.batches[self.best(now)?];
-        (next.light || !awaited).then(|| self.take(now))?
-    }
-
-    pub fn clear(&mut self) {
-        self.batches.clear();
     }
 }

@@ -1,75 +1,124 @@
 //! Pieces gathered in memory, to be written as one frame.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
 use tagflow_protocol::Ticket;
 use tagflow_protocol::io::Piece;
 
-use crate::buffer::{BUFFER_BYTES, Buffer};
+use crate::buffer::Buffer;
 use crate::catalog::Entry;
 use crate::crc;
 use crate::digest::Partial;
-use crate::fill::{Body, Gap, Sum};
+use crate::disk::BLOCK;
+use crate::era::Era;
 use crate::frame::HEADER_BYTES;
 use crate::index::STRIDE;
+use crate::load::Table;
+use crate::volume::VolumeId;
 
 /// Room for the count that leads an encoded table.
 const TABLE_LEAD_BYTES: usize = 8;
 
+/// A batch is due once its frame has the least of these sizes, and grows up to the most.
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub least_bytes: usize,
+    pub most_bytes: usize,
+}
+
+/// A part of a batch's buffer that is its holder's alone. The batch stays in the backlog, and
+/// nobody borrows its buffer, until [`Batch::filled`] has had every gap back.
+pub struct Gap {
+    pub serial: u64,
+    pub place: *mut [u8],
+    range: Range<u32>,
+    /// The batch's memory that it takes.
+    pub memory_bytes: usize,
+}
+
+impl Gap {
+    pub fn bytes(&self) -> usize {
+        self.range.len()
+    }
+}
+
+/// The checksums of a filled gap. They are taken while the bytes are in the filling core's cache.
+struct Sum {
+    range: Range<u32>,
+    crc32c: u32,
+    partial: Partial,
+}
+
 pub struct Batch {
-    /// Each [`Gap`] holds a read lock, so whoever has the write lock finds every byte in place.
-    pub body: Arc<RwLock<Body>>,
-    pub data_bytes: usize,
-    pub pieces: Vec<Piece>,
-    /// The coflows that they belong to.
-    pub tickets: FxHashSet<Ticket>,
+    pub buffer: Buffer,
     /// How many batches were begun before it.
     pub serial: u64,
-    /// It has bytes of a light coflow.
-    pub light: bool,
-    /// `None` until its place among the frames is fixed.
-    pub first_piece: Option<u64>,
-    /// How many records and discards were queued before the last piece. They are synced before
-    /// any piece here is reported saved.
-    pub changes_before: u64,
-    /// When to write the batch even if it is not full.
+    pub home: VolumeId,
+    shape: Shape,
+    pub data_bytes: usize,
+    pub pieces: Vec<Piece>,
+    /// The number of each piece's era, and the oldest of those eras.
+    eras: Vec<u64>,
+    oldest_era: Arc<Era>,
+    sums: Vec<Sum>,
+    gaps: u32,
+    open: bool,
+    /// The coflows that its pieces belong to, and the best of their ranks.
+    pub tickets: FxHashSet<Ticket>,
+    pub rank: u64,
+    /// When to write it even if it could grow.
     pub due: Instant,
-    /// The last piece may still grow. A discard ends that, since it applies to whole pieces.
-    pub joinable: bool,
+    /// The workers have been told of that time.
+    pub timed: bool,
 }
 
 impl Batch {
-    pub fn new(buffer: Buffer, serial: u64, due: Instant) -> Self {
+    pub fn new(
+        buffer: Buffer,
+        serial: u64,
+        (home, mut shape): (VolumeId, Shape),
+        era: &Arc<Era>,
+        due: Instant,
+    ) -> Self {
+        shape.most_bytes -= shape.most_bytes % BLOCK;
+        assert!(shape.most_bytes <= buffer.place().len());
         Self {
-            body: Arc::new(RwLock::new(Body {
-                buffer,
-                sums: Mutex::default(),
-            })),
+            buffer,
+            serial,
+            home,
+            shape,
             data_bytes: 0,
             pieces: Vec::new(),
+            eras: Vec::new(),
+            oldest_era: era.clone(),
+            sums: Vec::new(),
+            gaps: 0,
+            open: true,
             tickets: FxHashSet::default(),
-            serial,
-            light: false,
-            first_piece: None,
-            changes_before: 0,
+            rank: u64::MAX,
             due,
-            joinable: false,
+            timed: false,
         }
     }
 
-    /// Numbers its pieces from `next` on, unless they have numbers. Returns the first.
-    pub fn number(&mut self, next: &mut u64) -> u64 {
-        let count = self.pieces.len() as u64;
-        *self
-            .first_piece
-            .get_or_insert_with(|| std::mem::replace(next, *next + count))
+    pub fn is_open(&self) -> bool {
+        self.open
     }
 
-    pub fn is_full(&self) -> bool {
-        self.room() == 0
+    pub fn close(&mut self) {
+        self.open = false;
+    }
+
+    pub fn is_filling(&self) -> bool {
+        self.gaps > 0
+    }
+
+    /// Whether it is not yet worth a write of its own.
+    pub fn is_small(&self) -> bool {
+        self.bytes() < self.shape.least_bytes && self.room() > 0
     }
 
     /// The memory in use, with the table at its largest.
@@ -79,69 +128,90 @@ impl Batch {
 
     /// Flow bytes that another piece could bring.
     fn room(&self) -> usize {
-        BUFFER_BYTES.saturating_sub(self.bytes() + Entry::BYTES)
+        (self.shape.most_bytes).saturating_sub(self.bytes() + Entry::BYTES)
     }
 
-    /// Makes room for as much of `length` as fits in one extent, as the flow's bytes from
-    /// `piece.offset`.
-    pub fn push(&mut self, piece: Piece, length: usize) -> Gap {
+    /// Makes room for as much of the piece's start as fits in one extent.
+    pub fn push(&mut self, mut piece: Piece, era: &Arc<Era>) -> Gap {
         let to_stride = (STRIDE - piece.offset % STRIDE) as usize;
-        let count = length.min(self.room()).min(to_stride);
+        let count = (piece.length as usize).min(self.room()).min(to_stride);
+        let counted = if self.pieces.is_empty() {
+            0
+        } else {
+            self.bytes()
+        };
         let start = HEADER_BYTES + self.data_bytes;
-        // SAFETY: `data_bytes` only grows, so no range is given out twice.
-        let gap = unsafe { Gap::new(self.body.read_arc(), start..start + count, &piece) };
         self.data_bytes += count;
-        let piece = Piece {
-            length: count as u32,
-            ..piece
-        };
+        piece.length = count as u32;
         match self.pieces.last_mut() {
-            Some(last) if self.joinable && continues(last, &piece) => last.length += piece.length,
-            _ => self.pieces.push(piece),
-        }
-        self.tickets.insert(piece.key.ticket);
-        self.joinable = true;
-        gap
-    }
-
-    /// The frame's table, with the checksum of each piece.
-    pub fn entries(&self, sums: &mut [Sum]) -> Vec<Entry> {
-        sums.sort_unstable_by_key(|sum| sum.place.start);
-        let (mut sums, mut end) = (sums.iter().peekable(), HEADER_BYTES as u32);
-        let entry = |piece: &Piece| {
-            let Piece {
-                key,
-                meta,
-                offset,
-                length,
-                ..
-            } = *piece;
-            end += length;
-            let parts = std::iter::from_fn(|| sums.next_if(|sum| sum.place.end <= end));
-            let join = |crc, sum: &Sum| crc::join(crc, sum.crc32c, sum.place.len() as u32);
-            Entry {
-                key,
-                meta,
-                offset,
-                length,
-                checksum: parts.fold(0, join),
+            Some(last) if self.eras.last() == Some(&era.number) && continues(last, &piece) => {
+                last.length += piece.length
             }
-        };
-        self.pieces.iter().map(entry).collect()
+            _ => {
+                self.pieces.push(piece);
+                self.eras.push(era.number);
+                self.tickets.insert(piece.key.ticket);
+            }
+        }
+        if era.number < self.oldest_era.number {
+            self.oldest_era = era.clone();
+        }
+        self.rank = self.rank.min(piece.rank);
+        self.gaps += 1;
+        self.open = self.room() > 0;
+        let place = self.buffer.place().cast::<u8>().wrapping_add(start);
+        Gap {
+            serial: self.serial,
+            place: std::ptr::slice_from_raw_parts_mut(place, count),
+            range: start as u32..(start + count) as u32,
+            memory_bytes: self.bytes() - counted,
+        }
     }
 
-    /// What each piece gives towards its flow's digest. [`Batch::entries`] must have sorted `sums`.
-    pub fn partials(&self, sums: Vec<Sum>) -> Vec<Partial> {
-        let (mut sums, mut end) = (sums.into_iter().peekable(), HEADER_BYTES as u32);
-        let partial = |piece: &Piece| {
-            end += piece.length;
-            let mut partial = Partial::default();
-            while let Some(sum) = sums.next_if(|sum| sum.place.end <= end) {
+    pub fn filled(&mut self, gap: Gap, crc32c: u32, partial: Partial) {
+        self.gaps -= 1;
+        if !gap.range.is_empty() {
+            self.sums.push(Sum {
+                range: gap.range,
+                crc32c,
+                partial,
+            });
+        }
+    }
+
+    /// The frame's table and the length of its data, without the pieces that were discarded
+    /// before `era`.
+    pub fn finish(&mut self, era: u64) -> (Table, usize) {
+        let discards = self.oldest_era.discards(era);
+        self.sums.sort_unstable_by_key(|sum| sum.range.start);
+        let mut sums = self.sums.drain(..).peekable();
+        let (mut entries, mut partials) = (Vec::new(), Vec::new());
+        let (mut end, mut kept_end) = (HEADER_BYTES, HEADER_BYTES);
+        for (piece, &era) in self.pieces.iter().zip(&self.eras) {
+            let start = end;
+            end += piece.length as usize;
+            let (mut checksum, mut partial) = (0, Partial::default());
+            while let Some(sum) = sums.next_if(|sum| sum.range.end as usize <= end) {
+                checksum = crc::join(checksum, sum.crc32c, sum.range.len() as u32);
                 partial.merge(sum.partial);
             }
-            partial
-        };
-        self.pieces.iter().map(partial).collect()
+            if discards.cover(piece.key, era) {
+                continue;
+            }
+            if kept_end < start {
+                self.buffer.copy_within(start..end, kept_end);
+            }
+            kept_end += piece.length as usize;
+            partials.push(partial);
+            entries.push(Entry {
+                key: piece.key,
+                meta: piece.meta,
+                offset: piece.offset,
+                length: piece.length,
+                checksum,
+            });
+        }
+        (Table { entries, partials }, kept_end - HEADER_BYTES)
     }
 }
 

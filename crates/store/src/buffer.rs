@@ -5,7 +5,8 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use memmap2::{Advice, MmapMut, MmapRaw};
-use parking_lot::Mutex;
+
+use crate::lock::Lock;
 
 /// One huge page: the main part of a pooled buffer, and so the largest frame of flow data.
 pub const BUFFER_BYTES: usize = 2 << 20;
@@ -21,8 +22,8 @@ const SPARE_LIMIT: usize = 64;
 /// memory only for what is touched. The kinds are kept apart so that each serves its own use.
 #[derive(Default)]
 pub struct Pool {
-    huge: Arc<Mutex<Spares>>,
-    small: Arc<Mutex<Spares>>,
+    huge: Arc<Lock<Spares>>,
+    small: Arc<Lock<Spares>>,
 }
 
 #[derive(Default)]
@@ -101,7 +102,7 @@ impl Map {
 /// Page-aligned memory that returns to its pool when dropped.
 pub struct Buffer {
     map: Option<Map>,
-    spares: Arc<Mutex<Spares>>,
+    spares: Arc<Lock<Spares>>,
 }
 
 impl Buffer {

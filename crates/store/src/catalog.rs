@@ -11,7 +11,8 @@ use tagflow_protocol::{Checksums, Digest, FlowKey, FlowMeta};
 
 use crate::digest::Partial;
 use crate::frame::HEADER_BYTES;
-use crate::index::{Extent, Index, SegmentId, Target};
+use crate::index::{Extent, Flow, Index, SegmentId, Target};
+use crate::recent::Place;
 use crate::records::Records;
 use crate::space::Space;
 
@@ -42,6 +43,16 @@ pub struct Frame {
     /// One for each entry, in the boot that wrote them.
     #[serde(skip)]
     pub partials: Vec<Partial>,
+}
+
+impl Frame {
+    pub fn place(&self) -> Place {
+        Place {
+            segment: self.segment,
+            range: self.start..self.end,
+            data_bytes: self.entries.iter().map(|e| e.length as usize).sum(),
+        }
+    }
 }
 
 /// An item of the journal. A snapshot is a list of these too.
@@ -76,6 +87,29 @@ pub enum Change<'a> {
         crc32c: u32,
         digest: Digest,
     },
+    /// Starts each frame of the journal, with the state that the frame leads to.
+    Version(Version),
+    /// A copy of an extent takes its place.
+    Move {
+        key: FlowKey,
+        from: Extent,
+        segment: SegmentId,
+        position: u32,
+    },
+}
+
+/// Tells which of the journal's copies is the latest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    /// Chosen at random when a store is made. Copies that differ in it cannot be compared.
+    pub lineage: u64,
+    /// Grows by one with each change, and by far more at each start.
+    pub count: u64,
+}
+
+impl Version {
+    /// The most that its change takes when encoded.
+    pub const BYTES: usize = 24;
 }
 
 impl Change<'_> {
@@ -101,9 +135,12 @@ pub struct Catalog {
     pub space: Space,
     /// Discards that overtook pieces on their way to the disk, and must still catch them.
     tombstones: FxHashMap<Target, u64>,
-    /// The number of the first piece that is not yet indexed.
+    /// Every piece with a lower number is indexed, or never will be.
     pub next_piece: u64,
     pub next_segment: SegmentId,
+    /// Past the numbers of all the pieces and discards that it has seen.
+    pub unused_piece: u64,
+    pub version: Version,
 }
 
 impl Catalog {
@@ -112,6 +149,7 @@ impl Catalog {
             Change::Record { key, value } => self.records.set(&key, value.as_deref()),
             Change::Discard { target, before } => {
                 self.remove(target);
+                self.unused_piece = self.unused_piece.max(before);
                 if before > self.next_piece {
                     self.tombstones.insert(target, before);
                 }
@@ -129,6 +167,26 @@ impl Catalog {
                 next_segment,
             } => {
                 (self.next_piece, self.next_segment) = (next_piece, next_segment);
+                self.unused_piece = self.unused_piece.max(next_piece);
+                self.tombstones.retain(|_, before| *before > next_piece);
+                self.tombstones.shrink_to(2 * self.tombstones.len());
+            }
+            Change::Version(version) => self.version = version,
+            Change::Move {
+                key,
+                from,
+                segment,
+                position,
+            } => {
+                let to = Extent {
+                    segment,
+                    position,
+                    ..from
+                };
+                if self.index.relocate(key, from, to) {
+                    self.space.vacate(&from);
+                    self.space.occupy(&to);
+                }
             }
         }
     }
@@ -176,12 +234,6 @@ impl Catalog {
             + 64 * self.index.flow_count()
     }
 
-    /// Moves on past the pieces that a crash lost, so that no old discard catches a new piece.
-    pub fn skip_lost_pieces(&mut self) {
-        let discarded = self.tombstones.drain().map(|(_, before)| before);
-        self.next_piece = discarded.fold(self.next_piece, u64::max);
-    }
-
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {
         self.space.extend(id, end);
         self.next_segment = self.next_segment.max(id.saturating_add(1));
@@ -214,25 +266,18 @@ impl Catalog {
             position += length;
             let partial = partials.next();
             let extents = (length > 0).then_some(extent);
-            let discarded = [Target::Coflow(key.ticket), Target::Flow(key)]
-                .iter()
-                .any(|target| {
-                    self.tombstones
-                        .get(target)
-                        .is_some_and(|before| number < *before)
-                });
-            if discarded {
-                extents.inspect(|extent| self.space.vacate(extent));
+            let covers = |target| self.tombstones.get(target).is_some_and(|b| number < *b);
+            // A load that was written twice may be found twice.
+            let is_twin = |flow: &Flow| flow.meta == meta && flow.has_twin(&extent);
+            if Target::covering(key).iter().any(covers) || self.index.get(key).is_some_and(is_twin)
+            {
+                self.space.note_unused(&extent);
             } else {
                 self.add_extents(key, meta, extents.as_slice(), partial);
             }
         }
-        self.next_piece = frame.first_piece + frame.entries.len() as u64;
-        if !self.tombstones.is_empty() {
-            self.tombstones
-                .retain(|_, before| *before > self.next_piece);
-            self.tombstones.shrink_to(2 * self.tombstones.len());
-        }
+        let after = frame.first_piece + frame.entries.len() as u64;
+        self.unused_piece = self.unused_piece.max(after);
     }
 
     fn add_extents(

@@ -1,4 +1,4 @@
-//! What stops a store.
+//! What keeps a store from opening, or a disk from being written.
 
 use std::io;
 use std::path::PathBuf;
@@ -7,7 +7,7 @@ use tagflow_protocol::HostId;
 
 use crate::FORMAT_VERSION;
 
-/// Why a store cannot be opened, or has stopped.
+/// Why a store or one of its disks cannot be used.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("{} is in use by another process", .0.display())]
@@ -27,6 +27,12 @@ pub enum Error {
         owner: HostId,
         host: HostId,
     },
+    #[error(
+        "{0} and {1} were not written as parts of one store: list only one, or empty the other"
+    )]
+    Unrelated(String, String),
+    #[error("cannot read {0}: it has a sound table that this version cannot decode")]
+    Undecodable(String),
     #[error("cannot {action}: {cause}")]
     Io { action: String, cause: io::Error },
     /// Never tried again, whatever the cause: Linux reports lost writes to one sync only, so a
@@ -41,6 +47,11 @@ impl Error {
             file: file.into(),
             cause,
         }
+    }
+
+    /// Whether the disk is at fault, and not the choice of directories or of program.
+    pub(crate) fn is_fault(&self) -> bool {
+        matches!(self, Self::Io { .. } | Self::Sync { .. })
     }
 
     /// Whether trying again can succeed once space is freed.

@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use crate::disk::{Disk, File};
+use crate::Error;
+use crate::disk::{Access, Disk, File};
+use crate::lock::Lock;
 
 const FOLDER: &str = "faults";
 const FAIL_SYNC: &str = "fail-sync";
 const FAIL_WRITES: &str = "fail-writes";
+const FAIL_READS: &str = "fail-reads";
 const FULL: &str = "full";
 const CLOCK_OFFSET: &str = "clock-offset";
 const SLOW: &str = "slow";
@@ -47,6 +49,11 @@ impl Switches {
     /// Fails every write to the files whose names start with `prefix`, until this is `None`.
     pub fn fail_writes(&self, prefix: Option<&str>) -> io::Result<()> {
         self.set(FAIL_WRITES, prefix.map(str::to_owned))
+    }
+
+    /// The same for reads.
+    pub fn fail_reads(&self, prefix: Option<&str>) -> io::Result<()> {
+        self.set(FAIL_READS, prefix.map(str::to_owned))
     }
 
     /// While the disk is full no file can be created or grow, and no space shows as free.
@@ -81,8 +88,9 @@ impl Switches {
         self.folder.join(FULL).exists()
     }
 
-    fn fails_writes_to(&self, name: &str) -> bool {
-        let prefix = fs::read_to_string(self.folder.join(FAIL_WRITES));
+    /// Whether a switch that holds a prefix applies to a file.
+    fn names(&self, switch: &str, name: &str) -> bool {
+        let prefix = fs::read_to_string(self.folder.join(switch));
         prefix.is_ok_and(|prefix| name.starts_with(prefix.trim()))
     }
 
@@ -97,7 +105,7 @@ pub(crate) fn wrap(directory: &Path, disk: impl Disk + 'static) -> Box<dyn Disk>
     let folder = directory.join(FOLDER);
     let faults = Faults {
         switches: Switches { folder },
-        busy_until: Mutex::new(Instant::now()),
+        busy_until: Lock::new(Instant::now()),
     };
     Box::new(FaultyDisk {
         disk,
@@ -107,7 +115,7 @@ pub(crate) fn wrap(directory: &Path, disk: impl Disk + 'static) -> Box<dyn Disk>
 
 struct Faults {
     switches: Switches,
-    busy_until: Mutex<Instant>,
+    busy_until: Lock<Instant>,
 }
 
 impl Faults {
@@ -147,23 +155,36 @@ struct FaultyDisk<D> {
 }
 
 impl<D: Disk> Disk for FaultyDisk<D> {
+    fn name(&self) -> String {
+        self.disk.name()
+    }
+
+    fn attach(&self) -> Result<(), Error> {
+        self.disk.attach()
+    }
+
+    fn detach(&self) {
+        self.disk.detach();
+    }
+
+    fn file_system(&self) -> Option<u64> {
+        self.disk.file_system()
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         self.disk.list()
     }
 
-    fn open(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
+        let create = access == Access::Create;
         self.faults
             .refuse_if_full(|| Ok(create && !self.list()?.iter().any(|n| n == name)))?;
         Ok(Box::new(FaultyFile {
             name: name.into(),
-            file: self.disk.open(name, create)?,
+            file: self.disk.open(name, access)?,
             faults: self.faults.clone(),
-            unsynced: Mutex::default(),
+            unsynced: Lock::default(),
         }))
-    }
-
-    fn open_cached(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.disk.open_cached(name)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -199,16 +220,23 @@ struct FaultyFile {
     name: String,
     file: Box<dyn File>,
     faults: Arc<Faults>,
-    unsynced: Mutex<Vec<Range<u64>>>,
+    unsynced: Lock<Vec<Range<u64>>>,
 }
 
 impl File for FaultyFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        if self.faults.switches.names(FAIL_READS, &self.name) {
+            return Err(Errno::IO.into());
+        }
         self.file.read_at(buffer, offset)
     }
 
+    fn prefetch(&self, offset: u64, length: u64) {
+        self.file.prefetch(offset, length);
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        if self.faults.switches.fails_writes_to(&self.name) {
+        if self.faults.switches.names(FAIL_WRITES, &self.name) {
             return Err(Errno::IO.into());
         }
         let end = offset + bytes.len() as u64;
@@ -232,6 +260,10 @@ impl File for FaultyFile {
 
     fn size(&self) -> io::Result<u64> {
         self.file.size()
+    }
+
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
+        self.file.allocated()
     }
 
     fn reserve(&self, size: u64) -> io::Result<()> {

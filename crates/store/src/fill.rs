@@ -1,108 +1,91 @@
 //! Checksums flow bytes and copies them into the log's buffers, from several threads at once.
 
-use std::ops::Range;
+use std::mem::replace;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
-use parking_lot::{ArcRwLockReadGuard, Mutex, RawRwLock};
-use smallvec::SmallVec;
 use tagflow_protocol::io::Piece;
 
-use crate::buffer::Buffer;
+use crate::backlog::WantsBuffer;
+use crate::batch::Gap;
+use crate::buffer::BUFFER_BYTES;
 use crate::digest::Partial;
+use crate::era::Era;
+use crate::placement::Placement;
 use crate::storage::Storage;
-use crate::{frame, worker};
+use crate::{crew, frame};
 
-/// A batch's memory.
-pub struct Body {
-    pub buffer: Buffer,
-    /// One for each filled gap. They are taken while the bytes are in the filling core's cache.
-    pub sums: Mutex<Vec<Sum>>,
-}
-
-/// The checksums of a part of a buffer.
-pub struct Sum {
-    pub place: Range<u32>,
-    pub crc32c: u32,
-    pub partial: Partial,
-}
-
-/// A part of a batch's buffer that is its holder's alone. The batch is not written while it lives.
-pub struct Gap {
-    body: ArcRwLockReadGuard<RawRwLock, Body>,
-    range: Range<usize>,
-    /// The length of its flow, and where it lies in that.
-    in_flow: (u64, u64),
-}
-
-pub type Gaps = SmallVec<[Gap; 2]>;
-
-impl Gap {
-    /// # Safety
-    /// No other gap may overlap `range`, and nobody may borrow the bytes under a read lock.
-    pub unsafe fn new(
-        body: ArcRwLockReadGuard<RawRwLock, Body>,
-        range: Range<usize>,
-        piece: &Piece,
-    ) -> Self {
-        assert!(range.end <= body.buffer.place().len());
-        let in_flow = (piece.meta.length, piece.offset);
-        Self {
-            body,
-            range,
-            in_flow,
-        }
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.range.len()
-    }
-
-    fn fill(self, bytes: &[u8]) {
-        // SAFETY: the range is within the buffer, and exclusive by the contract of `new`.
-        let place = unsafe {
-            let start = self.body.buffer.place().cast::<u8>().add(self.range.start);
-            std::slice::from_raw_parts_mut(start, self.bytes())
-        };
-        let crc32c = frame::checksum(bytes);
-        let partial = Partial::of(self.in_flow.0, self.in_flow.1, bytes);
-        copy_past_cache(place, bytes);
-        if !bytes.is_empty() {
-            let place = self.range.start as u32..self.range.end as u32;
-            self.body.sums.lock().push(Sum {
-                place,
-                crc32c,
-                partial,
-            });
-        }
-    }
-}
-
-/// A piece whose place in the log is fixed. Dropping this copies its bytes there.
+/// A piece whose order among the discards is fixed. Dropping this copies its bytes to the log.
 pub struct Fill<'a> {
     storage: Arc<Storage>,
-    gaps: Gaps,
+    era: Arc<Era>,
+    piece: Piece,
     bytes: &'a [u8],
 }
 
 impl<'a> Fill<'a> {
-    pub(crate) fn new(storage: Arc<Storage>, gaps: Gaps, bytes: &'a [u8]) -> Self {
-        assert_eq!(gaps.iter().map(Gap::bytes).sum::<usize>(), bytes.len());
+    pub(crate) fn new(storage: Arc<Storage>, piece: Piece, bytes: &'a [u8]) -> Self {
+        assert_eq!(piece.length as usize, bytes.len());
+        let era = storage.era.lock().clone();
         Self {
             storage,
-            gaps,
+            era,
+            piece,
             bytes,
+        }
+    }
+
+    /// Makes room for the start of what is left.
+    fn take_gap(&self) -> Gap {
+        let (storage, mut spare) = (&self.storage, None);
+        loop {
+            let (now, mut queue) = (Instant::now(), storage.queue.lock());
+            let home = Placement::new(&queue.seats, now).home_of(self.piece.key);
+            let shape = queue.shape(home, storage.options.batch_bytes);
+            let placed =
+                (queue.backlog).place(now, (self.piece, &self.era), (home, shape), &mut spare);
+            drop(queue);
+            match placed {
+                Ok(gap) => return gap,
+                Err(WantsBuffer { huge }) => spare = Some(storage.pool.take(BUFFER_BYTES, huge)),
+            }
+        }
+    }
+
+    fn fill(&self, gap: Gap, bytes: &[u8]) {
+        let (storage, piece) = (&self.storage, &self.piece);
+        (storage.meters.buffered_bytes).fetch_add(gap.memory_bytes, Relaxed);
+        let crc32c = frame::checksum(bytes);
+        let partial = Partial::of(piece.meta.length, piece.offset, bytes);
+        // SAFETY: a gap's place is its holder's alone, and its batch stays until the gap is back.
+        copy_past_cache(unsafe { &mut *gap.place }, bytes);
+
+        let (now, mut queue) = (Instant::now(), storage.queue.lock());
+        let batch = queue.backlog.filling(gap.serial);
+        batch.filled(gap, crc32c, partial);
+        // The bytes in the middle of a batch change nothing of what is due.
+        let news = !batch.is_filling() && (batch.due <= now || !replace(&mut batch.timed, true));
+        if news || queue.crew.has_unanswered_call() {
+            crew::schedule(storage, queue);
         }
     }
 }
 
 impl Drop for Fill<'_> {
     fn drop(&mut self) {
-        for gap in self.gaps.drain(..) {
+        let count = self.piece.length.max(1).into();
+        self.storage.meters.appended.fetch_add(count, Relaxed);
+        loop {
+            let gap = self.take_gap();
             let (now, later) = self.bytes.split_at(gap.bytes());
-            gap.fill(now);
-            self.bytes = later;
+            self.fill(gap, now);
+            if later.is_empty() {
+                return;
+            }
+            self.piece.offset += now.len() as u64;
+            (self.piece.length, self.bytes) = (later.len() as u32, later);
         }
-        worker::schedule(&self.storage, &mut self.storage.queue.lock());
     }
 }
 

@@ -34,6 +34,12 @@ impl Header {
         checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<U32>()])
     }
 
+    pub fn for_stream(mut self, stream: u64) -> Self {
+        self.stream = stream.into();
+        self.checksum = self.expected_checksum().into();
+        self
+    }
+
     pub fn frame_bytes(&self) -> usize {
         frame_bytes(
             self.data_bytes.get() as usize,
@@ -60,8 +66,24 @@ pub fn frame_bytes(data_bytes: usize, table_bytes: usize) -> usize {
     (HEADER_BYTES + data_bytes + table_bytes).next_multiple_of(BLOCK)
 }
 
-/// Completes the frame around the flow bytes and the table that are already in `buffer`, and
-/// returns all of it.
+/// Pads the flow bytes and the table that are already in `buffer` to a whole frame, and returns
+/// its header for [`Header::for_stream`].
+pub fn lay_out(buffer: &mut [u8], sequence: u64, data_bytes: usize, table_bytes: usize) -> Header {
+    let table = &buffer[HEADER_BYTES + data_bytes..][..table_bytes];
+    let header = Header {
+        magic: MAGIC,
+        stream: 0.into(),
+        sequence: sequence.into(),
+        data_bytes: (data_bytes as u64).into(),
+        table_bytes: (table.len() as u64).into(),
+        table_checksum: checksum(table).into(),
+        checksum: 0.into(),
+    };
+    buffer[HEADER_BYTES + data_bytes + table_bytes..header.frame_bytes()].fill(0);
+    header
+}
+
+/// The same, with the header put in. Returns all of the frame.
 pub fn seal(
     buffer: &mut [u8],
     stream: u64,
@@ -69,21 +91,9 @@ pub fn seal(
     data_bytes: usize,
     table_bytes: usize,
 ) -> &[u8] {
-    let table = &buffer[HEADER_BYTES + data_bytes..][..table_bytes];
-    let mut header = Header {
-        magic: MAGIC,
-        stream: stream.into(),
-        sequence: sequence.into(),
-        data_bytes: (data_bytes as u64).into(),
-        table_bytes: (table.len() as u64).into(),
-        table_checksum: checksum(table).into(),
-        checksum: 0.into(),
-    };
-    header.checksum = header.expected_checksum().into();
-    let frame = &mut buffer[..header.frame_bytes()];
-    frame[..HEADER_BYTES].copy_from_slice(header.as_bytes());
-    frame[HEADER_BYTES + data_bytes + table_bytes..].fill(0);
-    frame
+    let header = lay_out(buffer, sequence, data_bytes, table_bytes).for_stream(stream);
+    buffer[..HEADER_BYTES].copy_from_slice(header.as_bytes());
+    &buffer[..header.frame_bytes()]
 }
 
 /// Reads a file's frames in large steps, for recovery.
@@ -149,4 +159,9 @@ pub fn is_bad_sector(error: &io::Error) -> bool {
     ]
     .iter()
     .any(|errno| Errno::from_io_error(error) == Some(*errno))
+}
+
+/// The same, or because their file is.
+pub fn is_gone(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::NotFound || is_bad_sector(error)
 }

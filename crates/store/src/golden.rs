@@ -105,7 +105,7 @@ fn a_sound_table_that_does_not_decode_is_refused() {
     for file in ["journal-0", "segment-00000000"] {
         let directory = tempfile::tempdir().unwrap();
         std::fs::write(directory.path().join(file), frame_of(&[0x7f])).unwrap();
-        let opened = Store::open(directory.path(), Options::default(), || {});
+        let opened = Store::open(&[directory.path()], Options::default(), || {});
         assert!(opened.err().unwrap().to_string().contains(file));
     }
 }

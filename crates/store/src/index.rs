@@ -1,6 +1,7 @@
 //! Where each flow's bytes are.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -103,6 +104,15 @@ impl Flow {
         Some(chains.iter().find(|chain| chain.0 == length)?.1)
     }
 
+    /// Whether it has an extent of just these bytes, wherever that lies.
+    pub fn has_twin(&self, of: &Extent) -> bool {
+        let first = self.extents.partition_point(|e| e.offset < of.offset);
+        let mut same_start = self.extents[first..]
+            .iter()
+            .take_while(|e| e.offset == of.offset);
+        same_start.any(|extent| (extent.length, extent.checksum) == (of.length, of.checksum))
+    }
+
     /// The extents that may hold bytes at or after `offset`.
     pub fn extents_from(&self, offset: u64) -> &[Extent] {
         let floor = offset - offset % STRIDE;
@@ -118,6 +128,11 @@ pub enum Target {
 }
 
 impl Target {
+    /// Those that a flow belongs to.
+    pub fn covering(key: FlowKey) -> [Self; 2] {
+        [Self::Coflow(key.ticket), Self::Flow(key)]
+    }
+
     pub fn ticket(self) -> Ticket {
         match self {
             Self::Coflow(ticket) | Self::Flow(FlowKey { ticket, .. }) => ticket,
@@ -155,6 +170,21 @@ impl Index {
 
     pub fn flows(&self) -> impl Iterator<Item = (FlowKey, &Flow)> {
         self.flows.iter().map(|(key, flow)| (*key, flow))
+    }
+
+    /// In key order, from the start or after a key.
+    pub fn flows_after(&self, key: Option<FlowKey>) -> impl Iterator<Item = (FlowKey, &Flow)> {
+        let later = (self.flows).range((key.map_or(Unbounded, Excluded), Unbounded));
+        later.map(|(key, flow)| (*key, flow))
+    }
+
+    /// Points a flow at another copy of one of its extents. Returns whether it had that extent.
+    pub fn relocate(&mut self, key: FlowKey, from: Extent, to: Extent) -> bool {
+        let extents = self.flows.get_mut(&key).map(|flow| &mut flow.extents[..]);
+        let extents = extents.unwrap_or_default();
+        let first = extents.partition_point(|extent| extent.offset < from.offset);
+        let found = extents[first..].iter_mut().find(|extent| **extent == from);
+        found.map(|extent| *extent = to).is_some()
     }
 
     pub fn add(
@@ -212,11 +242,12 @@ impl Index {
         }
     }
 
-    /// Drops the extents that `keep` refuses.
-    pub fn retain(&mut self, mut keep: impl FnMut(&Extent) -> bool) {
-        for flow in self.flows.values_mut() {
-            let before = flow.extents.len();
-            flow.extents.retain(|extent| keep(extent));
+    /// Drops the extents that `keep` refuses. It is also given the key, and how many bytes the flow
+    /// had without a gap.
+    pub fn retain(&mut self, mut keep: impl FnMut(FlowKey, u64, &Extent) -> bool) {
+        for (key, flow) in &mut self.flows {
+            let (before, durable) = (flow.extents.len(), flow.durable());
+            flow.extents.retain(|extent| keep(*key, durable, extent));
             self.extent_count -= (before - flow.extents.len()) as u64;
             if flow.extents.len() < before {
                 self.edge_count -= flow.edge_count();

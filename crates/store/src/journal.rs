@@ -1,15 +1,15 @@
-//! The journal: two files that alternate. The current one starts with a snapshot, and gains a
+//! One disk's copy of the journal: two files that alternate. The current one starts with a snapshot, and gains a
 //! frame of changes at each sync. When it is full, a new snapshot starts the other.
 //!
 //! Both files are allocated ahead and overwritten in place. So a sync changes no metadata, and
 //! deletions can be recorded on a full disk.
 
 use std::hash::{BuildHasher, RandomState};
-use std::io;
+use std::io::{self, Write};
 
 use crate::buffer::{Buffer, Pool};
-use crate::catalog::Catalog;
-use crate::disk::{BLOCK, Disk, File};
+use crate::catalog::{Catalog, Change, Version};
+use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error, is_full};
 use crate::frame::{self, HEADER_BYTES, Scanner};
 
@@ -29,29 +29,47 @@ pub struct Update {
 }
 
 impl Update {
-    pub fn changes(pool: &Pool, encoded: &[u8]) -> Self {
-        let table_bytes = encoded.len();
-        let mut buffer = pool.take(frame::frame_bytes(0, table_bytes), false);
-        buffer[HEADER_BYTES..][..table_bytes].copy_from_slice(encoded);
+    /// The `encoded` changes bring the copy to `version`.
+    pub fn changes(pool: &Pool, version: Version, encoded: &[u8]) -> Self {
+        Self::new(pool, version, encoded.len(), |table| {
+            table.write_all(encoded).expect("it was given room");
+        })
+    }
+
+    pub fn snapshot(pool: &Pool, catalog: &Catalog) -> Self {
+        let most = catalog.snapshot_bytes() as usize;
+        let mut update = Self::new(pool, catalog.version, most, |table| catalog.snapshot(table));
+        update.is_snapshot = true;
+        update
+    }
+
+    fn new(
+        pool: &Pool,
+        version: Version,
+        most: usize,
+        fill: impl FnOnce(&mut io::Cursor<&mut [u8]>),
+    ) -> Self {
+        let most = Version::BYTES + most;
+        let mut buffer = pool.take(frame::frame_bytes(0, most), false);
+        let mut table = io::Cursor::new(&mut buffer[HEADER_BYTES..][..most]);
+        Change::Version(version).encode(&mut table);
+        fill(&mut table);
+        let table_bytes = table.position() as usize;
         Self {
             buffer,
             table_bytes,
             is_snapshot: false,
         }
     }
+}
 
-    pub fn snapshot(pool: &Pool, catalog: &Catalog) -> Self {
-        let most = catalog.snapshot_bytes() as usize;
-        let mut buffer = pool.take(frame::frame_bytes(0, most), false);
-        let mut table = io::Cursor::new(&mut buffer[HEADER_BYTES..][..most]);
-        catalog.snapshot(&mut table);
-        let table_bytes = table.position() as usize;
-        Self {
-            buffer,
-            table_bytes,
-            is_snapshot: true,
-        }
-    }
+/// What a copy was found to hold.
+#[derive(Default)]
+pub struct Found {
+    /// `None` if it has never been written.
+    pub version: Option<Version>,
+    /// A later state was lost.
+    pub corrupt: bool,
 }
 
 pub struct Journal {
@@ -67,22 +85,23 @@ pub struct Journal {
 
 impl Journal {
     /// Replays the newest sound generation up to its first unsound frame. That always gives a
-    /// state that the store once had. `damage` hears if a later state was lost.
+    /// state that the store once had. With no `catalog` it only finds the version.
     pub fn recover(
         disk: &dyn Disk,
+        access: Access,
         pool: &Pool,
-        damage: &mut Vec<String>,
-    ) -> Result<(Self, Catalog), Error> {
-        let files = [open(disk, NAMES[0])?, open(disk, NAMES[1])?];
+        mut catalog: Option<&mut Catalog>,
+    ) -> Result<(Self, Found), Error> {
+        let [first, second] = NAMES.map(|name| open(disk, name, access));
         let mut journal = Self {
-            files,
+            files: [first?, second?],
             current: 1,
             stream: 0,
             sequence: 0,
             offset: 0,
             capacity: 0,
         };
-        let mut catalog = Catalog::default();
+        let mut found = Found::default();
         let [first, second] = [0, 1].map(|file| {
             let header = Scanner::new(&*journal.files[file], pool).header(0);
             header
@@ -92,19 +111,17 @@ impl Journal {
         let (first, second) = (first?, second?);
         for (stream, file) in [first.max(second), first.min(second)] {
             if let Some(stream) = stream
-                && journal.sequence == 0
+                && found.version.is_none()
             {
-                journal
-                    .replay(file, stream, pool, &mut catalog)
-                    .to("read", NAMES[file])?;
+                found.version = journal.replay(file, stream, pool, catalog.as_deref_mut())?;
             }
         }
         if let Some(stream) = journal.newest_lost_stream(pool).to("read", "the journal")? {
-            damage.push("the journal is corrupt, so its latest changes are lost".into());
+            found.corrupt = true;
             // Appending here could join up with the frames beyond the damage.
             (journal.stream, journal.capacity) = (stream, 0);
         }
-        Ok((journal, catalog))
+        Ok((journal, found))
     }
 
     fn replay(
@@ -112,16 +129,26 @@ impl Journal {
         file: usize,
         stream: u64,
         pool: &Pool,
-        catalog: &mut Catalog,
-    ) -> io::Result<()> {
-        let mut scanner = Scanner::new(&*self.files[file], pool);
-        while let Some(header) = scanner.header(self.offset)?
+        mut catalog: Option<&mut Catalog>,
+    ) -> Result<Option<Version>, Error> {
+        let (name, mut scanner) = (NAMES[file], Scanner::new(&*self.files[file], pool));
+        // Formats 1 and 2 had one copy, and no version.
+        let mut version = Version {
+            lineage: stream,
+            count: 0,
+        };
+        while let Some(header) = scanner.header(self.offset).to("read", name)?
             && (header.stream.get(), header.sequence.get()) == (stream, self.sequence)
-            && let Some((_, mut table)) =
-                header.split(scanner.bytes(self.offset, header.frame_bytes())?)
+            && let frame = scanner.bytes(self.offset, header.frame_bytes())
+            && let Some((_, mut table)) = header.split(frame.to("read", name)?)
         {
             while !table.is_empty() {
-                let (change, rest) = postcard::take_from_bytes(table).map_err(io::Error::other)?;
+                let decoded = postcard::take_from_bytes(table);
+                let (change, rest) = decoded.map_err(|_| Error::Undecodable(name.into()))?;
+                if let Change::Version(found) = change {
+                    version = found;
+                }
+                let Some(catalog) = &mut catalog else { break };
                 catalog.apply(change);
                 table = rest;
             }
@@ -130,9 +157,9 @@ impl Journal {
         }
         if self.sequence > 0 {
             (self.current, self.stream) = (file, stream);
-            self.capacity = self.files[file].size()?;
+            self.capacity = self.files[file].size().to("measure", name)?;
         }
-        Ok(())
+        Ok((self.sequence > 0).then_some(version))
     }
 
     /// A crash tears only the last frame. One that follows an unsound frame proves corruption.
@@ -159,7 +186,7 @@ impl Journal {
     }
 
     pub fn has_room(&self, change_bytes: usize) -> bool {
-        self.offset + frame::frame_bytes(0, change_bytes) as u64 <= self.capacity
+        self.offset + frame::frame_bytes(0, Version::BYTES + change_bytes) as u64 <= self.capacity
     }
 
     /// Whether a new snapshot would let the files shrink by much.
@@ -217,10 +244,12 @@ impl Journal {
 }
 
 /// The sync comes first because a killed process leaves writes that only the cache holds.
-fn open(disk: &dyn Disk, name: &str) -> Result<Box<dyn File>, Error> {
-    let file = disk.open(name, true).to("open", name)?;
-    reserve(&*file, LEAST_CAPACITY).to("grow", name)?;
-    file.sync().to("sync", name)?;
+fn open(disk: &dyn Disk, name: &str, access: Access) -> Result<Box<dyn File>, Error> {
+    let file = disk.open(name, access).to("open", name)?;
+    if access != Access::Read {
+        reserve(&*file, LEAST_CAPACITY).to("grow", name)?;
+        file.sync().to("sync", name)?;
+    }
     Ok(file)
 }
 

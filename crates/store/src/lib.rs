@@ -2,15 +2,20 @@
 //!
 //! Flow bytes go to *segments*, in frames that describe themselves, so one sync saves them.
 //! Records, discards and the index of the segments go to a small *journal*, which is synced on
-//! its own and so never queues behind bulk data. `docs/storage.md` has the format.
+//! its own and so never queues behind bulk data. A store may have several *volumes*, each with
+//! segments of its own and a copy of the journal. `docs/storage.md` has the format.
 
 mod backlog;
 mod batch;
 mod buffer;
 mod catalog;
+mod changes;
 pub mod crc;
+mod crew;
 pub mod digest;
+mod directory;
 pub mod disk;
+mod era;
 mod error;
 pub mod faults;
 mod fill;
@@ -18,24 +23,30 @@ mod frame;
 #[cfg(test)]
 mod golden;
 mod index;
+mod jobs;
 mod journal;
+mod ledger;
+mod load;
+mod lock;
+mod pace;
+mod placement;
 mod queue;
 mod read;
 mod recent;
 mod records;
 mod recover;
+mod seat;
 mod segment;
-
 mod space;
 mod storage;
 mod store;
-mod worker;
+mod volume;
 
 pub use error::Error;
 pub use fill::Fill;
 pub use read::{Content, ReadError, Reader, Span};
 pub use recover::Recovered;
-pub use store::{Event, Options, Stats, Store};
+pub use store::{DiskStats, Event, Options, Stats, Store};
 
 /// The version of the on-disk format. Earlier ones are read too.
 pub const FORMAT_VERSION: u32 = 3;

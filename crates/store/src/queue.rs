@@ -1,116 +1,96 @@
-//! Work that waits for the disk, and the rules for when it starts. Its lock is the only one that
-//! the network thread needs, and nobody holds it across disk I/O.
+//! Work that waits for the disks, and the rules for when it starts. Its lock is the only one that
+//! an append needs. Nobody holds it while copying, mapping memory, waking a thread or using a disk.
 
 use std::mem::take;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tagflow_protocol::io::Piece;
-
 use crate::backlog::Backlog;
-use crate::batch::Batch;
-use crate::buffer::{BUFFER_BYTES, Pool};
-use crate::catalog::Change;
-use crate::fill::Gaps;
+use crate::batch::{Batch, Shape};
+use crate::buffer::BUFFER_BYTES;
+use crate::changes::Changes;
+use crate::crew::Crew;
 use crate::journal::Journal;
+use crate::load::{Cargo, Load, Taken};
+use crate::placement::Placement;
+use crate::seat::{Part, Seat};
 use crate::segment::Writer;
 use crate::space::Reclaim;
-
-/// Segments written at once. Two writers keep a device busy. More would only lengthen its queue,
-/// in which each of a stage's syncs waits. Copies need more threads to match a fast link.
-const DEVICE_WRITERS: usize = 2;
-pub const MOST_WRITERS: usize = 4;
-
-/// How long a record or discard that nobody waits for may stay unsynced.
-const RECORD_LINGER: Duration = Duration::from_millis(100);
+use crate::volume::VolumeId;
 
 /// How often a store that holds spare memory, or is short of space, looks at them again.
 pub const TIDY_PERIOD: Duration = Duration::from_secs(1);
 
-/// One writer's place: its current segment, if it has begun one.
-pub type Slot = Option<Writer>;
-
-/// Records and discards, to be synced together.
-#[derive(Default)]
-pub struct Changes {
-    pub list: Vec<Change<'static>>,
-    pub tokens: Vec<u64>,
-    pub bytes: usize,
-}
+/// A commit or a write that has taken this long is begun on another volume too, and the first to
+/// end counts (`journal/several-disks.md`).
+const COMMIT_PATIENCE: Duration = Duration::from_millis(3);
+const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
 pub enum Job {
-    Write(Slot, Batch),
-    Commit(Journal, Changes),
-    Reclaim(Vec<Reclaim>),
-    /// With the slots that are not in use.
-    Tidy(Vec<Slot>),
+    Write(VolumeId, Option<Writer>, Cargo),
+    /// With the number below which every piece is indexed.
+    Commit(VolumeId, Journal, u64),
+    Reclaim(VolumeId, Vec<Reclaim>),
+    /// With the volume's open segments.
+    Mend(VolumeId, Vec<Writer>),
+    /// Onto this volume.
+    Compact(VolumeId),
+    Tidy,
+}
+
+/// Pieces that have their numbers, and are not yet indexed.
+pub struct Flight {
+    pub first_piece: u64,
+    /// `None` until its frames are laid out.
+    pub load: Option<Arc<Load>>,
+    /// Where and when its last write began, unless that failed.
+    pub attempt: Option<(VolumeId, Instant)>,
 }
 
 pub struct Queue {
     pub backlog: Backlog,
-    /// Memory held by batches and changes until they are on disk.
-    pub buffered_bytes: usize,
-
-    changes: Changes,
-    changes_queued: u64,
+    pub flights: Vec<Flight>,
+    /// Pieces are numbered when their write begins, so a discard covers those below a number.
+    pub next_piece: u64,
+    pub era: u64,
+    pub changes: Changes,
+    pub seats: Vec<Seat>,
+    /// The volume whose journal is written first.
+    lead: VolumeId,
     commit_due: Option<Instant>,
     tidy_due: Option<Instant>,
-    pub reclaims: Vec<Reclaim>,
-
-    /// What jobs need, while none has it.
-    pub slots: Vec<Slot>,
-    pub journal: Option<Journal>,
-    pub reclaiming: bool,
-
-    pub workers: usize,
-    pub sleepers: usize,
-    /// By this time some worker is sure to look at the queue.
-    pub alarm: Option<Instant>,
+    pub tidying: bool,
+    pub compaction_wanted: bool,
+    pub compacting: bool,
+    pub crew: Crew,
 }
 
 impl Queue {
-    pub fn new(journal: Journal, next_piece: u64, batch_bytes: usize, copying: bool) -> Self {
-        let writers = if copying {
-            MOST_WRITERS
-        } else {
-            DEVICE_WRITERS
-        };
+    pub fn new(seats: Vec<Seat>, lead: VolumeId, next_piece: u64) -> Self {
         Self {
-            backlog: Backlog::new(next_piece, batch_bytes),
-            buffered_bytes: 0,
+            backlog: Backlog::new(),
+            flights: Vec::new(),
+            next_piece,
+            era: 0,
             changes: Changes::default(),
-            changes_queued: 0,
+            seats,
+            lead,
             commit_due: None,
             tidy_due: None,
-            reclaims: Vec::new(),
-            slots: (0..writers).map(|_| None).collect(),
-            journal: Some(journal),
-            reclaiming: false,
-            workers: 0,
-            sleepers: 0,
-            alarm: None,
+            tidying: false,
+            compaction_wanted: false,
+            compacting: false,
+            crew: Crew::default(),
         }
     }
 
-    /// Makes room for a piece, in one or more gaps that the caller must fill.
-    pub fn append(&mut self, pool: &Pool, piece: Piece) -> Gaps {
-        let (gaps, bytes) = self.backlog.append(pool, piece, self.changes_queued);
-        self.buffered_bytes += bytes;
-        gaps
-    }
-
-    pub fn change(&mut self, change: Change<'static>, heap_bytes: usize, token: Option<u64>) {
-        let bytes = size_of::<Change>() + heap_bytes;
-        self.changes.list.push(change);
-        self.changes.tokens.extend(token);
-        self.changes.bytes += bytes;
-        self.buffered_bytes += bytes;
-        self.changes_queued += 1;
-        let urgent = token.is_some() || self.changes.bytes > BUFFER_BYTES;
-        self.commit_within(if urgent {
-            Duration::ZERO
-        } else {
-            RECORD_LINGER
-        });
+    /// The sizes of a batch for `home`.
+    pub fn shape(&self, home: VolumeId, batch_bytes: usize) -> Shape {
+        let pace = &self.seats[home].pace;
+        Shape {
+            least_bytes: pace.least_batch_bytes().min(batch_bytes),
+            most_bytes: pace.load_bytes().min(BUFFER_BYTES),
+        }
     }
 
     pub fn commit_within(&mut self, delay: Duration) {
@@ -123,72 +103,211 @@ impl Queue {
             .get_or_insert_with(|| Instant::now() + TIDY_PERIOD);
     }
 
+    pub fn is_writing(&self) -> bool {
+        self.seats.iter().any(|seat| seat.writing > 0)
+    }
+
     /// Lets go of memory and files, since readers may keep a stopped store's queue for long.
     pub fn abandon(&mut self) {
-        self.journal = None;
-        self.backlog.clear();
-        self.slots.clear();
+        self.backlog.batches.retain(Batch::is_filling);
+        self.flights.clear();
+        for seat in &mut self.seats {
+            (seat.journal, seat.writers) = (None, Vec::new());
+        }
     }
 
-    fn write_due(&self, now: Instant) -> Option<Instant> {
-        self.backlog.due(now).filter(|_| !self.slots.is_empty())
+    /// The next commit: the lead's, or another's if the lead has failed or is taking long.
+    fn next_commit(&self) -> Option<(Instant, VolumeId)> {
+        let count = self.seats.len();
+        let mut in_turn = (self.lead..self.lead + count).map(|volume| volume % count);
+        let free = in_turn.find(|&volume| self.seats[volume].journal.is_some());
+        let awaited = self.changes.synced < self.changes.taken;
+        let due = match self.seats[self.lead].committing_since {
+            Some(since) if awaited => Some(since + COMMIT_PATIENCE),
+            Some(since) => self.commit_due.map(|due| due.max(since + COMMIT_PATIENCE)),
+            None => self.commit_due,
+        };
+        due.zip(free)
     }
 
-    fn commit_due(&self) -> Option<Instant> {
-        self.journal.as_ref().and(self.commit_due)
+    fn next_catch_up(&self) -> Option<(Instant, VolumeId)> {
+        let free = (self.seats.iter().zip(0..)).filter(|(seat, _)| seat.journal.is_some());
+        free.filter_map(|(seat, volume)| Some((seat.catch_up_at?, volume)))
+            .min()
     }
 
-    fn can_reclaim(&self) -> bool {
-        !self.reclaiming && !self.reclaims.is_empty()
+    /// When a free `volume` may write a flight again.
+    fn rewrite_due(flight: &Flight, volume: VolumeId, now: Instant) -> Option<Instant> {
+        match flight.attempt {
+            _ if flight.load.is_none() => None,
+            Some((writing, _)) if writing == volume => None,
+            Some((_, since)) => Some(since + WRITE_PATIENCE),
+            None => Some(now),
+        }
+    }
+
+    fn next_write(&self, now: Instant) -> Option<Instant> {
+        if self.backlog.batches.is_empty() && self.flights.is_empty() {
+            return None;
+        }
+        let (placement, mut first) = (Placement::new(&self.seats, now), None::<Instant>);
+        for volume in 0..self.seats.len() {
+            let Some(free_at) = placement.free_at(volume) else {
+                continue;
+            };
+            let filled = self.backlog.batches.iter().filter(|b| !b.is_filling());
+            let rewrites = self
+                .flights
+                .iter()
+                .map(|f| Self::rewrite_due(f, volume, now));
+            for due in (filled.map(|b| placement.due(volume, b)).chain(rewrites)).flatten() {
+                let due = due.max(free_at);
+                if due <= now {
+                    return Some(now);
+                }
+                first = Some(first.map_or(due, |first| first.min(due)));
+            }
+        }
+        first
+    }
+
+    /// Where a compaction can write now.
+    fn next_compaction(&self, now: Instant) -> Option<VolumeId> {
+        let placement = (self.compaction_wanted && !self.compacting)
+            .then(|| Placement::new(&self.seats, now))?;
+        // A store at its cap may need just this to get under it, so a full volume is tried too.
+        (0..self.seats.len()).find(|&volume| placement.free_at(volume).is_some())
+    }
+
+    fn can_reclaim(seat: &Seat) -> bool {
+        !seat.reclaiming && !seat.reclaims.is_empty()
     }
 
     /// When the next job can start, unless a running one ends first.
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
-        let reclaim_due = self.can_reclaim().then_some(now);
-        [
-            self.commit_due(),
-            self.write_due(now),
-            reclaim_due,
-            self.tidy_due,
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        let commits = [self.next_commit(), self.next_catch_up()].map(|c| c.map(|(due, _)| due));
+        let upkeep = (self.seats.iter())
+            .flat_map(|seat| [seat.mend_due(), Self::can_reclaim(seat).then_some(now)]);
+        let compaction = self.next_compaction(now).map(|_| now);
+        let others = [
+            self.next_write(now),
+            compaction,
+            self.tidy_due.filter(|_| !self.tidying),
+        ];
+        (commits.into_iter().chain(upkeep).chain(others))
+            .flatten()
+            .min()
     }
 
     pub fn take_job(&mut self, now: Instant) -> Option<Job> {
         let reached = |due: Option<Instant>| due.is_some_and(|due| due <= now);
-        if reached(self.commit_due()) {
-            self.commit_due = None;
-            Some(Job::Commit(self.journal.take()?, take(&mut self.changes)))
-        } else if reached(self.write_due(now)) {
-            let batch = self.backlog.take(now)?;
-            self.commit_before(&batch);
-            Some(Job::Write(self.slots.pop()?, batch))
-        } else if self.can_reclaim() {
-            self.reclaiming = true;
-            Some(Job::Reclaim(take(&mut self.reclaims)))
-        } else if reached(self.tidy_due) {
-            self.tidy_due = None;
-            Some(Job::Tidy(
-                self.slots.extract_if(.., |slot| slot.is_some()).collect(),
-            ))
-        } else {
-            None
+        if let Some((_, volume)) = self.next_commit().filter(|(due, _)| *due <= now) {
+            (self.lead, self.commit_due) = (volume, None);
+            self.changes.taken = self.changes.queued;
+            return self.take_commit(now, volume);
         }
+        if let Some(job) = self.take_write(now) {
+            return Some(job);
+        }
+        if let Some((_, volume)) = self.next_catch_up().filter(|(due, _)| *due <= now) {
+            return self.take_commit(now, volume);
+        }
+        for (volume, seat) in self.seats.iter_mut().enumerate() {
+            if reached(seat.mend_due()) {
+                (seat.mend_at, seat.mending, seat.journal) = (None, true, None);
+                return Some(Job::Mend(volume, take(&mut seat.writers)));
+            } else if Self::can_reclaim(seat) {
+                seat.reclaiming = true;
+                return Some(Job::Reclaim(volume, take(&mut seat.reclaims)));
+            }
+        }
+        if let Some(volume) = self.next_compaction(now) {
+            self.compacting = true;
+            self.seats[volume].writing += 1;
+            return Some(Job::Compact(volume));
+        }
+        (reached(self.tidy_due) && !self.tidying).then(|| {
+            (self.tidy_due, self.tidying) = (None, true);
+            Job::Tidy
+        })
     }
 
-    /// Another batch to share the sync of a writer's pieces from `unsynced` on.
-    pub fn take_more(&mut self, unsynced: u64) -> Option<Batch> {
-        let batch = self.backlog.take_more(Instant::now(), unsynced)?;
-        self.commit_before(&batch);
-        Some(batch)
+    fn take_commit(&mut self, now: Instant, volume: VolumeId) -> Option<Job> {
+        let unindexed = self.flights.iter().map(|flight| flight.first_piece);
+        let floor = unindexed.fold(self.next_piece, u64::min);
+        let seat = &mut self.seats[volume];
+        (seat.committing_since, seat.catch_up_at) = (Some(now), None);
+        Some(Job::Commit(volume, seat.journal.take()?, floor))
     }
 
-    /// Hurries the records and discards that must be synced before a batch is reported.
-    fn commit_before(&mut self, batch: &Batch) {
-        if batch.changes_before > self.changes_queued - self.changes.list.len() as u64 {
+    fn take_write(&mut self, now: Instant) -> Option<Job> {
+        // The least busy first, so that a backlog is spread before any volume has two writes.
+        let mut volumes: smallvec::SmallVec<[_; 16]> = (0..self.seats.len()).collect();
+        volumes.sort_by_key(|&volume| self.seats[volume].writing);
+        let (volume, cargo) = volumes.into_iter().find_map(|volume| {
+            let free_at = Placement::new(&self.seats, now).free_at(volume);
+            free_at.filter(|at| *at <= now)?;
+            let cargo = (self.take_flight(now, volume)).or_else(|| self.take_batches(now, volume));
+            Some((volume, cargo?))
+        })?;
+        let seat = &mut self.seats[volume];
+        seat.writing += 1;
+        Some(Job::Write(volume, seat.writers.pop(), cargo))
+    }
+
+    fn take_flight(&mut self, now: Instant, volume: VolumeId) -> Option<Cargo> {
+        let is_due = |f: &&mut Flight| Self::rewrite_due(f, volume, now).is_some_and(|d| d <= now);
+        let flight = self.flights.iter_mut().find(is_due)?;
+        if let Some((laggard, _)) = flight.attempt.replace((volume, now)) {
+            self.seats[laggard].suspect = true;
+        }
+        flight.load.clone().map(Cargo::Again)
+    }
+
+    /// The best batch, and with a backlog more of its rank, to share the sync.
+    fn take_batches(&mut self, now: Instant, volume: VolumeId) -> Option<Cargo> {
+        let placement = Placement::new(&self.seats, now);
+        let is_due = |batch: &Batch| placement.due(volume, batch).is_some_and(|due| due <= now);
+        let first = self.backlog.take(is_due)?;
+        let (rank, small) = (first.rank, first.is_small());
+        let load_bytes = self.seats[volume].pace.load_bytes();
+        let mut room = load_bytes.saturating_sub(first.bytes());
+        let mut batches = vec![first];
+        let fits = |b: &Batch, room| !b.is_open() && b.rank <= rank && b.bytes() <= room;
+        while let Some(next) = self.backlog.take(|b| !small && fits(b, room) && is_due(b)) {
+            room -= next.bytes();
+            batches.push(next);
+        }
+
+        let first_piece = self.next_piece;
+        self.next_piece += batches.iter().map(|b| b.pieces.len() as u64).sum::<u64>();
+        self.flights.push(Flight {
+            first_piece,
+            load: None,
+            attempt: Some((volume, now)),
+        });
+        let awaits = (self.changes).awaited_by(batches.iter().flat_map(|batch| &batch.tickets));
+        if awaits > self.changes.taken {
             self.commit_within(Duration::ZERO);
         }
+        if small {
+            self.seats[volume].writing_part = Some(now);
+        }
+        Some(Cargo::Fresh(Taken {
+            batches,
+            first_piece,
+            era: self.era,
+            awaits,
+            small,
+        }))
+    }
+
+    /// Why no volume can take flow bytes, or none can keep the journal.
+    pub fn fault(&self) -> Option<String> {
+        let of_all = |part| {
+            let faults = self.seats.iter().map(|seat| seat.fault(part));
+            faults.reduce(|first, next| next.and(first)).flatten()
+        };
+        of_all(Part::Segments).or(of_all(Part::Journal)).cloned()
     }
 }

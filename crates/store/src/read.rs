@@ -12,10 +12,10 @@ use tagflow_protocol::{Digest, FlowKey};
 use crate::buffer::{BUFFER_BYTES, Buffer, POOLED_BYTES, Pool};
 use crate::catalog::Change;
 use crate::digest::Partial;
-use crate::disk::{BLOCK, File};
+use crate::disk::{Access, BLOCK, File};
 use crate::index::{Extent, Index, SegmentId};
 use crate::storage::Storage;
-use crate::{crc, frame, segment, worker};
+use crate::{crc, crew, frame, segment};
 
 /// Reading through a gap of this size is quicker than a second read.
 const MOST_GAP: usize = 16 << 10;
@@ -103,7 +103,7 @@ impl Need {
     }
 
     fn unreadable(&self, error: io::Error) -> ReadError {
-        if error.kind() == io::ErrorKind::NotFound || frame::is_bad_sector(&error) {
+        if frame::is_gone(&error) {
             self.damaged(format_args!("cannot be read ({error})"))
         } else {
             ReadError::Busy(error)
@@ -123,32 +123,40 @@ impl Reader {
     /// places. It blocks. For the disk's full rate keep about four calls in flight, and put many
     /// small flows in one.
     pub fn read(&self, spans: &[Span]) -> Result<Vec<Bytes>, ReadError> {
-        let needs = plan(&self.storage.ledger.lock().catalog.index, spans);
-        self.finish(needs.and_then(|needs| self.fetch(&needs)))
+        self.settled(|| {
+            let needs = plan(&self.storage.ledger.lock().catalog.index, spans);
+            self.fetch(&needs?)
+        })
     }
 
     /// The same for spans of whole flows, with the content of the flow that each came from. A flow
     /// that is fetched again between two calls may come back as another version.
     pub fn read_whole(&self, spans: &[Span]) -> Result<(Vec<Bytes>, Vec<Content>), ReadError> {
-        let planned = loop {
-            let ledger = self.storage.ledger.lock();
-            let index = &ledger.catalog.index;
-            let contents = spans
-                .iter()
-                .map(|span| content(index, span.key).ok_or(span.key));
-            let unsummed = match contents.collect::<Result<Vec<_>, _>>() {
-                Ok(contents) => break plan(index, spans).map(|needs| (needs, contents)),
-                Err(key) => key,
-            };
-            drop(ledger);
-            self.reread(unsummed)?;
-        };
-        self.finish(planned.and_then(|(needs, contents)| Ok((self.fetch(&needs)?, contents))))
+        self.settled(|| {
+            loop {
+                let ledger = self.storage.ledger.lock();
+                let index = &ledger.catalog.index;
+                let contents = (spans.iter()).map(|span| content(index, span.key).ok_or(span.key));
+                let planned = contents.collect::<Result<Vec<_>, _>>();
+                let planned = planned.map(|contents| (plan(index, spans), contents));
+                drop(ledger);
+                match planned {
+                    Ok((needs, contents)) => return Ok((self.fetch(&needs?)?, contents)),
+                    Err(unsummed) => drop(self.reread(unsummed)?),
+                }
+            }
+        })
     }
 
     /// Reads all of a flow, which shows that it can be read, and gives its digest to one that has none.
     pub fn reread(&self, key: FlowKey) -> Result<Content, ReadError> {
-        let layout = |index: &Index| Some((index.get(key)?.meta, index.get(key)?.extents.clone()));
+        let layout = |index: &Index| {
+            let (flow, content) = (index.get(key)?, |e: &Extent| (e.offset, e.checksum));
+            Some((
+                flow.meta,
+                flow.extents.iter().map(content).collect::<Vec<_>>(),
+            ))
+        };
         let before = layout(&self.storage.ledger.lock().catalog.index);
         let length = before.as_ref().map_or(1, |(meta, _)| meta.length);
         let (mut crc32c, mut partial, mut at) = (0, Partial::default(), 0);
@@ -184,14 +192,46 @@ impl Reader {
         Ok(found)
     }
 
-    fn finish<T>(&self, outcome: Result<T, ReadError>) -> Result<T, ReadError> {
+    /// Those of the extents that pass their checks, with their bytes.
+    pub(crate) fn read_sound(
+        &self,
+        extents: &[(FlowKey, Extent)],
+    ) -> Vec<(FlowKey, Extent, Bytes)> {
+        let need = |&(key, extent): &(FlowKey, Extent)| Need {
+            key,
+            extent,
+            wanted: 0..extent.length as usize,
+        };
+        match self.load(&extents.iter().map(need).collect::<Vec<_>>()) {
+            Ok(chunks) => {
+                let mut all = Bytes::from(chunks.concat());
+                let cut = |&(key, e): &(FlowKey, Extent)| (key, e, all.split_to(e.length as usize));
+                extents.iter().map(cut).collect()
+            }
+            Err(_) if extents.len() == 1 => Vec::new(),
+            Err(_) => {
+                let halves = extents.chunks(extents.len().div_ceil(2));
+                halves.flat_map(|half| self.read_sound(half)).collect()
+            }
+        }
+    }
+
+    /// Reads again if the bytes may have been moved from under a read that failed.
+    fn settled<T>(&self, read: impl Fn() -> Result<T, ReadError>) -> Result<T, ReadError> {
+        let compactions = || self.storage.meters.compactions.load(Relaxed);
+        let outcome = loop {
+            let (before, outcome) = (compactions(), read());
+            if outcome.is_ok() || compactions() == before {
+                break outcome;
+            }
+        };
         if outcome.is_err() && self.storage.stopped.load(Relaxed) {
             // This index is out of date, so it cannot tell what is damaged.
-            return Err(ReadError::Busy(io::Error::other("the store is restarting")));
+            return Err(ReadError::Busy(io::Error::other("the store has stopped")));
         }
         let mut queue = self.storage.queue.lock();
         queue.tidy_soon();
-        worker::schedule(&self.storage, &mut queue);
+        crew::schedule(&self.storage, queue);
         outcome
     }
 
@@ -228,6 +268,21 @@ impl Reader {
         needs.iter().zip(frames).map(checked).collect()
     }
 
+    fn open(&self, need: &Need, cached: bool) -> Result<Box<dyn File>, ReadError> {
+        let segment = need.extent.segment;
+        let volume = self.storage.ledger.lock().catalog.space.volume_of(segment);
+        let volume = volume.map(|volume| &self.storage.volumes[volume]);
+        let volume = volume.filter(|volume| !volume.hung.load(Relaxed));
+        let volume = volume.ok_or_else(|| need.damaged("is on no working disk"))?;
+        let access = if cached {
+            Access::ReadCached
+        } else {
+            Access::Read
+        };
+        let file = volume.disk.open(&segment::name(segment), access);
+        file.map_err(|error| need.unreadable(error))
+    }
+
     /// No need is split between two chunks.
     fn load(&self, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
         let mut order: Vec<usize> = (0..needs.len()).collect();
@@ -238,13 +293,7 @@ impl Reader {
             runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
         let mut answer = Answer::new(&self.storage.pool, needs, &runs, scattered);
         for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
-            let (disk, name) = (&self.storage.disk, segment::name(runs[0].segment));
-            let file = if scattered {
-                disk.open_cached(&name)
-            } else {
-                disk.open(&name, false)
-            };
-            let file = file.map_err(|error| needs[runs[0].needs[0]].unreadable(error))?;
+            let file = self.open(&needs[runs[0].needs[0]], scattered)?;
             if scattered {
                 prefetch(&*file, runs);
             }

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use crate::buffer::Buffer;
-use crate::catalog::Frame;
 use crate::index::{Extent, SegmentId};
 
 /// The most frames in memory, with those that only a reader still holds. Later ones are left out:
@@ -25,6 +24,13 @@ pub struct Recent {
     /// Each frame's memory holds a clone.
     in_memory: Arc<()>,
     last_read: Option<Instant>,
+}
+
+/// Where a frame lies.
+pub struct Place {
+    pub segment: SegmentId,
+    pub range: Range<u32>,
+    pub data_bytes: usize,
 }
 
 struct Kept {
@@ -47,20 +53,22 @@ impl AsRef<[u8]> for Counted {
 }
 
 impl Recent {
-    /// Offers a written frame, which starts `buffer`.
-    pub fn offer(&mut self, now: Instant, frame: &Frame, buffer: Buffer) {
+    /// Offers a written frame, which starts `buffer`. Gives that back if it is not wanted.
+    pub fn offer(&mut self, now: Instant, place: Place, buffer: Buffer) -> Option<Buffer> {
         self.expire(now);
         let wanted = self.last_read.is_some_and(|read| now < read + INTEREST);
-        if wanted && Arc::strong_count(&self.in_memory) <= MOST_FRAMES {
-            let _count = self.in_memory.clone();
-            self.frames.push(Kept {
-                segment: frame.segment,
-                place: frame.start..frame.end,
-                bytes: Bytes::from_owner(Counted { buffer, _count }),
-                unread: frame.entries.iter().map(|e| e.length as usize).sum(),
-                since: now,
-            });
+        if !wanted || Arc::strong_count(&self.in_memory) > MOST_FRAMES {
+            return Some(buffer);
         }
+        let _count = self.in_memory.clone();
+        self.frames.push(Kept {
+            segment: place.segment,
+            place: place.range,
+            bytes: Bytes::from_owner(Counted { buffer, _count }),
+            unread: place.data_bytes,
+            since: now,
+        });
+        None
     }
 
     /// The frame that has `extent`, and its position in the segment. `wanted` more of its bytes
@@ -90,15 +98,12 @@ mod tests {
     use crate::buffer::Pool;
 
     fn offer(recent: &mut Recent, now: Instant, segment: SegmentId) {
-        let frame = Frame {
-            partials: Vec::new(),
+        let place = Place {
             segment,
-            start: 0,
-            end: 4096,
-            first_piece: 0,
-            entries: Vec::new(),
+            range: 0..4096,
+            data_bytes: 0,
         };
-        recent.offer(now, &frame, Pool::default().take(4096, false));
+        recent.offer(now, place, Pool::default().take(4096, false));
     }
 
     fn read(recent: &mut Recent, now: Instant, segment: SegmentId) -> Option<(Bytes, usize)> {

@@ -1,17 +1,33 @@
-//! Rebuilds the catalog from the journal and the unindexed ends of segments.
+//! Rebuilds the catalog from the latest copy of the journal and the unindexed ends of segments.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
+use std::time::Duration;
 
-use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::io::{Concern, StoredFlow};
 
+use crate::Options;
 use crate::buffer::Pool;
-use crate::catalog::{Catalog, Change};
-use crate::disk::Disk;
+use crate::catalog::{Catalog, Change, Frame, Version};
+use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
 use crate::index::SegmentId;
-use crate::journal::Journal;
+use crate::jobs::HOLE_TIDYINGS;
+use crate::journal::{Found, Journal};
+use crate::ledger::Ledger;
+use crate::lock::Lock;
+use crate::queue::Queue;
+use crate::seat::{Part, Seat};
 use crate::segment;
-use crate::storage::Ledger;
+use crate::storage::Storage;
+use crate::volume::{Volume, VolumeId};
+
+/// More than the changes of any one boot, so that a copy that missed a start is the older.
+const VERSIONS_PER_BOOT: u64 = 1 << 40;
+
+/// A missing disk may have segments that the journal never heard of. New ones skip their numbers.
+const UNHEARD_SEGMENTS: SegmentId = 256;
 
 /// What was found on disk. All of it is synced.
 #[derive(Debug, Default)]
@@ -23,92 +39,295 @@ pub struct Recovered {
     pub damage: Vec<String>,
 }
 
-/// Needs no free space, so a host with a full disk can start and delete.
-pub fn recover(disk: &dyn Disk, pool: &Pool) -> Result<(Journal, Ledger, Recovered), Error> {
-    let mut damage = Vec::new();
-    let (journal, catalog) = Journal::recover(disk, pool, &mut damage)?;
-    disk.sync().to("sync", "the data directory")?;
-    let mut ledger = Ledger::new(catalog);
-    let sizes = index_tails(disk, pool, &mut ledger)?;
-    let catalog = &mut ledger.catalog;
-    catalog.skip_lost_pieces();
-    drop_missing(catalog, &sizes, &mut damage);
-    for &id in sizes.keys() {
-        catalog.extend_segment(id, 0);
-        catalog.space.close(id);
-    }
+/// How a volume was found.
+#[derive(Default)]
+struct Opened {
+    /// Unless it cannot be written.
+    journal: Option<Journal>,
+    found: Found,
+    /// If its copy was replayed.
+    catalog: Option<Catalog>,
+    readable: bool,
+    fault: Option<Error>,
+}
 
-    let records = catalog
-        .records
+/// A segment's file.
+struct Listed {
+    volume: VolumeId,
+    size: u64,
+    allocated: Vec<Range<u64>>,
+    /// The frames that were written after the journal's last sync.
+    tail: Vec<Frame>,
+}
+
+/// Needs no free space, so a host with a full disk can start and delete. Nor need any disk be
+/// writable, so that it can serve what it has.
+pub fn recover(
+    disks: Vec<Box<dyn Disk>>,
+    options: Options,
+    notify: Box<dyn Fn() + Send + Sync>,
+) -> Result<(Storage, Recovered), Error> {
+    let (pool, mut recovered) = (Pool::default(), Recovered::default());
+    let opened = disks
         .iter()
-        .map(|(key, value)| (key.to_vec(), value.to_vec()));
-    let flows = catalog.index.flows().map(|(key, flow)| StoredFlow {
+        .map(|disk| open(&**disk, &pool, disks.len() == 1));
+    let mut opened = opened.collect::<Result<Vec<_>, _>>()?;
+    let lead = latest(&disks, &mut opened)?;
+    let mut ledger = replay(&*disks[lead], &pool, &mut opened, lead)?;
+    if opened[lead].found.corrupt {
+        let damage = "the journal is corrupt, so its latest changes are lost";
+        recovered.damage.push(damage.into());
+    }
+    let listed = list(&disks, &pool, &mut opened, &ledger.catalog)?;
+    let pruned = index(&mut ledger, listed, disks.len() > 1, &mut recovered.damage);
+    if disks.len() > 1 && opened.iter().any(|one| one.found.version.is_none()) {
+        ledger.catalog.next_segment += UNHEARD_SEGMENTS;
+    }
+    let catalog = &ledger.catalog;
+    let records = catalog.records.iter();
+    recovered.records = records.map(|(k, v)| (k.to_vec(), v.to_vec())).collect();
+    let flows = (catalog.index.flows()).filter(|(key, _)| !ledger.absent.contains(key));
+    recovered.flows.extend(flows.map(|(key, flow)| StoredFlow {
         key,
         meta: flow.meta,
         durable: flow.durable(),
-    });
-    let recovered = Recovered {
-        records: records.collect(),
-        flows: flows.collect(),
-        damage,
+    }));
+
+    let seats = (disks.iter().zip(&mut opened))
+        .map(|(disk, opened)| Seat::new(disk.writes_by_copying(), opened.journal.take()));
+    let mut queue = Queue::new(seats.collect(), lead, catalog.next_piece);
+    // This journals what recovery found, and resumes any reclaiming that a crash cut short.
+    queue.commit_within(Duration::ZERO);
+    if pruned {
+        // New pieces must not be found beside what was dropped, so they wait for the snapshot.
+        ledger.unjournaled.fill(None);
+        let (key, value) = Default::default();
+        (queue.changes).push(Change::Record { key, value }, Concern::All, None);
+    }
+    let whole = ledger.take_completed();
+    let storage = Storage {
+        options,
+        volumes: disks.into_iter().map(Volume::new).collect(),
+        next_segment: ledger.catalog.next_segment.into(),
+        ledger: Lock::new(ledger),
+        era: Lock::default(),
+        queue: Lock::new(queue),
+        outbox: Lock::default(),
+        recent: Lock::default(),
+        pool,
+        notify,
+        stopped: false.into(),
+        meters: Default::default(),
     };
-    Ok((journal, ledger, recovered))
+    storage.post(whole);
+    let mut queue = storage.settle(storage.ledger.lock());
+    for (volume, opened) in opened.iter().enumerate() {
+        for (fault, part) in opened
+            .fault
+            .iter()
+            .flat_map(|f| [(f, Part::Segments), (f, Part::Journal)])
+        {
+            storage.fail(&mut queue, volume, part, fault);
+        }
+    }
+    drop(queue);
+    storage.outbox.lock().free_bytes = storage.free_bytes();
+    Ok((storage, recovered))
 }
 
-/// Adds the frames that were written after the journal's last sync. Returns each segment's size.
-fn index_tails(
+/// Fails only if the directory is not this store's to use. It `replays` a journal that is sure to
+/// be the latest, to read it only once.
+fn open(disk: &dyn Disk, pool: &Pool, replays: bool) -> Result<Opened, Error> {
+    let mut catalog = replays.then(Catalog::default);
+    let writable = disk.attach().and_then(|()| {
+        let opened = Journal::recover(disk, Access::Create, pool, catalog.as_mut())?;
+        disk.sync().to("sync", &disk.name()).map(|()| opened)
+    });
+    let (opened, fault) = match writable {
+        Ok((journal, found)) => (Ok((Some(journal), found)), None),
+        Err(error) if !error.is_fault() => return Err(error),
+        Err(error) => {
+            catalog = None;
+            let opened = Journal::recover(disk, Access::Read, pool, None);
+            (opened.map(|(_, found)| (None, found)), Some(error))
+        }
+    };
+    let readable = opened.is_ok();
+    let (journal, found) = match opened {
+        Err(error) if !error.is_fault() => return Err(error),
+        opened => opened.unwrap_or_default(),
+    };
+    Ok(Opened {
+        journal,
+        found,
+        catalog,
+        readable,
+        fault,
+    })
+}
+
+/// The volume with the latest copy of the journal.
+fn latest(disks: &[Box<dyn Disk>], opened: &mut [Opened]) -> Result<VolumeId, Error> {
+    let count = |volume: &VolumeId| opened[*volume].found.version.map(|version| version.count);
+    let readable = (0..opened.len()).rev().filter(|&v| opened[v].readable);
+    let Some(lead) = readable.max_by_key(count) else {
+        return Err(opened[0].fault.take().expect("it has a reason"));
+    };
+    let lineage = |volume: VolumeId| opened[volume].found.version.map(|version| version.lineage);
+    match (0..opened.len()).find(|&v| lineage(v).is_some() && lineage(v) != lineage(lead)) {
+        Some(other) => Err(Error::Unrelated(disks[lead].name(), disks[other].name())),
+        None => Ok(lead),
+    }
+}
+
+fn replay(
     disk: &dyn Disk,
     pool: &Pool,
-    ledger: &mut Ledger,
-) -> Result<BTreeMap<SegmentId, u64>, Error> {
-    let mut sizes = BTreeMap::new();
-    let mut frames = Vec::new();
-    for name in disk.list().to("list", "the data directory")? {
+    opened: &mut [Opened],
+    lead: VolumeId,
+) -> Result<Ledger, Error> {
+    let replayed = opened[lead].catalog.is_some();
+    let mut catalog = opened[lead].catalog.take().unwrap_or_default();
+    if !replayed {
+        Journal::recover(disk, Access::Read, pool, Some(&mut catalog))?;
+    }
+    let latest = opened[lead].found.version;
+    catalog.version = latest.unwrap_or_else(|| Version {
+        lineage: RandomState::new().hash_one(()),
+        count: 0,
+    });
+    catalog.version.count += VERSIONS_PER_BOOT;
+    let is_current =
+        |volume: VolumeId| volume == lead || (latest.is_none() && opened[volume].readable);
+    let copies = (0..opened.len()).map(|volume| is_current(volume).then(Vec::new));
+    let mut ledger = Ledger::default();
+    (ledger.catalog, ledger.unjournaled) = (catalog, copies.collect());
+    ledger.holes_age = HOLE_TIDYINGS;
+    Ok(ledger)
+}
+
+/// Every segment's file. A volume on which that fails is left out, unless it is the only one.
+fn list(
+    disks: &[Box<dyn Disk>],
+    pool: &Pool,
+    opened: &mut [Opened],
+    catalog: &Catalog,
+) -> Result<BTreeMap<SegmentId, Listed>, Error> {
+    let mut all = BTreeMap::<SegmentId, Listed>::new();
+    for (volume, (disk, opened)) in disks.iter().zip(opened).enumerate() {
+        let writable = opened.fault.is_none();
+        match list_volume(&**disk, pool, (volume, writable), catalog) {
+            Ok(listed) => {
+                for (id, file) in listed {
+                    // A move to another disk that was cut short leaves a shorter copy there.
+                    if all.get(&id).is_none_or(|other| other.size < file.size) {
+                        all.insert(id, file);
+                    }
+                }
+            }
+            Err(error) if disks.len() == 1 || !error.is_fault() => return Err(error),
+            Err(error) => (opened.journal, opened.fault) = (None, Some(error)),
+        }
+    }
+    Ok(all)
+}
+
+fn list_volume(
+    disk: &dyn Disk,
+    pool: &Pool,
+    (volume, writable): (VolumeId, bool),
+    catalog: &Catalog,
+) -> Result<Vec<(SegmentId, Listed)>, Error> {
+    let mut listed = Vec::new();
+    for name in disk.list().to("list", &disk.name())? {
         let Some(id) = segment::parse_name(&name) else {
             continue;
         };
-        let file = disk.open(&name, false).to("open", &name)?;
+        let file = disk.open(&name, Access::Read).to("open", &name)?;
         let size = file.size().to("measure", &name)?;
-        sizes.insert(id, size);
-        let indexed = ledger.catalog.space.end(id);
+        let (indexed, mut tail) = (catalog.space.end(id), Vec::new());
         if size > indexed.into() {
-            // What is read next will be reported as durable, and may never have been synced.
-            file.sync().to("sync", &name)?;
-            let next_piece = ledger.catalog.next_piece;
-            frames.extend(segment::scan(&*file, pool, id, indexed, next_piece).to("read", &name)?);
+            // What is read next will be reported as durable, and may never have been synced. A disk
+            // that cannot be written has no more to sync.
+            let synced = file.sync().to("sync", &name);
+            synced.or_else(|error| if writable { Err(error) } else { Ok(()) })?;
+            tail = segment::scan(&*file, pool, id, indexed, catalog.next_piece)?;
         }
+        let allocated = file.allocated().to("measure", &name)?;
+        let file = Listed {
+            volume,
+            size,
+            allocated,
+            tail,
+        };
+        listed.push((id, file));
     }
-    frames.sort_by_key(|frame| frame.first_piece);
-    for frame in frames {
-        ledger.record(Change::Frame(frame));
-    }
-    Ok(sizes)
+    Ok(listed)
 }
 
-/// Forgets the bytes of segments that are gone or cut short, so that their flows resume earlier.
-fn drop_missing(catalog: &mut Catalog, sizes: &BTreeMap<SegmentId, u64>, damage: &mut Vec<String>) {
-    let mut lost = BTreeMap::<SegmentId, u64>::new();
-    catalog.index.retain(|extent| {
-        let present = sizes
-            .get(&extent.segment)
-            .is_some_and(|s| *s >= extent.place().end.into());
-        if !present {
+/// Brings the index into line with the files. Returns whether that dropped any of it.
+fn index(
+    ledger: &mut Ledger,
+    mut listed: BTreeMap<SegmentId, Listed>,
+    several: bool,
+    damage: &mut Vec<String>,
+) -> bool {
+    let mut tails: Vec<_> = (listed.values_mut().flat_map(|file| file.tail.drain(..))).collect();
+    tails.sort_by_key(|frame| frame.first_piece);
+    for frame in tails {
+        ledger.record(Change::Frame(frame));
+    }
+    let catalog = &mut ledger.catalog;
+    for (&id, file) in &listed {
+        catalog.extend_segment(id, 0);
+        catalog.space.adopt(id, file.volume, &file.allocated);
+    }
+    let known: Vec<_> = catalog.space.ends().map(|(id, _)| id).collect();
+    known.into_iter().for_each(|id| catalog.space.close(id));
+    // No old discard may catch a new piece, nor an old frame be found again.
+    if catalog.unused_piece > catalog.next_piece {
+        let (next_piece, next_segment) = (catalog.unused_piece, catalog.next_segment);
+        ledger.record(Change::Counters {
+            next_piece,
+            next_segment,
+        });
+    }
+
+    let (catalog, absent) = (&mut ledger.catalog, &mut ledger.absent);
+    if several {
+        let is_away = |segment| !listed.contains_key(&segment);
+        let flows = catalog.index.flows();
+        let away = flows.filter(|(_, flow)| flow.extents.iter().any(|e| is_away(e.segment)));
+        absent.extend(away.map(|(key, _)| key));
+    }
+    if !absent.is_empty() {
+        let count = absent.len();
+        damage.push(format!(
+            "{count} flows have bytes on a disk that is missing"
+        ));
+    }
+    let (before, mut lost) = (catalog.index.extent_count, BTreeMap::<_, u64>::new());
+    catalog.index.retain(|key, _, extent| {
+        let end = extent.place().end.into();
+        let kept =
+            absent.contains(&key) || listed.get(&extent.segment).is_some_and(|f| f.size >= end);
+        if !kept {
             *lost.entry(extent.segment).or_default() += u64::from(extent.length);
             catalog.space.vacate(extent);
         }
-        present
+        kept
     });
     damage.extend(lost.into_iter().map(|(id, bytes)| {
-        format!(
-            "{} is missing or short, so {bytes} saved bytes are lost",
-            segment::name(id)
-        )
+        let name = segment::name(id);
+        format!("{name} is missing or short, so {bytes} saved bytes are lost")
     }));
-    let known = catalog.space.ends().map(|(id, _)| id);
-    for id in known
-        .filter(|id| !sizes.contains_key(id))
-        .collect::<Vec<_>>()
-    {
-        catalog.space.forget(id);
-    }
+    // A flow resumes at its first gap, so what lies beyond would be stored twice.
+    catalog.index.retain(|_, durable, extent| {
+        let kept = extent.offset < durable;
+        if !kept {
+            catalog.space.vacate(extent);
+        }
+        kept
+    });
+    catalog.index.extent_count < before
 }

@@ -1,17 +1,16 @@
 //! Segment files: appending frames of flow data, and finding those that the journal lacks.
 
-use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Instant;
 
-use crate::batch::Batch;
 use crate::buffer::Pool;
 use crate::catalog::{Entry, Frame};
-use crate::disk::{Disk, File};
+use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
-use crate::fill::Body;
-use crate::frame::{self, HEADER_BYTES, Header, Scanner};
+use crate::frame::{self, Header, Scanner};
 use crate::index::SegmentId;
-use crate::space::Reclaim;
+use crate::pace::Timing;
 
 const PREFIX: &str = "segment-";
 
@@ -40,7 +39,7 @@ impl Writer {
     pub fn create(disk: &dyn Disk, next_id: &AtomicU32) -> Result<Self, Error> {
         let id = next_id.fetch_add(1, Relaxed);
         let name = name(id);
-        let file = disk.open(&name, true).to("create", &name)?;
+        let file = disk.open(&name, Access::Create).to("create", &name)?;
         Ok(Self {
             id,
             end: 0,
@@ -50,38 +49,32 @@ impl Writer {
         })
     }
 
-    /// It can be repeated after it fails for lack of space.
-    pub fn append(&mut self, batch: &Batch) -> Result<Frame, Error> {
-        let Body { buffer, sums } = &mut *batch.body.write();
-        let entries = batch.entries(sums.get_mut());
-        let place = &mut buffer[HEADER_BYTES + batch.data_bytes..];
-        let table_bytes = postcard::to_slice(&entries, place)
-            .expect("a batch leaves room for its table")
-            .len();
-        let (segment, start) = (self.id, self.end);
-        let first_piece = batch.first_piece.expect("a taken batch has numbers");
-        let bytes = frame::seal(
-            buffer,
-            segment.into(),
-            first_piece,
-            batch.data_bytes,
-            table_bytes,
-        );
-        self.file
-            .write_at(bytes, start.into())
-            .to("write", &self.name)?;
-        self.end += bytes.len() as u32;
-        Ok(Frame {
-            segment,
-            start,
-            end: self.end,
-            first_piece,
-            entries,
-            partials: batch.partials(std::mem::take(sums.get_mut())),
-        })
+    /// Writes frames and syncs them. It can be repeated after it fails for lack of space.
+    pub fn append<'a>(
+        &mut self,
+        disk: &dyn Disk,
+        frames: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<Timing, Error> {
+        let (start, mut bytes) = (Instant::now(), 0);
+        for frame in frames {
+            let written = self
+                .file
+                .write_at(frame, u64::from(self.end) + bytes as u64);
+            if written.is_err() {
+                // Recovery must not find flow bytes where it expects the next frame's header.
+                let _ = self.file.truncate(self.end.into());
+            }
+            written.to("write", &self.name)?;
+            bytes += frame.len();
+        }
+        let write = start.elapsed();
+        self.sync(disk)?;
+        self.end += bytes as u32;
+        let sync = start.elapsed() - write;
+        Ok(Timing { bytes, write, sync })
     }
 
-    pub fn sync(&mut self, disk: &dyn Disk) -> Result<(), Error> {
+    fn sync(&mut self, disk: &dyn Disk) -> Result<(), Error> {
         self.file
             .sync()
             .map_err(|cause| Error::sync(&self.name, cause))?;
@@ -101,17 +94,18 @@ pub fn scan(
     segment: SegmentId,
     mut start: u32,
     next_piece: u64,
-) -> io::Result<Vec<Frame>> {
-    let mut scanner = Scanner::new(file, pool);
+) -> Result<Vec<Frame>, Error> {
+    let (name, mut scanner) = (name(segment), Scanner::new(file, pool));
     let mut frames = Vec::new();
-    while let Some(header) = scanner.header(start.into())?
+    while let Some(header) = scanner.header(start.into()).to("read", &name)?
         && header.stream.get() == u64::from(segment)
-        // Older frames are in a segment that was emptied, and whose removal a crash undid.
-        && header.sequence.get() >= next_piece
     {
         let (end, first_piece) = (start + header.frame_bytes() as u32, header.sequence.get());
-        let frame = scanner.bytes(start.into(), header.frame_bytes())?;
-        if let Some(entries) = check(&header, frame)? {
+        let frame = scanner.bytes(start.into(), header.frame_bytes());
+        // Older frames were also written elsewhere, or were emptied in a removal that a crash undid.
+        if first_piece >= next_piece
+            && let Some(entries) = check(&header, frame.to("read", &name)?, &name)?
+        {
             frames.push(Frame {
                 segment,
                 start,
@@ -127,14 +121,13 @@ pub fn scan(
 }
 
 /// The frame's table, if the whole frame is sound.
-fn check(header: &Header, frame: &[u8]) -> io::Result<Option<Vec<Entry>>> {
+fn check(header: &Header, frame: &[u8], name: &str) -> Result<Option<Vec<Entry>>, Error> {
     let Some((mut data, table)) = header.split(frame) else {
         return Ok(None);
     };
     // The table passed its checksum, so this is not a torn write, and may hold acknowledged bytes.
     let Ok((entries, [])) = postcard::take_from_bytes::<Vec<Entry>>(table) else {
-        let message = "it has a sound table that this version cannot decode";
-        return Err(io::Error::other(message));
+        return Err(Error::Undecodable(name.into()));
     };
     let sound = entries.iter().all(|entry| {
         let bytes = data.split_off(..entry.length as usize);
@@ -143,15 +136,20 @@ fn check(header: &Header, frame: &[u8]) -> io::Result<Option<Vec<Entry>>> {
     Ok(sound.then_some(entries))
 }
 
-/// Gives space back. If this fails, the space stays taken until the next start tries again.
-pub fn reclaim(disk: &dyn Disk, reclaim: &Reclaim) -> io::Result<()> {
-    match reclaim {
-        Reclaim::Remove(id) => disk.remove(&name(*id)),
-        Reclaim::Punch(id, holes) => {
-            let file = disk.open(&name(*id), false)?;
-            holes
-                .iter()
-                .try_for_each(|hole| file.punch(hole.start.into(), hole.len() as u64))
-        }
+/// Returns how many of the holes it could punch. Some file systems can punch none.
+pub fn punch(disk: &dyn Disk, id: SegmentId, holes: &[Range<u32>]) -> usize {
+    disk.open(&name(id), Access::Write).map_or(0, |file| {
+        let punch = |hole: &&Range<u32>| file.punch(hole.start.into(), hole.len() as u64).is_ok();
+        holes.iter().take_while(punch).count()
+    })
+}
+
+/// Whether the block with the byte `at` is there, or its read fails only for a passing reason.
+pub fn can_read(disk: &dyn Disk, pool: &Pool, id: SegmentId, at: u32) -> bool {
+    let (mut block, start) = (pool.take(BLOCK, false), at - at % BLOCK as u32);
+    let file = disk.open(&name(id), Access::Read);
+    match file.and_then(|file| file.read_at(&mut block[..BLOCK], start.into())) {
+        Ok(count) => count > 0,
+        Err(error) => !frame::is_gone(&error),
     }
 }

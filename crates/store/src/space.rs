@@ -8,9 +8,15 @@ use rangemap::RangeSet;
 
 use crate::disk::BLOCK;
 use crate::index::{Extent, SegmentId};
+use crate::volume::VolumeId;
 
 /// Smaller holes, such as those between frames, would cost more in fragments than they free.
 const LEAST_HOLE: u32 = 16 << 10;
+
+/// Sparse segments are compacted once that would free this much (`journal/store-space.md`).
+const LEAST_COMPACTED_WASTE: u64 = 256 << 10;
+/// One compaction takes no further segment once it has this much to move.
+const MOST_COMPACTED_BYTES: u64 = 16 << 20;
 
 /// Space to give back, once the journal says that it is unused.
 #[derive(Debug)]
@@ -21,14 +27,18 @@ pub enum Reclaim {
 
 #[derive(Default)]
 struct Segment {
+    /// `None` while no disk is known to have its file.
+    volume: Option<VolumeId>,
     /// The end of the last indexed frame.
     end: u32,
     /// More frames may follow, so the file must stay even if all of it is unused.
     open: bool,
     /// The bytes that the index points at.
     live: RangeSet<u32>,
+    live_bytes: u64,
     /// The bytes that take disk space.
     held: RangeSet<u32>,
+    held_bytes: u64,
 }
 
 impl Segment {
@@ -38,8 +48,17 @@ impl Segment {
             .iter()
             .flat_map(|held| self.live.gaps(held))
             .map(|gap| gap.start.next_multiple_of(block)..gap.end - gap.end % block)
-            .filter(|hole| hole.end >= hole.start + LEAST_HOLE)
+            .filter(|hole| hole.end >= hole.start.saturating_add(LEAST_HOLE))
             .collect()
+    }
+
+    fn waste(&self) -> u64 {
+        self.held_bytes.saturating_sub(self.live_bytes)
+    }
+
+    /// Most of its space holds nothing, so a copy of the rest frees more than it moves.
+    fn is_sparse(&self) -> bool {
+        self.waste() > self.live_bytes
     }
 }
 
@@ -50,9 +69,11 @@ pub struct Space {
     changed: BTreeSet<SegmentId>,
     /// Segments that are still needed, and may have holes to punch.
     thinned: BTreeSet<SegmentId>,
+    /// Closed segments that were sparse even after that.
+    sparse: BTreeSet<SegmentId>,
     /// The bytes that have fallen out of use since holes were last punched.
     pub vacated_bytes: u64,
-    pub held_bytes: u64,
+    held_bytes: Vec<u64>,
 }
 
 impl Space {
@@ -69,15 +90,66 @@ impl Space {
         self.segments.get(&id).map_or(0, |segment| segment.end)
     }
 
+    pub fn knows(&self, id: SegmentId) -> bool {
+        self.segments.contains_key(&id)
+    }
+
+    pub fn volume_of(&self, id: SegmentId) -> Option<VolumeId> {
+        self.segments.get(&id)?.volume
+    }
+
+    /// The segments of a volume that are in use, each with the last of those bytes.
+    pub fn in_use_on(&self, volume: VolumeId) -> Vec<(SegmentId, u32)> {
+        let own = (self.segments.iter()).filter(|(_, segment)| segment.volume == Some(volume));
+        own.filter_map(|(id, segment)| Some((*id, segment.live.last()?.end - 1)))
+            .collect()
+    }
+
+    pub fn held_bytes(&self, volume: VolumeId) -> u64 {
+        self.held_bytes.get(volume).copied().unwrap_or(0)
+    }
+
+    /// Makes a change to where a segment is, or to what it holds.
+    fn edit(&mut self, id: SegmentId, change: impl FnOnce(&mut Segment)) {
+        let segment = self.segments.entry(id).or_default();
+        if let Some(volume) = segment.volume {
+            self.held_bytes[volume] -= segment.held_bytes;
+        }
+        change(segment);
+        if let Some(volume) = segment.volume {
+            let volumes = self.held_bytes.len().max(volume + 1);
+            self.held_bytes.resize(volumes, 0);
+            self.held_bytes[volume] += segment.held_bytes;
+        }
+    }
+
+    /// Notes which volume has a segment's file, if any does.
+    pub fn place(&mut self, id: SegmentId, volume: Option<VolumeId>) {
+        self.edit(id, |segment| segment.volume = volume);
+    }
+
     /// Notes that a segment's frames are indexed up to `end`.
     pub fn extend(&mut self, id: SegmentId, end: u32) {
-        let segment = self.segments.entry(id).or_default();
-        segment.open = true;
-        if end > segment.end {
-            segment.held.insert(segment.end..end);
-            self.held_bytes += u64::from(end - segment.end);
-            segment.end = end;
-        }
+        self.edit(id, |segment| {
+            segment.open = true;
+            if end > segment.end {
+                segment.held.insert(segment.end..end);
+                segment.held_bytes += u64::from(end - segment.end);
+                segment.end = end;
+            }
+        });
+    }
+
+    /// Closes a segment whose file was found, and takes the file system's word for its space.
+    pub fn adopt(&mut self, id: SegmentId, volume: VolumeId, allocated: &[Range<u64>]) {
+        let fit = |at: u64| at.min(u32::MAX.into()) as u32;
+        let ranges = allocated.iter().map(|r| fit(r.start)..fit(r.end));
+        self.edit(id, |segment| {
+            segment.volume = Some(volume);
+            segment.held = ranges.filter(|range| !range.is_empty()).collect();
+            segment.held_bytes = segment.held.iter().map(|range| range.len() as u64).sum();
+        });
+        self.close(id);
     }
 
     pub fn close(&mut self, id: SegmentId) {
@@ -85,13 +157,14 @@ impl Space {
         self.changed.insert(id);
     }
 
-    /// Closes the segment if it is indexed up to `end`, and has nothing in use or is about to be
-    /// punched, which would hold up its writes.
-    pub fn retire(&mut self, id: SegmentId, end: u32, punching: bool) -> bool {
-        let Some(segment) = self.segments.get(&id).filter(|segment| segment.end == end) else {
-            return false;
-        };
-        let retired = segment.live.is_empty() || (punching && self.thinned.contains(&id));
+    /// Closes an idle writer's segment if it has nothing in use, is worth compacting, or is about
+    /// to be punched, which would hold up its writes.
+    pub fn retire(&mut self, id: SegmentId, punching: bool) -> bool {
+        let retired = self.segments.get(&id).is_none_or(|segment| {
+            segment.live.is_empty()
+                || (segment.is_sparse() && segment.waste() >= LEAST_COMPACTED_WASTE)
+                || (punching && self.thinned.contains(&id))
+        });
         if retired {
             self.close(id);
         }
@@ -99,26 +172,33 @@ impl Space {
     }
 
     pub fn occupy(&mut self, extent: &Extent) {
-        self.segments
-            .entry(extent.segment)
-            .or_default()
-            .live
-            .insert(extent.place());
+        let segment = self.segments.entry(extent.segment).or_default();
+        segment.live.insert(extent.place());
+        segment.live_bytes += u64::from(extent.length);
     }
 
     pub fn vacate(&mut self, extent: &Extent) {
         if let Some(segment) = self.segments.get_mut(&extent.segment) {
             segment.live.remove(extent.place());
+            segment.live_bytes = segment.live_bytes.saturating_sub(extent.length.into());
+            self.note_unused(extent);
+        }
+    }
+
+    /// Notes bytes that nothing points at.
+    pub fn note_unused(&mut self, extent: &Extent) {
+        if self.knows(extent.segment) {
             self.changed.insert(extent.segment);
             self.vacated_bytes += u64::from(extent.length);
         }
     }
 
     pub fn forget(&mut self, id: SegmentId) {
-        let held = self.segments.remove(&id).unwrap_or_default().held;
-        self.held_bytes -= held.iter().map(|range| range.len() as u64).sum::<u64>();
-        self.changed.remove(&id);
-        self.thinned.remove(&id);
+        self.place(id, None);
+        self.segments.remove(&id);
+        for set in [&mut self.changed, &mut self.thinned, &mut self.sparse] {
+            set.remove(&id);
+        }
     }
 
     pub fn has_changed(&self) -> bool {
@@ -129,28 +209,29 @@ impl Space {
         !self.thinned.is_empty()
     }
 
-    /// Lists the segments that have fallen out of use, and with `punch` the unused parts of the
-    /// others. It counts them all as free.
-    pub fn take_reclaims(&mut self, punch: bool) -> Vec<Reclaim> {
+    /// Lists the segments that have fallen out of use, which it counts as free, and with `punch`
+    /// the unused parts of the others, which count until [`Space::punched`].
+    pub fn take_reclaims(&mut self, punch: bool) -> Vec<(VolumeId, Reclaim)> {
         let mut reclaims = Vec::new();
         for id in take(&mut self.changed) {
-            if self
-                .segments
-                .get(&id)
-                .is_some_and(|s| s.live.is_empty() && !s.open)
-            {
+            let segment = &self.segments[&id];
+            if segment.live.is_empty() && !segment.open {
+                reclaims.extend(segment.volume.map(|volume| (volume, Reclaim::Remove(id))));
                 self.forget(id);
-                reclaims.push(Reclaim::Remove(id));
             } else {
                 self.thinned.insert(id);
             }
         }
         if punch {
-            reclaims.extend(
-                take(&mut self.thinned)
-                    .into_iter()
-                    .filter_map(|id| self.punch(id)),
-            );
+            for id in take(&mut self.thinned) {
+                let segment = &self.segments[&id];
+                match (segment.volume, segment.holes()) {
+                    (Some(volume), holes) if !holes.is_empty() => {
+                        reclaims.push((volume, Reclaim::Punch(id, holes)));
+                    }
+                    _ => self.punched(id, &[]),
+                }
+            }
         }
         if self.thinned.is_empty() {
             self.vacated_bytes = 0;
@@ -158,13 +239,41 @@ impl Space {
         reclaims
     }
 
-    fn punch(&mut self, id: SegmentId) -> Option<Reclaim> {
-        let segment = self.segments.get_mut(&id)?;
-        let holes = segment.holes();
-        for hole in &holes {
-            segment.held.remove(hole.clone());
-            self.held_bytes -= hole.len() as u64;
+    /// Counts as free those of a segment's holes that could be punched.
+    pub fn punched(&mut self, id: SegmentId, holes: &[Range<u32>]) {
+        if !self.knows(id) {
+            return;
         }
-        (!holes.is_empty()).then_some(Reclaim::Punch(id, holes))
+        self.edit(id, |segment| {
+            for hole in holes {
+                // Two looks may have listed the same hole.
+                let free: usize = segment.held.gaps(hole).map(|gap| gap.len()).sum();
+                segment.held_bytes -= (hole.len() - free) as u64;
+                segment.held.remove(hole.clone());
+            }
+        });
+        if !self.segments[&id].open && self.segments[&id].is_sparse() {
+            self.sparse.insert(id);
+        }
+    }
+
+    pub fn is_worth_compacting(&self) -> bool {
+        let mut waste = 0;
+        self.sparse.iter().any(|id| {
+            waste += self.segments[id].waste();
+            waste >= LEAST_COMPACTED_WASTE
+        })
+    }
+
+    /// The segments to compact next. Each is offered again only after it has changed.
+    pub fn take_sparse(&mut self) -> BTreeSet<SegmentId> {
+        let (mut taken, mut bytes) = (BTreeSet::new(), 0);
+        while bytes < MOST_COMPACTED_BYTES
+            && let Some(id) = self.sparse.pop_first()
+        {
+            bytes += self.segments[&id].live_bytes;
+            taken.insert(id);
+        }
+        taken
     }
 }

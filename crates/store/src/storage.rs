@@ -1,23 +1,18 @@
 //! The state that a store's handle, its readers and its workers share.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, MutexGuard};
+use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
-use tagflow_protocol::io::Piece;
-
-use crate::batch::Batch;
 use crate::buffer::Pool;
-use crate::catalog::{Catalog, Change, Frame};
-use crate::disk::Disk;
+use crate::era::Era;
+use crate::ledger::Ledger;
+use crate::lock::Lock;
 use crate::queue::Queue;
 use crate::recent::Recent;
+use crate::seat::Part;
+use crate::volume::{UNSHARED, Volume, VolumeId};
 use crate::{Error, Event, Options};
-
-/// Flow data leaves this much of the file system for the journal to grow into.
-const JOURNAL_HEADROOM: u64 = 8 << 20;
 
 /// This fraction of the space is never offered, since headers and padding take some too.
 const OVERHEAD_SHARE: u64 = 64;
@@ -25,122 +20,27 @@ const OVERHEAD_SHARE: u64 = 64;
 /// Free space is reported when it changes by this fraction, which the overhead's share covers.
 const REPORTED_SHARE: u64 = 256;
 
-/// By default, other programs are left this fraction of what the store could have taken, and at
-/// least the lesser of a fraction of the file system and a fixed amount.
-const KEPT_SHARE: u64 = 10;
-const LEAST_KEPT_SHARE: u64 = 32;
-const LEAST_KEPT_BYTES: u64 = 1 << 30;
-
-/// A synced frame that is not yet reported.
-pub struct Written {
-    pub frame: Frame,
-    pub pieces: Vec<Piece>,
-    pub changes_before: u64,
-    pub ends_segment: bool,
-}
-
-impl Written {
-    /// Leaves the batch's buffer to `recent`.
-    pub fn new(frame: Frame, batch: Batch, recent: &mut Recent) -> Self {
-        if let Some(body) = Arc::into_inner(batch.body) {
-            recent.offer(Instant::now(), &frame, body.into_inner().buffer);
-        }
-        Self {
-            frame,
-            pieces: batch.pieces,
-            changes_before: batch.changes_before,
-            ends_segment: false,
-        }
-    }
-}
-
-/// The catalog, and how far the journal and the reports lag behind it.
-#[derive(Default)]
-pub struct Ledger {
-    pub catalog: Catalog,
-    /// Encoded changes that are in the catalog and not yet in the journal.
-    pub unjournaled: Vec<u8>,
-    /// The bytes of the frames among them, which recovery would have to read.
-    pub unjournaled_data_bytes: u64,
-    /// How many records and discards are synced.
-    pub changes_synced: u64,
-    /// Tidyings since holes first waited to be punched.
-    pub holes_age: u32,
-    /// By first piece. Frames are indexed in that order, whichever writer finishes first.
-    pub written: BTreeMap<u64, Written>,
-}
-
-impl Ledger {
-    pub fn new(catalog: Catalog) -> Self {
-        Self {
-            catalog,
-            ..Self::default()
-        }
-    }
-
-    pub fn record(&mut self, change: Change) {
-        if let Change::Frame(frame) = &change {
-            self.unjournaled_data_bytes += u64::from(frame.end - frame.start);
-        }
-        change.encode(&mut self.unjournaled);
-        self.catalog.apply(change);
-    }
-
-    /// Indexes the frames that nothing holds back, and lists their pieces as saved.
-    pub fn publish(&mut self, events: &mut Vec<Event>) {
-        while let Some(next) = self.written.first_entry()
-            && *next.key() == self.catalog.next_piece
-            && next.get().changes_before <= self.changes_synced
-        {
-            let Written {
-                frame,
-                pieces,
-                ends_segment,
-                ..
-            } = next.remove();
-            let segment = frame.segment;
-            self.record(Change::Frame(frame));
-            if ends_segment {
-                self.catalog.space.close(segment);
-            }
-            for event in self.take_completed() {
-                if let Event::Whole(key, sums) = event {
-                    Change::sums(key, Some(sums))
-                        .inspect(|sums| sums.encode(&mut self.unjournaled));
-                }
-                events.push(event);
-            }
-            events.extend(pieces.into_iter().map(Event::Saved));
-        }
-    }
-
-    pub fn take_completed(&mut self) -> impl Iterator<Item = Event> + use<> {
-        let index = &mut self.catalog.index;
-        let completed = std::mem::take(&mut index.completed).into_iter();
-        let whole = |key| Some(Event::Whole(key, index.get(key)?.sums?));
-        completed.filter_map(whole).collect::<Vec<_>>().into_iter()
-    }
-}
+/// The index goes to every copy of the journal at the latest after this long, and to one after
+/// this much flow data. Recovery reads whatever it lacks.
+const INDEX_LINGER: Duration = Duration::from_secs(1);
+const MOST_UNJOURNALED_BYTES: u64 = 128 << 20;
 
 /// Figures that can be read without waiting for the ledger, which a snapshot holds for long.
 #[derive(Default)]
 pub struct Meters {
-    pub disk_bytes: AtomicU64,
+    /// Memory held by batches and changes until they are on disk.
+    pub buffered_bytes: AtomicUsize,
     pub segments: AtomicU64,
     pub flows: AtomicU64,
-    pub stalled_writes: AtomicU32,
-    pub bytes_written: AtomicU64,
     pub bytes_read: AtomicU64,
     pub syncs: AtomicU64,
     pub sync_nanos: AtomicU64,
-}
-
-impl Meters {
-    pub fn update(&self, catalog: &Catalog) {
-        self.disk_bytes.store(catalog.space.held_bytes, Relaxed);
-        self.segments.store(catalog.space.segment_count(), Relaxed);
-        self.flows.store(catalog.index.flow_count(), Relaxed);
-    }
+    pub failures: AtomicU64,
+    /// Bytes of pieces that were appended and that were reported. An empty one counts for one.
+    pub appended: AtomicU64,
+    pub reported: AtomicU64,
+    /// Changes whenever saved bytes are moved.
+    pub compactions: AtomicU64,
 }
 
 #[derive(Default)]
@@ -148,97 +48,177 @@ pub struct Outbox {
     pub events: Vec<Event>,
     /// The free space that the owner last heard of.
     pub free_bytes: u64,
+    /// The owner has been notified, and has not polled since.
+    pub notified: bool,
 }
 
-/// The disk, with all that is known of it or waits for it. No two locks are ever held together.
+/// The disks, with all that is known of them or waits for them. Locks are taken in the order of
+/// their fields.
 pub struct Storage {
     pub options: Options,
-    pub disk: Box<dyn Disk>,
+    pub volumes: Vec<Volume>,
+    pub ledger: Lock<Ledger>,
+    /// Only appends and discards take it, which their caller orders anyway.
+    pub era: Lock<Arc<Era>>,
+    pub queue: Lock<Queue>,
+    pub outbox: Lock<Outbox>,
+    pub recent: Lock<Recent>,
     pub pool: Pool,
-    pub recent: Mutex<Recent>,
-    pub queue: Mutex<Queue>,
-    /// Wakes workers. The last of them to leave a stopped store signals it too.
-    pub wake: Condvar,
-    pub ledger: Mutex<Ledger>,
-    pub outbox: Mutex<Outbox>,
     pub notify: Box<dyn Fn() + Send + Sync>,
     pub next_segment: AtomicU32,
-    /// The file system's size, which can grow while it is mounted.
-    pub total_bytes: AtomicU64,
-    /// The store was dropped or has failed.
+    /// The store was dropped.
     pub stopped: AtomicBool,
     pub meters: Meters,
 }
 
 impl Storage {
-    /// The bytes that segments may still grow by. Writes that were promised room may go on into
-    /// the space that is kept free, since to stop them would free nothing.
-    pub fn room(&self) -> u64 {
-        // A disk that cannot even say will fail its next write, with a better message.
-        let available = self.disk.available_bytes().unwrap_or(u64::MAX);
-        let capacity = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        let under_cap = capacity.saturating_sub(self.meters.disk_bytes.load(Relaxed));
-        available.saturating_sub(JOURNAL_HEADROOM).min(under_cap)
+    pub fn held_bytes(&self) -> u64 {
+        let held = self.volumes.iter().map(|v| v.held_bytes.load(Relaxed));
+        held.sum()
     }
 
-    pub fn free_bytes(&self) -> u64 {
-        if self.meters.stalled_writes.load(Relaxed) > 0 {
-            return 0;
-        }
-        let available = self.disk.available_bytes().unwrap_or(u64::MAX);
-        self.offer(available, self.meters.disk_bytes.load(Relaxed))
+    /// Asks the file systems afresh, but for those that may not answer.
+    pub fn measure(&self) {
+        let sound = |v: &&Volume| !v.down.load(Relaxed) && !v.hung.load(Relaxed);
+        self.volumes.iter().filter(sound).for_each(Volume::measure);
     }
 
-    /// What would be free if the file system were empty.
-    pub fn capacity_bytes(&self) -> u64 {
-        // Some file systems give no size.
-        let total = self.disk.total_bytes().ok().filter(|&total| total > 0);
-        self.total_bytes.store(total.unwrap_or(0), Relaxed);
-        self.offer(total.unwrap_or(u64::MAX), 0)
+    pub fn is_under_cap(&self) -> bool {
+        (self.options.capacity_bytes).is_none_or(|cap| self.held_bytes() < cap)
     }
 
-    /// How much more may be promised, when the store has `held` bytes and `available` are free.
-    fn offer(&self, available: u64, held: u64) -> u64 {
-        let kept = self.options.keep_free_bytes.unwrap_or_else(|| {
-            let least = self.total_bytes.load(Relaxed) / LEAST_KEPT_SHARE;
-            (available.saturating_add(held) / KEPT_SHARE).max(least.min(LEAST_KEPT_BYTES))
-        });
-        let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        let room = available.saturating_sub(kept.max(JOURNAL_HEADROOM));
-        let room = room.min(cap.saturating_sub(held));
+    /// What a volume's file system may be promised.
+    pub fn offer_of(&self, volume: VolumeId) -> u64 {
+        let own = &self.volumes[volume];
+        let sharing = (0..self.volumes.len()).filter(|&other| self.share_space(volume, other));
+        let held = sharing.map(|other| self.volumes[other].held_bytes.load(Relaxed));
+        own.offer(&self.options, own.available_bytes.load(Relaxed), held.sum())
+    }
+
+    fn share_space(&self, a: VolumeId, b: VolumeId) -> bool {
+        let [first, second] = [a, b].map(|v| self.volumes[v].file_system.load(Relaxed));
+        a == b || (first == second && first != UNSHARED)
+    }
+
+    /// Sums `offer` over the file systems of the volumes that `count`, within `most`.
+    fn sum(
+        &self,
+        count: impl Fn(&Volume) -> bool,
+        offer: impl Fn(VolumeId) -> u64,
+        most: u64,
+    ) -> u64 {
+        let counted = (0..self.volumes.len()).filter(|&volume| count(&self.volumes[volume]));
+        let is_first = |&v: &VolumeId| counted.clone().find(|&o| self.share_space(v, o)) == Some(v);
+        let offers = counted.clone().filter(is_first).map(offer);
+        let room = offers.fold(0, u64::saturating_add).min(most);
         room - room / OVERHEAD_SHARE
     }
 
-    /// Hands `events` to the owner, with news of the free space if it has changed much.
-    pub fn report(&self, events: Vec<Event>) {
+    pub fn free_bytes(&self) -> u64 {
+        // With no volume left, the failure may pass. The owner knows when to give up on that.
+        let is_up = |v: &Volume| !v.down.load(Relaxed) && !v.hung.load(Relaxed);
+        let any_up = self.volumes.iter().any(is_up);
+        let counts = |v: &Volume| !v.full.load(Relaxed) && (is_up(v) || !any_up);
+        let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
+        let under_cap = cap.saturating_sub(self.held_bytes());
+        self.sum(counts, |volume| self.offer_of(volume), under_cap)
+    }
+
+    /// What would be free if the file systems were empty.
+    pub fn capacity_bytes(&self) -> u64 {
+        let offer = |volume: VolumeId| {
+            let volume = &self.volumes[volume];
+            let total = Some(volume.total_bytes.load(Relaxed)).filter(|&total| total > 0);
+            volume.offer(&self.options, total.unwrap_or(u64::MAX), 0)
+        };
+        self.sum(
+            |_| true,
+            offer,
+            self.options.capacity_bytes.unwrap_or(u64::MAX),
+        )
+    }
+
+    /// Leaves `events` for the owner, who hears of them at the next [`Storage::announce`].
+    pub fn post(&self, events: Vec<Event>) {
+        let saved = events.iter().map(|event| match event {
+            Event::Saved(piece) => u64::from(piece.length.max(1)),
+            _ => 0,
+        });
+        self.meters.reported.fetch_add(saved.sum(), Relaxed);
         let mut outbox = self.outbox.lock();
-        if self.stopped.load(Relaxed) {
-            return;
-        }
-        let was_empty = outbox.events.is_empty();
-        match was_empty {
+        match outbox.events.is_empty() {
             true => outbox.events = events,
             false => outbox.events.extend(events),
         }
+    }
+
+    /// Notifies the owner of what was posted, and of the free space if that has changed much. Call
+    /// it with no lock held.
+    pub fn announce(&self) {
+        let mut outbox = self.outbox.lock();
         let free = self.free_bytes();
         if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / REPORTED_SHARE {
             outbox.free_bytes = free;
             outbox.events.push(Event::FreeSpace(free));
         }
-        let news = was_empty && !outbox.events.is_empty();
+        let news = !outbox.notified && !outbox.events.is_empty();
+        outbox.notified |= news;
         drop(outbox);
-        if news {
+        if news && !self.stopped.load(Relaxed) {
             (self.notify)();
         }
     }
 
-    /// Stops the store. Whatever is in flight is never reported.
-    pub fn fail(&self, error: Error) {
-        let mut outbox = self.outbox.lock();
-        if !self.stopped.swap(true, Relaxed) {
-            outbox.events.push(Event::Failed(error));
-            drop(outbox);
-            (self.notify)();
+    /// Unlocks a changed ledger, and returns the queue with the work that follows from the changes.
+    pub fn settle(&self, ledger: MutexGuard<Ledger>) -> MutexGuard<'_, Queue> {
+        let catalog = &ledger.catalog;
+        for (number, volume) in self.volumes.iter().enumerate() {
+            let held = catalog.space.held_bytes(number);
+            volume.held_bytes.store(held, Relaxed);
         }
+        let meters = &self.meters;
+        meters
+            .segments
+            .store(catalog.space.segment_count(), Relaxed);
+        meters.flows.store(catalog.index.flow_count(), Relaxed);
+        let urgent =
+            ledger.unjournaled_data_bytes > MOST_UNJOURNALED_BYTES || catalog.space.has_changed();
+        let is_behind = |copy: &Option<Vec<u8>>| copy.as_ref().is_none_or(|copy| !copy.is_empty());
+        let states = (ledger.unjournaled.iter().zip(0..))
+            .map(|(copy, volume)| (is_behind(copy), self.offer_of(volume) == 0));
+        let states: smallvec::SmallVec<[_; 16]> = states.collect();
+        drop(ledger);
+
+        let (catch_up_at, mut queue) = (Instant::now() + INDEX_LINGER, self.queue.lock());
+        for (seat, (behind, tight)) in queue.seats.iter_mut().zip(states) {
+            seat.catch_up_at = seat.catch_up_at.or(behind.then_some(catch_up_at));
+            seat.tight = tight;
+        }
+        if urgent {
+            queue.commit_within(Duration::ZERO);
+        }
+        queue.tidy_soon();
+        queue
+    }
+
+    /// Takes a part of a volume out of use until it is mended.
+    pub fn fail(&self, queue: &mut Queue, volume: VolumeId, part: Part, error: &Error) {
+        self.meters.failures.fetch_add(1, Relaxed);
+        let down = &self.volumes[volume].down;
+        down.fetch_or(part == Part::Segments, Relaxed);
+        if queue.seats[volume].fail(Instant::now(), part, error) {
+            self.notice(volume, format_args!("has failed: {error}"));
+        }
+    }
+
+    pub fn notice(&self, volume: VolumeId, what: std::fmt::Arguments) {
+        let name = self.volumes[volume].disk.name();
+        self.post(vec![Event::Notice(format!("the disk of {name} {what}"))]);
+    }
+
+    pub fn count_sync(&self, took: Duration) {
+        self.meters.syncs.fetch_add(1, Relaxed);
+        let nanos = took.as_nanos() as u64;
+        self.meters.sync_nanos.fetch_add(nanos, Relaxed);
     }
 }

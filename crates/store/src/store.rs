@@ -1,40 +1,44 @@
 //! The handle through which a host uses its storage.
 
-mod trials;
-
+use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
-use tagflow_protocol::io::Piece;
+use tagflow_protocol::io::{Concern, Piece};
 use tagflow_protocol::{Checksums, FlowKey, HostId, Ticket};
 
-use crate::buffer::{BUFFER_BYTES, Pool};
+use crate::buffer::BUFFER_BYTES;
 use crate::catalog::Change;
-use crate::disk::{Directory, Disk, Lock};
+use crate::directory::Directory;
+use crate::disk::Disk;
+use crate::era::Era;
+use crate::error::Context;
 use crate::fill::Fill;
 use crate::index::Target;
 use crate::queue::Queue;
-use crate::storage::{Meters, Storage};
-use crate::{Error, Reader, Recovered, faults, recover, worker};
+use crate::seat::Part;
+use crate::storage::Storage;
+use crate::{Error, Reader, Recovered, crew, faults, recover};
 
-/// How a store may use its disk and memory.
+/// How long a record or discard that nobody waits for may stay unsynced.
+const RECORD_LINGER: Duration = Duration::from_millis(100);
+
+/// How a store may use its disks and memory.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The most disk space that flow data may take. `None` leaves it to the file system.
+    /// The most disk space that flow data may take in all. `None` leaves it to the file systems.
     pub capacity_bytes: Option<u64>,
-    /// The space to leave to the file system's other users. `None` is about a tenth.
+    /// The space to leave to each file system's other users. `None` is about a tenth.
     pub keep_free_bytes: Option<u64>,
-    /// The host whose directory it must be.
+    /// The host whose directories they must be.
     pub host: HostId,
-    /// Obey the directory's [`faults::Switches`], which can destroy data.
+    /// Obey each directory's [`faults::Switches`], which can destroy data.
     pub fault_switches: bool,
     /// The most memory for bytes that are not yet synced. See [`Store::has_room`].
     pub buffer_bytes: usize,
-    /// A write starts once this much has gathered. Keep it well under what the protocol lets be
-    /// unsynced, or transfers will wait for a timer.
+    /// A write starts at the latest once this much has gathered.
     pub batch_bytes: usize,
     /// Bypass the page cache where the file system can.
     pub direct_io: bool,
@@ -69,118 +73,120 @@ pub enum Event {
     Persisted(u64),
     /// [`Store::free_bytes`] changed much.
     FreeSpace(u64),
-    /// A write or sync failed. No event follows: drop the store and open it again.
-    Failed(Error),
+    /// Some bytes of these flows were on a disk that has failed. Nothing of them is deleted.
+    Lost(Vec<FlowKey>),
+    /// For the log: a disk has failed, or works again.
+    Notice(String),
 }
 
 /// Counters and gauges, for metrics.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Stats {
     /// Whether the page cache is in fact bypassed.
     pub direct_io: bool,
     /// Whether writes are waiting for space.
     pub full: bool,
+    /// Why no disk can take flow bytes, or none can take records.
+    pub fault: Option<String>,
     pub disk_bytes: u64,
     pub free_bytes: u64,
     pub buffered_bytes: u64,
+    /// Whether any piece is still to be reported, and a count that grows when one is.
+    pub unsaved: bool,
+    pub progress: u64,
     pub segments: u64,
     pub flows: u64,
     pub bytes_written: u64,
     pub bytes_read: u64,
     pub syncs: u64,
     pub sync_nanos: u64,
+    /// Writes and syncs that failed.
+    pub failures: u64,
+    pub disks: Vec<DiskStats>,
 }
 
-/// One host's storage. No call but `open` and `drop` waits for the disk.
+/// The same for one directory.
+#[derive(Clone, Debug)]
+pub struct DiskStats {
+    pub path: String,
+    /// Why it takes no flow bytes or no records.
+    pub fault: Option<String>,
+    pub disk_bytes: u64,
+    /// Of its file system, which other directories may share.
+    pub free_bytes: u64,
+    pub bytes_written: u64,
+}
+
+/// One host's storage, for use from any thread. No call but `open` and `drop` waits for a write.
 ///
-/// Records and discards reach the disk in order, and before any later piece is reported saved.
-/// They do not wait for earlier pieces. Dropping a store is the same as a crash.
+/// Records and discards reach the disk in order, and before any later piece that they
+/// [concern](Concern) is reported saved. They do not wait for earlier pieces. What fails to be
+/// written is written again, on another disk or once its own works. Dropping a store is the same
+/// as a crash.
 pub struct Store {
     storage: Arc<Storage>,
-    _lock: Option<Lock>,
 }
 
 impl Store {
-    /// Creates or recovers the store in `directory`. `notify` is called from another thread when
-    /// events appear where [`Store::poll`] had left none.
+    /// Creates or recovers the store in `directories`, of which one must be readable. `notify` is
+    /// called, with no lock held, when events appear where [`Store::poll`] had left none.
     pub fn open(
-        directory: &Path,
+        directories: &[impl AsRef<Path>],
         options: Options,
         notify: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
-        let (disk, lock) = Directory::claim(directory, options.direct_io)?;
-        disk.belong_to(options.host)?;
-        let disk = match options.fault_switches {
-            true => faults::wrap(directory, disk),
-            false => Box::new(disk),
+        let disk = |path: &Path| {
+            let disk = Directory::new(path, options.host, options.direct_io);
+            match options.fault_switches {
+                true => faults::wrap(path, disk),
+                false => Box::new(disk),
+            }
         };
-        let (mut store, recovered) = Self::open_on(disk, options, notify)?;
-        store._lock = Some(lock);
-        Ok((store, recovered))
+        let disks = directories.iter().map(|path| disk(path.as_ref())).collect();
+        Self::open_on(disks, options, notify)
     }
 
-    /// The same on any disk, such as one that a test controls.
+    /// The same on any disks, such as those that a test controls.
     pub fn open_on(
-        disk: Box<dyn Disk>,
+        disks: Vec<Box<dyn Disk>>,
         mut options: Options,
         notify: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
         // Positions in a segment have 32 bits.
         options.segment_bytes = options.segment_bytes.min(1 << 30);
-        let pool = Pool::default();
-        let (journal, ledger, recovered) = recover::recover(&*disk, &pool)?;
-        let meters = Meters::default();
-        meters.update(&ledger.catalog);
-        let (next_piece, copying) = (ledger.catalog.next_piece, disk.writes_by_copying());
-        let mut queue = Queue::new(journal, next_piece, options.batch_bytes, copying);
-        // This journals what recovery found, and resumes any reclaiming that a crash cut short.
-        queue.commit_within(Duration::ZERO);
-        let storage = Arc::new(Storage {
-            total_bytes: disk.total_bytes().unwrap_or(0).into(),
-            options,
-            disk,
-            pool,
-            recent: Mutex::default(),
-            queue: Mutex::new(queue),
-            wake: Condvar::new(),
-            next_segment: ledger.catalog.next_segment.into(),
-            ledger: Mutex::new(ledger),
-            outbox: Mutex::default(),
-            notify: Box::new(notify),
-            stopped: AtomicBool::new(false),
-            meters,
-        });
-        let found = storage.ledger.lock().take_completed();
-        storage.outbox.lock().free_bytes = storage.free_bytes();
-        storage.report(found.collect());
+        let (storage, recovered) = recover::recover(disks, options, Box::new(notify))?;
         let store = Self {
-            storage,
-            _lock: None,
+            storage: Arc::new(storage),
         };
-        store.commit();
+        crew::start(&store.storage).to("start", "a disk thread")?;
+        store.storage.announce();
         Ok((store, recovered))
     }
 
     /// Whether the buffers can take more. If not, drop data before the protocol sees it.
     pub fn has_room(&self) -> bool {
-        self.storage.queue.lock().buffered_bytes < self.storage.options.buffer_bytes
+        self.storage.meters.buffered_bytes.load(Relaxed) < self.storage.options.buffer_bytes
     }
 
-    /// Gives a piece its place in the log. Its bytes are copied there when the result is dropped,
-    /// which a caller may put off until it has let go of its own locks.
+    /// Fixes a piece's order among the discards, and no more. Dropping the result does the work,
+    /// so put that off until your own locks are free. Results may be dropped in any order.
     pub fn append<'a>(&self, piece: Piece, bytes: &'a [u8]) -> Fill<'a> {
-        let gaps = self.storage.queue.lock().append(&self.storage.pool, piece);
-        Fill::new(self.storage.clone(), gaps, bytes)
+        Fill::new(self.storage.clone(), piece, bytes)
     }
 
     /// Sets or deletes a record.
     pub fn persist(&self, key: Vec<u8>, value: Option<Vec<u8>>, token: Option<u64>) {
-        let bytes = key.len() + value.as_ref().map_or(0, Vec::len);
+        let (bytes, concern) = (
+            key.len() + value.as_ref().map_or(0, Vec::len),
+            Concern::of(&key),
+        );
         let change = Change::Record {
             key: key.into(),
             value: value.map(Into::into),
         };
-        self.storage.queue.lock().change(change, bytes, token);
+        let mut queue = self.storage.queue.lock();
+        queue.changes.push(change, concern, token);
+        self.count_change(&mut queue, bytes, token.is_some());
     }
 
     /// Deletes all that has been appended for a coflow.
@@ -194,46 +200,91 @@ impl Store {
     }
 
     fn queue_discard(&self, target: Target) {
-        let mut queue = self.storage.queue.lock();
-        let before = queue.backlog.cut(target.ticket());
-        queue.change(Change::Discard { target, before }, 0, None);
+        let (mut era, mut queue) = (self.storage.era.lock(), self.storage.queue.lock());
+        Era::end(&mut era, target);
+        let (before, concern) = (queue.next_piece, Concern::Coflow(target.ticket()));
+        queue.era = era.number;
+        (queue.changes).push(Change::Discard { target, before }, concern, None);
+        self.count_change(&mut queue, 0, false);
     }
 
-    /// Starts on what the calls above queued. Call it at the end of each pass of the event loop.
+    fn count_change(&self, queue: &mut Queue, heap_bytes: usize, awaited: bool) {
+        let bytes = size_of::<Change>() + heap_bytes;
+        queue.changes.unapplied.bytes += bytes;
+        self.storage.meters.buffered_bytes.fetch_add(bytes, Relaxed);
+        let urgent = awaited || queue.changes.unapplied.bytes > BUFFER_BYTES;
+        queue.commit_within(if urgent {
+            Duration::ZERO
+        } else {
+            RECORD_LINGER
+        });
+    }
+
+    /// Starts on the records and discards that are queued. It may wake a thread, so call it with
+    /// no lock held.
     pub fn commit(&self) {
-        worker::schedule(&self.storage, &mut self.storage.queue.lock());
+        crew::schedule(&self.storage, self.storage.queue.lock());
     }
 
     /// Takes the waiting events.
     pub fn poll(&self) -> Vec<Event> {
-        std::mem::take(&mut self.storage.outbox.lock().events)
+        let mut outbox = self.storage.outbox.lock();
+        outbox.notified = false;
+        take(&mut outbox.events)
     }
 
-    /// Bytes of flow data that the disk can still take. It asks the file system afresh.
+    /// Bytes of flow data that the disks can still take. It asks the file systems afresh.
     pub fn free_bytes(&self) -> u64 {
+        self.storage.measure();
         self.storage.free_bytes()
     }
 
-    /// Bytes of flow data that the disk could take if it were empty.
+    /// Bytes of flow data that the disks could take if they were empty.
     pub fn capacity_bytes(&self) -> u64 {
         self.storage.capacity_bytes()
     }
 
     pub fn stats(&self) -> Stats {
-        let meters = &self.storage.meters;
-        let buffered_bytes = self.storage.queue.lock().buffered_bytes as u64;
+        let (storage, meters) = (&self.storage, &self.storage.meters);
+        let free_bytes = self.free_bytes();
+        let queue = storage.queue.lock();
+        let faults = queue.seats.iter().map(|seat| {
+            let fault = seat.fault(Part::Segments).or(seat.fault(Part::Journal));
+            fault.cloned()
+        });
+        let (faults, fault): (Vec<_>, _) = (faults.collect(), queue.fault());
+        drop(queue);
+        let disks =
+            (storage.volumes.iter().zip(faults).enumerate()).map(|(at, (volume, fault))| {
+                let hung = volume.hung.load(Relaxed);
+                let fault = fault.or(hung.then(|| "its writes do not end".into()));
+                DiskStats {
+                    path: volume.disk.name(),
+                    disk_bytes: volume.held_bytes.load(Relaxed),
+                    free_bytes: fault.as_ref().map_or(storage.offer_of(at), |_| 0),
+                    bytes_written: volume.bytes_written.load(Relaxed),
+                    fault,
+                }
+            });
+        let disks: Vec<_> = disks.collect();
+        let progress = meters.reported.load(Relaxed);
         Stats {
-            direct_io: self.storage.disk.is_direct(),
-            full: meters.stalled_writes.load(Relaxed) > 0,
-            disk_bytes: meters.disk_bytes.load(Relaxed),
-            free_bytes: self.free_bytes(),
-            buffered_bytes,
+            direct_io: storage.volumes.iter().all(|v| v.disk.is_direct()),
+            full: free_bytes == 0 && storage.volumes.iter().any(|v| v.full.load(Relaxed)),
+            fault,
+            disk_bytes: storage.held_bytes(),
+            free_bytes,
+            buffered_bytes: meters.buffered_bytes.load(Relaxed) as u64,
+            unsaved: meters.appended.load(Relaxed) > progress,
+            progress,
             segments: meters.segments.load(Relaxed),
             flows: meters.flows.load(Relaxed),
-            bytes_written: meters.bytes_written.load(Relaxed),
+            bytes_written: disks.iter().map(|disk| disk.bytes_written).sum(),
             bytes_read: meters.bytes_read.load(Relaxed),
             syncs: meters.syncs.load(Relaxed),
             sync_nanos: meters.sync_nanos.load(Relaxed),
+            failures: meters.failures.load(Relaxed),
+            disks,
         }
     }
 
@@ -243,14 +294,11 @@ impl Store {
 }
 
 impl Drop for Store {
-    /// Waits for the writes under way, since the directory may be opened again at once.
+    /// Waits for the writes under way, since the directories may be opened again at once.
     fn drop(&mut self) {
         self.storage.stopped.store(true, Relaxed);
-        let mut queue = self.storage.queue.lock();
-        self.storage.wake.notify_all();
-        self.storage
-            .wake
-            .wait_while(&mut queue, |queue| queue.workers > 0);
-        queue.abandon();
+        crew::dismiss(&self.storage);
+        self.storage.queue.lock().abandon();
+        (self.storage.volumes.iter()).for_each(|volume| volume.disk.detach());
     }
 }

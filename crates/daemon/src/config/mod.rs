@@ -1,5 +1,6 @@
 //! A host's configuration: one TOML file, the cluster's host list, and the host's private key.
 
+mod directories;
 mod hosts;
 mod keys;
 mod provision;
@@ -16,6 +17,7 @@ use tagflow_protocol::control::{self, Quota};
 use tagflow_protocol::transport::Policy;
 use tagflow_protocol::{HostId, MILLISECOND};
 
+pub use directories::Directories;
 pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList};
 pub use keys::{PrivateKey, PublicKey};
@@ -103,10 +105,10 @@ impl Link {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Storage {
-    pub dir: PathBuf,
-    /// The most disk space to use. `None` is all but `keep_free_bytes`.
+    pub dir: Directories,
+    /// The most disk space to use in all. `None` is all but `keep_free_bytes`.
     pub max_bytes: Option<u64>,
-    /// The space to leave to the file system's other users. `None` is about a tenth.
+    /// The space to leave to each file system's other users. `None` is about a tenth.
     pub keep_free_bytes: Option<u64>,
     /// Whether to bypass the page cache, where the file system allows it.
     pub direct_io: bool,
@@ -254,7 +256,6 @@ impl Config {
         let fixed = [
             &mut config.hosts_file,
             &mut config.key_file,
-            &mut config.storage.dir,
             &mut config.api.socket,
         ];
         let narrowed = config
@@ -262,7 +263,8 @@ impl Config {
             .iter_mut()
             .flat_map(|t| &mut t.roots)
             .flatten();
-        for path in fixed.into_iter().chain(&mut config.roots).chain(narrowed) {
+        let listed = config.roots.iter_mut().chain(&mut config.storage.dir.0);
+        for path in fixed.into_iter().chain(listed).chain(narrowed) {
             *path = base.join(&path);
         }
         Ok(config)

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use tagflow_protocol::control::{self, Plane};
@@ -16,7 +16,7 @@ use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
 use super::hub::{Hub, Outside, State};
 use super::limits::Limits;
-use super::node::{End, Lasting, Node};
+use super::node::{Lasting, Node};
 use super::rota::{Rota, Timing};
 use super::sizing::{Sizing, transport_for};
 use super::sources::Sources;
@@ -30,8 +30,6 @@ use crate::priority::Ration;
 use crate::seal::{Peers, Settings};
 use crate::source::{Opener, Wait};
 
-/// How often mail is refused while the disk is being recovered.
-const MAIL_PAUSE: Duration = Duration::from_millis(20);
 /// The share of a core, and the burst, for which control work has real-time priority.
 const CONTROL_RATION: (u64, Nanos) = (60, 200 * MILLISECOND);
 
@@ -77,7 +75,7 @@ impl Driver {
             peers: Peers::new(settings, key, hosts, random() as u32),
             limits: Limits::new(&config, realtime),
             disk: DiskHealth::default(),
-            wall: WallClock::new(&config.storage.dir, environment.fault_switches),
+            wall: WallClock::new(&config.storage.dir[0], environment.fault_switches),
             ration: realtime.then(|| Ration::new(CONTROL_RATION.0, CONTROL_RATION.1)),
         };
         let driver = Self {
@@ -106,16 +104,19 @@ impl Driver {
                 recovered => break recovered?,
             }
         };
-        let running = driver.serve(recovered, lasting, true)?;
+        let running = driver.serve(recovered, lasting)?;
         tracing::info!(host = config.host, %address, policy = %link.policy, gbps = link.gbps, lanes = sizing.lanes, "started");
-        Ok(move || driver.run(running))
+        Ok(move || {
+            running.wait();
+            driver.environment.reader.write().unwrap().take();
+        })
     }
 
     /// Recovers the disk, and starts the control plane from what it holds.
     fn recover(&self, lasting: &mut Lasting) -> Result<Recovered> {
         let (config, hosts) = self.environment.settings.read().unwrap().clone();
-        let mut options = tagflow_store::Options {
-            // 16 ms of the link, which is a third of what the transport lets be unsynced.
+        let options = tagflow_store::Options {
+            // 16 ms of the link.
             batch_bytes: (config.link.gbps * 2e6) as usize,
             capacity_bytes: config.storage.max_bytes,
             keep_free_bytes: config.storage.keep_free_bytes,
@@ -124,15 +125,8 @@ impl Driver {
             fault_switches: self.environment.fault_switches,
             ..Default::default()
         };
-        if lasting.disk.is_broken() {
-            // The store then never has room, so whatever data arrives is dropped.
-            options.buffer_bytes = 0;
-        }
         let bell = self.outside.mailer.bell.clone();
         let (store, found) = Store::open(&config.storage.dir, options, move || bell.ring())?;
-        if lasting.disk.doubts_journal() {
-            store.try_journal()?;
-        }
         for damage in &found.damage {
             tracing::warn!(damage, "the disk has lost data");
         }
@@ -166,7 +160,6 @@ impl Driver {
         );
         plane.handle_disk_capacity(now, store.capacity_bytes());
         plane.handle_free_space(now, store.free_bytes());
-        plane.handle_disk_fault(now, lasting.disk.fault().cloned());
         *self.environment.reader.write().unwrap() = Some(store.reader());
         Ok(Recovered {
             boot,
@@ -177,7 +170,7 @@ impl Driver {
     }
 
     /// Starts the threads of a boot.
-    fn serve(&self, recovered: Recovered, lasting: Lasting, first: bool) -> Result<Running> {
+    fn serve(&self, recovered: Recovered, lasting: Lasting) -> Result<Running> {
         let (Sizing { lanes, workers, .. }, outside) = (self.sizing, &self.outside);
         let (sockets, roots) = (&outside.sockets, &self.environment.roots);
         let transport = Transport::new(outside.host, self.transport.clone(), random());
@@ -194,7 +187,7 @@ impl Driver {
             lasting,
             trimmer: Default::default(),
         });
-        for limit in node.limits_met(&hub).into_iter().filter(|_| first) {
+        for limit in node.limits_met(&hub) {
             tracing::warn!("{limit}");
         }
         node.perform(&hub);
@@ -222,50 +215,6 @@ impl Driver {
         (0..workers).for_each(|worker| hub.wake(Some(worker)));
         Ok(Running { hub, threads })
     }
-
-    fn run(self, mut running: Running) {
-        loop {
-            let (end, node, saved) = running.wait();
-            self.environment.reader.write().unwrap().take();
-            let (timeout, mut lasting) = (node.host_timeout(), node.lasting);
-            match end {
-                End::Stopped => return,
-                End::DiskMended => {}
-                End::DiskFailed(error) => {
-                    (lasting.disk).on_failure(clock::now(), saved, &error, timeout)
-                }
-            }
-            drop((node.calls, node.sources, node.plane));
-            let Some(recovered) = self.recover_again(&mut lasting, timeout) else {
-                return;
-            };
-            running = (self.serve(recovered, lasting, false)).expect("as many threads ran before");
-        }
-    }
-
-    /// Recovers as soon as the disk allows, refusing calls meanwhile. `None` is an order to stop.
-    fn recover_again(&self, lasting: &mut Lasting, host_timeout: Nanos) -> Option<Recovered> {
-        let (mut attempts, mut draining) = (0, None);
-        loop {
-            let until = Instant::now() + lasting.disk.pause(attempts, host_timeout);
-            while Instant::now() < until {
-                match self.environment.mailer.take() {
-                    Some(Mail::Stop) => return None,
-                    Some(Mail::Drain(wanted)) => draining = Some(wanted),
-                    Some(_) => {}
-                    None => thread::sleep(MAIL_PAUSE),
-                }
-            }
-            match self.recover(lasting) {
-                Ok(mut recovered) => {
-                    draining.inspect(|&wanted| recovered.plane.set_draining(wanted));
-                    return Some(recovered);
-                }
-                Err(error) => tracing::error!("cannot recover the disk: {error:#}"),
-            }
-            attempts = attempts.saturating_add(1);
-        }
-    }
 }
 
 struct Running {
@@ -274,8 +223,8 @@ struct Running {
 }
 
 impl Running {
-    /// Waits for the boot to end, and closes its store. Also says whether it saved any bytes.
-    fn wait(mut self) -> (End, Node, bool) {
+    /// Waits for the host to stop, and closes its store.
+    fn wait(mut self) {
         while self.hub.lock().end.is_none() {
             thread::park();
         }
@@ -289,9 +238,6 @@ impl Running {
             }
             thread::sleep(Duration::from_millis(1));
         };
-        let (state, _store) = hub.into_parts();
-        let saved = state.transport.counters().bytes_saved > 0;
-        let node = state.node.expect("no worker has it");
-        (state.end.expect("it has ended"), *node, saved)
+        drop(hub);
     }
 }

@@ -124,10 +124,6 @@ impl Hub {
         self.state.lock()
     }
 
-    pub fn into_parts(self) -> (State, Store) {
-        (self.state.into_inner(), self.store)
-    }
-
     /// Lets go of the latch, sends the transport's frames, and makes sure that another worker will
     /// look while this one is busy.
     pub fn release(&self, now: Nanos, mut state: MutexGuard<State>) {

@@ -93,7 +93,12 @@ impl Node {
 
     pub fn limits_met(&self, hub: &Hub) -> Vec<String> {
         let path = hub.lock().transport.narrowest_path(clock::now());
-        let mut met = (self.lasting.limits).met(&hub.outside.sockets, &hub.store.stats(), path);
+        let store = hub.store.stats();
+        let mut met = (self.lasting.limits).met(&hub.outside.sockets, &store, path);
+        met.extend(store.disks.iter().filter_map(|disk| {
+            let (path, cause) = (&disk.path, disk.fault.as_ref()?);
+            Some(format!("the disk of {path} is out of use: {cause}"))
+        }));
         met.extend(self.lasting.disk.fault().map(|cause| {
             format!("the disk cannot be written, so this host receives nothing: {cause}")
         }));
@@ -119,15 +124,16 @@ impl Node {
         let (sent, received) = hub.outside.sockets.traffic();
         let mut sealing = self.lasting.peers.counters();
         sealing.wrong_version = self.lasting.limits.wrong_versions;
+        let store = hub.store.stats();
         Snapshot {
             uptime: Duration::from_nanos(now),
             transport,
             control: self.plane.stats(),
-            store: hub.store.stats(),
+            disk_failures: store.failures,
+            store,
             uplink: uplink.into_iter().map(entry).collect(),
             downlink: downlink.into_iter().map(entry).collect(),
             disk_bound,
-            disk_failures: self.lasting.disk.failures,
             disk_fault: self.lasting.disk.fault().cloned(),
             sent,
             received,

@@ -72,7 +72,7 @@ impl Engine {
         Self::start_with(config_path, false)
     }
 
-    /// With `fault_switches`, the host obeys the files in its data directory's `faults` folder.
+    /// With `fault_switches`, the host obeys the files in its data directories' `faults` folders.
     pub fn start_with(config_path: &Path, fault_switches: bool) -> Result<Self> {
         let (config, hosts, key) = load(config_path)?;
         let listed = hosts.get(config.host).map(|entry| entry.address);
@@ -80,8 +80,9 @@ impl Engine {
             let (host, list) = (config.host, config.hosts_file.display());
             format!("host {host} is not in the host list {list}")
         })?;
-        let data = &config.storage.dir;
-        let roots = Roots::new(&config.roots, &[config_path, &config.key_file, data])?;
+        let mut private = vec![config_path, &config.key_file];
+        private.extend(config.storage.dir.iter().map(PathBuf::as_path));
+        let roots = Roots::new(&config.roots, &private)?;
         let confined = Confined::new(&roots, &config.tenants)?;
         let roots = Arc::new(roots);
 

@@ -31,8 +31,6 @@ const FLOWS_PER_HOLD: usize = 64;
 /// Why a boot ended.
 pub enum End {
     Stopped,
-    DiskFailed(tagflow_store::Error),
-    DiskMended,
 }
 
 /// What outlasts a boot.
@@ -117,7 +115,7 @@ impl Node {
                 Post::WrongVersion(from, version) => {
                     self.lasting.limits.wrong_version(now, from, version)
                 }
-                Post::Disk(event) => self.handle_disk(now, event)?,
+                Post::Disk(event) => self.handle_disk(now, event),
             }
         }
         self.plane.handle_notices(now);
@@ -125,8 +123,8 @@ impl Node {
             self.plane.handle_datagram(now, from, &bytes);
         }
         let (timeout, disk) = (self.host_timeout(), &mut self.lasting.disk);
-        if disk.is_due(now) && disk.look(now, &mut self.plane, &hub.store, timeout) {
-            return Err(End::DiskMended);
+        if disk.is_due(now) {
+            disk.look(now, &mut self.plane, &hub.store, timeout);
         }
         for mail in std::iter::from_fn(|| hub.outside.mailer.take()).take(MAIL_PER_PASS) {
             if let Mail::Stop = mail {
@@ -139,16 +137,18 @@ impl Node {
         Ok(())
     }
 
-    /// After an error nothing more may be acknowledged.
-    fn handle_disk(&mut self, now: Nanos, event: Event) -> Result<(), End> {
+    fn handle_disk(&mut self, now: Nanos, event: Event) {
         match event {
             Event::Saved(_) => unreachable!("the transport takes these"),
             Event::Whole(key, sums) => self.plane.handle_checksum(key, sums.crc32c),
             Event::Persisted(token) => self.plane.handle_persisted(now, token),
             Event::FreeSpace(bytes) => self.plane.handle_free_space(now, bytes),
-            Event::Failed(error) => return Err(End::DiskFailed(error)),
+            Event::Lost(keys) => self.handle_damage(now, &keys, "their disk has failed"),
+            Event::Notice(notice) => {
+                tracing::warn!("{notice}");
+                self.lasting.disk.watch();
+            }
         }
-        Ok(())
     }
 
     pub fn host_timeout(&self) -> Nanos {
@@ -211,8 +211,6 @@ impl Node {
     fn queue_for_disk(&self, hub: &Hub, work: Output) -> Option<Fill<'static>> {
         match work {
             Output::Persist { key, value, token } => hub.store.persist(key, value, token),
-            // A write of flow bytes would only end this boot too.
-            Output::AppendEmpty(_) if self.lasting.disk.is_broken() => {}
             Output::AppendEmpty(piece) => return Some(hub.store.append(piece, &[])),
             Output::DiscardFlow(key) => hub.store.discard_flow(key),
             Output::Discard(ticket) => hub.store.discard(ticket),

@@ -16,7 +16,7 @@ pub struct Snapshot {
     pub downlink: Vec<QueueEntry>,
     /// Whether credit is being withheld because the disk is behind.
     pub disk_bound: bool,
-    /// Failed writes or syncs, each of which made the host recover its disk and boot anew.
+    /// Failed writes or syncs.
     pub disk_failures: u64,
     /// Why the host can write no flow bytes.
     pub disk_fault: Option<String>,

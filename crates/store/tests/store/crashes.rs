@@ -6,8 +6,8 @@ use std::ops::Range;
 
 use fastrand::Rng;
 use rangemap::RangeSet;
-use tagflow_protocol::{FlowKey, Stamp};
-use tagflow_store::{Options, Store};
+use tagflow_protocol::{FlowKey, Stamp, Ticket};
+use tagflow_store::Options;
 
 use crate::memory::MemoryDisk;
 use crate::{Flow, Host};
@@ -33,6 +33,8 @@ struct Model {
     states: Vec<Records>,
     /// The most changes that are known to be synced.
     synced: usize,
+    /// The coflow of each discard, by its count. Other coflows' pieces do not wait for it.
+    discards: BTreeMap<usize, Ticket>,
 }
 
 impl Model {
@@ -51,9 +53,10 @@ impl Model {
             .persist(key, value, wait.then_some(self.changes() as u64));
     }
 
-    fn discard(&mut self, covers: impl Fn(FlowKey) -> bool) {
+    fn discard(&mut self, ticket: Ticket, covers: impl Fn(FlowKey) -> bool) {
         self.states.push(self.states[self.changes()].clone());
         let changes = self.changes();
+        self.discards.insert(changes, ticket);
         for version in self
             .versions
             .iter_mut()
@@ -73,11 +76,11 @@ impl Model {
             }
             4 => {
                 host.store.discard(flow.key.ticket);
-                self.discard(|key| key.ticket == flow.key.ticket);
+                self.discard(flow.key.ticket, |key| key.ticket == flow.key.ticket);
             }
             5 => {
                 host.store.discard_flow(flow.key);
-                self.discard(|key| key == flow.key);
+                self.discard(flow.key.ticket, |key| key == flow.key);
             }
             6..10 => host.wait_for_pieces(),
             10..16 => host.store.commit(),
@@ -102,8 +105,8 @@ impl Model {
     }
 
     /// Lets a backlog form, so that later coflows pass earlier ones and discards meet both.
-    fn pile_up(&mut self, host: &mut Host, disk: &MemoryDisk, rng: &mut Rng) {
-        disk.hold_syncs(Some("segment"));
+    fn pile_up(&mut self, host: &mut Host, disks: &[MemoryDisk], rng: &mut Rng) {
+        disks.iter().for_each(|d| d.hold_syncs(Some("segment")));
         for (index, coflow) in (0..).zip([4; 8].into_iter().chain(5..8)) {
             let mut flow = Flow::new(coflow, index, rng.u64(1 << 20..4 << 20));
             flow.meta.stamp = Stamp::Quiet(rng.u64(..));
@@ -114,8 +117,8 @@ impl Model {
         }
         let ticket = Flow::new(rng.u64(4..9), 0, 0).key.ticket;
         host.store.discard(ticket);
-        self.discard(|key| key.ticket == ticket);
-        disk.hold_syncs(None);
+        self.discard(ticket, |key| key.ticket == ticket);
+        disks.iter().for_each(|disk| disk.hold_syncs(None));
     }
 
     fn note_reports(&mut self, host: &mut Host) {
@@ -133,7 +136,9 @@ impl Model {
                     .acknowledged
                     .insert(piece.offset..piece.offset + u64::from(piece.length));
             }
-            self.synced = self.synced.max(version.born);
+            let concerns =
+                |count: &usize| (self.discards.get(count)).is_none_or(|t| *t == piece.key.ticket);
+            self.synced = self.synced.max((0..=version.born).rfind(concerns).unwrap());
         }
     }
 
@@ -227,7 +232,10 @@ impl Version {
 
 fn run(seed: u64) {
     let rng = &mut Rng::with_seed(seed);
-    let disk = MemoryDisk::default();
+    let disks: Vec<_> = (0..[1, 1, 2, 3][seed as usize / 4 % 4])
+        .map(|_| MemoryDisk::default())
+        .collect();
+    let set_fuses = |fuse| disks.iter().for_each(|disk| disk.state().fuse = fuse);
     let options = Options {
         segment_bytes: 1 << rng.u32(12..20),
         ..Options::default()
@@ -239,38 +247,40 @@ fn run(seed: u64) {
     for boot in 0..8 {
         // Recovery itself may be cut short.
         if rng.u8(..4) == 0 {
-            disk.state().fuse = Some(rng.u32(..12));
-            drop(Store::open_on(
-                Box::new(disk.clone()),
-                options.clone(),
-                || {},
-            ));
-            disk.state().fuse = None;
+            set_fuses(Some(rng.u32(..12)));
+            drop(Host::on_all(&disks, options.clone()));
+            set_fuses(None);
         }
-        let mut host = Host::on(&disk, options.clone());
+        let mut host = Host::on_all(&disks, options.clone()).unwrap();
         model = model.check(&host, rng);
-        match rng.u8(..4) {
+        // The store goes on after a failed sync, and without one of several disks.
+        let (disk, fault) = (&disks[rng.usize(..disks.len())], rng.u8(..4));
+        match fault {
             0 => disk.state().bad_sync = Some(rng.u32(..40)),
             1 => disk.state().fuse = Some(rng.u32(..3)),
             _ => disk.state().fuse = Some(rng.u32(..150)),
         }
+        host.gives_up = fault > 0 && (disks.len() == 1 || rng.bool());
         if boot == 6 && seed.is_multiple_of(3) {
-            model.pile_up(&mut host, &disk, rng);
+            model.pile_up(&mut host, &disks, rng);
         }
         for _ in 0..rng.u32(..300) {
             model.step(&mut host, rng);
-            if host.failure.is_some() {
+            if host.has_given_up() {
                 break;
             }
         }
-        disk.state().fuse = Some(0);
+        set_fuses(Some(0));
         model.note_reports(&mut host);
         drop(host);
-        if rng.bool() {
-            disk.cut_power(rng);
+        let cut = rng.bool();
+        for disk in &disks {
+            if cut {
+                disk.cut_power(rng);
+            }
+            let mut state = disk.state();
+            (state.fuse, state.bad_sync) = (None, None);
         }
-        let mut state = disk.state();
-        (state.fuse, state.bad_sync) = (None, None);
     }
 }
 

@@ -39,16 +39,20 @@ fn a_short_or_missing_segment_is_never_read_as_a_short_flow() {
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
     let flow = Flow::new(1, 0, 1_500_000);
-    host.save(flow);
+    // One write at a time, so that all go to one segment.
+    for start in (0..1_500_000).step_by(100_000) {
+        host.append(flow, start..start + 100_000);
+        host.wait_for_pieces();
+    }
     host.set("index", None);
     disk.edit(SEGMENT, |bytes| bytes.truncate(1_200_001));
     assert_damaged(&host, flow, "cut short");
 
     drop(host);
     let host = Host::on(&disk, Options::default());
-    assert_eq!(host.durable_at_boot(flow), Some(1 << 20));
+    assert_eq!(host.durable_at_boot(flow), Some(1_100_000));
     assert!(host.found.damage[0].contains(SEGMENT));
-    assert_damaged(&host, flow, "lacks byte 1048576");
+    assert_damaged(&host, flow, "lacks byte 1100000");
     disk.remove(SEGMENT).unwrap();
     assert!(matches!(
         host.read(flow, 0..1),
@@ -233,4 +237,27 @@ fn a_bad_sector_is_blamed_on_the_flow_that_lies_on_it() {
     assert!(matches!(read, Err(ReadError::Damaged { key, .. }) if key == flows[1].key));
     drop(host);
     Host::on(&disk, Options::default());
+}
+
+#[test]
+fn a_disk_that_turns_read_only_serves_reads_and_says_so_even_after_a_restart() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let flow = Flow::new(1, 0, 50_000);
+    host.save(flow);
+    disk.state().read_only = true;
+    for _ in 0..2 {
+        host.store.persist(b"key".into(), Some(vec![]), Some(0));
+        host.store.commit();
+        eventually("it says why", || host.store.stats().fault.is_some());
+        host.assert_holds(flow);
+        host.poll();
+        assert!(host.tokens.is_empty() && host.lost.is_empty());
+        drop(host);
+        host = Host::on(&disk, Options::default());
+    }
+    disk.state().read_only = false;
+    host.set("key", Some(b"value"));
+    host.save(Flow::new(1, 1, 10));
+    host.assert_holds(flow);
 }

@@ -5,7 +5,7 @@ use std::fs;
 use tagflow_store::faults::Switches;
 use tagflow_store::{Error, FORMAT_VERSION, Options};
 
-use crate::{Flow, Host};
+use crate::{Flow, Host, eventually};
 
 #[test]
 fn flows_and_records_outlast_a_restart_with_and_without_direct_io() {
@@ -66,7 +66,7 @@ fn switches_do_nothing_unless_the_options_say_so() {
     switches.fail_next_sync().unwrap();
     let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
     host.save(Flow::new(1, 0, 9_000));
-    assert!(host.failure.is_none() && switches.sync_will_fail());
+    assert!(host.store.stats().failures == 0 && switches.sync_will_fail());
 }
 
 #[test]
@@ -97,45 +97,76 @@ fn nothing_is_acknowledged_in_a_deleted_segment() {
     }
     let later = Flow::new(1, 1, 9_000);
     host.save(later);
-    // It may have gone to a new segment.
-    match host.failure {
-        Some(_) => assert!(host.saved.iter().all(|piece| piece.key != later.key)),
-        None => host.assert_holds(later),
-    }
+    host.assert_holds(later);
 }
 
 #[test]
-fn trials_tell_which_writes_fail() {
-    let directory = tempfile::tempdir().unwrap();
-    let switches = Switches::install(directory.path()).unwrap();
-    let works = [None, Some("segment"), Some("journal")].map(|failing| {
-        switches.fail_writes(failing).unwrap();
-        let host = Host::in_directory(directory.path(), with_switches()).unwrap();
-        let journal = host.store.try_journal();
-        (journal.is_ok(), host.store.segment_trial()().is_ok())
-    });
-    assert_eq!(works, [(true, true), (true, false), (false, true)]);
-}
-
-#[test]
-fn nothing_is_acknowledged_after_a_failed_sync() {
+fn bytes_that_a_failed_sync_destroyed_are_written_again_before_they_are_acknowledged() {
     let directory = tempfile::tempdir().unwrap();
     let switches = Switches::install(directory.path()).unwrap();
     let mut host = Host::in_directory(directory.path(), with_switches()).unwrap();
-    let (before, lost) = (Flow::new(1, 0, 9_000), Flow::new(1, 1, 9_000));
+    let (before, hit) = (Flow::new(1, 0, 9_000), Flow::new(1, 1, 9_000));
     host.save(before);
     host.set("index", None);
     switches.fail_next_sync().unwrap();
-    host.save(lost);
-    assert!(matches!(host.failure, Some(Error::Sync { .. })));
-    assert!(host.saved.iter().all(|piece| piece.key == before.key));
+    host.save(hit);
+    switches.fail_next_sync().unwrap();
+    host.set("key", Some(b"value"));
+    assert_eq!(host.store.stats().failures, 2);
     drop(host);
 
-    let mut host = Host::in_directory(directory.path(), with_switches()).unwrap();
-    assert_eq!(host.durable_at_boot(lost), None);
+    let host = Host::in_directory(directory.path(), with_switches()).unwrap();
+    assert_eq!(host.found.records, [(b"key".to_vec(), b"value".to_vec())]);
     host.assert_holds(before);
-    host.save(lost);
-    host.assert_holds(lost);
+    host.assert_holds(hit);
+}
+
+#[test]
+fn records_go_on_while_segments_cannot_be_written() {
+    let directory = tempfile::tempdir().unwrap();
+    let switches = Switches::install(directory.path()).unwrap();
+    let mut host = Host::in_directory(directory.path(), with_switches()).unwrap();
+    switches.fail_writes(Some("segment")).unwrap();
+    let flow = Flow::new(1, 0, 9_000);
+    host.append(flow, 0..9_000);
+    eventually("it says why", || host.store.stats().fault.is_some());
+    host.set("key", Some(b"value"));
+    assert_eq!(host.saved, []);
+    switches.fail_writes(None).unwrap();
+    host.wait_for_pieces();
+    host.assert_holds(flow);
+}
+
+/// An unmounted disk is the same: its path leads to another directory.
+#[test]
+fn files_stay_in_the_directory_that_was_measured_when_its_path_leads_elsewhere() {
+    let root = tempfile::tempdir().unwrap();
+    let [path, moved] = ["data", "moved"].map(|name| root.path().join(name));
+    let mut host = Host::in_directory(&path, Options::default()).unwrap();
+    fs::rename(&path, &moved).unwrap();
+    fs::create_dir(&path).unwrap();
+    let flow = Flow::new(1, 0, 9_000);
+    host.save(flow);
+    host.assert_holds(flow);
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+}
+
+#[test]
+fn a_directory_that_is_replaced_is_used_again_and_its_flows_are_reported_lost() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("data");
+    let mut host = Host::in_directory(&path, Options::default()).unwrap();
+    let (old, new) = (Flow::new(1, 0, 9_000), Flow::new(1, 1, 9_000));
+    host.set("key", Some(b"value"));
+    host.save(old);
+    fs::remove_dir_all(&path).unwrap();
+    host.save(new);
+    assert_eq!(host.lost, [old.key]);
+    drop(host);
+
+    let host = Host::in_directory(&path, Options::default()).unwrap();
+    assert_eq!(host.found.records, [(b"key".to_vec(), b"value".to_vec())]);
+    host.assert_holds(new);
 }
 
 #[test]

@@ -7,7 +7,9 @@ mod directory;
 mod memory;
 mod ordering;
 mod recent;
+mod several;
 mod space;
+mod threads;
 
 use std::ops::Range;
 use std::path::Path;
@@ -52,6 +54,19 @@ impl Flow {
         self.meta.stamp.opening().unwrap_or(0)
     }
 
+    /// Shorter flows have the better rank.
+    fn piece(&self, range: Range<u64>) -> Piece {
+        Piece {
+            key: self.key,
+            meta: self.meta,
+            offset: range.start,
+            length: (range.end - range.start) as u32,
+            handle: self.opening(),
+            rank: self.meta.length,
+            awaited: false,
+        }
+    }
+
     /// Differs with the stamp and the offset, so misplaced bytes show.
     fn bytes(&self, range: Range<u64>) -> Vec<u8> {
         let seed = fastrand::Rng::with_seed(self.opening()).u64(..) | 1;
@@ -71,7 +86,10 @@ struct Host {
     whole: Vec<(FlowKey, Checksums)>,
     tokens: Vec<u64>,
     free_space: Vec<u64>,
-    failure: Option<Error>,
+    lost: Vec<FlowKey>,
+    notices: Vec<String>,
+    /// Waits end once no disk works.
+    gives_up: bool,
 }
 
 impl Host {
@@ -90,44 +108,39 @@ impl Host {
             whole: Vec::new(),
             tokens,
             free_space,
-            failure: None,
+            lost: Vec::new(),
+            notices: Vec::new(),
+            gives_up: false,
         })
     }
 
     fn on(disk: &MemoryDisk, options: Options) -> Self {
-        Self::start(|notify| Store::open_on(Box::new(disk.clone()), options, notify)).unwrap()
+        Self::on_all(std::slice::from_ref(disk), options).unwrap()
+    }
+
+    fn on_all(disks: &[MemoryDisk], options: Options) -> Result<Self, Error> {
+        let disks = disks.iter().map(|disk| Box::new(disk.clone()) as _);
+        Self::start(|notify| Store::open_on(disks.collect(), options, notify))
     }
 
     fn in_directory(path: &Path, options: Options) -> Result<Self, Error> {
-        Self::start(|notify| Store::open(path, options, notify))
+        Self::start(|notify| Store::open(&[path], options, notify))
     }
 
     fn append(&mut self, flow: Flow, range: Range<u64>) {
-        let bytes = flow.bytes(range.clone());
-        let Flow { key, meta } = flow;
-        let length = bytes.len() as u32;
-        let piece = Piece {
-            key,
-            meta,
-            offset: range.start,
-            length,
-            handle: flow.opening(),
-            rank: 0,
-            awaited: false,
-        };
-        self.store.append(piece, &bytes);
-        self.appended_bytes += u64::from(length);
+        self.appended_bytes += range.end - range.start;
+        (self.store).append(flow.piece(range.clone()), &flow.bytes(range));
     }
 
     fn poll(&mut self) {
         for event in self.store.poll() {
-            assert!(self.failure.is_none(), "{event:?} follows a failure");
             match event {
                 Event::Saved(piece) => self.saved.push(piece),
                 Event::Whole(key, sums) => self.whole.push((key, sums)),
                 Event::Persisted(token) => self.tokens.push(token),
                 Event::FreeSpace(bytes) => self.free_space.push(bytes),
-                Event::Failed(error) => self.failure = Some(error),
+                Event::Lost(keys) => self.lost.extend(keys),
+                Event::Notice(notice) => self.notices.push(notice),
             }
         }
     }
@@ -135,12 +148,16 @@ impl Host {
     /// Sleeps on the store's notices alone, so a lost one hangs the test.
     fn wait(&mut self, done: impl Fn(&Self) -> bool) {
         self.store.commit();
-        while !done(self) && self.failure.is_none() {
+        while !done(self) && !self.has_given_up() {
             self.wakes
                 .recv_timeout(PATIENCE)
                 .expect("the store went quiet");
             self.poll();
         }
+    }
+
+    fn has_given_up(&self) -> bool {
+        self.gives_up && self.store.stats().failures > 0
     }
 
     fn wait_for_pieces(&mut self) {

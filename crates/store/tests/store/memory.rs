@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::Errno;
-use tagflow_store::disk::{BLOCK, Disk, File};
+use tagflow_store::disk::{Access, BLOCK, Disk, File};
 
 const SECTOR: usize = 512;
 
@@ -37,6 +38,15 @@ pub struct State {
     /// Reads that cover this byte of a segment fail.
     pub bad_sector: Option<u64>,
     pub bytes_read: usize,
+    /// Every call fails.
+    pub dead: bool,
+    pub read_only: bool,
+    pub cannot_punch: bool,
+    /// If set, only this many more syncs are held, and how many are.
+    pub holds_left: Option<u32>,
+    pub holding: u32,
+    /// How long each write takes.
+    pub write_time: std::time::Duration,
 }
 
 impl State {
@@ -48,7 +58,19 @@ impl State {
         blocks.filter(|allocated| **allocated).count() * BLOCK
     }
 
+    fn answer(&self) -> io::Result<()> {
+        if self.dead {
+            Err(Errno::IO.into())
+        } else {
+            Ok(())
+        }
+    }
+
     fn step(&mut self) -> io::Result<()> {
+        self.answer()?;
+        if self.read_only {
+            return Err(Errno::ROFS.into());
+        }
         match &mut self.fuse {
             Some(0) => return Err(io::Error::other("the fuse has blown")),
             Some(left) => *left -= 1,
@@ -136,14 +158,23 @@ impl MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn name(&self) -> String {
+        "memory".into()
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
+        self.state().answer()?;
         // A real directory has no order, so nothing may count on the oldest coming first.
         Ok(self.state().names.keys().rev().cloned().collect())
     }
 
-    fn open(&self, name: &str, create: bool) -> io::Result<Box<dyn File>> {
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
         let state = &mut *self.state();
-        if create && !state.names.contains_key(name) {
+        state.answer()?;
+        if state.read_only && matches!(access, Access::Write | Access::Create) {
+            return Err(Errno::ROFS.into());
+        }
+        if access == Access::Create && !state.names.contains_key(name) {
             state.step()?;
             state.names.insert(name.into(), state.files.len());
             state.files.push(Contents::default());
@@ -209,6 +240,7 @@ impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         assert_aligned(buffer, offset);
         let mut state = self.disk.state();
+        state.answer()?;
         let covered = |at| (offset..offset + buffer.len() as u64).contains(&at);
         if self.name.starts_with("segment") && state.bad_sector.is_some_and(covered) {
             return Err(Errno::IO.into());
@@ -226,6 +258,8 @@ impl File for MemoryFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert_aligned(bytes, offset);
         let (start, end) = (offset as usize, offset as usize + bytes.len());
+        let write_time = self.disk.state().write_time;
+        std::thread::sleep(write_time);
         let mut state = self.disk.state();
         state.step()?;
         state.allocate(self.number, start, end)?;
@@ -236,7 +270,12 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.disk.state();
         let held = |state: &mut State| state.held.is_some_and(|held| self.name.starts_with(held));
-        self.disk.0.1.wait_while(&mut state, held);
+        if held(&mut state) && state.holds_left != Some(0) {
+            state.holds_left = state.holds_left.map(|left| left - 1);
+            state.holding += 1;
+            self.disk.0.1.wait_while(&mut state, held);
+            state.holding -= 1;
+        }
         state.step()?;
         let fails = state.bad_sync == Some(0);
         state.bad_sync = state.bad_sync.and_then(|left| left.checked_sub(1));
@@ -253,6 +292,15 @@ impl File for MemoryFile {
 
     fn size(&self) -> io::Result<u64> {
         Ok(self.disk.state().files[self.number].cached.len() as u64)
+    }
+
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
+        let state = self.disk.state();
+        let blocks = (0..)
+            .step_by(BLOCK)
+            .zip(&state.files[self.number].allocated);
+        let taken = blocks.filter(|(_, allocated)| **allocated);
+        Ok(taken.map(|(at, _)| at..at + BLOCK as u64).collect())
     }
 
     fn reserve(&self, size: u64) -> io::Result<()> {
@@ -272,6 +320,9 @@ impl File for MemoryFile {
 
     fn punch(&self, offset: u64, length: u64) -> io::Result<()> {
         let mut state = self.disk.state();
+        if state.cannot_punch {
+            return Err(Errno::OPNOTSUPP.into());
+        }
         state.step()?;
         let Contents {
             cached, allocated, ..

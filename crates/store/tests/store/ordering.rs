@@ -71,7 +71,11 @@ fn light_coflows_do_not_starve_a_heavy_one() {
     (2..22).for_each(|coflow| host.append(Flow::new(coflow, 0, 2 << 20), 0..2 << 20));
     disk.hold_syncs(None);
     host.wait_for_pieces();
-    assert_ne!(host.saved.last().unwrap().key, giant.key);
+    let last_light = host.saved.iter().rposition(|piece| piece.key != giant.key);
+    let of_giant = host.saved[..last_light.unwrap()]
+        .iter()
+        .filter(|piece| piece.key == giant.key);
+    assert!(of_giant.map(|piece| piece.length).sum::<u32>() > 9 << 20);
 }
 
 #[test]
@@ -85,7 +89,7 @@ fn a_piece_is_not_saved_before_an_earlier_record() {
     host.store.commit();
     eventually("the piece is synced and dealt with", || {
         let stats = host.store.stats();
-        stats.syncs == 1 && stats.buffered_bytes < 10 + 200
+        stats.syncs == 1 && stats.buffered_bytes == 0
     });
     host.poll();
     let early = host.saved.len();
@@ -175,14 +179,14 @@ fn the_longest_names_fit_in_frames_and_snapshots() {
         .for_each(|flow| host.append(*flow, range.clone()));
     host.wait_for_pieces();
     host.set("index", None);
-    drop(host);
-
-    let mut host = Host::on(&disk, Options::default());
-    assert_eq!(host.found.flows.len(), flows.len());
     assert_eq!(
         host.read(flows[0], range.clone()).unwrap(),
         flows[0].bytes(range)
     );
+    drop(host);
+
+    let mut host = Host::on(&disk, Options::default());
+    assert_eq!(host.found.flows.len(), flows.len());
     host.store.discard(ticket);
     host.set("index", None);
     assert_eq!(host.store.stats().flows, 0);

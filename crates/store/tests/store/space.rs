@@ -64,7 +64,7 @@ fn fill_and_free(disk: &MemoryDisk, options: Options, fill: impl Fn()) {
     host.wait_for_pieces();
     host.assert_holds(new);
     host.wait(|host| host.free_space.last().is_some_and(|free| *free > 0));
-    assert!(host.failure.is_none());
+    assert_eq!(host.store.stats().failures, 0);
 }
 
 #[test]
@@ -107,4 +107,93 @@ fn a_shared_disk_is_not_offered_whole() {
     assert_eq!(offered_mib(1_000, None), 900);
     assert_eq!(offered_mib(1_000, Some(300 * MIB)), 700);
     assert_eq!(offered_mib(1_000, Some(0)), 992);
+}
+
+/// Keeps a small flow of `kept_bytes` after each released one of `released_bytes`.
+fn leave_crumbs(host: &mut Host, count: u32, kept_bytes: u64, released_bytes: u64) -> Vec<Flow> {
+    let crumb = |index| {
+        let (kept, released) = (
+            Flow::new(1, index, kept_bytes),
+            Flow::new(2, index, released_bytes),
+        );
+        host.save(released);
+        host.save(kept);
+        kept
+    };
+    let kept = (0..count).map(crumb).collect();
+    host.store.discard(Flow::new(2, 0, 0).key.ticket);
+    host.store.commit();
+    kept
+}
+
+/// A cap that makes the store punch at once.
+fn capped() -> Options {
+    Options {
+        capacity_bytes: Some(16 << 20),
+        ..Options::default()
+    }
+}
+
+#[test]
+fn a_restart_counts_only_the_space_that_is_taken() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, capped());
+    leave_crumbs(&mut host, 8, 20_000, 1_000_000);
+    eventually("holes are punched", || {
+        host.store.stats().disk_bytes < 300_000
+    });
+    // This is too large for the journal's file, so a snapshot replaces what told of the holes.
+    host.set("key", Some(&[0; 200_000]));
+    drop(host);
+    disk.state().cannot_punch = true;
+    assert!(Host::on(&disk, capped()).store.stats().disk_bytes < 300_000);
+}
+
+#[test]
+fn small_flows_hold_little_space_and_can_be_read_while_they_are_moved() {
+    for (cannot_punch, count, released_bytes) in [(false, 300, 11_000), (true, 8, 1_000_000)] {
+        let disk = MemoryDisk::default();
+        disk.state().cannot_punch = cannot_punch;
+        let mut host = Host::on(&disk, capped());
+        let kept = leave_crumbs(&mut host, count, 1, released_bytes);
+        eventually("they are compacted", || {
+            kept.iter().for_each(|flow| host.assert_holds(*flow));
+            let (counted, used) = (host.store.stats().disk_bytes, disk.state().used());
+            counted < 100_000 && used < 2 * IDLE_BYTES + 100_000
+        });
+        drop(host);
+        disk.cut_power(&mut fastrand::Rng::with_seed(1));
+        let host = Host::on(&disk, capped());
+        kept.iter().for_each(|flow| host.assert_holds(*flow));
+    }
+}
+
+#[test]
+fn space_that_could_not_be_punched_counts_as_used() {
+    let disk = MemoryDisk::default();
+    disk.state().cannot_punch = true;
+    let mut host = Host::on(&disk, capped());
+    leave_crumbs(&mut host, 1, 2_000_000, 1_000_000);
+    host.set("key", None);
+    host.set("key", None);
+    assert!(host.store.stats().disk_bytes > 3_000_000);
+}
+
+#[test]
+fn a_flow_that_resumes_at_a_gap_is_stored_once() {
+    let disk = MemoryDisk::default();
+    let (mut host, flow) = (Host::on(&disk, capped()), Flow::new(1, 0, 3_000_000));
+    host.append(flow, 0..100_000);
+    host.append(flow, 200_000..3_000_000);
+    host.wait_for_pieces();
+    drop(host);
+
+    let mut host = Host::on(&disk, capped());
+    host.append(flow, host.durable_at_boot(flow).unwrap()..3_000_000);
+    host.wait_for_pieces();
+    eventually("the first copy is freed", || {
+        disk.state().used() < IDLE_BYTES + 3_200_000
+    });
+    drop(host);
+    Host::on(&disk, capped()).assert_holds(flow);
 }

@@ -19,8 +19,8 @@ fn is_healthy(cluster: &Cluster) -> bool {
     answer.starts_with("HTTP/1.1 200")
 }
 
-/// While `set_broken` holds, a coflow fails with `code`. Afterwards the host works, with no restart.
-async fn fails_and_mends(code: Code, set_broken: impl Fn(&Switches, bool)) {
+/// While `set_broken` holds, a coflow fails and reads go on. Afterwards the host works, with no restart.
+async fn fails_and_mends(set_broken: impl Fn(&Switches, bool)) {
     let cluster = start(0.2, &["limits.host_timeout_ms = 2000"]);
     let (driver, receiver) = (client(&cluster, 3), client(&cluster, 1));
     let (switches, pid) = (cluster.disk(1).switches().unwrap(), cluster.pid(1).unwrap());
@@ -32,12 +32,14 @@ async fn fails_and_mends(code: Code, set_broken: impl Fn(&Switches, bool)) {
     let status = verdict(&driver, submit(&driver, new.clone()).await).await;
     assert_eq!(status.state, State::Failed);
     let failure = status.failure.unwrap();
-    assert_eq!((failure.code, failure.host), (code, Some(1)), "{failure:?}");
+    assert_eq!(
+        (failure.code, failure.host),
+        (Code::NoSpace, Some(1)),
+        "{failure:?}"
+    );
     assert!(!is_healthy(&cluster));
-    if code == Code::NoSpace {
-        assert!(failure.message.contains("cannot write its disk"));
-        assert_saved(&receiver, saved, 0, &old_bytes).await;
-    }
+    assert!(failure.message.contains("cannot write its disk"));
+    assert_saved(&receiver, saved, 0, &old_bytes).await;
 
     set_broken(&switches, false);
     until("it is healthy", async || is_healthy(&cluster)).await;
@@ -51,19 +53,19 @@ async fn fails_and_mends(code: Code, set_broken: impl Fn(&Switches, bool)) {
 async fn a_host_that_cannot_write_segments_says_so_and_still_serves_reads() {
     let set =
         |switches: &Switches, on: bool| switches.fail_writes(on.then_some("segment")).unwrap();
-    fails_and_mends(Code::NoSpace, set).await;
+    fails_and_mends(set).await;
 }
 
 #[tokio::test]
-async fn a_host_that_cannot_write_anything_is_given_up_like_a_dead_one() {
+async fn a_host_that_cannot_write_anything_says_so_and_still_serves_reads() {
     let set = |switches: &Switches, on: bool| switches.fail_writes(on.then_some("")).unwrap();
-    fails_and_mends(Code::HostLost, set).await;
+    fails_and_mends(set).await;
 }
 
 #[tokio::test]
 async fn a_host_whose_writes_never_end_says_so() {
     let set = |switches: &Switches, on: bool| switches.set_rate(on.then_some(1)).unwrap();
-    fails_and_mends(Code::NoSpace, set).await;
+    fails_and_mends(set).await;
 }
 
 #[tokio::test]

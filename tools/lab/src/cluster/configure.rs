@@ -39,7 +39,7 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
         *config = template.clone();
         config.host = host;
         config.link.relay = (options.fabric).then(|| attachments[usize::from(host)].port);
-        config.storage.dir = layout.disk(host);
+        config.storage.dir = (&layout.disk(host)).into();
         config.api.socket = layout.socket(host);
     })?;
     let fabric = relay::Config {

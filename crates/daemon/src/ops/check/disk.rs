@@ -18,9 +18,7 @@ const LEAST_FREE_BYTES: u64 = 1 << 30;
 
 pub fn check(config: &Config) -> Finding {
     // Before the first start, the directory's nearest ancestor stands in for it.
-    let dir = config
-        .storage
-        .dir
+    let dir = config.storage.dir[0]
         .ancestors()
         .find(|dir| dir.exists())
         .unwrap_or(Path::new("/"));
@@ -36,9 +34,7 @@ pub fn check(config: &Config) -> Finding {
 
 /// Whether a daemon has run here.
 pub fn is_in_use(config: &Config) -> bool {
-    let files = config
-        .storage
-        .dir
+    let files = config.storage.dir[0]
         .read_dir()
         .into_iter()
         .flatten()

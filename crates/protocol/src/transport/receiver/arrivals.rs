@@ -76,7 +76,7 @@ impl Receiver {
             offset: new.start,
             length: new_bytes as u32,
             handle,
-            rank: 0,
+            rank: coflows.downlink.rank_of(flow.place.slot),
             awaited,
         };
         self.settle(now, common, handle);

@@ -1,0 +1,331 @@
+//! A real directory. Every file is reached through its handle and never by its path, which may
+//! come to lead to another file system.
+
+use std::fs::{self, TryLockError};
+use std::io;
+use std::num::NonZero;
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom};
+use rustix::io::Errno;
+use tagflow_protocol::HostId;
+
+use crate::FORMAT_VERSION;
+use crate::disk::{Access, BLOCK, Disk, File};
+use crate::error::{Context, Error};
+use crate::lock::Lock;
+
+/// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
+const FORMAT_PREFIX: &str = "format-";
+
+/// So is the number of the host that the directory belongs to.
+const HOST_PREFIX: &str = "host-";
+
+/// A file system type of `statfs(2)`. It accepts direct I/O, and still copies.
+const TMPFS: u32 = 0x0102_1994;
+
+pub(crate) struct Directory {
+    path: PathBuf,
+    host: HostId,
+    wants_direct: bool,
+    attached: Lock<Option<Arc<Attached>>>,
+    /// The other file systems on its path, which show through if its own is unmounted.
+    beneath: Lock<Vec<u64>>,
+}
+
+/// An open directory, which is locked against other processes.
+struct Attached {
+    handle: fs::File,
+    /// Its device and inode.
+    identity: (u64, u64),
+    direct: bool,
+    in_memory: bool,
+}
+
+impl Directory {
+    /// It touches nothing until [`Disk::attach`].
+    pub fn new(path: &Path, host: HostId, wants_direct: bool) -> Self {
+        Self {
+            path: path.into(),
+            host,
+            wants_direct,
+            attached: Lock::default(),
+            beneath: Lock::default(),
+        }
+    }
+
+    fn attached(&self) -> io::Result<Arc<Attached>> {
+        let missing = || io::Error::new(io::ErrorKind::NotFound, "its directory is not open");
+        self.attached.lock().clone().ok_or_else(missing)
+    }
+
+    /// Creates the directory if needed, locks it, and checks that it is this program's and host's.
+    fn claim(&self) -> Result<Attached, Error> {
+        let name = self.name();
+        let path = std::path::absolute(&self.path).to("find", &name)?;
+        let devices = |path: &Path| -> Vec<u64> {
+            let found = path.ancestors().filter_map(|path| path.metadata().ok());
+            found.map(|metadata| metadata.dev()).collect()
+        };
+        let beneath = self.beneath.lock().clone();
+        if (devices(&path).first()).is_some_and(|device| beneath.contains(device)) {
+            return Err(io::Error::other("its disk is not mounted")).to("use", &name);
+        }
+        create_durably(&path).to("create", &name)?;
+        let handle = fs::File::open(&path).to("open", &name)?;
+        match handle.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(Error::Locked(self.path.clone())),
+            Err(TryLockError::Error(cause)) => return Err(cause).to("lock", &name),
+        }
+        let metadata = handle.metadata().to("open", &name)?;
+        let mut beneath = devices(&path.canonicalize().to("find", &name)?);
+        beneath.retain(|device| *device != metadata.dev());
+        *self.beneath.lock() = beneath;
+        let kind = rustix::fs::fstatfs(&handle).map(|stats| stats.f_type as u32);
+        let mut attached = Attached {
+            handle,
+            identity: (metadata.dev(), metadata.ino()),
+            direct: self.wants_direct,
+            in_memory: kind == Ok(TMPFS),
+        };
+        let files = attached.list().to("list", &name)?;
+        files.iter().try_for_each(|file| self.check_marker(file))?;
+        let marker = files.into_iter().find(|f| f.starts_with(FORMAT_PREFIX));
+        let opened = match marker {
+            Some(marker) => attached.open(&marker, Access::Read),
+            None => attached.open(&format!("{FORMAT_PREFIX}{FORMAT_VERSION}"), Access::Create),
+        };
+        // This is how open(2) says that the file system has no direct I/O.
+        attached.direct &= !opened.is_err_and(|error| error.kind() == io::ErrorKind::InvalidInput);
+        Ok(attached)
+    }
+
+    /// A host that took up another's records would break the promises that it has made as a keeper.
+    fn check_marker(&self, file: &str) -> Result<(), Error> {
+        let (directory, host) = (self.path.clone(), self.host);
+        let is_known = |found: &str| (1..=FORMAT_VERSION).any(|known| known.to_string() == found);
+        let owner = file.strip_prefix(HOST_PREFIX).and_then(|n| n.parse().ok());
+        if let Some(found) = file.strip_prefix(FORMAT_PREFIX).filter(|f| !is_known(f)) {
+            let found = found.into();
+            Err(Error::UnknownFormat { directory, found })
+        } else if let Some(owner) = owner.filter(|&owner| owner != host) {
+            Err(Error::OtherHost {
+                directory,
+                owner,
+                host,
+            })
+        } else {
+            Ok(())
+        }
+    }
+
+    /// An older daemon would drop the records that it does not know. The directory is synced before
+    /// any is written.
+    fn mark(&self, attached: &Attached) -> io::Result<()> {
+        let (marker, handle) = (format!("{FORMAT_PREFIX}{FORMAT_VERSION}"), &attached.handle);
+        for file in attached.list()? {
+            if file.starts_with(FORMAT_PREFIX) && file != marker {
+                rustix::fs::renameat(handle, &file, handle, &marker)?;
+            }
+        }
+        attached.open(&marker, Access::Create)?;
+        // A disk that takes no new file can still keep its journal.
+        let _ = attached.open(&format!("{HOST_PREFIX}{}", self.host), Access::Create);
+        Ok(())
+    }
+}
+
+impl Attached {
+    fn list(&self) -> io::Result<Vec<String>> {
+        rustix::fs::Dir::read_from(&self.handle)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<RealFile> {
+        let direct = self.direct && access != Access::ReadCached;
+        let mut flags = match access {
+            Access::Read | Access::ReadCached => OFlags::RDONLY,
+            Access::Write => OFlags::RDWR,
+            Access::Create => OFlags::RDWR | OFlags::CREATE,
+        };
+        flags.set(OFlags::DIRECT, direct);
+        let mode = Mode::RUSR | Mode::WUSR;
+        let file = rustix::fs::openat(&self.handle, name, flags | OFlags::CLOEXEC, mode)?.into();
+        if access == Access::ReadCached {
+            // The reader chooses what to prefetch. The kernel would guess at megabytes.
+            rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
+        }
+        Ok(RealFile { file, direct })
+    }
+}
+
+impl Drop for Attached {
+    fn drop(&mut self) {
+        // Closing is not enough while a child between fork and exec shares the descriptor.
+        let _ = self.handle.unlock();
+    }
+}
+
+/// Creates a directory and its missing parents so that they outlast a power cut.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let missing = path
+        .ancestors()
+        .take_while(|ancestor| !ancestor.exists())
+        .count();
+    fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)?;
+    for parent in path.ancestors().skip(1).take(missing) {
+        fs::File::open(parent)?.sync_all()?;
+    }
+    Ok(())
+}
+
+impl Disk for Directory {
+    fn name(&self) -> String {
+        self.path.display().to_string()
+    }
+
+    fn attach(&self) -> Result<(), Error> {
+        let identity = self.path.metadata().map(|m| (m.dev(), m.ino())).ok();
+        let same = (self.attached().ok()).filter(|old| Some(old.identity) == identity);
+        let attached = match same {
+            Some(same) => same,
+            None => Arc::new(self.claim()?),
+        };
+        let _before = self.attached.lock().replace(attached.clone());
+        self.mark(&attached).to("write in", &self.name())
+    }
+
+    fn detach(&self) {
+        let attached = self.attached.lock().take();
+        // A read may still have the handle.
+        attached.map(|attached| attached.handle.unlock());
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.attached()?.list()
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(self.attached()?.open(name, access)?))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let handle = &self.attached()?.handle;
+        Ok(rustix::fs::unlinkat(handle, name, AtFlags::empty())?)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.attached()?.handle.sync_all()
+    }
+
+    fn available_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.attached()?.handle)?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
+    fn total_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::fstatvfs(&self.attached()?.handle)?;
+        Ok(stats.f_blocks.saturating_mul(stats.f_frsize))
+    }
+
+    fn file_system(&self) -> Option<u64> {
+        self.attached().ok().map(|attached| attached.identity.0)
+    }
+
+    fn is_direct(&self) -> bool {
+        self.attached().map_or(self.wants_direct, |a| a.direct)
+    }
+
+    fn writes_by_copying(&self) -> bool {
+        self.attached().is_ok_and(|a| !a.direct || a.in_memory)
+    }
+}
+
+struct RealFile {
+    file: fs::File,
+    direct: bool,
+}
+
+impl File for RealFile {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        let mut filled = 0;
+        // Part of a block can only be the file's end, and direct I/O could not go on from there.
+        while filled < buffer.len() && filled % BLOCK == 0 {
+            let at = offset + filled as u64;
+            match rustix::io::retry_on_intr(|| {
+                rustix::io::pread(&self.file, &mut buffer[filled..], at)
+            })? {
+                0 => break,
+                count => filled += count,
+            }
+        }
+        Ok(filled)
+    }
+
+    fn prefetch(&self, offset: u64, length: u64) {
+        // Only advice: the read that follows reports any error.
+        let _ = rustix::fs::fadvise(&self.file, offset, NonZero::new(length), Advice::WillNeed);
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()?;
+        if self.file.metadata()?.nlink() == 0 {
+            let cause = "the file has been deleted";
+            return Err(io::Error::new(io::ErrorKind::NotFound, cause));
+        }
+        if !self.direct {
+            // Linux marks pages clean when their write fails, so the cache can hold bytes that
+            // the disk never got. Dropping it also doubles the rate of buffered writes.
+            rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
+        let (metadata, mut ranges) = (self.file.metadata()?, Vec::<Range<u64>>::new());
+        // To look for holes, tmpfs visits every page.
+        if metadata.blocks() * 512 >= metadata.len() {
+            ranges.push(0..metadata.len());
+            return Ok(ranges);
+        }
+        loop {
+            let after = ranges.last().map_or(0, |last| last.end);
+            match rustix::fs::seek(&self.file, SeekFrom::Data(after)) {
+                Err(Errno::NXIO) => return Ok(ranges),
+                start => ranges.push(start?..rustix::fs::seek(&self.file, SeekFrom::Hole(start?))?),
+            }
+        }
+    }
+
+    fn reserve(&self, size: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, size) {
+            Err(Errno::OPNOTSUPP) => self.file.set_len(size.max(self.size()?)),
+            other => Ok(other?),
+        }
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.file.set_len(size)
+    }
+
+    fn punch(&self, offset: u64, length: u64) -> io::Result<()> {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(rustix::fs::fallocate(&self.file, flags, offset, length)?)
+    }
+}

@@ -1,0 +1,110 @@
+//! Brings one volume's copy of the journal up to date, and reports what waited for that.
+
+use std::mem::take;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use super::HOLE_TIDYINGS;
+use crate::catalog::Change;
+use crate::journal::{Journal, Update};
+use crate::ledger::Ledger;
+use crate::seat::Part;
+use crate::space::Reclaim;
+use crate::storage::Storage;
+use crate::volume::VolumeId;
+use crate::{Error, segment};
+
+/// Holes that are this fraction of the free space are punched at once.
+const HOLE_SHARE: u64 = 32;
+
+/// Gives the catalog the records and discards that are queued.
+pub fn apply_queued(storage: &Storage, ledger: &mut Ledger) {
+    let changes = storage.queue.lock().changes.take();
+    (storage.meters.buffered_bytes).fetch_sub(changes.bytes, Relaxed);
+    ledger.apply(changes);
+}
+
+/// Every piece with a number below `floor` is indexed.
+pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: u64) {
+    let (pool, free_bytes) = (&storage.pool, storage.free_bytes());
+    let mut ledger = storage.ledger.lock();
+    let was_awaited = ledger.changes_applied;
+    apply_queued(storage, &mut ledger);
+    if floor > ledger.catalog.next_piece {
+        let next_segment = ledger.catalog.next_segment;
+        ledger.record(Change::Counters {
+            next_piece: floor,
+            next_segment,
+        });
+    }
+    let (count, version) = (ledger.changes_applied, ledger.catalog.version);
+    let shrinks = journal.is_oversized(&ledger.catalog) && count == was_awaited;
+    let encoded = ledger.unjournaled[volume].replace(Vec::new());
+    let encoded = encoded.filter(|e| !shrinks && (e.is_empty() || journal.has_room(e.len())));
+    let snapshot = encoded
+        .is_none()
+        .then(|| Update::snapshot(pool, &ledger.catalog));
+    ledger.unjournaled_data_bytes = 0;
+    // Taken now, because only what is unused in the state being synced may go.
+    let punch = ledger.holes_age >= HOLE_TIDYINGS
+        || ledger.catalog.space.vacated_bytes >= free_bytes / HOLE_SHARE;
+    let mut reclaims = take(&mut ledger.reclaims);
+    reclaims.extend(ledger.catalog.space.take_reclaims(punch));
+    if !ledger.catalog.space.may_have_holes() {
+        ledger.holes_age = 0;
+    }
+    drop(ledger);
+
+    let changes = encoded.filter(|encoded| !encoded.is_empty());
+    let update = snapshot.or(changes.map(|encoded| Update::changes(pool, version, &encoded)));
+    let written = update.map_or(Ok(()), |mut update| {
+        write(storage, volume, &mut journal, &mut update, &reclaims)
+    });
+
+    let mut ledger = storage.ledger.lock();
+    let oversized = journal.is_oversized(&ledger.catalog);
+    if let Err(error) = written {
+        ledger.unjournaled[volume] = None;
+        ledger.reclaims.extend(reclaims);
+        let mut queue = storage.settle(ledger);
+        queue.seats[volume].committing_since = None;
+        queue.commit_within(Duration::ZERO);
+        return storage.fail(&mut queue, volume, Part::Journal, &error);
+    }
+    storage.post(ledger.synced(count));
+    let mut queue = storage.settle(ledger);
+    queue.changes.note_synced(count);
+    let seat = &mut queue.seats[volume];
+    (seat.journal, seat.committing_since) = (Some(journal), None);
+    if oversized {
+        seat.catch_up_at = Some(Instant::now() + Duration::from_secs(1));
+    }
+    for (volume, reclaim) in reclaims {
+        queue.seats[volume].reclaims.push(reclaim);
+    }
+}
+
+/// If even the journal's own space is too small, removes emptied segments ahead of the sync.
+/// A crash in between shows their discarded flows as lost.
+fn write(
+    storage: &Storage,
+    volume: VolumeId,
+    journal: &mut Journal,
+    update: &mut Update,
+    reclaims: &[(VolumeId, Reclaim)],
+) -> Result<(), Error> {
+    let start = Instant::now();
+    match journal.write(update) {
+        Err(error) if error.is_full() => {
+            for (_, reclaim) in reclaims.iter().filter(|(of, _)| *of == volume) {
+                if let Reclaim::Remove(id) = reclaim {
+                    let _ = storage.volumes[volume].disk.remove(&segment::name(*id));
+                }
+            }
+            journal.write(update)?
+        }
+        other => other?,
+    }
+    storage.count_sync(start.elapsed());
+    Ok(())
+}

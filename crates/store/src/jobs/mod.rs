@@ -1,0 +1,26 @@
+//! What a store's threads do. Each job holds a lock only between its uses of a disk.
+
+mod commit;
+mod compact;
+mod mend;
+mod tidy;
+mod write;
+
+use std::sync::Arc;
+
+use crate::queue::Job;
+use crate::storage::Storage;
+
+pub use tidy::HOLE_TIDYINGS;
+
+pub fn run(storage: &Arc<Storage>, job: Job) {
+    match job {
+        Job::Write(volume, writer, cargo) => write::write(storage, volume, writer, cargo),
+        Job::Commit(volume, journal, floor) => commit::commit(storage, volume, journal, floor),
+        Job::Reclaim(volume, reclaims) => tidy::reclaim(storage, volume, reclaims),
+        Job::Mend(volume, writers) => mend::mend(storage, volume, writers),
+        Job::Compact(volume) => compact::compact(storage, volume),
+        Job::Tidy => tidy::tidy(storage),
+    }
+    storage.announce();
+}

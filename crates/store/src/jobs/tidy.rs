@@ -1,0 +1,92 @@
+//! Gives back space and memory, and watches for volumes that have stopped answering.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use crate::segment::{self, Writer};
+use crate::space::Reclaim;
+use crate::storage::Storage;
+use crate::volume::VolumeId;
+
+/// A punch is slow and holds up the file's other I/O. So holes wait this many tidyings, in which
+/// most merge or go with their whole segment.
+pub const HOLE_TIDYINGS: u32 = 4;
+
+/// With less free space than this the store keeps looking, since others may free some.
+const LOW_SPACE: u64 = 64 << 20;
+
+/// A volume hangs if no write of it ends in this many tidyings. They are counted, and not the time,
+/// so that a paused process does not blame its disks.
+const HUNG_TIDYINGS: u32 = 10;
+
+pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
+    let disk = &*storage.volumes[volume].disk;
+    for reclaim in reclaims
+        .iter()
+        .take_while(|_| !storage.stopped.load(Relaxed))
+    {
+        match reclaim {
+            // If this fails, the file is found again by the next mend or start.
+            Reclaim::Remove(id) => drop(disk.remove(&segment::name(*id))),
+            Reclaim::Punch(id, holes) => {
+                let punched = &holes[..segment::punch(disk, *id, holes)];
+                let mut ledger = storage.ledger.lock();
+                ledger.catalog.space.punched(*id, punched);
+                drop(storage.settle(ledger));
+            }
+        }
+        storage.volumes[volume].measure_free();
+        storage.announce();
+    }
+    storage.queue.lock().seats[volume].reclaiming = false;
+}
+
+pub fn tidy(storage: &Storage) {
+    drop(retire(storage));
+    let (mut low, any_other) = (false, storage.volumes.len() > 1);
+    for (number, volume) in storage.volumes.iter().enumerate() {
+        let mut queue = storage.queue.lock();
+        let waiting = !queue.backlog.batches.is_empty() || !queue.flights.is_empty();
+        volume.full.fetch_and(waiting, Relaxed);
+        let seat = &mut queue.seats[number];
+        seat.silent_tidyings += u32::from(seat.writing > 0);
+        if seat.silent_tidyings == HUNG_TIDYINGS && any_other {
+            volume.hung.store(true, Relaxed);
+            storage.notice(number, format_args!("has stopped answering"));
+        }
+        low |= volume.available_bytes.load(Relaxed) < LOW_SPACE;
+    }
+    if low {
+        storage.measure();
+    }
+    storage.recent.lock().expire(Instant::now());
+    let has_buffers = storage.pool.trim();
+    let mut queue = storage.queue.lock();
+    queue.tidying = false;
+    if has_buffers || low {
+        queue.tidy_soon();
+    }
+}
+
+/// Closes the idle writers' segments that are due for it, and starts on holes and sparse segments.
+fn retire(storage: &Storage) -> Vec<Writer> {
+    let mut ledger = storage.ledger.lock();
+    let holes = ledger.catalog.space.may_have_holes();
+    ledger.holes_age += u32::from(holes);
+    let punching = ledger.holes_age >= HOLE_TIDYINGS;
+    let space = &mut ledger.catalog.space;
+    let compacting = space.is_worth_compacting();
+
+    let (mut queue, mut retired) = (storage.queue.lock(), Vec::new());
+    for seat in &mut queue.seats {
+        retired.extend((seat.writers).extract_if(.., |writer| space.retire(writer.id, punching)));
+    }
+    if punching || !retired.is_empty() {
+        queue.commit_within(Duration::ZERO);
+    }
+    if holes {
+        queue.tidy_soon();
+    }
+    queue.compaction_wanted = compacting;
+    retired
+}

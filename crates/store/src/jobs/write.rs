@@ -1,0 +1,147 @@
+//! Writes a load to a segment, syncs it, and reports its pieces.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use rustix::io::Errno;
+
+use crate::catalog::Frame;
+use crate::error::Context;
+use crate::load::{Cargo, Contents, Image, Load};
+use crate::pace::Timing;
+use crate::queue::Queue;
+use crate::seat::Part;
+use crate::segment::Writer;
+use crate::storage::Storage;
+use crate::volume::VolumeId;
+use crate::{Error, Event};
+
+/// How often a volume that has no space is tried again.
+const FULL_RETRY: Duration = Duration::from_millis(20);
+
+pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, cargo: Cargo) {
+    let (load, copies, small) = match cargo {
+        Cargo::Fresh(taken) => {
+            let (small, load) = (taken.small, Arc::new(Load::new(taken)));
+            let mut queue = storage.queue.lock();
+            let mut flights = queue.flights.iter_mut();
+            let own = flights.find(|flight| flight.first_piece == load.first_piece);
+            own.expect("it has no load, so no other write").load = Some(load.clone());
+            (load, None, small)
+        }
+        Cargo::Again(load) => {
+            let copies = load.images.iter().map(|image| image.copy(&storage.pool));
+            let copies: Vec<Image> = copies.collect();
+            (load, Some(copies), false)
+        }
+    };
+    let images = copies.as_ref().unwrap_or(&load.images);
+    let outcome = append(storage, volume, &mut writer, images);
+    storage.volumes[volume].measure_free();
+    let full = outcome.as_ref().is_err_and(Error::is_full);
+    storage.volumes[volume].full.store(full, Relaxed);
+    storage.volumes[volume].hung.store(false, Relaxed);
+
+    let contents = outcome.is_ok().then(|| load.contents.lock().take());
+    let (contents, mut places) = (contents.flatten(), Vec::new());
+    let ended = contents.is_some();
+    let mut ledger = storage.ledger.lock();
+    if let Some(writer) = &writer {
+        ledger.catalog.space.place(writer.id, Some(volume));
+        ledger.catalog.extend_segment(writer.id, writer.end);
+    }
+    if let Some(Contents { tables, pieces }) = contents {
+        if load.awaits > ledger.changes_applied {
+            super::commit::apply_queued(storage, &mut ledger);
+        }
+        let (segment, end) = writer.as_ref().map_or((0, 0), |w| (w.id, w.end));
+        let (mut start, mut events) = (end - load.frame_bytes() as u32, Vec::new());
+        for (image, table) in load.images.iter().zip(tables) {
+            let frame = Frame {
+                segment,
+                start,
+                end: start + image.bytes() as u32,
+                first_piece: image.first_piece(),
+                entries: table.entries,
+                partials: table.partials,
+            };
+            places.push(frame.place());
+            start = frame.end;
+            ledger.index(frame, &mut events);
+        }
+        events.extend(pieces.into_iter().map(Event::Saved));
+        storage.post(ledger.pass(load.awaits, events));
+    }
+    let broken = outcome.is_err() && !full;
+    let spent = writer.take_if(|writer| broken || writer.end >= storage.options.segment_bytes);
+    if let Some(spent) = &spent {
+        ledger.catalog.space.close(spent.id);
+    }
+
+    let mut queue = storage.settle(ledger);
+    let seat = &mut queue.seats[volume];
+    seat.writers.extend(writer);
+    seat.end_write();
+    seat.writing_part = seat.writing_part.filter(|_| !small);
+    seat.retry_at = full.then(|| Instant::now() + FULL_RETRY);
+    match outcome {
+        Ok(Some(timing)) => seat.pace.learn(Instant::now(), timing),
+        Ok(None) => {}
+        Err(error) => give_back(storage, &mut queue, (volume, &load), &error),
+    }
+    if ended {
+        queue.flights.retain(|f| f.first_piece != load.first_piece);
+        (storage.meters.buffered_bytes).fetch_sub(load.memory_bytes, Relaxed);
+    }
+    drop(queue);
+
+    // A rewrite may have left the first write's header in place, which no reader looks at.
+    let images = Arc::into_inner(load).map(|load| load.images);
+    for (image, place) in images.into_iter().flatten().zip(places) {
+        let unwanted = (storage.recent.lock()).offer(Instant::now(), place, image.buffer);
+        drop(unwanted);
+    }
+}
+
+/// Leaves the load to the next volume that can take it, which may be this one.
+fn give_back(
+    storage: &Storage,
+    queue: &mut Queue,
+    (volume, load): (VolumeId, &Load),
+    error: &Error,
+) {
+    let mut flights = queue.flights.iter_mut();
+    if let Some(flight) = flights.find(|flight| flight.first_piece == load.first_piece) {
+        flight.attempt.take_if(|(last, _)| *last == volume);
+    }
+    if !error.is_full() {
+        storage.fail(queue, volume, Part::Segments, error);
+    }
+}
+
+fn append(
+    storage: &Storage,
+    volume: VolumeId,
+    writer: &mut Option<Writer>,
+    images: &[Image],
+) -> Result<Option<Timing>, Error> {
+    if images.is_empty() {
+        return Ok(None);
+    }
+    let volume = &storage.volumes[volume];
+    if !volume.can_grow() || !storage.is_under_cap() {
+        return Err(Errno::NOSPC.into()).to("write", "a segment");
+    }
+    let writer = match writer {
+        Some(writer) => writer,
+        None => writer.insert(Writer::create(&*volume.disk, &storage.next_segment)?),
+    };
+    // SAFETY: a load's own images are written only by its first write, and copies by their maker.
+    let id = writer.id;
+    let frames = (images.iter()).map(|image| unsafe { image.for_segment(id) });
+    let timing = writer.append(&*volume.disk, frames)?;
+    storage.count_sync(timing.sync);
+    volume.bytes_written.fetch_add(timing.bytes as u64, Relaxed);
+    Ok(Some(timing))
+}

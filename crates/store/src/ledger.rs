@@ -1,0 +1,117 @@
+//! The catalog, and how far the journal's copies and the reports lag behind it.
+
+use std::collections::VecDeque;
+use std::mem::take;
+
+use rustc_hash::FxHashSet;
+use tagflow_protocol::FlowKey;
+
+use crate::Event;
+use crate::catalog::{Catalog, Change, Frame};
+use crate::changes::Unapplied;
+use crate::index::Target;
+use crate::space::Reclaim;
+use crate::volume::VolumeId;
+
+/// A copy that is further behind than this gets a snapshot instead.
+const MOST_UNJOURNALED_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct Ledger {
+    pub catalog: Catalog,
+    /// For each volume, the encoded changes that its copy lacks, or `None` if it needs a snapshot.
+    pub unjournaled: Vec<Option<Vec<u8>>>,
+    /// The bytes of the frames that no copy has, which recovery would have to read.
+    pub unjournaled_data_bytes: u64,
+    /// How many records and discards are in the catalog, and how many are synced.
+    pub changes_applied: u64,
+    changes_synced: u64,
+    /// Reports, each with the count of changes that must be synced first.
+    tokens: VecDeque<(u64, u64)>,
+    held_back: Vec<(u64, Vec<Event>)>,
+    /// Space that a failed commit would have freed.
+    pub reclaims: Vec<(VolumeId, Reclaim)>,
+    /// Tidyings since holes first waited to be punched.
+    pub holes_age: u32,
+    /// Flows that lie partly on a disk that was missing at the start. The owner was not told of
+    /// them. They are kept for that disk's return, until other bytes come under their keys.
+    pub absent: FxHashSet<FlowKey>,
+}
+
+impl Ledger {
+    pub fn record(&mut self, change: Change) {
+        if let Change::Frame(frame) = &change {
+            self.unjournaled_data_bytes += u64::from(frame.end - frame.start);
+        }
+        self.journal(&change);
+        self.catalog.apply(change);
+    }
+
+    fn journal(&mut self, change: &Change) {
+        self.catalog.version.count += 1;
+        let mut copies = self.unjournaled.iter_mut().flatten();
+        if let Some(first) = copies.next() {
+            let start = first.len();
+            change.encode(&mut *first);
+            copies.for_each(|copy| copy.extend_from_slice(&first[start..]));
+        }
+        for copy in &mut self.unjournaled {
+            copy.take_if(|copy| copy.len() > MOST_UNJOURNALED_BYTES);
+        }
+    }
+
+    pub fn apply(&mut self, changes: Unapplied) {
+        for (change, token) in changes.list {
+            self.record(change);
+            self.changes_applied += 1;
+            (self.tokens).extend(token.map(|token| (self.changes_applied, token)));
+        }
+    }
+
+    /// Indexes a synced frame, and lists the flows that it makes whole.
+    pub fn index(&mut self, frame: Frame, events: &mut Vec<Event>) {
+        for entry in &frame.entries {
+            if !self.absent.is_empty() && self.absent.remove(&entry.key) {
+                let (target, before) = (Target::Flow(entry.key), 0);
+                self.record(Change::Discard { target, before });
+            }
+        }
+        self.record(Change::Frame(frame));
+        for event in self.take_completed() {
+            if let Event::Whole(key, sums) = event {
+                Change::sums(key, Some(sums)).inspect(|sums| self.journal(sums));
+            }
+            events.push(event);
+        }
+    }
+
+    pub fn take_completed(&mut self) -> Vec<Event> {
+        let completed = take(&mut self.catalog.index.completed).into_iter();
+        let present = completed.filter(|key| !self.absent.contains(key));
+        let whole = |key| Some(Event::Whole(key, self.catalog.index.get(key)?.sums?));
+        present.filter_map(whole).collect()
+    }
+
+    /// Gives the events back if `awaits` changes are synced, and else keeps them until then.
+    pub fn pass(&mut self, awaits: u64, events: Vec<Event>) -> Vec<Event> {
+        if awaits <= self.changes_synced {
+            return events;
+        }
+        self.held_back.push((awaits, events));
+        Vec::new()
+    }
+
+    /// What can be reported now that some copy has `count` changes.
+    pub fn synced(&mut self, count: u64) -> Vec<Event> {
+        self.changes_synced = self.changes_synced.max(count);
+        let mut events = Vec::new();
+        while let Some((_, token)) = self.tokens.pop_front_if(|(awaits, _)| *awaits <= count) {
+            events.push(Event::Persisted(token));
+        }
+        let due = self
+            .held_back
+            .extract_if(.., |(awaits, _)| *awaits <= count);
+        events.extend(due.flat_map(|(_, events)| events));
+        events
+    }
+}

@@ -1,0 +1,117 @@
+//! How much a disk is given at a time, from how fast it has been.
+//!
+//! What a disk has been given can no longer be passed, by a better coflow or by a record. So it
+//! gets about a millisecond's worth, or more if its syncs are slow. The constants are from
+//! `journal/several-disks.md`.
+
+use std::time::{Duration, Instant};
+
+use crate::buffer::BUFFER_BYTES;
+
+const WRITE_TIME: Duration = Duration::from_millis(1);
+/// A write may take this many times as long as a quick sync.
+const SYNC_SHARE: u32 = 8;
+/// With less, headers, padding and wake-ups would take a large share.
+const LEAST_LOAD_BYTES: usize = 128 << 10;
+const MOST_LOAD_BYTES: usize = 4 * BUFFER_BYTES;
+
+/// Two writers keep a device busy, and more would only lengthen its queue. Where a write is a
+/// copy, it takes more threads to match a fast link.
+const DEVICE_WRITERS: usize = 2;
+pub const MOST_WRITERS: usize = 5;
+
+/// A disk that has not been timed for this long may have become fast.
+const STALE: Duration = Duration::from_secs(5);
+
+/// How long a load took.
+#[derive(Clone, Copy)]
+pub struct Timing {
+    pub bytes: usize,
+    pub write: Duration,
+    pub sync: Duration,
+}
+
+pub struct Pace {
+    copying: bool,
+    /// What one writer moves in a second, beside the others.
+    rate: f64,
+    /// A sync's own cost. Those that took longer may have waited behind writes.
+    quick_sync: Duration,
+    timed: Option<Instant>,
+}
+
+impl Pace {
+    pub fn new(copying: bool) -> Self {
+        Self {
+            copying,
+            rate: (BUFFER_BYTES / 4) as f64 / WRITE_TIME.as_secs_f64(),
+            quick_sync: Duration::ZERO,
+            timed: None,
+        }
+    }
+
+    pub fn learn(&mut self, now: Instant, timing: Timing) {
+        self.quick_sync = match timing.sync.checked_sub(self.quick_sync) {
+            Some(more) if self.timed.is_some() => self.quick_sync + more / 32,
+            _ => timing.sync,
+        };
+        let shown = timing.bytes as f64 / timing.write.as_secs_f64().max(1e-6);
+        // The time of a short write is mostly the device's delay.
+        if timing.bytes >= LEAST_LOAD_BYTES / 2 {
+            // A geometric mean, so that one late thread counts for little.
+            let weight = if self.is_stale(now) { 1.0 } else { 0.25 };
+            self.rate *= (shown / self.rate).powf(weight);
+            self.timed = Some(now);
+        }
+    }
+
+    /// The bytes that share a sync when there is a backlog.
+    pub fn load_bytes(&self) -> usize {
+        let time = WRITE_TIME.max(SYNC_SHARE * self.quick_sync);
+        ((self.rate * time.as_secs_f64()) as usize).clamp(LEAST_LOAD_BYTES, MOST_LOAD_BYTES)
+    }
+
+    pub fn writers(&self) -> usize {
+        match self.copying && self.load_bytes() > LEAST_LOAD_BYTES {
+            true => MOST_WRITERS,
+            false => DEVICE_WRITERS,
+        }
+    }
+
+    /// A batch is worth a write of its own from this size. The bytes that come after it then find
+    /// a short write ahead of them.
+    pub fn least_batch_bytes(&self) -> usize {
+        (self.load_bytes() / 4).max(LEAST_LOAD_BYTES)
+    }
+
+    /// What all its writers move in a second, once that has been timed.
+    pub fn rate(&self) -> Option<f64> {
+        self.timed.map(|_| self.rate * self.writers() as f64)
+    }
+
+    pub fn is_stale(&self, now: Instant) -> bool {
+        self.timed.is_none_or(|timed| now > timed + STALE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn settled_load(bytes_per_s: f64, sync_micros: u64) -> usize {
+        let mut pace = Pace::new(false);
+        for _ in 0..50 {
+            let (bytes, sync) = (pace.load_bytes(), Duration::from_micros(sync_micros));
+            let write = Duration::from_secs_f64(bytes as f64 / bytes_per_s);
+            pace.learn(Instant::now(), Timing { bytes, write, sync });
+        }
+        pace.load_bytes()
+    }
+
+    #[test]
+    fn a_slow_disk_gets_short_loads_unless_its_syncs_are_slow_too() {
+        assert_eq!(settled_load(30e6, 20), LEAST_LOAD_BYTES);
+        assert_eq!(settled_load(100e6, 8_000) / 1_000_000, 6);
+        assert_eq!(settled_load(1.55e9, 20) / 100_000, 15);
+    }
+}

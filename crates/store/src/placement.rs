@@ -1,0 +1,98 @@
+//! Which volume writes what.
+//!
+//! Each flow has a home, so that a volume's loss takes few flows with it. A batch that its home is
+//! too busy for goes to any volume that is free, which gives each as much as it can take. The
+//! constants are from `journal/several-disks.md`.
+
+use std::hash::BuildHasher;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxBuildHasher;
+use tagflow_protocol::FlowKey;
+
+use crate::batch::Batch;
+use crate::seat::Seat;
+use crate::volume::VolumeId;
+
+/// A batch that can still grow waits this long for its home.
+const HOME_PATIENCE: Duration = Duration::from_millis(1);
+
+/// A volume is slow, and no flow's home, if the fastest is this many times as fast.
+const SLOW_RATIO: f64 = 4.0;
+
+/// A small batch waits for the write of the last such, so that they share syncs, but no longer than
+/// this: that write's thread may have lost its core.
+const GROUPING: Duration = Duration::from_micros(300);
+
+/// The volumes as they are at one moment.
+pub struct Placement<'a> {
+    seats: &'a [Seat],
+    now: Instant,
+    any_ample: bool,
+    best_rate: f64,
+}
+
+impl<'a> Placement<'a> {
+    pub fn new(seats: &'a [Seat], now: Instant) -> Self {
+        let working = seats.iter().filter(|s| s.is_sound(now) && !s.is_full(now));
+        let any_ample = working.clone().any(|seat| !seat.tight);
+        let rates = working.filter_map(|s| s.pace.rate().filter(|_| !(s.tight && any_ample)));
+        Self {
+            seats,
+            now,
+            any_ample,
+            best_rate: rates.fold(0.0, f64::max),
+        }
+    }
+
+    fn is_usable(&self, seat: &Seat) -> bool {
+        seat.is_sound(self.now) && !(seat.tight && self.any_ample)
+    }
+
+    /// Its rate, if it is slow.
+    fn slow(&self, seat: &Seat) -> Option<f64> {
+        (seat.pace.rate()).filter(|rate| rate * SLOW_RATIO < self.best_rate)
+    }
+
+    fn is_home(&self, seat: &Seat) -> bool {
+        self.is_usable(seat) && !seat.is_full(self.now) && self.slow(seat).is_none()
+    }
+
+    pub fn home_of(&self, key: FlowKey) -> VolumeId {
+        let count = self.seats.len();
+        let first = (FxBuildHasher.hash_one(key) >> 8) as usize % count;
+        let mut in_turn = (first..first + count).map(|volume| volume % count);
+        (in_turn.find(|&volume| self.is_home(&self.seats[volume]))).unwrap_or(first)
+    }
+
+    /// When `volume` may begin a write, unless it must first end a job.
+    pub fn free_at(&self, volume: VolumeId) -> Option<Instant> {
+        let seat = &self.seats[volume];
+        let is_free = self.is_usable(seat) && seat.has_free_writer();
+        is_free.then(|| seat.retry_at.map_or(self.now, |at| at.max(self.now)))
+    }
+
+    /// When a free `volume` may take `batch`, unless some write must end first.
+    pub fn due(&self, volume: VolumeId, batch: &Batch) -> Option<Instant> {
+        let (seat, home) = (&self.seats[volume], &self.seats[batch.home]);
+        if batch.is_small() && seat.writing_part.is_some_and(|at| self.now < at + GROUPING) {
+            return None;
+        }
+        if let Some(rate) = self.slow(seat) {
+            // It takes what has waited as long as its write would last, and a sample now and then.
+            let samples = seat.pace.is_stale(self.now) && seat.writing == 0 && !batch.is_small();
+            let write = (seat.writing + 1) as f64 * batch.bytes() as f64 / rate;
+            let wait = Duration::from_secs_f64(if samples { 0.0 } else { write });
+            return Some(batch.due + wait);
+        }
+        if volume == batch.home || !self.is_home(home) {
+            Some(batch.due)
+        } else if home.has_free_writer() {
+            None
+        } else if batch.is_open() {
+            Some(batch.due + HOME_PATIENCE)
+        } else {
+            Some(batch.due)
+        }
+    }
+}

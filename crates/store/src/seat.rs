@@ -1,0 +1,119 @@
+//! What the queue knows of one volume: what it is doing, and whether it can take more.
+
+use std::time::{Duration, Instant};
+
+use crate::Error;
+use crate::journal::Journal;
+use crate::pace::Pace;
+use crate::segment::Writer;
+use crate::space::Reclaim;
+
+/// The pauses between attempts to mend a volume. They start afresh after a calm of [`FORGIVEN`].
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+const FORGIVEN: Duration = Duration::from_secs(10);
+
+/// A part of a volume that can fail by itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    Segments,
+    Journal,
+}
+
+pub struct Seat {
+    pub pace: Pace,
+    /// The segments that no write has.
+    pub writers: Vec<Writer>,
+    pub writing: usize,
+    /// When a write of a small batch began that has not ended.
+    pub writing_part: Option<Instant>,
+    /// It had no space, and takes no write before this.
+    pub retry_at: Option<Instant>,
+    /// It is down to the space that is kept free.
+    pub tight: bool,
+    /// A write of it has been given to another volume, and none has ended since.
+    pub suspect: bool,
+    pub silent_tidyings: u32,
+
+    /// Its copy of the journal, unless a job has it or it has failed.
+    pub journal: Option<Journal>,
+    pub committing_since: Option<Instant>,
+    /// When that copy must catch up, though nobody waits for it.
+    pub catch_up_at: Option<Instant>,
+
+    pub reclaims: Vec<Reclaim>,
+    pub reclaiming: bool,
+
+    /// Why each [`Part`] cannot be written.
+    pub faults: [Option<String>; 2],
+    pub mend_at: Option<Instant>,
+    pub mending: bool,
+    streak: u32,
+    failed_at: Option<Instant>,
+}
+
+impl Seat {
+    pub fn new(copying: bool, journal: Option<Journal>) -> Self {
+        Self {
+            pace: Pace::new(copying),
+            writers: Vec::new(),
+            writing: 0,
+            writing_part: None,
+            retry_at: None,
+            tight: false,
+            suspect: false,
+            silent_tidyings: 0,
+            journal,
+            committing_since: None,
+            catch_up_at: None,
+            reclaims: Vec::new(),
+            reclaiming: false,
+            faults: [None, None],
+            mend_at: None,
+            mending: false,
+            streak: 0,
+            failed_at: None,
+        }
+    }
+
+    pub fn fault(&self, part: Part) -> Option<&String> {
+        self.faults[part as usize].as_ref()
+    }
+
+    /// Takes a part out of use until a mend. Returns whether this is the first failure of a run.
+    pub fn fail(&mut self, now: Instant, part: Part, error: &Error) -> bool {
+        if self.failed_at.is_none_or(|at| now > at + FORGIVEN) {
+            self.streak = 0;
+        }
+        self.faults[part as usize] = Some(error.to_string());
+        let pause = FIRST_PAUSE * (1 << self.streak.min(16));
+        self.mend_at = Some(now + pause.min(LONGEST_PAUSE));
+        (self.streak, self.failed_at) = (self.streak.saturating_add(1), Some(now));
+        self.streak == 1
+    }
+
+    /// Whether it takes flow bytes, once a writer is free and it has space.
+    pub fn is_sound(&self, now: Instant) -> bool {
+        let mending = self.mending || self.mend_at.is_some_and(|at| at <= now);
+        self.fault(Part::Segments).is_none() && !self.suspect && !mending
+    }
+
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.retry_at.is_some_and(|at| now < at)
+    }
+
+    pub fn has_free_writer(&self) -> bool {
+        self.writing < self.pace.writers()
+    }
+
+    pub fn end_write(&mut self) {
+        self.writing -= 1;
+        (self.suspect, self.silent_tidyings) = (false, 0);
+    }
+
+    /// A mend may take up another directory, so it waits for the jobs on the old one.
+    pub fn mend_due(&self) -> Option<Instant> {
+        let busy = self.mending || self.writing > 0 || self.committing_since.is_some();
+        self.mend_at.filter(|_| !busy)
+    }
+}

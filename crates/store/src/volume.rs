@@ -1,0 +1,87 @@
+//! One of a store's disks, and its space.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use crate::Options;
+use crate::disk::Disk;
+
+/// A disk's place in the store's list. Nothing stored depends on it.
+pub type VolumeId = usize;
+
+/// Flow data leaves this much of the file system for the journal to grow into.
+const JOURNAL_HEADROOM: u64 = 8 << 20;
+
+/// By default, other programs are left this fraction of what the store could have taken, and at
+/// least the lesser of a fraction of the file system and a fixed amount.
+const KEPT_SHARE: u64 = 10;
+const LEAST_KEPT_SHARE: u64 = 32;
+const LEAST_KEPT_BYTES: u64 = 1 << 30;
+
+/// Its figures can be read without a lock, and without waiting for the disk.
+pub struct Volume {
+    pub disk: Box<dyn Disk>,
+    pub available_bytes: AtomicU64,
+    /// The file system's size, which can grow while it is mounted. Some give none.
+    pub total_bytes: AtomicU64,
+    /// Equal for volumes that share their space, unless it is [`UNSHARED`].
+    pub file_system: AtomicU64,
+    pub held_bytes: AtomicU64,
+    pub bytes_written: AtomicU64,
+    /// Its last write was refused for lack of space.
+    pub full: AtomicBool,
+    /// Its segments cannot be written.
+    pub down: AtomicBool,
+    /// It has stopped answering, so a read would only lose its thread.
+    pub hung: AtomicBool,
+}
+
+pub const UNSHARED: u64 = u64::MAX;
+
+impl Volume {
+    pub fn new(disk: Box<dyn Disk>) -> Self {
+        let volume = Self {
+            disk,
+            available_bytes: 0.into(),
+            total_bytes: 0.into(),
+            file_system: UNSHARED.into(),
+            held_bytes: 0.into(),
+            bytes_written: 0.into(),
+            full: false.into(),
+            down: false.into(),
+            hung: false.into(),
+        };
+        volume.measure();
+        volume
+    }
+
+    /// Asks the file system afresh.
+    pub fn measure(&self) {
+        self.measure_free();
+        if let Ok(total) = self.disk.total_bytes() {
+            self.total_bytes.store(total, Relaxed);
+        }
+        let file_system = self.disk.file_system().unwrap_or(UNSHARED);
+        self.file_system.store(file_system, Relaxed);
+    }
+
+    pub fn measure_free(&self) {
+        // A disk that cannot even say will fail its next write, with a better message.
+        let available = self.disk.available_bytes().unwrap_or(u64::MAX >> 16);
+        self.available_bytes.store(available, Relaxed);
+    }
+
+    /// Writes that were promised room may go on into the space that is kept free, since to stop
+    /// them would free nothing.
+    pub fn can_grow(&self) -> bool {
+        self.available_bytes.load(Relaxed) > JOURNAL_HEADROOM
+    }
+
+    /// What may be promised of `available` bytes, when the store has `held` more there.
+    pub fn offer(&self, options: &Options, available: u64, held: u64) -> u64 {
+        let kept = options.keep_free_bytes.unwrap_or_else(|| {
+            let least = self.total_bytes.load(Relaxed) / LEAST_KEPT_SHARE;
+            (available.saturating_add(held) / KEPT_SHARE).max(least.min(LEAST_KEPT_BYTES))
+        });
+        available.saturating_sub(kept.max(JOURNAL_HEADROOM))
+    }
+}

@@ -1,0 +1,172 @@
+//! A store on several disks, of which one is slow, full, hung, dead or missing.
+
+use super::*;
+
+const IDLE_BYTES: usize = 256 << 10;
+
+fn disks(count: usize) -> Vec<MemoryDisk> {
+    (0..count).map(|_| MemoryDisk::default()).collect()
+}
+
+fn open(disks: &[MemoryDisk]) -> Host {
+    Host::on_all(disks, Options::default()).unwrap()
+}
+
+/// Small flows of one coflow, one after another.
+fn save_flows(host: &mut Host, coflow: u64) -> Vec<Flow> {
+    let flows: Vec<_> = (0..40).map(|n| Flow::new(coflow, n, 30_000)).collect();
+    flows.iter().for_each(|flow| host.save(*flow));
+    flows
+}
+
+fn written(host: &Host) -> Vec<u64> {
+    let disks = host.store.stats().disks;
+    disks.iter().map(|disk| disk.bytes_written).collect()
+}
+
+#[test]
+fn a_dead_disk_takes_only_its_own_flows_and_can_be_replaced() {
+    for dead in [0, 2] {
+        let disks = disks(4);
+        let mut host = open(&disks);
+        host.set("key", Some(b"value"));
+        let old = save_flows(&mut host, 1);
+        disks[dead].state().dead = true;
+        let new = save_flows(&mut host, 2);
+        host.set("later", Some(b"value"));
+        host.wait(|host| !host.lost.is_empty());
+        assert!((4..20).contains(&host.lost.len()), "{}", host.lost.len());
+        for flow in old.iter().chain(&new) {
+            let is_lost = host.lost.contains(&flow.key);
+            assert_eq!(host.read(*flow, 0..30_000).is_err(), is_lost);
+        }
+        let stats = host.store.stats();
+        assert!(stats.fault.is_none() && stats.disks[dead].fault.is_some());
+
+        *disks[dead].state() = Default::default();
+        host.wait(|host| host.notices.iter().any(|n| n.contains("works again")));
+        let before = written(&host)[dead];
+        let newest = save_flows(&mut host, 3);
+        assert!(written(&host)[dead] > before);
+        drop(host);
+        let host = open(&disks);
+        assert_eq!(host.found.records.len(), 2);
+        (new.iter().chain(&newest)).for_each(|flow| host.assert_holds(*flow));
+    }
+}
+
+#[test]
+fn any_one_disk_may_be_missing_at_a_start_and_loses_nothing_if_it_returns() {
+    let disks = disks(3);
+    let mut host = open(&disks);
+    host.set("key", Some(b"value"));
+    let flows = save_flows(&mut host, 1);
+    let has_key = |disk: &MemoryDisk| {
+        let files = &disk.state().files;
+        (files.iter()).any(|file| file.durable.windows(5).any(|bytes| bytes == b"value"))
+    };
+    eventually("every disk has the record", || disks.iter().all(has_key));
+    host.set("index", None);
+    drop(host);
+
+    // The first disk has the latest journal, so it goes last: a journal that lags is like an old disk.
+    for missing in [2, 1] {
+        let mut rest = disks.clone();
+        rest[missing] = MemoryDisk::default();
+        let mut host = open(&rest);
+        assert_eq!(host.found.records, [(b"key".to_vec(), b"value".to_vec())]);
+        assert!((15..38).contains(&host.found.flows.len()));
+        assert!(host.found.flows.iter().all(|flow| flow.durable == 30_000));
+        host.set("index", None);
+    }
+    let host = open(&disks);
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
+    drop(host);
+    disks[0].state().dead = true;
+    assert_eq!(open(&disks).found.records.len(), 1);
+}
+
+#[test]
+fn a_flow_of_a_missing_disk_can_be_saved_again() {
+    let mut disks = disks(2);
+    let mut host = open(&disks);
+    let flows = save_flows(&mut host, 1);
+    host.set("index", None);
+    drop(host);
+    disks[1] = MemoryDisk::default();
+    let mut host = open(&disks);
+    for flow in &flows {
+        if host.durable_at_boot(*flow).is_none() {
+            host.save(*flow);
+        }
+        host.assert_holds(*flow);
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_holds_up_neither_bytes_nor_records() {
+    let disks = disks(2);
+    let mut host = open(&disks);
+    disks[0].hold_syncs(Some(""));
+    host.set("key", Some(b"value"));
+    let flows = save_flows(&mut host, 1);
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
+    disks[0].hold_syncs(None);
+    drop(host);
+    let host = open(&disks);
+    assert_eq!(host.found.records.len(), 1);
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
+}
+
+#[test]
+fn one_flow_uses_every_disk_when_they_are_the_limit_and_a_slow_one_gets_less() {
+    let disks = disks(3);
+    for (disk, ms) in disks.iter().zip([10, 10, 200]) {
+        disk.state().write_time = Duration::from_millis(ms);
+    }
+    let (mut host, flow) = (open(&disks), Flow::new(1, 0, 24 << 20));
+    host.save(flow);
+    let written = written(&host);
+    assert!(written[0].min(written[1]) > 2 * written[2], "{written:?}");
+    host.assert_holds(flow);
+}
+
+#[test]
+fn space_adds_up_and_a_full_disk_leaves_its_flows_to_the_others() {
+    let disks = disks(2);
+    disks[0].state().capacity = Some(100 << 20);
+    disks[1].state().capacity = Some(200 << 20);
+    let mut host = open(&disks);
+    assert_eq!((host.store.capacity_bytes() * 64 / 63) >> 20, 270);
+    disks[1].state().capacity = Some(IDLE_BYTES);
+    assert!(host.store.free_bytes() < 90 << 20);
+    let flows = save_flows(&mut host, 1);
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
+    assert!(written(&host)[1] == 0 && host.store.stats().failures == 0);
+}
+
+#[test]
+fn directories_on_one_file_system_share_its_space() {
+    let root = tempfile::tempdir().unwrap();
+    let capacity = |names: &[&str]| {
+        let paths: Vec<_> = names.iter().map(|name| root.path().join(name)).collect();
+        let (store, _) = Store::open(&paths, Options::default(), || {}).unwrap();
+        store.capacity_bytes()
+    };
+    assert_eq!(capacity(&["a"]), capacity(&["a", "b"]));
+}
+
+#[test]
+fn a_disk_can_be_added_in_any_place_but_not_one_of_another_store() {
+    let (disks, flow) = (disks(3), Flow::new(1, 0, 9_000));
+    for disk in &disks[1..] {
+        let mut host = Host::on(disk, Options::default());
+        host.save(flow);
+        host.set("key", Some(b"value"));
+    }
+    let refusal = Host::on_all(&disks, Options::default()).err();
+    assert!(matches!(refusal, Some(Error::Unrelated(..))));
+    let host = open(&disks[..2]);
+    assert_eq!(host.found.records.len(), 1);
+    host.assert_holds(flow);
+}

@@ -1,0 +1,129 @@
+//! A thread that is late, the caller's or the store's, holds up only what it has in hand.
+
+use super::*;
+
+#[test]
+fn a_discard_takes_the_pieces_appended_before_it_whenever_they_are_handed_over() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let [kept, gone] = [0, 1].map(|index| Flow::new(1, index, 20));
+    let (old, new) = (vec![0xee; 20], gone.bytes(0..20));
+    let late = host.store.append(gone.piece(0..20), &old);
+    host.store.discard_flow(gone.key);
+    let fresh = host.store.append(gone.piece(0..20), &new);
+    host.appended_bytes += 40;
+    // The discard is synced and forgotten before the late piece comes.
+    host.set("key", None);
+    host.set("key", None);
+    drop(fresh);
+    drop(late);
+    host.save(kept);
+    [kept, gone].iter().for_each(|f| host.assert_holds(*f));
+    drop(host);
+    let host = Host::on(&disk, Options::default());
+    [kept, gone].iter().for_each(|f| host.assert_holds(*f));
+}
+
+#[test]
+fn a_late_piece_does_not_bring_a_released_coflow_back() {
+    let mut host = Host::on(&MemoryDisk::default(), Options::default());
+    let (gone, bytes) = (Flow::new(1, 0, 20), [0; 20]);
+    let late = host.store.append(gone.piece(0..20), &bytes);
+    host.appended_bytes += 20;
+    // So many that freeing them one inside another would overflow the stack.
+    (1..200_000).for_each(|coflow| host.store.discard(Flow::new(coflow, 0, 0).key.ticket));
+    host.set("key", None);
+    drop(late);
+    host.wait_for_pieces();
+    assert_eq!(host.store.stats().flows, 0);
+}
+
+#[test]
+fn pieces_from_many_threads_make_whole_flows() {
+    let mut host = Host::on(&MemoryDisk::default(), Options::default());
+    let flows = [0, 1, 2].map(|index| Flow::new(1, index, 4_000_000));
+    std::thread::scope(|scope| {
+        for lane in 0..4 {
+            let store = &host.store;
+            scope.spawn(move || {
+                for start in (lane * 50_000..4_000_000).step_by(200_000) {
+                    for flow in flows {
+                        let range = start..start + 50_000;
+                        store.append(flow.piece(range.clone()), &flow.bytes(range));
+                    }
+                }
+            });
+        }
+    });
+    host.appended_bytes += 12_000_000;
+    host.wait_for_pieces();
+    assert!(host.whole.iter().all(|(_, sums)| sums.digest.is_some()));
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
+}
+
+/// Appends a flow whose thread then sticks in its sync.
+fn stick_one_write(disk: &MemoryDisk, host: &mut Host, flow: Flow) {
+    disk.state().holds_left = Some(1);
+    disk.hold_syncs(Some("segment"));
+    host.append(flow, 0..flow.meta.length);
+    eventually("its thread sticks", || disk.state().holding == 1);
+    // A small write waits a moment for the last, and nothing but a later call looks again.
+    std::thread::sleep(Duration::from_millis(1));
+}
+
+#[test]
+fn a_stuck_write_holds_up_no_other_and_both_outlast_a_crash() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let [stuck, small, large] = [(0, 10), (1, 10), (2, 5 << 20)].map(|(n, l)| Flow::new(1, n, l));
+    stick_one_write(&disk, &mut host, stuck);
+    for flow in [small, large] {
+        host.append(flow, 0..flow.meta.length);
+        host.wait(|host| host.whole.iter().any(|(key, _)| *key == flow.key));
+    }
+    // The journal now knows of pieces with later numbers than the stuck one's.
+    host.set("index", None);
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+    drop(host);
+    let host = Host::on(&disk, Options::default());
+    [stuck, small, large]
+        .iter()
+        .for_each(|f| host.assert_holds(*f));
+}
+
+#[test]
+fn a_discard_catches_a_stuck_write() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let (stuck, other) = (Flow::new(1, 0, 10), Flow::new(2, 0, 10));
+    stick_one_write(&disk, &mut host, stuck);
+    host.store.discard(stuck.key.ticket);
+    host.append(other, 0..10);
+    host.wait(|host| !host.saved.is_empty());
+    host.set("index", None);
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+    assert_eq!(host.store.stats().flows, 1);
+    drop(host);
+    assert_eq!(Host::on(&disk, Options::default()).found.flows.len(), 1);
+}
+
+#[test]
+fn a_stuck_commit_holds_up_only_the_coflows_that_it_concerns() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let (concerned, other) = (Flow::new(1, 0, 10), Flow::new(2, 0, 10));
+    disk.hold_syncs(Some("journal"));
+    host.store.discard_flow(concerned.key);
+    host.append(concerned, 0..10);
+    eventually("the commit sticks", || {
+        disk.state().holding == 1 && host.store.stats().flows == 1
+    });
+    host.append(other, 0..10);
+    host.wait(|host| !host.saved.is_empty());
+    let saved: Vec<_> = host.saved.iter().map(|piece| piece.key).collect();
+    disk.hold_syncs(None);
+    assert_eq!(saved, [other.key]);
+    host.wait_for_pieces();
+}
