@@ -228,10 +228,39 @@ fault. So the fabric is not the whole cause. Why those hosts fell silent is not 
 One run of the mute daemon also broke P3: a read at a host that had lost its disk gave `host_lost` for a sender that was down, but was not that flow's.
 [guarantees.md](../docs/guarantees.md) allows a read to fail for another flow's sake, and the checker does not. Whether that was the cause was not confirmed.
 
+## Why running hosts were taken for dead
+
+The runs above logged only that a blame was made. This time 770b50c was patched to log the state of the link with each blame, and every 2 s how long
+each engine had gone without emptying its socket. Seeds 4 and 16 ran on rack with `--starved`, the fabric on one core, and all 48 daemons beside one
+spinner on the other for 200 s. Seed 4 passed four times. Seed 16 failed three times of four, always for the same few hosts.
+
+The guess beforehand was a handshake that never ends when answers are slower than its repeats. It was wrong. **In all 128 blames after the last fault the
+blamed host had been heard from** within the timeout, most within 0.4 s. It made five passes of its loop a second, read at most 64 datagrams in each, and had not emptied
+its socket for a minute. So it was acknowledging all the while, but what it acknowledged was 5 or 6 s old. Three things kept it there:
+
+- Silence counts until new bytes are acknowledged, since being heard does not show that a peer hears us.
+- Strain needs late answers from a quarter of a host's peers, and only two or three hosts were behind. Their peers kept a tick of 133 ms.
+- At that tick 47 peers offer 350 repeats a second, which is all that the host could read. Detours added more, and a late answer to a knock counted as a cut link.
+
+| Option | Verdict |
+|---|---|
+| Count any datagram as life | A host that sends and cannot hear would never be given up |
+| Count any acknowledgement as life, even of old bytes | Says nothing of how long to wait for the next, and leaves the repeats |
+| Strain for each peer, measured by the watcher | The watcher's first sample comes after the timeout |
+| **The host that is behind tells its own strain** (5d208c8) | It knows first, since every answer waits in its socket. A deaf host hears no answers, so it has no strain to tell. One byte a datagram |
+
+| | Without | With |
+|---|---|---|
+| Seed 16, real, on 770b50c's engine: runs with a wrong blame | 3 of 4 | 0 of 8 |
+| In memory, 8 ms to read a packet: the longest wait in the socket | 4.0 s (full) | 1.4 s |
+| The same at 12 ms | 6.0 s (full), and coflows fail | 2.3 s |
+| At 30 ms | Not run | 15 s (full), and none fails |
+
+The price is that a host which dies while it is behind is given up later, by its last tick of at most 16 s. A watching client still hears of it in time, as `slow`.
+
 ## What is still true
 
 - Strain needs late answers from a quarter of a host's peers. One machine that all but stops for the whole host timeout is taken for dead.
-- With a host timeout of 4 s, a few running hosts of a starved cluster have been taken for dead too. The cause is open.
 - `replay --chaos` fails on a starved machine, and with `--starved` it often does.
 - Strain stops growing at a tick of 16 s, and nothing refuses new coflows for lack of CPU.
 - No cluster of 4,000 hosts has been starved, and the 125 hosts a machine of the first collapse have not been tried again.
