@@ -92,7 +92,7 @@ impl Search {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Found {
-    /// In order of ID, each with the bytes that it has on all hosts.
+    /// In order of ID, each with its bytes on all hosts, or on one while it has no steward.
     pub coflows: Vec<Held>,
     /// How many more there are, past the limits of one answer.
     pub omitted: u64,

@@ -118,11 +118,6 @@ pub enum Selection {
         after: Option<CoflowId>,
         limit: usize,
     },
-    /// The same, of those that this host is steward of, with their bytes on all hosts.
-    Stewarded {
-        after: Option<CoflowId>,
-        limit: usize,
-    },
     These(Vec<CoflowId>),
 }
 
@@ -136,6 +131,10 @@ pub struct Listed {
     pub label: String,
     /// Stored on this host, or promised room there.
     pub bytes: u64,
+    /// Its bytes on all hosts, if this host is its steward.
+    pub all_bytes: Option<u64>,
+    /// This host knows of no steward that would speak for it.
+    pub stray: bool,
 }
 
 /// A client's guess at the size of a coflow whose flows it cannot list yet.

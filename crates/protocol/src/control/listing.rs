@@ -27,17 +27,19 @@ impl Control {
     /// The unreleased coflows that this host takes part in or is steward of.
     pub(super) fn list(&self, selection: Selection) -> Vec<Listed> {
         let describe = |id| {
-            let stewarded = || self.stewards.get(&id)?.describe();
-            self.members.describe(id).or_else(stewarded)
+            let stewarded = self
+                .stewards
+                .get(&id)
+                .and_then(|steward| steward.describe());
+            let all_bytes = stewarded.as_ref().and_then(|listed| listed.all_bytes);
+            let listed = self.members.describe(id).or(stewarded)?;
+            Some(Listed {
+                all_bytes,
+                ..listed
+            })
         };
         match selection {
             Selection::These(ids) => ids.into_iter().filter_map(describe).collect(),
-            Selection::Stewarded { after, limit } => {
-                let rest = (after.map_or(Unbounded, Excluded), Unbounded);
-                let stewards = self.stewards.range(rest);
-                let described = stewards.filter_map(|(_, steward)| steward.describe_whole());
-                described.take(limit).collect()
-            }
             Selection::Page { after, limit } => {
                 let rest = (after.map_or(Unbounded, Excluded), Unbounded);
                 let stewards = self.stewards.range(rest);

@@ -1,5 +1,6 @@
 //! The control plane, one situation at a time. The simulator's soak covers them in combination.
 
+mod accounts;
 mod calls;
 mod clocks;
 mod cluster;

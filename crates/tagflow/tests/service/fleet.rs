@@ -107,6 +107,7 @@ fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
     assert_says(&site.run(0, "fleet 9").unwrap_err(), &["no host \"9\""]);
 
     assert_eq!(site.run(0, "list --ids").unwrap(), "");
+    // Host 3's list may have left its coflow with no quorum, and so with no steward.
     let found = site.run(0, "list --fleet --label y&50%").unwrap();
     let rows: Vec<_> = found.lines().skip(1).map(|row| &row[..36]).collect();
     assert_eq!(rows, [&ids[0], &ids[2]]);

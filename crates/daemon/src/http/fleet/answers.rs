@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use tagflow_api::{Found, Search, Vitals, limits};
 use tagflow_protocol::CoflowId;
 use tagflow_protocol::request::{
-    Call, Caller, Code, Error, Interview, Note, Request, Response, Selection,
+    Call, Caller, Code, Error, Interview, Listed, Note, Request, Response, Selection,
 };
 use tokio::time::{Instant, sleep};
 
@@ -111,21 +111,21 @@ pub fn digest(list: &HostList) -> String {
     hex::encode(&digest.finish().as_ref()[..4])
 }
 
-/// Each coflow has one steward, so only that host names it.
+/// A coflow may have thousands of members, so they name it only while it has no steward to.
 async fn find(app: &App, search: &Search) -> Result<Found, Refusal> {
     let (mut found, mut after) = (Found::default(), None);
     loop {
         let limit = limits::LISTED_COFLOWS;
-        let page = list::select(app, Selection::Stewarded { after, limit }).await?;
+        let page = list::select(app, Selection::Page { after, limit }).await?;
         let Some(last) = page.last() else {
             return Ok(found);
         };
         after = Some(last.id);
-        let fitting = page
-            .into_iter()
-            .map(list::held)
-            .filter(|held| search.finds(held));
-        for held in fitting {
+        let own = page.into_iter().filter_map(|listed| {
+            let bytes = listed.all_bytes.or(listed.stray.then_some(listed.bytes))?;
+            Some(list::held(Listed { bytes, ..listed }))
+        });
+        for held in own.filter(|held| search.finds(held)) {
             match found.coflows.len() < limit {
                 true => found.coflows.push(held),
                 false => found.omitted += 1,

@@ -13,7 +13,7 @@ use axum::response::Response;
 use futures_util::{Stream, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagflow_api::{Code, FleetHost, Found, HostId, Search, Vitals, limits};
+use tagflow_api::{Code, FleetHost, Found, Held, HostId, Search, Vitals, limits};
 use tagflow_protocol::request::{self, Interview};
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa::IntoParams;
@@ -94,7 +94,12 @@ pub async fn search(
             continue;
         };
         all.omitted += found.omitted;
-        coflows.extend(found.coflows.into_iter().map(|held| (held.id, held)));
+        for held in found.coflows {
+            let known: &mut Held = coflows.entry(held.id).or_insert_with(|| held.clone());
+            if (held.tenant.is_some(), held.bytes) > (known.tenant.is_some(), known.bytes) {
+                *known = held;
+            }
+        }
         while coflows.len() > limits::FOUND_COFLOWS {
             coflows.pop_last();
             all.omitted += 1;

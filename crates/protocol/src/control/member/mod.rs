@@ -170,6 +170,8 @@ impl Members {
             ticket: member.ticket,
             tenant: member.term.map(|_| member.tenant.clone()),
             label: member.label.to_string(),
+            all_bytes: None,
+            stray: self.steward_of(id).is_none(),
             bytes: member.room.charge.bytes() + unclaimed.map(|flow| flow.durable).sum::<u64>(),
         })
     }

@@ -26,14 +26,19 @@ impl Steward {
         NonZeroU64::new(micros.max(1))
     }
 
-    /// With its bytes on all hosts: those saved, or declared if that is more.
-    pub fn describe_whole(&self) -> Option<Listed> {
+    /// Its bytes on all hosts are those saved, or declared if that is more.
+    pub fn describe(&self) -> Option<Listed> {
         let record = self.term.chosen.value.as_ref()?;
         let saved = self.crew.as_ref().map_or(0, |crew| crew.saved().bytes);
         let declared = record.bytes.filter(|_| record.verdict.is_none());
         Some(Listed {
-            bytes: saved.max(record.saved.bytes).max(declared.unwrap_or(0)),
-            ..self.describe()?
+            id: self.id,
+            ticket: record.ticket,
+            tenant: Some(record.tenant.clone()),
+            label: record.label.clone(),
+            bytes: 0,
+            all_bytes: Some(saved.max(record.saved.bytes).max(declared.unwrap_or(0))),
+            stray: false,
         })
     }
 

@@ -27,7 +27,7 @@ use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::record::{Log, Record};
 use super::register::Ballot;
 use super::stewarded::Holding;
-use crate::request::{Code, Error, Listed, Verdict};
+use crate::request::{Code, Error, Verdict};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
 /// Fronts number their calls from 1.
@@ -94,17 +94,6 @@ impl Steward {
 
     pub fn ballot(&self) -> Ballot {
         self.term.ballot()
-    }
-
-    pub fn describe(&self) -> Option<Listed> {
-        let record = self.term.chosen.value.as_ref()?;
-        Some(Listed {
-            id: self.id,
-            ticket: record.ticket,
-            tenant: Some(record.tenant.clone()),
-            label: record.label.clone(),
-            bytes: 0,
-        })
     }
 
     /// The ticket that it has admitted or found, or has in its draft.
