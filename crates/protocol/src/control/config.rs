@@ -46,6 +46,9 @@ pub struct Config {
     pub quotas: BTreeMap<String, Quota>,
     /// Keepers are spread over them. They change as the host list does.
     pub racks: Racks,
+    /// This host was added to a running cluster, or took another's place in it. With an empty disk it
+    /// must hear from that cluster, and cannot take silence to mean that there is none.
+    pub joins: bool,
 }
 
 impl Default for Config {
@@ -64,6 +67,7 @@ impl Default for Config {
             default_quota: Quota::default(),
             quotas: BTreeMap::new(),
             racks: Racks::default(),
+            joins: false,
         }
     }
 }
@@ -102,6 +106,8 @@ pub struct Stats {
     /// Peers that this host is waiting for and that do not answer.
     pub peers_silent: u64,
     pub draining: bool,
+    /// It is to join a cluster, and no host of that has accepted it yet.
+    pub joining: bool,
     /// Whether the drain and the host list, as they now stand, would survive a crash.
     pub settings_synced: bool,
     /// Admissions and verdicts that this host decided, and calls that it refused.

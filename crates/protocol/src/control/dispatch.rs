@@ -42,6 +42,7 @@ impl Control {
                 self.members.leave(cx, net, ticket);
                 self.with_steward(id, |steward, _| steward.on_tombstone(ticket));
             }
+            Message::Tombstones(all) => self.keeper.on_tombstones(cx, all),
             Message::Inquiry(number, tickets) => {
                 let stewarded = self
                     .stewards

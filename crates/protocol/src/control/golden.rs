@@ -139,7 +139,7 @@ fn votes() -> [(&'static str, String); 2] {
         poll: 82,
         memory: [Memory::Unsure { boot: 83 }, Memory::Unreliable][flag],
         full: [Some(Full::Coflows), Some(Full::Records)][flag],
-        ahead: flag == 0,
+        age: [Age::Old, Age::Ahead][flag],
         alone: flag == 1,
     };
     let report = Report {
@@ -239,9 +239,11 @@ fn others() -> [(&'static str, String); 2] {
             list: Some(roster(&[0, 1, 300])),
             mark: MARK,
             in_use: true,
+            newcomer: false,
         }),
         Message::Packed(Packed::new(b"short")),
         Message::Tombstone(ID, TICKET),
+        Message::Tombstones(vec![(ID, TICKET)]),
         Message::Inquiry(84, [TICKET].into()),
         Message::Findings(Findings {
             number: 85,

@@ -41,6 +41,8 @@ pub enum Message {
     Packed(Packed),
     /// This ticket had the ID and was released, and its record has expired.
     Tombstone(CoflowId, Ticket),
+    /// Another keeper's, for one that has lost its own or is new to these IDs.
+    Tombstones(Vec<(CoflowId, Ticket)>),
     /// A numbered question to every host, about bytes that no steward claims.
     Inquiry(u32, BTreeSet<Ticket>),
     Findings(Findings),
@@ -86,6 +88,8 @@ pub struct Welcome {
     pub mark: Mark,
     /// The answering host keeps some coflow.
     pub in_use: bool,
+    /// It has an empty disk too, and is still asking.
+    pub newcomer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,6 +209,16 @@ pub struct Prepare {
     pub old: bool,
 }
 
+/// What a host's clock makes of the time in an ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Age {
+    /// It was made at least the retention time ago.
+    Old,
+    Current,
+    /// It is so far ahead that it must be a client's mistake.
+    Ahead,
+}
+
 /// What a keeper has no more room for, from this tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Full {
@@ -245,8 +259,7 @@ pub struct Promise {
     pub sets: Vec<Keepers>,
     pub memory: Memory,
     pub full: Option<Full>,
-    /// The ID is over a day ahead of its clock.
-    pub ahead: bool,
+    pub age: Age,
     /// It holds no other term's promise or write.
     pub alone: bool,
 }

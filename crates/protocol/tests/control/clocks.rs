@@ -77,7 +77,11 @@ fn a_cluster_whose_clocks_are_all_wrong_works_then_and_later() {
         assert!(cluster.ok(3, kept, Call::Status).released);
         cluster.sleep(3 * RETENTION);
         assert_eq!(cluster.total(|stats| stats.coflows_kept), 0);
-        (0..6).for_each(|host| cluster.boot(host));
+        for host in 0..6 {
+            cluster.replace(host);
+            cluster.sleep(SECOND);
+            cluster.boot(host);
+        }
         for id in [expired, kept] {
             assert_eq!(cluster.refusal(3, id, open()).code, Code::Expired);
         }

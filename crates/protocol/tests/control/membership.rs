@@ -179,3 +179,30 @@ fn a_draining_host_finishes_its_coflows_and_takes_no_new_ones() {
         Some(Verdict::Complete)
     );
 }
+
+#[test]
+fn added_hosts_that_start_too_early_form_no_cluster_of_their_own() {
+    for (old, all) in [(1, 10), (3, 40)] {
+        let mut cluster = Cluster::new(old);
+        let ids = Vec::from_iter((0..10).map(|_| cluster.submit(0, shuffle(&[0], &[0]))));
+        (cluster.list, cluster.limits.joins) = ((0..all).collect(), true);
+        (old..all).for_each(|host| cluster.boot(host));
+        for &id in &ids[..3] {
+            assert_eq!(cluster.refusal(all - 1, id, open()).code, Code::Unavailable);
+        }
+        assert_eq!(cluster.total(|s| s.joining.into()), u64::from(all - old));
+        // The guide that most of them ask never gets the list.
+        if old > 1 {
+            cluster.kill(0);
+        }
+        for host in old.min(2) - 1..old {
+            let list = cluster.list.clone();
+            (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+        }
+        cluster.sleep(20 * SECOND);
+        assert_eq!(cluster.total(|s| s.joining.into()), 0);
+        for id in ids {
+            assert_eq!(cluster.refusal(all - 1, id, open()).code, Code::Conflict);
+        }
+    }
+}

@@ -7,8 +7,10 @@ use super::quota::{Charge, Payer, Usage};
 use super::tombstones::Tombstones;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
-use crate::control::message::{Final, Mark};
+use crate::control::message::{Age, Final, Mark};
 use crate::{CoflowId, MILLISECOND, Nanos, SECOND, Ticket};
+
+const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
 
 struct Queued {
     came: Nanos,
@@ -84,13 +86,14 @@ impl Archive {
     /// The floor, if a copy of this ID may have expired here. A mark that a wrong clock has raised
     /// must not shut out new IDs, so it counts only for those that are old by the clock as it is now.
     pub fn floor_for(&self, cx: &Context, id: CoflowId) -> Option<u32> {
-        (id.created_ms() < self.mark.before_ms && is_old(cx, id)).then_some(self.mark.floor)
+        (id.created_ms() < self.mark.before_ms && age_of(cx, id) == Age::Old)
+            .then_some(self.mark.floor)
     }
 
     /// Lets go of an ID, unless it could pass for a new one. Callers have held it for the retention
     /// time by the monotonic clock, so no wall clock expires it early, or keeps it for long.
     pub fn retire(&mut self, cx: &mut Context, id: CoflowId, floor: u32) -> bool {
-        if is_old(cx, id) {
+        if age_of(cx, id) == Age::Old {
             let before_ms = id.created_ms() + 1;
             self.raise_mark(cx, Mark { before_ms, floor });
         }
@@ -128,9 +131,14 @@ impl Archive {
     }
 }
 
-/// Whether this host's clock says that the ID was made at least the retention time ago.
-pub fn is_old(cx: &Context, id: CoflowId) -> bool {
-    id.created_ms() + cx.config().retention / MILLISECOND <= cx.wall_ms()
+pub fn age_of(cx: &Context, id: CoflowId) -> Age {
+    if id.created_ms() + cx.config().retention / MILLISECOND <= cx.wall_ms() {
+        Age::Old
+    } else if id.created_ms() > cx.wall_ms() + MAX_ID_LEAD_MS {
+        Age::Ahead
+    } else {
+        Age::Current
+    }
 }
 
 fn charge(last: &Final) -> Charge {

@@ -30,6 +30,8 @@ pub struct CatchUp {
     asked: BTreeMap<(Want, HostId), u32>,
     /// Whether it started with its registers, or has asked for them.
     restocked: bool,
+    /// A host that is no newcomer has answered.
+    accepted: bool,
     /// Requests for a promise that came during the repair.
     postponed: Vec<Postponed>,
 }
@@ -52,7 +54,13 @@ impl CatchUp {
     /// counted long after, together with that of the next host to be replaced.
     pub fn is_under_way(&self, cx: &Context) -> bool {
         let mut asked = self.asked.range(..(Want::Receipt, 0));
-        asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
+        self.is_joining(cx) || asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
+    }
+
+    /// Hosts that are added together could be a quorum among themselves, and would find every ID
+    /// unused. So they wait for the cluster, however long it is silent.
+    fn is_joining(&self, cx: &Context) -> bool {
+        cx.config().joins && !self.accepted && self.awaits(Want::Lists)
     }
 
     pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: Prepare) {
@@ -137,6 +145,10 @@ impl Keeper {
         self.catch_up.awaits(Want::Lists)
     }
 
+    pub fn is_joining(&self, cx: &Context) -> bool {
+        self.catch_up.is_joining(cx)
+    }
+
     /// Whether a restart now should start the repair again.
     pub(super) fn is_empty_disk(&self) -> bool {
         self.is_newcomer() || self.catch_up.awaits(Want::Restock)
@@ -157,6 +169,15 @@ impl Keeper {
 
     /// Stops waiting for silent peers, where that is safe. A late answer is still used.
     pub(super) fn give_up_on_silent(&mut self, cx: &mut Context) {
+        if self.is_joining(cx) {
+            // Its guides may all be dead.
+            let hosts = cx.placement().current().clone();
+            let host = hosts[cx.rng().usize(..hosts.len())];
+            if !self.catch_up.owes(Want::Lists, host) {
+                self.catch_up.ask(cx, Want::Lists, &[host]);
+            }
+            return;
+        }
         let was_empty = self.is_empty_disk();
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link().is_suspect(host),
@@ -197,13 +218,15 @@ impl Keeper {
             number,
             list: other.filter(|_| want == Want::Lists).cloned(),
             mark: self.archive.mark(),
-            in_use: self.kept() > 0,
+            in_use: self.kept() > 0 || self.archive.tombstones.to_pass_on(None).is_some(),
+            newcomer: self.is_newcomer(),
         };
         cx.send(from, Message::Welcome(welcome));
     }
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
         self.archive.raise_mark(cx, welcome.mark);
+        self.catch_up.accepted |= !welcome.newcomer;
         let question = (welcome.want, from);
         if self.catch_up.asked.get(&question) == Some(&welcome.number) {
             self.catch_up.asked.remove(&question);

@@ -12,7 +12,7 @@ mod tombstones;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use self::archive::Archive;
-pub use self::archive::is_old;
+pub use self::archive::age_of;
 use self::catch_up::CatchUp;
 use self::copy::{LogChange, Past, RegisterCopy, StoredBatches};
 use self::memory::Boot;
@@ -26,9 +26,6 @@ use super::message::{Final, Message, Prepare, Promise, ToKeeper, ToSteward};
 use super::record::{Entry, Log, Tip, Value};
 use super::register::{Ballot, Slot, Version};
 use crate::{CoflowId, HostId, Nanos, Ticket};
-
-/// An ID that is further ahead than this of its keepers' clocks is a client's mistake.
-const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
 
 /// A vote that waits for a sync.
 struct HeldVote {
@@ -284,7 +281,7 @@ impl Keeper {
             },
             memory: self.boot.memory(cx, id, copy),
             full: self.usage.check(cx.config(), payer),
-            ahead: is_far_ahead(cx, id),
+            age: age_of(cx, id),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
         ToSteward::Promise(ballot, promise)
@@ -361,6 +358,12 @@ impl Keeper {
     pub fn on_final(&mut self, cx: &mut Context, id: CoflowId, last: &Final) {
         self.archive.add(cx, &mut self.usage, id, last);
         self.forget(cx, id);
+    }
+
+    pub fn on_tombstones(&mut self, cx: &mut Context, mut all: TombstonePage) {
+        let tombstones = &mut self.archive.tombstones;
+        all.retain(|&(id, _)| tombstones.get(id).is_none());
+        tombstones.extend(cx, &all);
     }
 
     /// Drops the copy of a register that is final, has expired, or is now kept by others.
@@ -488,10 +491,6 @@ impl Keeper {
     pub fn expire(&mut self, cx: &mut Context) {
         self.archive.expire(cx, &mut self.usage);
     }
-}
-
-pub fn is_far_ahead(cx: &Context, id: CoflowId) -> bool {
-    id.created_ms() > cx.wall_ms() + MAX_ID_LEAD_MS
 }
 
 /// Restarts and silence are noticed per peer. This slow check catches whatever else ends a term.

@@ -17,6 +17,8 @@ const STEP_PAUSE: Nanos = MILLISECOND;
 #[derive(Default)]
 pub struct Pass {
     after: Option<CoflowId>,
+    /// The last page of tombstones that was sent. They follow the registers.
+    after_page: Option<u32>,
     /// The peer's questions that are answered when it ends.
     questions: BTreeMap<Want, Hello>,
 }
@@ -28,7 +30,7 @@ impl Keeper {
     /// Sends a peer every register that it should keep, and then the answer to its question.
     pub(super) fn supply(&mut self, cx: &mut Context, to: Option<HostId>, question: Option<Hello>) {
         let pass = self.passes.entry(to).or_default();
-        pass.after = None;
+        (pass.after, pass.after_page) = (None, None);
         pass.questions
             .extend(question.map(|hello| (hello.want, hello)));
         self.step(cx, to);
@@ -47,7 +49,11 @@ impl Keeper {
         let mut pause = STEP_PAUSE;
         for _ in 0..STEP_IDS {
             let Some(id) = self.next_id(pass.after) else {
-                return self.end_pass(cx, to, pass);
+                match self.send_tombstones(cx, to, pass.after_page) {
+                    None => return self.end_pass(cx, to, pass),
+                    page => pass.after_page = page,
+                }
+                break;
             };
             let peers = self.peers_for(cx, id, to);
             if peers.iter().any(|&peer| cx.link().is_congested(peer)) {
@@ -62,6 +68,27 @@ impl Keeper {
         }
         self.passes.insert(to, pass);
         cx.hasten_timer(Timer::Supply, cx.now() + pause);
+    }
+
+    /// Sends the next page to those who should keep its IDs, and returns its number.
+    fn send_tombstones(
+        &mut self,
+        cx: &mut Context,
+        to: Option<HostId>,
+        after: Option<u32>,
+    ) -> Option<u32> {
+        let (number, page) = self.archive.tombstones.to_pass_on(after)?;
+        let mut parts = BTreeMap::<HostId, Vec<_>>::new();
+        for &tombstone in page {
+            for peer in self.peers_for(cx, tombstone.0, to) {
+                parts.entry(peer).or_default().push(tombstone);
+            }
+        }
+        self.handed_to.extend(parts.keys().filter(|_| to.is_none()));
+        for (peer, part) in parts {
+            cx.send(peer, Message::Tombstones(part));
+        }
+        Some(number)
     }
 
     fn next_id(&self, after: Option<CoflowId>) -> Option<CoflowId> {

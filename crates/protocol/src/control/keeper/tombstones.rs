@@ -13,6 +13,9 @@ use crate::{CoflowId, Ticket};
 /// months at 60,000 coflows an hour on 4,000 hosts: see `journal/deleting-on-proof.md`.
 const PAGE_TOMBSTONES: usize = 256;
 const MAX_PAGES: usize = 1_024;
+/// So many of the latest go to new keepers. The low-water mark stands for the others, unless a clock
+/// is wrong by more than their age.
+const PASSED_PAGES: usize = 16;
 
 /// In order of ID.
 pub type Page = Vec<(CoflowId, Ticket)>;
@@ -37,6 +40,13 @@ impl Tombstones {
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> + '_ {
         self.0.values().flatten().map(|tombstone| tombstone.1)
+    }
+
+    /// The first page after `after` that should be passed on.
+    pub fn to_pass_on(&self, after: Option<u32>) -> Option<(u32, &Page)> {
+        let latest = self.0.iter().rev().take(PASSED_PAGES);
+        let unsent = latest.take_while(|(number, _)| Some(**number) > after);
+        unsent.last().map(|(&number, page)| (number, page))
     }
 
     pub fn extend(&mut self, cx: &mut Context, mut new: &[(CoflowId, Ticket)]) {

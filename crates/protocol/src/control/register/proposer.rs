@@ -170,10 +170,9 @@ impl<V> Proposer<V> {
         self.latest.take().map(|latest| latest.1)
     }
 
-    /// The keepers that may have let the register expire.
-    pub fn blanks(&self) -> impl Iterator<Item = HostId> + '_ {
-        let blank = |vote: &&Vote| vote.promised.is_some_and(|promised| promised.blank);
-        self.votes.iter().filter(blank).map(|vote| vote.host)
+    pub fn saw_blank(&self) -> bool {
+        let blank = |vote: &Vote| vote.promised.is_some_and(|promised| promised.blank);
+        self.votes.iter().any(blank)
     }
 
     /// Whether a quorum under every list is blank. That shows no release: they may never have

@@ -77,7 +77,7 @@ impl Steward {
         let (Some(draft), Some(crew)) = (&self.draft, &self.crew) else {
             return;
         };
-        let refusal = if self.term.is_too_old(cx) {
+        let refusal = if self.term.is_too_old() {
             Some(expired())
         } else if self.term.ahead {
             let message = "the time in this ID is over a day ahead of its keepers' clocks";

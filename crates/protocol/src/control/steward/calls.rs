@@ -115,7 +115,7 @@ impl Steward {
                 let outcome = self.apply_to(cx, &record, asked.ask);
                 self.hold(cx, from, call, outcome.unwrap_or_else(Hold::Error));
             }
-            None if self.term.is_too_old(cx) => self.deny(cx, &asked, expired()),
+            None if self.term.is_too_old() => self.deny(cx, &asked, expired()),
             None if matches!(asked.ask.op, Op::Submit { .. }) => self.draft(cx, asked),
             None if matches!(asked.ask.op, Op::Release) => self.void(cx, &asked),
             None => self.deny(cx, &asked, record::not_found()),

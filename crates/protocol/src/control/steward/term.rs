@@ -6,7 +6,7 @@ use crate::control::context::Context;
 use crate::control::earlier;
 use crate::control::keeper::{self, Payer};
 use crate::control::link::Watch;
-use crate::control::message::{Full, Message, Prepare, Promise, ToKeeper, ToSteward};
+use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
 use crate::{CoflowId, HostId, Nanos};
@@ -66,6 +66,8 @@ pub struct Term {
     pub full: Option<Full>,
     /// The ID is over a day ahead, by this host's clock and that of each keeper that has promised.
     pub ahead: bool,
+    /// How many more promises have found the ID old than have not.
+    old_votes: i8,
     /// No keeper that has promised knows of another term.
     pub alone: bool,
     /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
@@ -99,7 +101,8 @@ impl Term {
             polled: 0,
             payer,
             full: None,
-            ahead: keeper::is_far_ahead(cx, id),
+            ahead: keeper::age_of(cx, id) == Age::Ahead,
+            old_votes: 0,
             alone: true,
             value: None,
             log,
@@ -128,9 +131,9 @@ impl Term {
         self.prepared
     }
 
-    /// Whether the ID may have been used and have expired. It takes two hosts' clocks to say so.
-    pub fn is_too_old(&self, cx: &Context) -> bool {
-        keeper::is_old(cx, self.id) && self.proposer.blanks().any(|keeper| keeper != cx.host())
+    /// Whether the ID may have been used and have expired. A few wrong clocks cannot make it so.
+    pub fn is_too_old(&self) -> bool {
+        self.old_votes >= 0 && self.proposer.saw_blank()
     }
 
     pub fn hears_quorum(&self, cx: &Context) -> bool {
@@ -223,7 +226,7 @@ impl Term {
                 ballot: self.ballot(),
                 poll: self.proposer.poll(),
                 payer: self.payer,
-                old: keeper::is_old(cx, self.id),
+                old: keeper::age_of(cx, self.id) == Age::Old,
                 have: self.log.tip(),
                 lists: cx.placement().digests(),
             };
@@ -297,7 +300,9 @@ impl Term {
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
         self.full = self.full.max(promise.full);
         self.alone &= promise.alone;
-        self.ahead &= promise.ahead;
+        self.ahead &= promise.age == Age::Ahead;
+        self.old_votes =
+            (self.old_votes).saturating_add(if promise.age == Age::Old { 1 } else { -1 });
         let mut sets = promise.sets;
         for set in &mut sets {
             set.hosts.retain(|&host| !cx.placement().has_left(host));
