@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Write};
 
 use clap::value_parser;
-use tagflow_measure::workload::{Named, Shape};
+use tagflow_measure::workload::{Mix, Named, Shape};
 
 use crate::run_args::{positive, share};
 
@@ -22,6 +22,9 @@ const PLAIN: Shape = Shape {
 pub struct Args {
     /// Start from this workload, in place of the defaults below
     name: Option<Named>,
+    /// The kinds of stage [default: exchanges with a name, and otherwise varied]
+    #[arg(long)]
+    mix: Option<Mix>,
     /// The same seed and flags give the same workload
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -64,7 +67,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         undeclared: args.undeclared,
     };
     let mut out = BufWriter::new(io::stdout().lock());
-    let mut workload = shape.generate(args.seed);
+    let usual = args.name.map_or(Mix::Varied, |_| Mix::Exchanges);
+    let mut workload = args.mix.unwrap_or(usual).generate(shape, args.seed);
     if args.ragged {
         workload = workload.ragged(args.seed);
     }

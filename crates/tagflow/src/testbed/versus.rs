@@ -8,7 +8,7 @@ use serde_json::json;
 use tagflow_fabric::model::Racks;
 use tagflow_lab::testbed::Contender;
 use tagflow_lab::versus::{self, Case, Conditions, Fault, Options, Summary};
-use tagflow_measure::workload::{Scale, Workload};
+use tagflow_measure::workload::{Mix, Scale, Workload};
 
 use super::CommonArgs;
 use crate::cluster_args::RackArgs;
@@ -21,6 +21,9 @@ pub struct Args {
     /// One comparison for each. A seed draws a case's workload, and the other traffic
     #[arg(long, alias = "seed", value_delimiter = ',', default_value = "1")]
     seeds: Vec<u64>,
+    /// The kinds of stage in a case's workload
+    #[arg(long, default_value = "exchanges")]
+    mix: Mix,
     /// Multiply sizes and arrival times by this, which keeps the load
     #[arg(long, default_value_t = 1.0, value_parser = positive)]
     scale: f64,
@@ -114,7 +117,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut runs = Vec::new();
     for seed in args.seeds {
         let workload = match case {
-            Some(case) => case.shape().generate(seed),
+            Some(case) => args.mix.generate(case.shape(), seed),
             None => load(Path::new(&args.workload))?,
         };
         let workload = workload.scaled(scale);
@@ -130,6 +133,7 @@ pub fn run(args: Args) -> Result<()> {
     println!("Every byte was checked.");
     args.common.write(json!({
         "workload": args.workload,
+        "mix": case.map(|_| format!("{:?}", args.mix).to_lowercase()),
         "scale": scale,
         "conditions": options,
         "runs": runs,

@@ -1,5 +1,6 @@
 //! A stream of shuffle stages, and what follows from it without running it.
 
+mod exchanges;
 mod generate;
 mod layout;
 mod named;
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use generate::Shape;
 pub use layout::{Group, Numbering};
-pub use named::Named;
+pub use named::{Mix, Named};
 pub use parse::ParseError;
 
 /// Bytes a second on a link of one gigabit.

@@ -1,6 +1,24 @@
 //! The workloads that the published figures use.
 
-use super::Shape;
+use super::{Shape, Workload};
+
+/// The kinds of stage that a workload has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mix {
+    /// All-to-all exchanges of every width, with busy hosts and one long burst
+    Exchanges,
+    /// Mostly gathers and scatters, on evenly loaded links. Order gains less there
+    Varied,
+}
+
+impl Mix {
+    pub fn generate(self, shape: Shape, seed: u64) -> Workload {
+        match self {
+            Self::Exchanges => shape.exchanges(seed),
+            Self::Varied => shape.generate(seed),
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Named {
