@@ -39,10 +39,30 @@ class Daemons:
 
     def start(self, binary: str) -> None:
         self.kill()
-        for home in self.homes:
-            with (home / "log").open("a") as log:
-                command = [binary, "daemon", f"--config={home}/tagflow.toml"]
-                self.running.append(subprocess.Popen(command, stderr=log))
+        self.running = [self.launch(home, binary) for home in self.homes]
+
+    def launch(self, home: Path, binary: str) -> subprocess.Popen[bytes]:
+        with (home / "log").open("a") as log:
+            command = [binary, "daemon", f"--config={home}/tagflow.toml"]
+            return subprocess.Popen(command, stderr=log)
+
+    def restart(self, host: int, binary: str) -> None:
+        """Returns once the host listens again."""
+        self.running[host].terminate()
+        self.running[host].wait()
+        self.running[host] = self.launch(self.homes[host], binary)
+        while self.running[host].poll() is None:
+            with socket.socket(socket.AF_UNIX) as probe:
+                if probe.connect_ex(f"{self.homes[host]}/api.sock") == 0:
+                    return
+            time.sleep(0.02)
+        raise RuntimeError(f"host {host} did not start under {binary}")
+
+    def keep_logs(self, recorder: Recorder, path: Path) -> None:
+        logs = [(home / "log").read_text() for home in self.homes]
+        path.write_text("\n".join(logs))
+        for host, log in enumerate(logs):
+            recorder.note_damage(host, log)
 
     def kill(self) -> None:
         for daemon in self.running:
@@ -157,10 +177,7 @@ def main() -> None:
             for child in multiprocessing.active_children():
                 child.kill()
                 child.join()
-            logs = [(home / "log").read_text() for home in daemons.homes]
-            args.record.with_suffix(".log").write_text("\n".join(logs))
-            for host, log in enumerate(logs):
-                client.recorder.note_damage(host, log)
+            daemons.keep_logs(client.recorder, args.record.with_suffix(".log"))
     sys.exit(judge.report(read_record([args.record])))
 
 

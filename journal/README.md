@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options with their numbers, wha
 chose as we did. Figures here are from the time of the decision; [docs/performance.md](../docs/performance.md)
 has the current ones.
 
-The first commit that did the whole job is tagged `first-working`: 99c106d17c56a7c29ea5402feddb5b33926ae35d. Later versions are measured against it.
+The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae35d. Later versions are measured against it.
 
 | Area | File | Decision |
 |---|---|---|

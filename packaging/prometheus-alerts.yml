@@ -26,6 +26,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is answering calls with {{ $labels.code }}."
       - alert: TagflowUnknownWireVersion
-        expr: increase(tagflow_datagrams_wrong_version_total[10m]) > 0
+        expr: increase(tagflow_datagrams_wrong_version_total[10m]) + increase(tagflow_messages_unknown_total[10m]) > 0
         annotations:
           summary: "A peer of {{ $labels.instance }} speaks another wire version. Its log names the peer."

@@ -69,7 +69,7 @@ impl Host {
     pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
         match bytes.first() == Some(&kind::CONTROL) {
             true => self.plane.handle_datagram(now, from, bytes),
-            false => self.transport.handle_datagram(now, from, bytes),
+            false => _ = self.transport.handle_datagram(now, from, bytes),
         }
         self.meet(now);
     }

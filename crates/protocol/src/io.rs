@@ -48,6 +48,11 @@ pub enum Output {
         coflow: CoflowId,
         host: HostId,
     },
+    /// For the log: a message that this host `sent` to `peer`, or else got from it, did not decode.
+    Unknown {
+        peer: HostId,
+        sent: bool,
+    },
 }
 
 /// An opened source.

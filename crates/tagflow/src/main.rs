@@ -69,6 +69,8 @@ subcommands! {
     NewId => client::new_id,
     /// Write configurations and keys for a list of hosts
     Init => operator::init,
+    /// Replace hosts' keys, in three steps that are safe under load
+    Rekey => operator::rekey,
     /// Check this host, or survey its peers too, and say what to change
     Check => operator::check,
     /// Run one host

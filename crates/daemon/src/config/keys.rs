@@ -52,6 +52,34 @@ impl PrivateKey {
         PublicKey(crate::seal::key_pair(&self.0).1)
     }
 
+    /// Writes a new key file. It never replaces one.
+    pub fn save(&self, path: &Path) -> Result<()> {
+        write_private(path, &self.line())
+    }
+
+    fn line(&self) -> String {
+        format!("{}\n", hex::encode(self.0))
+    }
+}
+
+/// A host's key, or two while one replaces the other.
+#[derive(Clone)]
+pub struct PrivateKeys(Vec<PrivateKey>);
+
+impl From<PrivateKey> for PrivateKeys {
+    fn from(key: PrivateKey) -> Self {
+        Self(vec![key])
+    }
+}
+
+#[cfg(test)]
+impl From<[PrivateKey; 2]> for PrivateKeys {
+    fn from(keys: [PrivateKey; 2]) -> Self {
+        Self(keys.into())
+    }
+}
+
+impl PrivateKeys {
     /// Reads a key file, which only its owner may be able to read. One of root's may also be read
     /// by a group of this process, since container platforms mount secrets so.
     pub fn load(path: &Path) -> Result<Self> {
@@ -65,13 +93,46 @@ impl PrivateKey {
             "other users can open the key file {name}: set its mode to 600, or to 440 if root \
              owns it and its group is the daemon's"
         );
-        let key = decode(text.trim()).with_context(|| format!("{name}: line 1"))?;
-        Ok(Self(key))
+        let lines = (1..).zip(text.lines().map(str::trim));
+        let keys = lines
+            .filter(|(_, line)| !line.is_empty())
+            .map(|(at, line)| {
+                let key = decode(line).with_context(|| format!("{name}: line {at}"));
+                key.map(PrivateKey)
+            });
+        let keys: Vec<_> = keys.collect::<Result<_>>()?;
+        ensure!(
+            matches!(keys.len(), 1 | 2),
+            "{name} must hold one key, or two on a line each"
+        );
+        Ok(Self(keys))
     }
 
-    /// Writes a new key file. It never replaces one.
-    pub fn save(&self, path: &Path) -> Result<()> {
-        write_private(path, &format!("{}\n", hex::encode(self.0)))
+    /// A running host may reload the file at any time, so it must never see half of it.
+    pub(crate) fn replace_file(path: &Path, keys: &[PrivateKey]) -> Result<()> {
+        let staged = path.with_extension("new");
+        let _ = std::fs::remove_file(&staged);
+        write_private(
+            &staged,
+            &String::from_iter(keys.iter().map(PrivateKey::line)),
+        )?;
+        // Where hosts run in place, the file is the daemon's and must stay so.
+        if let Ok(old) = path.metadata() {
+            std::os::unix::fs::chown(&staged, Some(old.uid()), Some(old.gid()))?;
+        }
+        Ok(std::fs::rename(staged, path)?)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &PrivateKey> {
+        self.0.iter()
+    }
+
+    pub fn has(&self, public: PublicKey) -> bool {
+        self.iter().any(|key| key.public() == public)
+    }
+
+    pub(crate) fn put_first(&mut self, public: PublicKey) {
+        self.0.sort_by_key(|key| key.public() != public);
     }
 }
 
@@ -97,7 +158,7 @@ mod tests {
         PrivateKey::generate().save(&path).unwrap();
         let loads = |mode| {
             set_permissions(&path, Permissions::from_mode(mode)).unwrap();
-            PrivateKey::load(&path).is_ok()
+            PrivateKeys::load(&path).is_ok()
         };
         let modes = [0o600, 0o440, 0o660, 0o444];
         if geteuid().is_root() {

@@ -20,7 +20,7 @@ use tagflow_protocol::{HostId, MILLISECOND};
 pub use directories::Directories;
 pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList};
-pub use keys::{PrivateKey, PublicKey};
+pub use keys::{PrivateKey, PrivateKeys, PublicKey};
 pub(crate) use provision::write_host_list;
 pub use provision::{HOSTS_FILE, config_path, provision, provision_as};
 use range::within;
@@ -78,6 +78,9 @@ pub struct Link {
     pub socket_buffer_bytes: usize,
     /// Whether the threads that move bytes ask for real-time priority.
     pub realtime: bool,
+    /// For tests of upgrades: sends and stores what this release does not know, as the next may.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub as_next_version: bool,
 }
 
 impl Default for Link {
@@ -92,6 +95,7 @@ impl Default for Link {
             offload: true,
             socket_buffer_bytes: 16 << 20,
             realtime: true,
+            as_next_version: false,
         }
     }
 }

@@ -89,9 +89,9 @@ mod tests {
 
         let config = Config::load(&paths[0]).unwrap();
         let list = HostList::load(&config.hosts_file).unwrap();
-        let key = PrivateKey::load(&config.key_file).unwrap();
+        let keys = crate::config::PrivateKeys::load(&config.key_file).unwrap();
         assert_eq!(config.link.bytes_per_s(), 12_500_000);
         assert_eq!(*list.ids(), [0, 1]);
-        assert_eq!(list.get(1).unwrap().key, key.public());
+        assert!(keys.has(list.get(1).unwrap().key));
     }
 }

@@ -24,10 +24,10 @@ use super::tuning;
 use super::waiters::Waiters;
 use super::worker::Worker;
 use super::{Environment, Mail, random};
-use crate::config::PrivateKey;
+use crate::config::PrivateKeys;
 use crate::net::{Reader, Shipper, Sockets};
 use crate::priority::Ration;
-use crate::seal::{Peers, Settings};
+use crate::seal::{Peers, Settings, Versions};
 use crate::source::{Opener, Wait};
 
 /// The share of a core, and the burst, for which control work has real-time priority.
@@ -59,7 +59,7 @@ impl Driver {
     /// Call it on the engine's thread, whose priority the others inherit, and then call its result.
     pub fn start(
         environment: Arc<Environment>,
-        key: PrivateKey,
+        keys: PrivateKeys,
         address: SocketAddr,
     ) -> Result<impl FnOnce()> {
         let (config, hosts) = environment.settings.read().unwrap().clone();
@@ -69,10 +69,13 @@ impl Driver {
         let sizing = Sizing::new(link, realtime);
         let sockets = Arc::new(Sockets::bind(address, link, sizing.data_sockets, &hosts)?);
         let transport = transport_for(link, &sockets, address);
-        let settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
+        let mut settings = Settings::new(config.host, link.datagram_bytes as usize, rate);
+        if link.as_next_version {
+            settings.versions = Versions::NEXT;
+        }
         let mut lasting = Lasting {
             environment: environment.clone(),
-            peers: Peers::new(settings, key, hosts, random() as u32),
+            peers: Peers::new(settings, keys, hosts, random() as u32),
             limits: Limits::new(&config, realtime),
             disk: DiskHealth::default(),
             wall: WallClock::new(&config.storage.dir[0], environment.fault_switches),

@@ -30,6 +30,8 @@ pub enum Post {
     Datagram(HostId, Vec<u8>),
     Signal(Signal),
     WrongVersion(HostId, u8),
+    /// The transport did not know one of this peer's frames.
+    Unknown(HostId),
     Disk(Event),
 }
 
@@ -139,7 +141,7 @@ impl Hub {
     pub fn take_frames(&self, now: Nanos, state: &mut State, frames: &mut Vec<(HostId, Vec<u8>)>) {
         while let Some((to, bytes)) = state.transport.poll_datagram(now) {
             match to == self.outside.host {
-                true => state.transport.handle_datagram(now, to, &bytes),
+                true => _ = state.transport.handle_datagram(now, to, &bytes),
                 false => frames.push((to, bytes)),
             }
         }
@@ -196,7 +198,11 @@ impl Hub {
                 }
                 Item::Message { from, bytes } => match &batch.plain[bytes] {
                     bytes @ [kind::CONTROL, ..] => state.post(Post::Datagram(from, bytes.to_vec())),
-                    bytes => state.transport.handle_datagram(now, from, bytes),
+                    bytes => {
+                        if !state.transport.handle_datagram(now, from, bytes) {
+                            state.post(Post::Unknown(from));
+                        }
+                    }
                 },
                 Item::Signal(signal) => state.post(Post::Signal(signal)),
                 Item::WrongVersion { from, version } => {

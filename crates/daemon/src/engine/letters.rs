@@ -11,7 +11,7 @@ use tagflow_protocol::transport::Queued;
 use super::hub::Hub;
 use super::node::Node;
 use super::{Mail, QueueEntry, Snapshot, clock};
-use crate::config::{Config, HostList};
+use crate::config::{Config, HostList, PrivateKeys};
 use crate::source::Confined;
 
 impl Node {
@@ -34,8 +34,8 @@ impl Node {
                     .look(|ticket| coflow_of(ticket).is_some_and(|id| coflows.contains(&id)));
             }
             Mail::Snapshot(limit, caller) => drop(caller.send(self.snapshot(now, hub, limit))),
-            Mail::Reload(config, hosts, confined, caller) => {
-                drop(caller.send(self.reload(now, config, hosts, confined)))
+            Mail::Reload(config, hosts, keys, confined, caller) => {
+                drop(caller.send(self.reload(now, config, hosts, keys, confined)))
             }
             Mail::Drain(draining) => self.plane.set_draining(draining),
             Mail::Source {
@@ -79,10 +79,11 @@ impl Node {
         now: Nanos,
         config: Arc<Config>,
         hosts: HostList,
+        keys: PrivateKeys,
         confined: Confined,
     ) -> Result<(), Error> {
         (self.plane).reconfigure(now, hosts.ids(), config.control(&hosts))?;
-        self.lasting.peers.set_hosts(hosts.clone());
+        self.lasting.peers.reload(keys, hosts.clone());
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
         // A new tenant is confined before its token is accepted.
         let environment = &self.lasting.environment;
@@ -102,6 +103,7 @@ impl Node {
         met.extend(self.lasting.disk.fault().map(|cause| {
             format!("the disk cannot be written, so this host receives nothing: {cause}")
         }));
+        met.extend(self.lasting.peers.complaint(clock::now()));
         met.extend(self.lasting.environment.fault_switches.then(|| {
             "--fault-switches is on: files in the data directory can now destroy saved bytes".into()
         }));
@@ -123,6 +125,7 @@ impl Node {
         };
         let (sent, received) = hub.outside.sockets.traffic();
         let mut sealing = self.lasting.peers.counters();
+        sealing.unknown_messages = self.lasting.limits.unknown_messages;
         sealing.wrong_version = self.lasting.limits.wrong_versions;
         let store = hub.store.stats();
         Snapshot {

@@ -9,6 +9,8 @@ use crate::net::Sockets;
 
 /// Anyone can send a datagram, so what they cause is logged at most this often.
 const LOG_INTERVAL: Nanos = 10 * SECOND;
+/// It stays among the warnings for this long.
+const MEMORY: Nanos = 600 * SECOND;
 
 pub struct Limits {
     /// A receive buffer that holds a millisecond of the link.
@@ -19,6 +21,8 @@ pub struct Limits {
     wants_direct_io: bool,
     pub wrong_versions: u64,
     last_wrong_version: Option<(Nanos, String)>,
+    pub unknown_messages: u64,
+    last_unknown: Option<(Nanos, String)>,
 }
 
 impl Limits {
@@ -31,20 +35,28 @@ impl Limits {
             wants_direct_io: config.storage.direct_io,
             wrong_versions: 0,
             last_wrong_version: None,
+            unknown_messages: 0,
+            last_unknown: None,
         }
     }
 
     pub fn wrong_version(&mut self, now: Nanos, from: HostId, version: u8) {
         self.wrong_versions += 1;
-        let last = self.last_wrong_version.as_ref();
-        if last.is_none_or(|(at, _)| now >= at + LOG_INTERVAL) {
-            let message = format!(
+        complain(now, &mut self.last_wrong_version, || {
+            format!(
                 "refused a datagram that names host {from} and wire version {version}: this \
                  daemon speaks only version {WIRE_VERSION}"
-            );
-            tracing::warn!("{message}");
-            self.last_wrong_version = Some((now, message));
-        }
+            )
+        });
+    }
+
+    /// A message that this host `sent` to the peer, or else got from it, did not decode.
+    pub fn unknown(&mut self, now: Nanos, peer: HostId, sent: bool) {
+        self.unknown_messages += 1;
+        complain(now, &mut self.last_unknown, || match sent {
+            true => format!("host {peer} did not know a message from this host: upgrade it"),
+            false => format!("host {peer} sent a message that this release does not know"),
+        });
     }
 
     pub fn met(
@@ -98,7 +110,17 @@ impl Limits {
                  the network device's offloads"
             ),
         }));
-        met.extend(self.last_wrong_version.iter().map(|last| last.1.clone()));
+        let complaints = self.last_wrong_version.iter().chain(&self.last_unknown);
+        let lately = complaints.filter(|(at, _)| super::clock::now() < at + MEMORY);
+        met.extend(lately.map(|(_, message)| message.clone()));
         met
+    }
+}
+
+fn complain(now: Nanos, last: &mut Option<(Nanos, String)>, message: impl FnOnce() -> String) {
+    if last.as_ref().is_none_or(|(at, _)| now >= at + LOG_INTERVAL) {
+        let message = message();
+        tracing::warn!("{message}");
+        *last = Some((now, message));
     }
 }

@@ -13,7 +13,7 @@ use tagflow_protocol::{CoflowId, FlowKey};
 use tokio::sync::oneshot;
 
 use super::{Bell, Snapshot};
-use crate::config::{Config, HostList};
+use crate::config::{Config, HostList, PrivateKeys};
 use crate::source::{Confined, Opened};
 
 const KEPT_SLOTS: usize = 64;
@@ -33,7 +33,13 @@ pub enum Mail {
     /// Stands for every call of [`Mailer::look_for_sources`] until the engine takes its coflows.
     LookForSources(Arc<Looks>),
     Snapshot(usize, oneshot::Sender<Snapshot>),
-    Reload(Arc<Config>, HostList, Confined, Sender<Result<(), Error>>),
+    Reload(
+        Arc<Config>,
+        HostList,
+        PrivateKeys,
+        Confined,
+        Sender<Result<(), Error>>,
+    ),
     Drain(bool),
     Stop,
     /// A source was opened, or failed to open.

@@ -37,7 +37,7 @@ use tagflow_protocol::request::{Code, Error, Request, RequestId, Response};
 use tagflow_store::{Content, ReadError, Reader, Span};
 use tokio::sync::oneshot;
 
-use crate::config::{Config, HostList, PrivateKey};
+use crate::config::{Config, HostList, PrivateKeys};
 use crate::source::{Confined, Roots};
 use bell::Bell;
 use driver::Driver;
@@ -74,7 +74,7 @@ impl Engine {
 
     /// With `fault_switches`, the host obeys the files in its data directories' `faults` folders.
     pub fn start_with(config_path: &Path, fault_switches: bool) -> Result<Self> {
-        let (config, hosts, key) = load(config_path)?;
+        let (config, hosts, keys) = load(config_path)?;
         let listed = hosts.get(config.host).map(|entry| entry.address);
         let address = config.link.bind.or(listed).with_context(|| {
             let (host, list) = (config.host, config.hosts_file.display());
@@ -99,7 +99,7 @@ impl Engine {
         });
         let (report, started) = mpsc::channel();
         let engine = environment.clone();
-        let run = move || match Driver::start(engine, key, address) {
+        let run = move || match Driver::start(engine, keys, address) {
             Ok(serve) => {
                 let _ = report.send(Ok(()));
                 serve();
@@ -177,7 +177,7 @@ impl Engine {
     /// Reads the configuration and host list again, and applies the hosts, limits and tenants. An
     /// error changes nothing. It blocks on the disk.
     pub fn reload(&self) -> Result<()> {
-        let (new, hosts, _) = load(&self.environment.config_path)?;
+        let (new, hosts, keys) = load(&self.environment.config_path)?;
         let (old, old_hosts) = (self.config(), self.hosts());
         let own_entry = hosts.get(old.host).zip(old_hosts.get(old.host));
         for (name, same) in [
@@ -188,8 +188,8 @@ impl Engine {
             ("[storage]", new.storage == old.storage),
             ("[api]", new.api == old.api),
             (
-                "this host's own line of the host list",
-                own_entry.is_none_or(|(a, b)| a == b),
+                "this host's own address in the host list",
+                own_entry.is_none_or(|(a, b)| a.address == b.address),
             ),
         ] {
             ensure!(same, "a change to {name} needs a restart");
@@ -198,7 +198,7 @@ impl Engine {
         let (caller, answer) = mpsc::channel();
         self.environment
             .mailer
-            .send(Mail::Reload(Arc::new(new), hosts, confined, caller));
+            .send(Mail::Reload(Arc::new(new), hosts, keys, confined, caller));
         answer.recv().map_err(|_| self.resting())??;
 
         Ok(())
@@ -248,17 +248,19 @@ impl Drop for Call {
     }
 }
 
-fn load(config_path: &Path) -> Result<(Config, HostList, PrivateKey)> {
+fn load(config_path: &Path) -> Result<(Config, HostList, PrivateKeys)> {
     let config = Config::load(config_path)?;
     let hosts = HostList::load(&config.hosts_file)?;
-    let key = PrivateKey::load(&config.key_file)?;
-    let (host, list, public) = (config.host, config.hosts_file.display(), key.public());
+    let keys = PrivateKeys::load(&config.key_file)?;
+    let (host, list) = (config.host, config.hosts_file.display());
+    let held = Vec::from_iter(keys.iter().map(|key| key.public().to_string()));
     ensure!(
-        hosts.get(host).is_none_or(|entry| entry.key == public),
-        "{list} has another key for host {host} than that of {}, which is {public}",
-        config.key_file.display()
+        hosts.get(host).is_none_or(|entry| keys.has(entry.key)),
+        "{list} has another key for host {host} than that of {}, which is {}",
+        config.key_file.display(),
+        held.join(" or ")
     );
-    Ok((config, hosts, key))
+    Ok((config, hosts, keys))
 }
 
 fn random() -> u64 {

@@ -112,6 +112,7 @@ impl Node {
             match post {
                 Post::Datagram(from, bytes) => datagrams.push((from, bytes)),
                 Post::Signal(signal) => self.lasting.peers.handle(now, signal),
+                Post::Unknown(peer) => self.lasting.limits.unknown(now, peer, false),
                 Post::WrongVersion(from, version) => {
                     self.lasting.limits.wrong_version(now, from, version)
                 }
@@ -251,6 +252,7 @@ impl Node {
                 let coflow = tagflow_api::CoflowId::from_bytes(coflow.0);
                 tracing::warn!(%coflow, silent = host, "giving up on a host");
             }
+            Output::Unknown { peer, sent } => self.lasting.limits.unknown(clock::now(), peer, sent),
             Output::Reply { id, response } => {
                 if let Some(caller) = self.calls.remove(&id) {
                     let _ = caller.send(response);

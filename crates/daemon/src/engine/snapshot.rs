@@ -53,9 +53,13 @@ pub struct Traffic {
 pub struct SealingCounters {
     /// Peers with a session.
     pub peers: u64,
+    /// Those of them that do not speak this host's newest wire version.
+    pub older_peers: u64,
     pub handshakes: u64,
     /// Datagrams dropped as malformed, forged or from an unknown session.
     pub rejected: u64,
     pub replayed: u64,
     pub wrong_version: u64,
+    /// Messages to or from this host whose receiver did not know them.
+    pub unknown_messages: u64,
 }

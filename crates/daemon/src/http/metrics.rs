@@ -190,6 +190,7 @@ impl Readings {
             ("handshakes", "Handshakes with peers", sealing.handshakes),
             ("datagrams_rejected", "Malformed or forged datagrams", sealing.rejected),
             ("datagrams_replayed", "Replayed datagrams", sealing.replayed),
+            ("messages_unknown", "Messages to or from this host whose receiver did not know them", sealing.unknown_messages),
             ("datagrams_wrong_version", "Datagrams of an unknown wire version", sealing.wrong_version),
         ];
         let sync_time = ("disk_sync_seconds", "Time spent in syncs", store.sync_nanos as f64 / SECOND as f64);
@@ -207,6 +208,7 @@ impl Readings {
             ("handovers_left", "Records still to pass to other keepers", control.handovers_left),
             ("calls_in_progress", "Client calls not yet answered", control.calls_in_progress),
             ("peers_connected", "Peers with a session", sealing.peers),
+            ("peers_older", "Peers with a session that do not speak this host's newest wire version", sealing.older_peers),
             ("peers_silent", "Peers that this host waits for and that do not answer", control.peers_silent),
             ("draining", "1 while the host takes no new coflows", control.draining.into()),
             ("disk_bound", "1 while the disk holds back the link", snapshot.disk_bound.into()),

@@ -1,7 +1,6 @@
 //! Turns a list of addresses into a directory of configurations and keys.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
@@ -13,7 +12,7 @@ use tagflow_protocol::control::Roster;
 use super::check::header_bytes;
 use super::inherit::{Model, move_listener};
 use crate::config::{
-    self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, Tenant, config_path,
+    self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, PrivateKeys, Tenant, config_path,
 };
 
 const DEFAULT_PORT: u16 = 7_400;
@@ -163,7 +162,7 @@ fn hosts_of_rack(list: &HostList, name: &str) -> Result<Vec<HostId>> {
     Ok(racks.into_keys().collect())
 }
 
-fn list_text(entries: &[HostEntry], racks: &RackNames) -> String {
+pub(super) fn list_text(entries: &[HostEntry], racks: &RackNames) -> String {
     let line = |entry: &HostEntry| match racks.get(&entry.host) {
         Some(name) => format!("{entry} rack={name}\n"),
         None => format!("{entry}\n"),
@@ -218,10 +217,7 @@ fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses
     let list = list_text(&entries, racks);
     list.parse::<HostList>().context("the new host list")?;
     for (path, private) in keys {
-        let staged = path.with_extension("new");
-        let _ = fs::remove_file(&staged);
-        private.save(&staged)?;
-        fs::rename(staged, path)?;
+        PrivateKeys::replace_file(&path, &[private])?;
     }
     for (path, from, to) in moves {
         move_listener(&path, from, to)?;
@@ -310,6 +306,8 @@ fn resolve(text: &str) -> Result<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     fn run(dir: &Path, text: &str, replace: Option<HostId>) -> Result<Vec<HostId>, String> {
@@ -358,9 +356,8 @@ mod tests {
         let moved = "127.0.0.1\n127.0.0.5";
         assert!(run(dir, moved, None).unwrap_err().contains("--replace 1"));
         assert_eq!(run(dir, moved, Some(1)), Ok(vec![1]));
-        let key = PrivateKey::load(&dir.join("host-1/host.key"))
-            .unwrap()
-            .public();
+        let keys = PrivateKeys::load(&dir.join("host-1/host.key")).unwrap();
+        let key = keys.iter().last().unwrap().public();
         assert_ne!(key, first.get(1).unwrap().key);
         assert_eq!(
             (list().get(1).unwrap().key, list().entries().len()),

@@ -4,6 +4,7 @@ pub mod check;
 pub(crate) mod filler;
 mod inherit;
 pub mod init;
+pub mod rekey;
 pub(crate) mod survey;
 
 /// Names hosts that are in ascending order, as in "hosts 3, 40-79".

@@ -3,7 +3,7 @@
 //! | Bytes | Field, little-endian |
 //! |---|---|
 //! | 0-1, 2-3 | source and destination host |
-//! | 4 | wire version |
+//! | 4 | [`WIRE_VERSION`] |
 //! | 5 | [`Kind`] in the low four bits, and the stripe in the high four |
 //! | 6-9 | the destination's number for the session |
 //! | 10-13 | the datagram's number in the session, which is the nonce |
@@ -14,6 +14,8 @@ use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 
+/// The version that brought this envelope and the handshake. Later ones keep both, and are agreed
+/// in the handshake.
 pub const WIRE_VERSION: u8 = 3;
 pub const HEADER_BYTES: usize = 14;
 pub const TAG_BYTES: usize = 16;

@@ -1,56 +1,151 @@
-//! The Noise KK handshake: one round trip between hosts that know each other's public keys.
+//! The Noise KK handshake: one round trip between hosts that know each other's public keys, in
+//! which they also agree on a wire version.
+
+use std::fmt;
 
 use snow::{Builder, HandshakeState};
 use tagflow_protocol::HostId;
 
 use super::curve::Resolver;
-use super::envelope::{HEADER_BYTES, Header, Kind, TAG_BYTES};
-use crate::config::{HostEntry, PrivateKey};
+use super::envelope::{HEADER_BYTES, Header, Kind, WIRE_VERSION};
+use crate::config::{HostEntry, PrivateKey, PrivateKeys};
 
 const PATTERN: &str = "Noise_KK_25519_AESGCM_SHA256";
+pub const MAX_MESSAGE_BYTES: usize = 256;
 
-/// Either message: the header, an ephemeral key, and the sender's sealed number for the session.
-pub type Message = [u8; HEADER_BYTES + 32 + 4 + TAG_BYTES];
+/// Either message: the header, an ephemeral key, and sealed, the sender's number for the session
+/// and its [`Versions`]. A later version may add to those.
+pub type Message = Vec<u8>;
+
+/// The wire versions that a host speaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    pub oldest: u8,
+    pub newest: u8,
+}
+
+impl Versions {
+    pub const OWN: Self = Self {
+        oldest: WIRE_VERSION,
+        newest: WIRE_VERSION,
+    };
+    /// Those of a host that plays the next release.
+    pub const NEXT: Self = Self {
+        oldest: Self::OWN.newest,
+        newest: Self::OWN.newest + 1,
+    };
+
+    fn agree(self, peer: Self) -> Result<u8, Refusal> {
+        let newest = self.newest.min(peer.newest);
+        match newest >= self.oldest.max(peer.oldest) {
+            true => Ok(newest),
+            false => Err(Refusal::Versions(peer)),
+        }
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => write!(f, "version {}", self.newest),
+            false => write!(f, "versions {} to {}", self.oldest, self.newest),
+        }
+    }
+}
 
 /// What a handshake yields.
 pub struct Agreed {
     pub peer_id: u32,
+    pub version: u8,
     pub sealing: [u8; 32],
     pub opening: [u8; 32],
 }
 
-pub struct Identity {
-    pub host: HostId,
-    pub key: PrivateKey,
+/// Why it yields nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The message is not authentic: one host lacks the key that the other lists for it.
+    Keys,
+    /// It is, and the peer speaks only these.
+    Versions(Versions),
 }
 
-/// A handshake that this host has begun.
+pub struct Identity {
+    pub host: HostId,
+    /// Peers may list any of them. The one that this host lists is the likeliest, and is first.
+    pub keys: PrivateKeys,
+    pub versions: Versions,
+}
+
+/// A handshake that this host has begun, once under each key that it has tried.
 pub struct Initiation {
     pub id: u32,
-    pub hello: Message,
-    state: HandshakeState,
+    tries: Vec<(Message, HandshakeState)>,
+}
+
+impl Initiation {
+    pub fn new(id: u32) -> Self {
+        let tries = Vec::with_capacity(1);
+        Self { id, tries }
+    }
+
+    pub fn hellos(&self) -> impl Iterator<Item = &Message> {
+        self.tries.iter().map(|(hello, _)| hello)
+    }
 }
 
 impl Identity {
-    pub fn initiate(&self, peer: &HostEntry, id: u32) -> Option<Initiation> {
+    /// Adds a `Hello` under the next of this host's keys, if one is left.
+    pub fn try_next_key(&self, peer: &HostEntry, begun: &mut Initiation) -> Option<()> {
+        let key = self.keys.iter().nth(begun.tries.len())?;
         let header = self.header(peer, Kind::Hello, 0);
-        let mut state = self.begin(peer, &header, true)?;
-        let hello = write(&mut state, header, id)?;
-        Some(Initiation { id, hello, state })
+        let mut state = begin(key, peer, &header, true)?;
+        let hello = self.write(&mut state, header, begun.id)?;
+        begun.tries.push((hello, state));
+        Some(())
     }
 
-    /// Answers an authentic `Hello`.
-    pub fn respond(&self, peer: &HostEntry, id: u32, hello: &Message) -> Option<(Agreed, Message)> {
-        let mut state = self.begin(peer, &hello[..HEADER_BYTES], false)?;
-        let peer_id = read(&mut state, hello)?;
-        let welcome = write(&mut state, self.header(peer, Kind::Welcome, peer_id), id)?;
-        let (opening, sealing) = state.dangerously_get_raw_split();
-        let agreed = Agreed {
+    /// Answers an authentic `Hello`, even if no version suits both, so that both can say so.
+    pub fn respond(
+        &self,
+        peer: &HostEntry,
+        id: u32,
+        hello: &[u8],
+    ) -> Option<(Result<Agreed, Refusal>, Message)> {
+        self.keys.iter().find_map(|key| {
+            let mut state = begin(key, peer, &hello[..HEADER_BYTES], false)?;
+            let (peer_id, versions) = read(&mut state, hello)?;
+            let welcome = self.write(&mut state, self.header(peer, Kind::Welcome, peer_id), id)?;
+            Some((self.conclude(&mut state, peer_id, versions), welcome))
+        })
+    }
+
+    /// Takes a `Welcome`. After a forged one the real one is still accepted.
+    pub fn finish(&self, begun: &mut Initiation, welcome: &[u8]) -> Result<Agreed, Refusal> {
+        for (_, state) in &mut begun.tries {
+            if let Some((peer_id, versions)) = read(state, welcome) {
+                return self.conclude(state, peer_id, versions);
+            }
+        }
+        Err(Refusal::Keys)
+    }
+
+    fn conclude(
+        &self,
+        state: &mut HandshakeState,
+        peer_id: u32,
+        versions: Versions,
+    ) -> Result<Agreed, Refusal> {
+        let (mut sealing, mut opening) = state.dangerously_get_raw_split();
+        if !state.is_initiator() {
+            std::mem::swap(&mut sealing, &mut opening);
+        }
+        Ok(Agreed {
             peer_id,
+            version: self.versions.agree(versions)?,
             sealing,
             opening,
-        };
-        Some((agreed, welcome))
+        })
     }
 
     fn header(&self, peer: &HostEntry, kind: Kind, session: u32) -> [u8; HEADER_BYTES] {
@@ -65,43 +160,49 @@ impl Identity {
         header.encode()
     }
 
-    /// The `Hello`'s header is the prologue, which binds the keys to both hosts and the version.
-    fn begin(&self, peer: &HostEntry, prologue: &[u8], initiator: bool) -> Option<HandshakeState> {
-        let builder = Builder::with_resolver(PATTERN.parse().ok()?, Box::new(Resolver))
-            .local_private_key(&self.key.0)
-            .and_then(|builder| builder.remote_public_key(&peer.key.0))
-            .and_then(|builder| builder.prologue(prologue))
-            .ok()?;
-        match initiator {
-            true => builder.build_initiator().ok(),
-            false => builder.build_responder().ok(),
-        }
+    fn write(
+        &self,
+        state: &mut HandshakeState,
+        header: [u8; HEADER_BYTES],
+        id: u32,
+    ) -> Option<Message> {
+        let Versions { oldest, newest } = self.versions;
+        // A host that plays the next release adds to the payload, as that one may.
+        let added: &[u8] = if self.versions == Versions::NEXT {
+            b"next"
+        } else {
+            b""
+        };
+        let payload = [&id.to_le_bytes()[..], &[oldest, newest], added].concat();
+        let mut body = [0; MAX_MESSAGE_BYTES - HEADER_BYTES];
+        let length = state.write_message(&payload, &mut body).ok()?;
+        Some([&header, &body[..length]].concat())
     }
 }
 
-impl Initiation {
-    /// Takes an authentic `Welcome`. After a forged one the real one is still accepted.
-    pub fn finish(&mut self, welcome: &Message) -> Option<Agreed> {
-        let peer_id = read(&mut self.state, welcome)?;
-        let (sealing, opening) = self.state.dangerously_get_raw_split();
-        Some(Agreed {
-            peer_id,
-            sealing,
-            opening,
-        })
+/// The `Hello`'s header is the prologue, which binds the keys to both hosts.
+fn begin(
+    key: &PrivateKey,
+    peer: &HostEntry,
+    prologue: &[u8],
+    initiator: bool,
+) -> Option<HandshakeState> {
+    let builder = Builder::with_resolver(PATTERN.parse().ok()?, Box::new(Resolver))
+        .local_private_key(&key.0)
+        .and_then(|builder| builder.remote_public_key(&peer.key.0))
+        .and_then(|builder| builder.prologue(prologue))
+        .ok()?;
+    match initiator {
+        true => builder.build_initiator().ok(),
+        false => builder.build_responder().ok(),
     }
 }
 
-fn write(state: &mut HandshakeState, header: [u8; HEADER_BYTES], id: u32) -> Option<Message> {
-    let mut message: Message = [0; _];
-    let (head, body) = message.split_at_mut(HEADER_BYTES);
-    head.copy_from_slice(&header);
-    state.write_message(&id.to_le_bytes(), body).ok()?;
-    Some(message)
-}
-
-fn read(state: &mut HandshakeState, message: &Message) -> Option<u32> {
-    let mut id = [0; 4];
-    state.read_message(&message[HEADER_BYTES..], &mut id).ok()?;
-    Some(u32::from_le_bytes(id))
+fn read(state: &mut HandshakeState, message: &[u8]) -> Option<(u32, Versions)> {
+    let mut payload = [0; MAX_MESSAGE_BYTES];
+    let length = state.read_message(&message[HEADER_BYTES..], &mut payload);
+    let (&id, &[oldest, newest, ..]) = payload[..length.ok()?].split_first_chunk()? else {
+        return None;
+    };
+    Some((u32::from_le_bytes(id), Versions { oldest, newest }))
 }

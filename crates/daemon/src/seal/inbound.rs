@@ -211,9 +211,10 @@ impl Keyring {
             _ => return Err(refused(false)),
         };
         if let Kind::Hello | Kind::Welcome = header.kind {
-            let message = datagram.try_into().ok().filter(|_| header.counter == 0);
-            let message = message.ok_or(refused(false))?;
-            return Err(Item::Signal(Signal::Handshake(header, message)));
+            if header.counter != 0 || datagram.len() > handshake::MAX_MESSAGE_BYTES {
+                return Err(refused(false));
+            }
+            return Err(Item::Signal(Signal::Handshake(header, datagram.into())));
         }
         Ok(header)
     }

@@ -8,6 +8,7 @@ mod handshake;
 mod inbound;
 mod keyring;
 mod peers;
+mod refusals;
 mod replay;
 mod session;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod tests;
 
 pub use curve::key_pair;
 pub use envelope::{DATA_OVERHEAD, KIND_AT, Kind, STRIPES, WIRE_VERSION};
+pub use handshake::Versions;
 pub use inbound::{Inbound, Item, Signal};
 pub use keyring::Keyring;
 pub use peers::{Peers, Settings};

@@ -12,11 +12,12 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::Kind;
-use super::handshake::{Agreed, Identity, Initiation, Message};
+use super::handshake::{Agreed, Identity, Initiation, Message, Refusal, Versions};
 use super::inbound::Signal;
 use super::keyring::Keyring;
+use super::refusals::{Refusals, describe};
 use super::session::Session;
-use crate::config::{HostEntry, HostList, PrivateKey};
+use crate::config::{HostEntry, HostList, PrivateKeys};
 use crate::engine::SealingCounters;
 
 /// A key is replaced after this much use, and is never used twice as much.
@@ -39,6 +40,7 @@ const HANDSHAKES_PER_S: u32 = 4_000;
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub host: HostId,
+    pub versions: Versions,
     pub rotate_datagrams: u64,
     /// How many datagrams may overtake one that is still accepted.
     pub replay_span: usize,
@@ -49,8 +51,20 @@ impl Settings {
         let datagrams_in_100_ms = link_bytes_per_s as usize / 10 / datagram_bytes;
         Self {
             host,
+            versions: Versions::OWN,
             rotate_datagrams: ROTATE_BYTES / datagram_bytes as u64,
             replay_span: datagrams_in_100_ms.max(448),
+        }
+    }
+
+    fn identity(&self, mut keys: PrivateKeys, hosts: &HostList) -> Identity {
+        if let Some(own) = hosts.get(self.host) {
+            keys.put_first(own.key);
+        }
+        Identity {
+            host: self.host,
+            keys,
+            versions: self.versions,
         }
     }
 }
@@ -87,15 +101,16 @@ pub struct Peers {
     budget: (u64, u32),
     next_sweep: Nanos,
     counters: SealingCounters,
+    refusals: Refusals,
 }
 
 impl Peers {
     /// `seed` is random, so that session numbers from before a restart are not reused.
-    pub fn new(settings: Settings, key: PrivateKey, hosts: HostList, seed: u32) -> Self {
+    pub fn new(settings: Settings, keys: PrivateKeys, hosts: HostList, seed: u32) -> Self {
         let host = settings.host;
         Self {
             settings,
-            identity: Identity { host, key },
+            identity: settings.identity(keys, &hosts),
             hosts,
             peers: FxHashMap::default(),
             keyring: Keyring {
@@ -108,6 +123,7 @@ impl Peers {
             budget: (0, 0),
             next_sweep: 0,
             counters: SealingCounters::default(),
+            refusals: Refusals::default(),
         }
     }
 
@@ -115,18 +131,34 @@ impl Peers {
         &self.keyring
     }
 
-    /// Takes up a new host list. A host that left it, or has a new key, loses its sessions.
-    pub fn set_hosts(&mut self, hosts: HostList) {
+    /// Takes up new keys and a new host list. A host that left it, or has a new key, loses its
+    /// sessions.
+    pub fn reload(&mut self, keys: PrivateKeys, hosts: HostList) {
+        self.identity = self.settings.identity(keys, &hosts);
+        (self.peers.values_mut()).for_each(|peer| peer.initiation = None);
         let old = std::mem::replace(&mut self.hosts, hosts.clone());
         self.retain(|host, _| old.get(host) == hosts.get(host));
     }
 
     pub fn counters(&self) -> SealingCounters {
-        let known = self.peers.values().filter(|p| !p.sessions.is_empty());
+        let known = self.peers.values().filter_map(|peer| peer.sessions.last());
+        let is_older = |session: &&Arc<Session>| session.version < self.settings.versions.newest;
         SealingCounters {
-            peers: known.count() as u64,
+            peers: known.clone().count() as u64,
+            older_peers: known.filter(is_older).count() as u64,
             ..self.counters
         }
+    }
+
+    /// Says why, if handshakes with some peers keep failing.
+    pub fn complaint(&self, now: Nanos) -> Option<String> {
+        let mut refused = self.refusals.current(now);
+        let (peer, cause) = refused.next()?;
+        let first = describe(peer, cause, self.settings.versions);
+        Some(match refused.count() {
+            0 => first,
+            more => format!("{first}. Handshakes fail with {more} other hosts too"),
+        })
     }
 
     /// A datagram that can now be sent, and its destination.
@@ -239,7 +271,7 @@ impl Peers {
         }
     }
 
-    /// Starts a handshake, or repeats its `Hello`.
+    /// Starts a handshake, or repeats its `Hello` and adds one under this host's other key.
     fn greet(&mut self, now: Nanos, to: HostId) {
         let Some(entry) = self.hosts.get(to).copied() else {
             return;
@@ -251,24 +283,32 @@ impl Peers {
         }
         peer.next_hello = now + HELLO_INTERVAL;
         peer.used_at = now;
-        if peer.initiation.is_none() {
-            peer.initiation = self.identity.initiate(&entry, id).map(Box::new);
-        }
-        if let Some(initiation) = &peer.initiation {
-            let hello = initiation.hello.to_vec();
-            self.ready.push_back((entry.address, hello));
-        }
+        let begun = (peer.initiation).get_or_insert_with(|| Box::new(Initiation::new(id)));
+        self.identity.try_next_key(&entry, begun);
+        (self.ready).extend(begun.hellos().map(|hello| (entry.address, hello.clone())));
+    }
+
+    fn refuse<T>(&mut self, now: Nanos, peer: HostId, cause: Refusal) -> Option<T> {
+        self.refusals.note(now, peer, cause, self.settings.versions);
+        None
     }
 
     fn handle_hello(&mut self, now: Nanos, from: HostId, hello: Message) -> Option<()> {
         let entry = *self.hosts.get(from)?;
         let offers = self.peers.get(&from).map_or(&[][..], |peer| &peer.offers);
         let welcome = match offers.iter().find(|offer| offer.hello == hello) {
-            Some(offer) => offer.welcome,
+            Some(offer) => offer.welcome.clone(),
             None => {
                 self.spend_budget(now).then_some(())?;
                 let id = self.fresh_id();
-                let (agreed, welcome) = self.identity.respond(&entry, id, &hello)?;
+                let (agreed, welcome) = match self.identity.respond(&entry, id, &hello) {
+                    Some((Ok(agreed), welcome)) => (agreed, welcome),
+                    Some((Err(cause), welcome)) => {
+                        self.ready.push_back((entry.address, welcome));
+                        return self.refuse(now, from, cause);
+                    }
+                    None => return self.refuse(now, from, Refusal::Keys),
+                };
                 let session = self.begin_session(now, &entry, id, agreed);
                 let peer = self.peers.entry(from).or_default();
                 peer.used_at = now;
@@ -280,26 +320,27 @@ impl Peers {
                 peer.offers.push(Offer {
                     session,
                     hello,
-                    welcome,
+                    welcome: welcome.clone(),
                 });
                 welcome
             }
         };
-        self.ready.push_back((entry.address, welcome.into()));
+        self.ready.push_back((entry.address, welcome));
         Some(())
     }
 
-    fn handle_welcome(
-        &mut self,
-        now: Nanos,
-        from: HostId,
-        id: u32,
-        welcome: &Message,
-    ) -> Option<()> {
+    fn handle_welcome(&mut self, now: Nanos, from: HostId, id: u32, welcome: &[u8]) -> Option<()> {
         let peer = self.peers.get_mut(&from)?;
         let initiation = peer.initiation.as_mut().filter(|begun| begun.id == id)?;
-        let agreed = initiation.finish(welcome)?;
+        let outcome = self.identity.finish(initiation, welcome);
+        if let Err(Refusal::Keys) = outcome {
+            return None;
+        }
         peer.initiation = None;
+        let agreed = match outcome {
+            Ok(agreed) => agreed,
+            Err(cause) => return self.refuse(now, from, cause),
+        };
         let entry = *self.hosts.get(from)?;
         let session = self.begin_session(now, &entry, id, agreed);
         session.confirmed.store(true, Relaxed);
@@ -332,6 +373,7 @@ impl Peers {
     fn adopt(&mut self, now: Nanos, session: Arc<Session>) {
         self.counters.handshakes += 1;
         let to = session.peer;
+        self.refusals.clear(to);
         let peer = self.peers.entry(to).or_default();
         if peer.sessions.len() == MAX_SESSIONS {
             let oldest = peer.sessions.remove(0);

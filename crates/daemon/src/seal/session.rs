@@ -27,6 +27,8 @@ pub struct Session {
     /// The numbers by which this host and the peer know the session.
     pub(super) id: u32,
     peer_id: u32,
+    /// The wire version that both hosts speak.
+    pub(super) version: u8,
     sealing: Cipher,
     opening: Cipher,
     /// Datagrams sealed so far, and the most that the key may seal.
@@ -55,6 +57,7 @@ impl Session {
             address: peer.address,
             id,
             peer_id: agreed.peer_id,
+            version: agreed.version,
             sealing: key(agreed.sealing),
             opening: key(agreed.opening),
             sealed: AtomicU64::new(0),

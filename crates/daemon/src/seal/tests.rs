@@ -30,7 +30,7 @@ fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
         rotate_datagrams,
         ..Settings::new(host, DATAGRAM_BYTES, 1_000_000)
     };
-    Peers::new(settings, key(host), hosts([0, 1]), seed)
+    Peers::new(settings, key(host).into(), hosts([0, 1]), seed)
 }
 
 /// That of a burst's first datagram.
@@ -225,10 +225,89 @@ fn replays_change_nothing_even_after_a_restart() {
 fn a_host_without_the_listed_key_is_not_heard() {
     let mut pair = Pair::new(1_000);
     assert!(pair.say(0, b"listed"));
-    pair.hosts[1].set_hosts(hosts([2, 1]));
+    pair.hosts[1].reload(key(1).into(), hosts([2, 1]));
     assert!(!pair.say(0, b"with the old session"));
     assert!(!pair.say(1, b"to the old key"));
     assert_eq!(pair.hosts[1].counters().peers, 0);
+}
+
+#[test]
+fn a_stale_key_is_named_by_both_hosts_until_it_is_put_right() {
+    let mut pair = Pair::new(1_000);
+    pair.hosts[1].reload(key(2).into(), hosts([0, 2]));
+    for _ in 0..5 {
+        assert!(!pair.say(0, b"a") && !pair.say(1, b"b"));
+    }
+    for (host, peer) in [(0, 1), (1, 0)] {
+        let complaint = pair.hosts[host].complaint(pair.now).unwrap();
+        assert!(complaint.contains(&format!("host {peer} fail")) && complaint.contains("key"));
+    }
+    pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
+    pair.now += 2 * SECOND;
+    assert!(pair.say(0, b"c"));
+    assert!(pair.hosts.iter().all(|h| h.complaint(pair.now).is_none()));
+}
+
+/// Host 0 goes from key 0 to key 2, and host 1 from 1 to 3.
+#[test]
+fn hosts_with_both_keys_meet_whichever_each_lists() {
+    let lists = [[0, 1], [2, 1], [0, 3], [2, 3]];
+    for (first, second) in lists.into_iter().flat_map(|a| lists.map(|b| (a, b))) {
+        let mut pair = Pair::new(1_000);
+        pair.hosts[0].reload([0, 2].map(key).into(), hosts(first));
+        pair.hosts[1].reload([1, 3].map(key).into(), hosts(second));
+        assert_eq!(pair.say(0, b"a"), first[0] == second[0]);
+        pair.say(0, b"a repeat");
+        assert!(pair.messages[1].contains(&b"a repeat".to_vec()));
+        assert!(pair.say(1, b"b"));
+        pair.now += 2 * SECOND;
+        assert!(pair.hosts.iter().all(|h| h.complaint(pair.now).is_none()));
+    }
+}
+
+fn speaking(versions: [(u8, u8); 2]) -> Pair {
+    let boot = |host: HostId| {
+        let (oldest, newest) = versions[usize::from(host)];
+        let settings = Settings {
+            versions: Versions { oldest, newest },
+            ..Settings::new(host, DATAGRAM_BYTES, 1_000_000)
+        };
+        Peers::new(settings, key(host).into(), hosts([0, 1]), 0)
+    };
+    Pair {
+        hosts: [0, 1].map(boot),
+        ..Pair::new(1_000)
+    }
+}
+
+#[test]
+fn hosts_agree_on_the_newest_version_that_both_speak() {
+    for (versions, agreed) in [
+        ([(3, 3), (3, 4)], 3),
+        ([(3, 4), (3, 3)], 3),
+        ([(3, 4), (3, 4)], 4),
+        ([(4, 5), (3, 4)], 4),
+    ] {
+        let mut pair = speaking(versions);
+        assert!(pair.say(0, b"a") && pair.say(1, b"b"));
+        for (host, peer) in [(0, 1), (1, 0)] {
+            let peers = &pair.hosts[host];
+            assert_eq!(peers.keyring().sealing(0, peer).unwrap().version, agreed);
+            assert_eq!(
+                peers.counters().older_peers,
+                u64::from(versions[host].1 > agreed)
+            );
+        }
+    }
+}
+
+#[test]
+fn hosts_with_no_version_in_common_both_say_so() {
+    let mut pair = speaking([(3, 3), (4, 5)]);
+    assert!(!pair.say(0, b"a"));
+    let [older, newer] = [0, 1].map(|host| pair.hosts[host].complaint(pair.now).unwrap());
+    assert!(older.contains("host 1 fail: it speaks wire versions 4 to 5"));
+    assert!(newer.contains("host 0 fail: it speaks wire version 3"));
 }
 
 #[test]

@@ -4,10 +4,13 @@ use super::context::{Context, Timer};
 use super::keeper::Payer;
 use super::message::{Answer, Ask, Findings, Message, Op, Route, ToMember};
 use super::steward::{End, Steward};
-use super::{Control, disk, link};
+use super::{Control, additions, link};
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{CoflowId, HostId};
+
+/// Enough of a message for its sender to tell its kind, its coflow and its call.
+const QUOTED_BYTES: usize = 32;
 
 impl Control {
     pub(super) fn on_message(&mut self, net: &mut Port, from: HostId, message: Message) {
@@ -60,6 +63,7 @@ impl Control {
             Message::Question(number, text) => self.interviews.on_question(cx, from, number, text),
             Message::Reply(number, text) => self.interviews.on_reply(cx, from, number, text),
             Message::Packed(_) => {}
+            Message::Unknown(_) => cx.note_unknown(from, true),
             Message::Hello(hello) => self.keeper.on_hello(cx, from, hello),
             Message::Welcome(welcome) => self.keeper.on_welcome(cx, from, welcome),
         }
@@ -173,17 +177,22 @@ impl Control {
                 bytes,
                 replayed,
             } => {
-                let message = match disk::decode(&bytes) {
-                    Some(Message::Packed(packed)) => packed.unpack(),
-                    plain => plain,
+                let message = match additions::decode(&bytes) {
+                    Some((Message::Packed(packed), _)) => packed.unpack(),
+                    plain => plain.map(|(message, _)| message),
                 };
                 if let Some(mut message) = message {
                     if let Message::Member(_, ToMember::Join(brief, _)) = &mut message {
                         brief.replayed = replayed;
                     }
                     self.on_message(net, from, message);
+                } else {
+                    let quoted = bytes[..bytes.len().min(QUOTED_BYTES)].to_vec();
+                    self.cx.send(from, Message::Unknown(quoted));
+                    self.cx.note_unknown(from, false);
                 }
             }
+            link::Event::Unknown(from) => self.cx.note_unknown(from, false),
             link::Event::Reset(peer) => {
                 self.keeper.greet_again(&mut self.cx, peer);
                 self.keeper

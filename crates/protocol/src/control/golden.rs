@@ -242,6 +242,7 @@ fn others() -> [(&'static str, String); 2] {
             newcomer: false,
         }),
         Message::Packed(Packed::new(b"short")),
+        Message::Unknown(vec![0x7f]),
         Message::Tombstone(ID, TICKET),
         Message::Tombstones(vec![(ID, TICKET)]),
         Message::Inquiry(84, [TICKET].into()),

@@ -39,6 +39,8 @@ pub enum Message {
     Welcome(Welcome),
     /// A long `Member` message.
     Packed(Packed),
+    /// Answers a message that did not decode, with its first bytes.
+    Unknown(Vec<u8>),
     /// This ticket had the ID and was released, and its record has expired.
     Tombstone(CoflowId, Ticket),
     /// Another keeper's, for one that has lost its own or is new to these IDs.

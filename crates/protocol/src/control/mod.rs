@@ -8,6 +8,7 @@
 //! - a *member* sends or receives its share through the transport.
 
 mod accounts;
+mod additions;
 mod audit;
 mod clock;
 mod concern;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::additions::Additions;
 use super::config::MAX_BATCH_BYTES;
 use super::disk;
 use super::message::{Decision, Op};
@@ -48,6 +49,7 @@ pub struct Record {
     /// against this that it has been sent the same bytes again.
     pub contents: Vec<(HostId, u32)>,
     pub released: bool,
+    pub additions: Additions,
 }
 
 /// How much of a coflow its receivers have made durable: whole flows, and bytes of any flow.

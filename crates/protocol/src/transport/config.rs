@@ -88,6 +88,9 @@ pub struct Config {
     pub receive_buffer_bytes: u64,
     /// How long news of a peer's progress is withheld, to measure the cost of stale views.
     pub progress_delay: Nanos,
+    /// For tests of upgrades: the host sends and stores what this release does not know, as the
+    /// next may.
+    pub as_next_version: bool,
 }
 
 impl Config {
@@ -101,6 +104,7 @@ impl Config {
             burst_bytes: 0,
             receive_buffer_bytes: u64::MAX,
             progress_delay: 0,
+            as_next_version: false,
         };
         let wanted = QUANTA.map(|(time, most)| config.bytes_in(time).min(most));
         let bytes = wanted.into_iter().fold(0, u64::max);

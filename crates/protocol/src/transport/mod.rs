@@ -94,7 +94,10 @@ impl Transport {
                 silence: Silence::new(&config),
                 paths: Paths::default(),
                 read_up_to: Nanos::MAX,
-                outbox: Outbox::new(config.datagram_bytes as usize - ENVELOPE_BYTES),
+                outbox: Outbox::new(
+                    config.datagram_bytes as usize - ENVELOPE_BYTES,
+                    config.as_next_version,
+                ),
                 events: VecDeque::new(),
                 counters: Counters::default(),
                 config,
@@ -273,8 +276,11 @@ impl Transport {
     }
 
     /// Takes a datagram of frames.
-    pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) {
-        wire::frames(bytes).for_each(|frame| self.handle_frame(now, from, frame));
+    /// Returns whether it knew every frame.
+    pub fn handle_datagram(&mut self, now: Nanos, from: HostId, bytes: &[u8]) -> bool {
+        let mut frames = wire::frames(bytes);
+        (frames.by_ref()).for_each(|frame| self.handle_frame(now, from, frame));
+        frames.all_known()
     }
 
     fn handle_frame(&mut self, now: Nanos, from: HostId, frame: Frame) {

@@ -41,7 +41,7 @@ pub struct Cluster {
     pub now: Nanos,
     pub list: Arc<[HostId]>,
     pub limits: control::Config,
-    transport: transport::Config,
+    pub transport: transport::Config,
     pub caller: Caller,
     pub hosts: BTreeMap<HostId, Host>,
     pub disks: BTreeMap<HostId, Disk>,
@@ -61,6 +61,8 @@ pub struct Cluster {
     pub capacities: BTreeMap<HostId, u64>,
     /// Every control datagram sent.
     pub datagrams: Vec<Vec<u8>>,
+    /// Each host that reported an unknown message, its peer, and whether it was the sender.
+    pub unknown: BTreeSet<(HostId, HostId, bool)>,
     replies: BTreeMap<u64, Response>,
     counter: u64,
     rng: fastrand::Rng,
@@ -98,6 +100,7 @@ impl Cluster {
             checksum: 7,
             capacities: BTreeMap::new(),
             datagrams: Vec::new(),
+            unknown: BTreeSet::new(),
             replies: BTreeMap::new(),
             counter: 0,
             rng: fastrand::Rng::with_seed(1),
@@ -348,6 +351,7 @@ impl Cluster {
                     .into_iter()
                     .for_each(|token| self.after_sync(host, Input::Persisted(token)));
             }
+            Output::Unknown { peer, sent } => _ = self.unknown.insert((host, peer, sent)),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
             Output::Discard(ticket) => {

@@ -21,3 +21,4 @@ mod restored;
 mod room;
 mod storms;
 mod troubles;
+mod upgrades;

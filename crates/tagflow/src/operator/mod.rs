@@ -5,5 +5,6 @@ pub mod drain;
 pub mod fleet;
 pub mod init;
 pub mod list;
+pub mod rekey;
 pub mod reload;
 pub mod top;

@@ -27,6 +27,7 @@ struct Job {
     sockets: BTreeMap<HostId, PathBuf>,
     pool: (String, Vec<u8>),
     book: Mutex<Book>,
+    token: Mutex<Option<String>>,
 }
 
 #[derive(Default)]
@@ -40,6 +41,8 @@ struct Book {
 }
 
 struct Stage {
+    /// Counted from 1.
+    number: usize,
     id: CoflowId,
     hosts: Vec<HostId>,
     flows: Vec<Flow>,
@@ -47,7 +50,13 @@ struct Stage {
 
 impl Load {
     pub fn start(site: &Site) -> Self {
+        Self::start_as(site, None)
+    }
+
+    /// With a tenant's token.
+    pub fn start_as(site: &Site, token: Option<&str>) -> Self {
         let job = Arc::new(Job {
+            token: token.map(String::from).into(),
             sockets: (0..MOST_HOSTS)
                 .map(|host| (host, site.socket(host)))
                 .collect(),
@@ -78,6 +87,19 @@ impl Load {
 
     pub fn use_hosts(&self, hosts: Vec<HostId>) {
         self.job.book().hosts = hosts;
+    }
+
+    /// Returns once no call can have the token before this one.
+    pub fn use_token(&self, token: &str) {
+        *self.job.token.lock().unwrap() = Some(token.into());
+        let earlier = self.job.book().started;
+        self.until("the earlier stages end", |book| {
+            book.done
+                .iter()
+                .filter(|stage| stage.number <= earlier)
+                .count()
+                == earlier
+        });
     }
 
     pub fn await_draining_refusal(&self) {
@@ -156,7 +178,11 @@ impl Job {
     }
 
     fn client(&self, host: HostId) -> Client {
-        Client::unix(&self.sockets[&host]).with_patience(DEADLINE)
+        let client = Client::unix(&self.sockets[&host]).with_patience(DEADLINE);
+        match &*self.token.lock().unwrap() {
+            Some(token) => client.with_token(token),
+            None => client,
+        }
     }
 
     async fn work(&self, mut random: fastrand::Rng) {
@@ -209,6 +235,7 @@ impl Job {
             }
         });
         let stage = Stage {
+            number: book.started,
             id: new_id(),
             hosts,
             flows: flows.into(),

@@ -13,6 +13,7 @@ mod logging;
 mod maintenance;
 mod order;
 mod racks;
+mod rolling;
 mod site;
 mod threads;
 mod upgrade;

@@ -435,7 +435,7 @@ impl World {
                 };
                 Notice::OpenSource(Box::new(request))
             }
-            Output::Blame { .. } => return,
+            Output::Blame { .. } | Output::Unknown { .. } => return,
             Output::Reply { id, response } => Notice::Reply(id, Box::new(response)),
         };
         self.notices.push_back((id, notice));

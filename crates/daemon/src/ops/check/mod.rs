@@ -11,7 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 
-use crate::config::{Config, HostEntry, HostList, PrivateKey};
+use crate::config::{Config, HostEntry, HostList, PrivateKeys};
 pub(super) use machine::header_bytes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -109,11 +109,11 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
 }
 
 fn identity(config: &Config, own: &HostEntry, hosts: usize) -> Result<Finding> {
-    let key = PrivateKey::load(&config.key_file)?.public();
+    let keys = PrivateKeys::load(&config.key_file)?;
     let found = format!("host {}, one of {hosts}, at {}", own.host, own.address);
     let advice = format!(
         "{} is not this host's key in the host list. Copy both again.",
         config.key_file.display()
     );
-    Ok(Finding::ok("config", found).fail_if(key != own.key, advice))
+    Ok(Finding::ok("config", found).fail_if(!keys.has(own.key), advice))
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 pub use self::powers::{Clients, Flows, Records, Settings, Stewardship};
 pub use self::pump::Pump;
+use super::additions::{self, Additions};
 use super::clock::Clock;
 use super::disk;
 use super::link::{Link, Watch};
@@ -51,6 +52,7 @@ pub struct Context {
     config: Config,
     placement: Placement,
     draining: bool,
+    as_next_version: bool,
     clock: Clock,
     rng: fastrand::Rng,
     link: Link,
@@ -85,6 +87,7 @@ impl Context {
             config: config.control,
             placement,
             draining: false,
+            as_next_version: config.transport.as_next_version,
             clock: Clock::new(boot.now, boot.unix_nanos),
             rng,
             link,
@@ -155,8 +158,24 @@ impl Context {
             if matches!(message, Message::Member(..)) && bytes.len() > PACK_OVER_BYTES {
                 bytes = disk::encode(&Message::Packed(Packed::new(&bytes)));
             }
+            if self.as_next_version {
+                additions::append_made_up(&mut bytes);
+                if matches!(message, Message::Hello(_) | Message::Final(..)) {
+                    self.link.send(self.now, to, additions::MADE_UP_MESSAGE);
+                }
+            }
             self.link.send(self.now, to, &bytes);
         }
+    }
+
+    /// For a new record.
+    pub fn additions(&self) -> Additions {
+        additions::made_up().filter(|_| self.as_next_version)
+    }
+
+    /// A message that this host `sent` to the peer, or else got from it, did not decode.
+    pub fn note_unknown(&mut self, peer: HostId, sent: bool) {
+        self.outputs.push_back(Output::Unknown { peer, sent });
     }
 
     pub fn tell_keeper(&mut self, to: HostId, id: CoflowId, message: ToKeeper) {

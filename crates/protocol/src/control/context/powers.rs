@@ -136,7 +136,10 @@ pub trait Records {
 }
 
 impl Records for Context {
-    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>) {
+    fn persist(&mut self, key: Key, mut value: Option<Vec<u8>>, token: Option<u64>) {
+        if let Some(value) = value.as_mut().filter(|_| self.as_next_version) {
+            crate::control::additions::append_made_up(value);
+        }
         let key = key.to_bytes();
         self.outputs
             .push_back(Output::Persist { key, value, token });

@@ -23,6 +23,7 @@ use super::timers::Timers;
 use crate::io::{ENVELOPE_BYTES, kind};
 use crate::{HostId, Nanos};
 
+/// The wire version that brought this header.
 const WIRE_VERSION: u8 = 3;
 /// The most that is queued for one peer, and for one that has stopped answering.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
@@ -46,6 +47,8 @@ pub enum Event {
         /// An earlier boot of this host may have had it too.
         replayed: bool,
     },
+    /// A datagram did not decode.
+    Unknown(HostId),
     /// The peer restarted, or messages to or from it were dropped.
     Reset(HostId),
     /// A tick has passed, and some peer is suspect.
@@ -240,10 +243,11 @@ impl Link {
     }
 
     fn take(&mut self, now: Nanos, from: HostId, datagram: &[u8]) -> Option<u32> {
-        let (header, bytes) = postcard::take_from_bytes::<Header>(datagram).ok()?;
-        if header.version != WIRE_VERSION {
+        let decoded = postcard::take_from_bytes::<Header>(datagram).ok();
+        let Some((header, bytes)) = decoded.filter(|(it, _)| it.version == WIRE_VERSION) else {
+            self.events.push_back(Event::Unknown(from));
             return None;
-        }
+        };
         let (ack_delay, boot) = (self.pace.ack_delay(), Some(header.boot));
         if self.peer(now, from).boot.is_none() {
             self.recount_if_let_in(from);

@@ -181,6 +181,7 @@ fn empty_record(cx: &mut Context, ask: &Ask, lease: Leases) -> Record {
         sources: Vec::new(),
         contents: Vec::new(),
         released: false,
+        additions: cx.additions(),
     }
 }
 

@@ -78,6 +78,7 @@ pub fn record() -> Arc<Record> {
         sources: vec![(26, 27)],
         contents: vec![(126, 127)],
         released: false,
+        additions: Some(Arc::new(vec![0xad].into())),
     })
 }
 
@@ -261,6 +262,8 @@ fn a_record_that_does_not_decode_whole_is_refused() {
         assert!(!accepts(&longer(&key), &value));
         assert!(!accepts(&[0x7f], &value));
         assert!(!accepts(&key, &longer(&value)));
+        assert!(accepts(&key, &[&value[..], &[2, 0xad, 0xad]].concat()));
+        assert!(!accepts(&key, &[&value[..], &[1, 0xad, 0xad]].concat()));
         assert!((0..value.len()).all(|cut| !accepts(&key, &value[..cut])));
     }
 }

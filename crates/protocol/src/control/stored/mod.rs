@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 
 use serde::de::DeserializeOwned;
 
-use super::Lists;
 use super::context::{Context, Records};
 use super::disk::{self, Key};
 use super::keeper::TombstonePage;
@@ -22,6 +21,7 @@ use super::message::{Final, Mark};
 use super::record::{Entry, Value};
 use super::register::Slot;
 use super::tally::Tally;
+use super::{Lists, additions};
 use crate::CoflowId;
 use crate::request::{Code, Error};
 
@@ -43,21 +43,29 @@ pub fn check(records: &[(Vec<u8>, Vec<u8>)]) -> Result<(), Error> {
 }
 
 fn is_understood(key: Key, value: &[u8]) -> bool {
-    fn is<T: DeserializeOwned>(value: &[u8]) -> bool {
-        disk::decode::<T>(value).is_some()
+    let unpacks = |((_, entry), _): ((u64, Entry), _)| entry.expanded_bytes().is_some();
+    match key {
+        Key::Batch(..) => additions::decode(value).is_some_and(unpacks),
+        _ => known_length(key, value).is_some(),
+    }
+}
+
+/// The length of a value without what a later version has added to it.
+fn known_length(key: Key, value: &[u8]) -> Option<usize> {
+    fn of<T: DeserializeOwned>(value: &[u8]) -> Option<usize> {
+        Some(additions::decode::<T>(value)?.1)
     }
     match key {
-        Key::Hosts => is::<Lists>(value),
-        Key::Draining => is::<()>(value),
-        Key::Mark => is::<Mark>(value),
-        Key::Slot(_) => is::<Slot<Value>>(value),
-        Key::Final(_) => is::<Final>(value),
-        Key::Batch(..) => disk::decode::<(u64, Entry)>(value)
-            .is_some_and(|(_, entry)| entry.expanded_bytes().is_some()),
-        Key::Member(_) | Key::Admitted(_) => is::<CoflowId>(value),
-        Key::Tombstones(_) => is::<TombstonePage>(value),
-        Key::Charge(_) => is::<(String, Promise)>(value),
-        Key::Stamp(..) => is::<Tally>(value),
+        Key::Hosts => of::<Lists>(value),
+        Key::Draining => of::<()>(value),
+        Key::Mark => of::<Mark>(value),
+        Key::Slot(_) => of::<Slot<Value>>(value),
+        Key::Final(_) => of::<Final>(value),
+        Key::Batch(..) => of::<(u64, Entry)>(value),
+        Key::Member(_) | Key::Admitted(_) => of::<CoflowId>(value),
+        Key::Tombstones(_) => of::<TombstonePage>(value),
+        Key::Charge(_) => of::<(String, Promise)>(value),
+        Key::Stamp(..) => of::<Tally>(value),
     }
 }
 
@@ -71,7 +79,7 @@ pub fn lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
     let find = |key: &[u8]| Some(&records.iter().find(|record| record.0 == key)?.1);
     let old = |key: v2::Key| v2::upgrade(key, find(&disk::encode(&key))?);
     match find(&Key::Hosts.to_bytes()) {
-        Some(value) => disk::decode(value),
+        Some(value) => Some(additions::decode(value)?.0),
         None => disk::decode(&old(v2::Key::Hosts).or_else(|| old(v2::Key::HostsV1))?.1),
     }
 }
@@ -82,8 +90,9 @@ pub fn load(cx: &mut Context, mut records: Vec<(Vec<u8>, Vec<u8>)>) -> Vec<(Key,
     // A later format's key for the same record starts with a higher byte.
     records.sort_by_key(|(key, _)| Reverse(key.first().copied()));
     let mut named = BTreeMap::new();
-    for (stored_key, value) in records {
+    for (stored_key, mut value) in records {
         if let Some(key) = Key::from_bytes(&stored_key) {
+            value.truncate(known_length(key, &value).expect("it was checked"));
             named.insert(key, value);
             continue;
         }

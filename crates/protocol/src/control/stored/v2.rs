@@ -176,6 +176,7 @@ fn record(old: impl Into<Record>) -> Arc<record::Record> {
         sources: old.sources,
         contents: old.contents,
         released: old.released,
+        additions: None,
     })
 }
 

@@ -123,10 +123,23 @@ fn frames_keep_their_bytes() {
         (Frame::Pong, "a0"),
         (Frame::Heard { rung: 3 }, "b003"),
     ] {
-        let mut outbox = Outbox::new(1_000);
+        let mut outbox = Outbox::new(1_000, false);
         outbox.push(1, frame);
         let (_, datagram) = outbox.pop().unwrap();
         assert_eq!(hex(&datagram), expected);
         assert!(wire::frames(&datagram).eq([frame]));
+
+        // With additions, after a frame of a new kind, and before one that cannot be skipped.
+        let grown = [&[datagram[0] | 8], &datagram[1..], &[2, 0xad, 0xad]].concat();
+        for (before, after) in [
+            (&[][..], &[][..]),
+            (&[0xf8, 1, 0xad], &[]),
+            (&[], &[0xee, 0x90]),
+        ] {
+            let bytes = [before, &grown, &grown, after].concat();
+            let mut frames = wire::frames(&bytes);
+            assert!(frames.by_ref().eq([frame, frame]));
+            assert_eq!(frames.all_known(), before.is_empty() && after.is_empty());
+        }
     }
 }

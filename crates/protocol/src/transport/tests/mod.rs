@@ -181,7 +181,7 @@ impl Net {
         let host = &mut self.hosts[usize::from(to)];
         match packet {
             _ if self.dead.contains(&to) => {}
-            Packet::Datagram(bytes) => host.handle_datagram(self.now, from, &bytes),
+            Packet::Datagram(bytes) => assert!(host.handle_datagram(self.now, from, &bytes)),
             Packet::Data(Burst {
                 header,
                 length,

@@ -1,7 +1,8 @@
 //! Frames as bytes: a lead byte, the frame's fields in postcard encoding, and then its report.
 //!
-//! The lead byte has the frame's type in its high four bits, then a spare bit, whether it is a turn,
-//! and in the low two bits the words of the report. On a slow link every byte here counts against 1%.
+//! The lead byte has the frame's type in its high four bits, then whether additions follow the
+//! report, whether it is a turn, and in the low two bits the words of the report. On a slow link
+//! every byte here counts against 1%.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +22,11 @@ const SAVED: u8 = 8;
 const PING: u8 = 9;
 const PONG: u8 = 10;
 const HEARD: u8 = 11;
+/// Has no fields. The kinds of later versions are in its additions, where this one can skip them.
+const NEW_KIND: u8 = 15;
 
+/// What a later version has added follows, as a string of bytes with its length.
+const ADDITIONS: u8 = 0b1000;
 const TURN: u8 = 0b100;
 const REPORT_WORDS: u8 = 0b11;
 
@@ -123,8 +128,20 @@ impl<'a> Reader<'a> {
             .map(Report::padded)
     }
 
-    fn frame(&mut self) -> Option<Frame> {
+    /// The inner `None` is for a frame of a new kind.
+    fn whole_frame(&mut self) -> Option<Option<Frame>> {
         let lead: u8 = self.take()?;
+        let frame = match lead >> 4 {
+            NEW_KIND => None,
+            _ => Some(self.frame(lead)?),
+        };
+        if lead & ADDITIONS != 0 {
+            self.take::<&[u8]>()?;
+        }
+        Some(frame)
+    }
+
+    fn frame(&mut self, lead: u8) -> Option<Frame> {
         let turn = lead & TURN != 0;
         Some(match lead >> 4 {
             OFFER => Frame::Offer(Offer {
@@ -192,8 +209,48 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// The frames of a datagram, up to the first that does not decode.
-pub fn frames(datagram: &[u8]) -> impl Iterator<Item = Frame> {
-    let mut reader = Reader(datagram);
-    std::iter::from_fn(move || reader.frame())
+/// The frames of a datagram but for those of new kinds, up to the first that does not decode.
+pub struct Frames<'a> {
+    reader: Reader<'a>,
+    all_known: bool,
+}
+
+impl Frames<'_> {
+    /// Whether none has been left out so far.
+    pub fn all_known(&self) -> bool {
+        self.all_known
+    }
+}
+
+impl Iterator for Frames<'_> {
+    type Item = Frame;
+
+    fn next(&mut self) -> Option<Frame> {
+        while !self.reader.0.is_empty() {
+            match self.reader.whole_frame() {
+                Some(Some(frame)) => return Some(frame),
+                Some(None) => {}
+                None => self.reader.0 = &[],
+            }
+            self.all_known = false;
+        }
+        None
+    }
+}
+
+pub fn frames(datagram: &[u8]) -> Frames<'_> {
+    Frames {
+        reader: Reader(datagram),
+        all_known: true,
+    }
+}
+
+/// An encoded frame with made-up additions. A `Saved` also gets a frame of a new kind before it.
+pub fn as_next_version(frame: &[u8]) -> Vec<u8> {
+    const MADE_UP: &[u8] = b"\x04next";
+    let new_kind = match frame[0] >> 4 {
+        SAVED => [&[NEW_KIND << 4 | ADDITIONS], MADE_UP].concat(),
+        _ => Vec::new(),
+    };
+    [&new_kind[..], &[frame[0] | ADDITIONS], &frame[1..], MADE_UP].concat()
 }

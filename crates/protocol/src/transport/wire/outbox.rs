@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::codec::{FRAME_BYTES, encode};
+use super::codec::{FRAME_BYTES, as_next_version, encode};
 use super::frames::Frame;
 use crate::HostId;
 
@@ -12,6 +12,7 @@ pub const ENVELOPE_BYTES: usize = 30;
 pub struct Outbox {
     datagrams: VecDeque<(HostId, Vec<u8>)>,
     room: usize,
+    as_next_version: bool,
 }
 
 impl Outbox {
@@ -20,17 +21,20 @@ impl Outbox {
     /// Beyond this a frame is dropped, which the protocol treats as loss.
     const MOST_DATAGRAMS: usize = 8192;
 
-    pub fn new(room: usize) -> Self {
+    pub fn new(room: usize, as_next_version: bool) -> Self {
         // Staying below any likely path MTU keeps credit flowing where data must shrink.
         Self {
             datagrams: VecDeque::new(),
             room: room.min(1200 - ENVELOPE_BYTES),
+            as_next_version,
         }
     }
 
     pub fn push(&mut self, to: HostId, frame: Frame) {
         let mut buffer = [0; FRAME_BYTES];
         let encoded = encode(frame, &mut buffer);
+        let grown = self.as_next_version.then(|| as_next_version(encoded));
+        let encoded = grown.as_deref().unwrap_or(encoded);
         let open = self
             .datagrams
             .iter_mut()
