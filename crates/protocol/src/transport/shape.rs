@@ -12,7 +12,7 @@ use crate::{MILLISECOND, Nanos, SECOND};
 /// The sizes to fall back on: those of MTUs of 9000 (IPv6), 1500 (IPv4, IPv6), a tunnel's 1400,
 /// and any path.
 const SIZES: [u32; 5] = [8_952, 1_472, 1_452, 1_352, 1_200];
-/// Repeats that must go unheard in a row, half a timeout apart, before the shape is given up.
+/// Repeats that must go unheard in a row, half a timeout apart, before other shapes are tried.
 const STRIKES: u8 = 6;
 /// How long an acknowledgement is trusted although bytes are being lost. It is also the first pause
 /// between rounds of trials, each of which costs a few bursts if the path is still narrow.
@@ -67,7 +67,10 @@ pub(super) struct Search {
     doubted_bytes: u32,
     /// For how long they have gone unheard.
     unheard: Nanos,
-    /// The next rung to try in this round, when the round may start, and the pause after it.
+    /// The costlier rung that was tried last, and the costliest of all that were.
+    lower: u8,
+    lowest: u8,
+    /// The next better rung to try in this round, when the round may start, and the pause after it.
     trial: u8,
     trials_at: Nanos,
     pause: Nanos,
@@ -86,30 +89,40 @@ impl Search {
         if now > self.struck_at + SPELL {
             (self.strikes, self.doubted_bytes, self.unheard) = (0, 0, 0);
         }
+        if self.strikes <= STRIKES
+            && let Some(rung) = self.next_trial(now, config, length)
+        {
+            return (rung, true);
+        }
         let bytes = length.min(2 * Shape::at(config, self.rung).datagram_bytes);
         let doubts = (repeat || self.strikes > 0) && now >= self.trusted_until;
         let asks = doubts && bytes >= self.doubted_bytes;
         if asks && repeat && (self.strikes == 0 || now >= self.struck_at + timeout / 2) {
-            self.strike(now, config, bytes);
+            self.strike(now, bytes);
         }
-        match self.next_trial(now, config, length) {
-            Some(rung) => (rung, true),
-            None => (self.rung, asks),
+        if repeat && self.strikes > STRIKES {
+            return (self.next_lower(config, length), true);
         }
+        (self.rung, asks)
     }
 
-    fn strike(&mut self, now: Nanos, config: &Config, bytes: u32) {
+    fn strike(&mut self, now: Nanos, bytes: u32) {
         if self.strikes > 0 {
             self.unheard += now - self.struck_at;
         }
         (self.strikes, self.struck_at) = (self.strikes.saturating_add(1), now);
         self.doubted_bytes = bytes;
-        if self.strikes == STRIKES + 1 {
-            // The safest shape serves while trials find the best.
-            self.rung = Shape::ladder(config).count() as u8 - 1;
-            self.doubted_bytes = 0;
-            (self.trial, self.trials_at, self.pause) = (0, now, 0);
-        }
+    }
+
+    /// The present rung and each costlier one in turn. A path that is only slow delivers them in that
+    /// order, and so keeps its shape.
+    fn next_lower(&mut self, config: &Config, length: u32) -> u8 {
+        let safest = Shape::ladder(config).count() as u8 - 1;
+        let is_tested = |&rung: &u8| rung == safest || Shape::at(config, rung).is_tested_by(length);
+        let next = (self.lower.max(self.rung) + 1..=safest).find(is_tested);
+        self.lower = next.unwrap_or(self.rung);
+        self.lowest = self.lowest.max(self.lower);
+        self.lower
     }
 
     /// A better rung that a burst of this length would test, if one is due.
@@ -128,21 +141,21 @@ impl Search {
         rung
     }
 
-    /// For how long nothing has been heard, if even the safest shape is failing now.
+    /// For how long nothing has been heard, if other shapes are failing too.
     pub fn unheard(&self, now: Nanos) -> Option<Nanos> {
         (self.strikes > STRIKES && now <= self.struck_at + SPELL).then_some(self.unheard)
     }
 
     /// A burst on this rung has arrived.
     pub fn heard(&mut self, now: Nanos, rung: u8) {
-        if rung > self.rung {
+        if rung > self.rung && (self.strikes <= STRIKES || rung > self.lowest) {
             return;
         }
-        if self.strikes > STRIKES {
-            // The trials so far may have failed only because nothing passed.
+        if rung != self.rung {
+            // Better rungs may have failed only by chance.
             (self.trial, self.trials_at, self.pause) = (0, now + TRUST, 0);
         }
-        (self.rung, self.trusted_until) = (rung, now + TRUST);
+        (self.rung, self.lower, self.trusted_until) = (rung, rung, now + TRUST);
         (self.strikes, self.doubted_bytes, self.unheard) = (0, 0, 0);
     }
 }

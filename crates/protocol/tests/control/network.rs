@@ -56,6 +56,8 @@ endpoints!(Host, Transport);
 /// test has a host wait for.
 pub struct Network<Input> {
     pub delay: Nanos,
+    /// What flow bytes take on top of that.
+    pub data_delay: Nanos,
     /// The chances that a packet is lost, and that a copy of it comes.
     pub loss: f64,
     pub copies: f64,
@@ -89,6 +91,7 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
     pub fn new(delay: Nanos, seed: u64) -> Self {
         Self {
             delay,
+            data_delay: 0,
             loss: 0.0,
             copies: 0.0,
             cuts: BTreeSet::new(),
@@ -121,6 +124,9 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
                 continue;
             };
             let mut at = relayed_at + self.delay;
+            if let Packet::Data(_) = packet {
+                at += self.data_delay;
+            }
             if let Some(per_byte) = self.narrow.get(&from) {
                 let idle_at = self.narrows_idle_at.entry(from).or_default();
                 if *idle_at > at + per_byte * NARROW_QUEUE_BYTES {

@@ -66,3 +66,14 @@ fn a_path_that_passes_messages_and_no_data_is_known_for_that_until_it_heals() {
     assert_eq!(shape_after(&mut net, 2, 1 << 20), None);
     assert_eq!(unheard(&net), None);
 }
+
+#[test]
+fn data_that_is_only_late_changes_no_shape() {
+    let mut net = gigabit();
+    net.network.data_delay = 300 * MILLISECOND;
+    net.start(&[0], &[1], 1 << 30);
+    for _ in 0..200 {
+        net.run_until(net.now + 10 * MILLISECOND);
+        assert_eq!(net.hosts[0].narrowest_path(net.now), None);
+    }
+}
