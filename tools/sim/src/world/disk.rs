@@ -1,14 +1,15 @@
 //! One host's disk, with the store's guarantees and no more.
 //!
 //! Records and discards form one journal, of which a crash keeps a prefix. Pieces form a second
-//! log, which the journal can overtake. A piece is acknowledged only after the journal entries
-//! made before it.
+//! log, which the journal can overtake, and are written in rank order. A piece is acknowledged only
+//! after the journal entries made before it that concern it. Several disks count as one of their
+//! summed rate, since any of them takes what another is too busy for.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::{Piece, StoredFlow};
+use tagflow_protocol::io::{Concern, Piece, StoredFlow};
 use tagflow_protocol::transport::Ranges;
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket};
 
@@ -16,6 +17,9 @@ use super::{NEVER, Origin};
 
 /// How long a journal entry that nobody waits for may stay unsynced.
 const LAZY_SYNC: Nanos = 100 * MILLISECOND;
+
+/// As in the store, the oldest piece goes next once this many have passed it.
+const MOST_PASSES: u32 = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DiskSpeed {
@@ -82,8 +86,11 @@ enum Entry {
 }
 
 struct Pending {
+    /// When its first bytes came, and its last.
+    came: (Nanos, Nanos),
+    /// When its sync ends, once its write has begun.
     due: Nanos,
-    /// Journal entries made before this piece.
+    /// The journal entries up to the last that concerns it.
     after: u64,
     append: Append,
     discarded: bool,
@@ -116,6 +123,12 @@ pub struct Disk {
     /// When each awaited record is due, the entries up to it, and its token.
     awaited: VecDeque<(Nanos, u64, u64)>,
     journal_syncs: Syncs,
+    /// The entries up to the last unsynced one that concerns each coflow, and all of them.
+    concerning: FxHashMap<Ticket, u64>,
+    concerning_all: u64,
+    /// Pieces whose writes have not begun, and those whose have.
+    waiting: VecDeque<Pending>,
+    passes: u32,
     pieces: VecDeque<Pending>,
     writing_until: Nanos,
     piece_syncs: Syncs,
@@ -131,6 +144,10 @@ impl Disk {
             journal_synced: 0,
             awaited: VecDeque::new(),
             journal_syncs: Syncs::default(),
+            concerning: FxHashMap::default(),
+            concerning_all: 0,
+            waiting: VecDeque::new(),
+            passes: 0,
             pieces: VecDeque::new(),
             writing_until: 0,
             piece_syncs: Syncs::default(),
@@ -144,7 +161,7 @@ impl Disk {
         value: Option<Vec<u8>>,
         token: Option<u64>,
     ) {
-        self.journal.push_back((now, Entry::Record(key, value)));
+        self.enter(now, Concern::of(&key), Entry::Record(key, value));
         if let Some(token) = token {
             let due = self.journal_syncs.done(now, self.speed.sync);
             self.awaited.push_back((due, self.journal_made(), token));
@@ -153,27 +170,48 @@ impl Disk {
 
     /// Queues a piece whose first bytes came at `since`, and whose last came `now`.
     pub fn append(&mut self, now: Nanos, since: Nanos, append: Append) {
-        let writing = u64::from(append.piece.length) * SECOND / self.speed.bytes_per_s;
-        self.writing_until = now.max(self.writing_until.max(since) + writing);
-        self.pieces.push_back(Pending {
-            due: self.piece_syncs.done(self.writing_until, self.speed.sync),
-            after: self.journal_made(),
+        self.begin_writes(now);
+        let own = self.concerning.get(&append.piece.key.ticket).copied();
+        self.waiting.push_back(Pending {
+            came: (since, now),
+            due: NEVER,
+            after: self.concerning_all.max(own.unwrap_or(0)),
             append,
             discarded: false,
         });
+        self.begin_writes(now);
+    }
+
+    /// Begins the writes that the disk has been free for by `now`. Some piece is due whenever any
+    /// waits, so this needs no deadline of its own.
+    fn begin_writes(&mut self, now: Nanos) {
+        while self.writing_until <= now || self.pieces.is_empty() {
+            let ranks = self.waiting.iter().map(|pending| pending.append.piece.rank);
+            let Some((_, best)) = ranks.zip(0..).min() else {
+                return;
+            };
+            let passes = best > 0 && self.passes < MOST_PASSES;
+            self.passes = if passes { self.passes + 1 } else { 0 };
+            let next = self.waiting.remove(if passes { best } else { 0 });
+            let mut next = next.expect("it was just found");
+            let writing = u64::from(next.append.piece.length) * SECOND / self.speed.bytes_per_s;
+            let (first, last) = next.came;
+            self.writing_until = last.max(self.writing_until.max(first) + writing);
+            next.due = self.piece_syncs.done(self.writing_until, self.speed.sync);
+            self.pieces.push_back(next);
+        }
     }
 
     /// Deletes one flow of a coflow, or all of them.
     pub fn discard(&mut self, now: Nanos, ticket: Ticket, only: Option<FlowId>) {
-        for pending in &mut self.pieces {
+        for pending in self.pieces.iter_mut().chain(&mut self.waiting) {
             let key = pending.append.piece.key;
             pending.discarded |= key.ticket == ticket && only.is_none_or(|flow| flow == key.flow);
         }
         let mut flows = self.image.flows.remove(&ticket).unwrap_or_default();
         let gone = flows.extract_if(|&flow, _| only.is_none_or(|only| only == flow));
         let gone = gone.map(|(flow, replica)| (FlowKey { ticket, flow }, replica));
-        self.journal
-            .push_back((now, Entry::Discard(gone.collect())));
+        self.enter(now, Concern::Coflow(ticket), Entry::Discard(gone.collect()));
         if !flows.is_empty() {
             self.image.flows.insert(ticket, flows);
         }
@@ -192,6 +230,7 @@ impl Disk {
 
     /// The next thing whose sync has ended by `now`.
     pub fn poll(&mut self, now: Nanos) -> Option<Done> {
+        self.begin_writes(now);
         if self
             .journal
             .front()
@@ -240,7 +279,22 @@ impl Disk {
             }
         }
         self.awaited.clear();
+        self.waiting.clear();
+        self.concerning.clear();
+        self.concerning_all = 0;
         written
+    }
+
+    fn enter(&mut self, now: Nanos, concern: Concern, entry: Entry) {
+        if self.journal.is_empty() {
+            self.concerning.clear();
+        }
+        self.journal.push_back((now, entry));
+        match concern {
+            Concern::Nothing => {}
+            Concern::Coflow(ticket) => _ = self.concerning.insert(ticket, self.journal_made()),
+            Concern::All => self.concerning_all = self.journal_made(),
+        }
     }
 
     fn journal_made(&self) -> u64 {
