@@ -3,6 +3,7 @@
 use super::Receiver;
 
 use crate::transport::common::Common;
+use crate::transport::config::Policy;
 use crate::transport::outstanding::Cause;
 use crate::transport::pieces::{Fresh, Piece};
 use crate::transport::progress::Side;
@@ -70,13 +71,18 @@ impl Receiver {
         self.last_served = flow.place.slot;
         coflows.advance(&mut flow.place, Side::Receives, from, new_bytes);
         coflows.downlink.served(now, flow.place.slot, new_bytes);
+        // Where coflows share the link, they share the disk too.
+        let rank = match common.config.policy {
+            Policy::FifoTiers => coflows.downlink.rank_of(flow.place.slot),
+            Policy::Fair | Policy::FifoLm => 0,
+        };
         let piece = Piece {
             key: flow.key,
             meta: flow.meta,
             offset: new.start,
             length: new_bytes as u32,
             handle,
-            rank: coflows.downlink.rank_of(flow.place.slot),
+            rank,
             awaited,
         };
         self.settle(now, common, handle);
