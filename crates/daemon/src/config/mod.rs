@@ -24,11 +24,10 @@ pub use keys::{PrivateKey, PrivateKeys, PublicKey};
 pub(crate) use provision::write_host_list;
 pub use provision::{HOSTS_FILE, config_path, provision, provision_as};
 use range::within;
+pub use tagflow_protocol::control::DEFAULT_TENANT;
 
 /// The smallest datagram size, which every IPv4 and IPv6 path carries.
 pub const MIN_DATAGRAM_BYTES: u64 = 1_200;
-/// The tenant of root and of the daemon's own user, unless the configuration gives them another.
-pub const DEFAULT_TENANT: &str = "default";
 const MAX_DATAGRAM_BYTES: u64 = 65_000;
 const YEAR_MS: u64 = 365 * 86_400_000;
 
@@ -222,6 +221,9 @@ pub struct Tenant {
     /// An operator may use any coflow, and drain or reload the host.
     #[serde(default)]
     pub operator: bool,
+    /// A monitor may see the fleet, and every tenant's metrics.
+    #[serde(default)]
+    pub monitor: bool,
     pub max_bytes: Option<u64>,
     pub max_coflows: Option<u64>,
     /// Its share of a contended link, relative to the other tenants'.

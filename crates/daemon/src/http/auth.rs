@@ -49,7 +49,7 @@ pub struct Monitor;
 
 impl Monitor {
     pub fn of(app: &App, caller: &Caller) -> Option<Self> {
-        let monitors = |tenant: &Tenant| tenant.operator && tenant.name == caller.tenant;
+        let monitors = |tenant: &Tenant| tenant.monitor && tenant.name == caller.tenant;
         (caller.operator || app.engine.config().tenants.iter().any(monitors)).then_some(Self)
     }
 }

@@ -132,7 +132,7 @@ fn a_tenant_sees_its_own_metrics_and_a_monitor_sees_all() {
             token: Some(format!("{token:x<16}")),
             roots: Some(vec![root.clone()]),
             max_bytes: Some(9_000),
-            operator: name == "watch", // MONITOR
+            monitor: name == "watch",
             ..Tenant::default()
         };
         config.tenants = [("e\"t\\l", "a"), ("ml", "b"), ("watch", "c")]
