@@ -18,13 +18,17 @@ from .upgrade import HOSTS, Daemons
 def configure(home: Path, table: str, key: str, value: str | None) -> None:
     """Sets one key, or with `None` takes it out."""
     path = home / "tagflow.toml"
-    lines = [line for line in path.read_text().splitlines() if line.split(" ")[0] != key]
+    lines = [
+        line for line in path.read_text().splitlines() if line.split(" ")[0] != key
+    ]
     if value is not None:
         lines.insert(lines.index(f"[{table}]") + 1, f"{key} = {value}")
     path.write_text("\n".join(lines) + "\n")
 
 
-def roll(args: argparse.Namespace, daemons: Daemons, client: Client, end: float) -> None:
+def roll(
+    args: argparse.Namespace, daemons: Daemons, client: Client, end: float
+) -> None:
     steps = [(binary, host) for binary in ("new", "old") for host in HOSTS]
     pause = (end - time.time()) / (len(steps) + 1)
     for binary, host in steps:
@@ -34,7 +38,9 @@ def roll(args: argparse.Namespace, daemons: Daemons, client: Client, end: float)
         configure(daemons.homes[host], "link", "as_next_version", value)
         start = time.time()
         daemons.restart(host, getattr(args, binary))
-        client.recorder.write("fault", Fault("down", [host], start, time.time(), binary))
+        client.recorder.write(
+            "fault", Fault("down", [host], start, time.time(), binary)
+        )
 
 
 def main() -> None:
@@ -64,7 +70,9 @@ def main() -> None:
             for home in daemons.homes:
                 configure(home, "limits", "lease_ms", str(int(args.lease * 1000)))
             daemons.start(args.old)
-            Load(client, str(root), args).run(lambda end: roll(args, daemons, client, end))
+            Load(client, str(root), args).run(
+                lambda end: roll(args, daemons, client, end)
+            )
             if any(daemon.poll() is not None for daemon in daemons.running):
                 sys.exit("A daemon ended unasked.")
         finally:
