@@ -12,6 +12,9 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [progress-and-stale-views.md](progress-and-stale-views.md) | Upper bounds that only fall |
 | | [ragged-stages.md](ragged-stages.md) | A 32-bit sample of what is left, for coflows of any shape |
 | | [seats-and-turns.md](seats-and-turns.md) | How many share a link, and how none starves |
+| | [one-rank.md](one-rank.md) | The same rank on links of different speeds |
+| | [overdue.md](overdue.md) | A bound on what the order costs a large stage |
+| | [tenants.md](tenants.md) | Weights and priorities, and why weights are off by default |
 | Transport | [fast-links.md](fast-links.md) | Paced credit against matching, over UDP and over TCP |
 | | [against-the-last-release.md](against-the-last-release.md) | What the new transport gained and cost beside 0.1.0 |
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |

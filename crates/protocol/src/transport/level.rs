@@ -20,6 +20,13 @@ impl Level {
         Self((4 * shift as u8 + ((bytes - 1) >> shift) as u8 + 1).min(Self::TOP.0))
     }
 
+    pub(super) fn times(self, factor: f64) -> Self {
+        match self {
+            Self::UNKNOWN => self,
+            _ => Self::of((self.bytes() as f64 * factor) as u64),
+        }
+    }
+
     /// The largest size of this level.
     pub fn bytes(self) -> u64 {
         match self.0.min(Self::TOP.0) {

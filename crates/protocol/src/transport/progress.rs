@@ -10,7 +10,7 @@
 use super::config::{Config, Policy};
 use super::level::Level;
 use super::marks::{Marks, OwnMarks, Span};
-use super::mesh::Bound;
+use super::mesh::Bounds;
 use super::types::{Basis, Profile, Stake};
 use super::wire::Report;
 use crate::{FlowId, HostId};
@@ -133,8 +133,8 @@ struct Tally {
 }
 
 impl Tally {
-    fn left(&self) -> Level {
-        Level::of(self.declared.saturating_sub(self.moved))
+    fn left(&self) -> u64 {
+        self.declared.saturating_sub(self.moved)
     }
 }
 
@@ -142,8 +142,8 @@ impl Tally {
 pub(super) struct Progress {
     profile: Profile,
     tiers: bool,
-    /// This host's link, in the basis's unit.
-    rate: u32,
+    /// What one byte on this host's link counts as.
+    pub slowness: f64,
     sides: [Tally; 2],
     /// Some of this host's flows have no declared size.
     blind: bool,
@@ -153,7 +153,7 @@ pub(super) struct Progress {
     work: u64,
     own_marks: OwnMarks,
     /// In a declared mesh, these take the place of the marks.
-    bounds: Option<[Bound; 2]>,
+    bounds: Option<Bounds>,
     view: View,
 }
 
@@ -164,16 +164,13 @@ impl Progress {
         if profile.basis.rate == 0 {
             profile.basis.rate = rate;
         }
-        let bounds = profile.size.filter(|_| tiers && profile.mesh).map(|size| {
-            [
-                Bound::new(profile.senders, size.most_sent),
-                Bound::new(profile.receivers, size.most_received),
-            ]
-        });
+        let slowness = f64::from(profile.basis.rate) / f64::from(rate);
+        let bounds = (profile.size.filter(|_| tiers && profile.mesh))
+            .map(|size| Bounds::new([profile.senders, profile.receivers], size, slowness));
         Self {
             profile,
             tiers,
-            rate,
+            slowness,
             bounds,
             sides: Default::default(),
             blind: false,
@@ -215,13 +212,8 @@ impl Progress {
         &self.profile
     }
 
-    /// What one byte on this host's link counts as.
-    pub fn slowness(&self) -> f64 {
-        f64::from(self.profile.basis.rate) / f64::from(self.rate)
-    }
-
     fn level_of(&self, own_bytes: u64) -> Level {
-        Level::of((own_bytes as f64 * self.slowness()) as u64)
+        Level::of((own_bytes as f64 * self.slowness) as u64)
     }
 
     /// Notes that one of this host's links has passed it over for too long.
@@ -230,7 +222,7 @@ impl Progress {
     }
 
     pub fn view(&self) -> View {
-        let bound = (self.bounds.as_ref()).map(|[sent, received]| sent.most.max(received.most));
+        let bound = self.bounds.as_ref().map(Bounds::most);
         View { bound, ..self.view }
     }
 
@@ -240,10 +232,11 @@ impl Progress {
         let Some(bounds) = &self.bounds else {
             return self.view.encode(overdue);
         };
-        let [sent, received] = bounds.each_ref().map(|bound| bound.most.0);
-        let (moved, left) = (self.view.moved.0, self.sides[side as usize].left().0);
-        let whole = self.view.projected.0;
-        Report([moved, left, sent, received, whole, overdue.into(), 0, 0])
+        let [sent, received, slowest] = bounds.report();
+        let (moved, whole) = (self.view.moved, self.view.projected);
+        let left = self.level_of(self.sides[side as usize].left());
+        let [late, spare] = [overdue.into(), 0].map(Level);
+        Report([moved, left, sent, received, slowest, whole, late, spare].map(|level| level.0))
     }
 
     /// Merges a report from a peer on `side`.
@@ -251,11 +244,10 @@ impl Progress {
         let (mut heard, overdue) = match &mut self.bounds {
             None => View::decode(report),
             Some(bounds) => {
-                let [moved, left, sent, received, projected, overdue, ..] = report.0.map(Level);
-                bounds[side as usize].hear(host, left);
-                for (bound, most) in bounds.iter_mut().zip([sent, received]) {
-                    bound.most = bound.most.min(most);
-                }
+                let [moved, left, sent, received, slowest, projected, overdue, _] =
+                    report.0.map(Level);
+                bounds.merge([sent, received, slowest]);
+                bounds.hear(host, side, left);
                 let heard = View {
                     moved,
                     projected,
@@ -291,10 +283,10 @@ impl Progress {
         }
     }
 
-    /// Notes the most that `host` has left on `side`.
+    /// Notes the bytes that `host` is declared to have on `side`.
     pub fn hear_left(&mut self, host: HostId, side: Side, left: Level) {
         if let Some(bounds) = &mut self.bounds {
-            bounds[side as usize].hear(host, left);
+            bounds.hear_declared(host, side, left);
         }
     }
 
@@ -347,8 +339,9 @@ impl Progress {
         let (moved, left) = (tally.moved, tally.left());
         self.view.moved = self.view.moved.max(self.level_of(moved));
         self.view.projected = self.view.projected.max(self.level_of(projected));
-        if before != Some(left) {
-            self.hear_left(host, side, left);
+        let (before, left) = (before.map(|left| self.level_of(left)), self.level_of(left));
+        if let Some(bounds) = self.bounds.as_mut().filter(|_| before != Some(left)) {
+            bounds.hear(host, side, left);
         }
         if side == Side::Receives && !self.own_marks.is_empty() {
             let done = self.work_done();
@@ -370,7 +363,7 @@ impl Progress {
             // A pilot that is still moving says nothing of how much is to come.
             None => (tally.landed > 0 && tally.landed == tally.pilots).then_some(projected),
         };
-        let moved = tally.moved as f64 * self.slowness();
+        let moved = tally.moved as f64 * self.slowness;
         let by_bytes = whole.map_or(0.0, |whole| moved / whole.max(1) as f64);
         let by_flows = tally.ended as f64 / tally.flows as f64;
         (by_flows.max(by_bytes) * self.work as f64) as u64

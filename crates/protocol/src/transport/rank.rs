@@ -26,8 +26,8 @@ const FALL_EXPONENT: f64 = 0.6;
 /// at least this fraction of what it has moved still to go: `journal/rank.md`.
 const LEAST_LEFT_DIVISOR: u64 = 16;
 
-/// A coflow of unknown size starts as if it had this much bottleneck, which keeps such coflows
-/// behind those that are known to be tiny: `journal/rank.md`.
+/// A coflow of unknown size starts as if it had this much bottleneck, which keeps it behind those
+/// that are known to be tiny. It is not tuned.
 const LEAST_GUESS: Nanos = MILLISECOND;
 
 /// A coflow is overdue once equal shares of a link would have carried its bottleneck this many
@@ -37,7 +37,11 @@ const OVERDUE_FACTOR: f64 = 2.0;
 /// A key has, from the top: the priority, the tenant's excess on one link, a bit that is clear for
 /// an overdue coflow, and the time.
 const TIME_BITS: u32 = 53;
-const EXCESS_BITS: u32 = 7;
+const EXCESS_BITS: u32 = 3;
+
+/// A tenant's excess counts in this many steps. With more, tenants alternate so fast that credit
+/// keeps being handed back: `journal/tenants.md`.
+const EXCESS_STEPS: f64 = 4.0;
 
 /// The coflows that share a link as one. Only `fifo-tiers` has more than one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,7 +71,7 @@ impl Class {
 
     /// The top of its coflows' keys on a link where it has this `excess`, from 0 to 1.
     pub fn band(self, excess: f64) -> u64 {
-        let steps = excess.clamp(0.0, 1.0) * f64::from((1 << EXCESS_BITS) - 1);
+        let steps = excess.clamp(0.0, 1.0) * EXCESS_STEPS;
         let below_top = (PRIORITIES.end() - self.priority) as u64;
         (below_top << EXCESS_BITS | steps as u64) << (TIME_BITS + 1)
     }
@@ -128,7 +132,7 @@ pub(super) fn rank(policy: Policy, progress: &Progress) -> Rank {
             rank.overdue = view.is_overdue(profile);
             if !rank.overdue {
                 let bottleneck = view.extent(profile).bytes().max(least) as f64;
-                rank.due = (OVERDUE_FACTOR * bottleneck / progress.slowness()) as u64;
+                rank.due = (OVERDUE_FACTOR * bottleneck / progress.slowness) as u64;
             }
         }
     }
@@ -146,9 +150,7 @@ fn sized_left(estimate: u64, view: View) -> u64 {
         return view.moved.bytes();
     }
     if let Some(bound) = view.bound {
-        // Bounds are in plain bytes, since they also stand for hosts that have not been heard.
-        let [whole, told] = [whole, estimate.max(1)].map(|size| Level::of(size).bytes() as f64);
-        return (bound.bytes() as f64 * (whole / told)) as u64;
+        return bound.bytes().min(whole);
     }
     // The marks know only the batches so far, but no link has moved more than the busiest.
     by_marks(whole, view).max(whole.saturating_sub(view.moved.bytes()))

@@ -16,7 +16,7 @@ use crate::{MILLISECOND, Nanos};
 const LEAD: Nanos = 50 * MILLISECOND;
 
 /// The lead that is remembered beyond that. It must outlast the credit in flight, or a tenant would
-/// lose its share whenever its flows were between grants.
+/// lose its share whenever its flows were between grants: `journal/tenants.md`.
 const EXCESS_QUANTA: u64 = 32;
 
 /// A coflow's place within its class: its key, its tie-break and itself.

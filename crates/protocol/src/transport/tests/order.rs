@@ -70,6 +70,22 @@ fn hosts_of_any_speed_rank_by_the_time_that_the_slowest_part_takes() {
 }
 
 #[test]
+fn a_slow_host_stops_counting_once_its_own_part_is_done() {
+    let mut net = Net::new(Policy::FifoTiers, 5, 1);
+    net.set_rate(0, RATE / 8);
+    net.basis.rate = Basis::rate_of(RATE);
+    // The slow sender needs 32 s, and the receiver 16 s. The other senders start late.
+    net.dead = vec![1, 2, 3];
+    let gather = net.start(&[0, 1, 2, 3], &[4], 4 * RATE);
+    net.run_until(34 * SECOND);
+    net.dead.clear();
+    net.run_until(35 * SECOND);
+    let lateness = net.lateness(gather);
+    let is_right = |late: &u64| (128 * 11..128 * 15).contains(late);
+    assert!(lateness.iter().all(is_right), "{lateness:?}");
+}
+
+#[test]
 fn a_stream_of_small_coflows_delays_a_large_one_by_a_bounded_factor() {
     for (large, small) in [((0, 1), [(2, 1), (3, 1)]), ((1, 0), [(1, 2), (1, 3)])] {
         let mut net = Net::new(Policy::FifoTiers, 4, 1);
@@ -107,6 +123,51 @@ fn a_tenant_gets_its_share_however_another_splits_its_work() {
             );
         }
     }
+}
+
+#[test]
+fn a_tenant_that_cannot_use_its_share_leaves_it_to_the_others_by_weight() {
+    let mut net = Net::new(Policy::FifoTiers, 5, 1);
+    let tenants = [(0, 1, 10), (2, 2, 20), (3, 5, 40)].map(|(from, weight, seconds)| {
+        net.act_as(from.into(), weight);
+        net.tenant += 1;
+        net.start(&[from], &[1], seconds * RATE)
+    });
+    net.run_until(100 * MILLISECOND);
+    net.dead.push(3);
+    let before = tenants.map(|one| net.saved_bytes(&one));
+    net.run_until(net.now + 3 * SECOND);
+    let tenths = |at: usize| (net.saved_bytes(&tenants[at]) - before[at] + RATE / 20) * 10 / RATE;
+    assert!(
+        tenths(0) >= 9 && tenths(1) >= 18,
+        "{}, {}",
+        tenths(0),
+        tenths(1)
+    );
+}
+
+#[test]
+fn a_coflow_that_proves_larger_is_no_longer_overdue() {
+    let mut net = Net::new(Policy::FifoTiers, 3, 1);
+    let understated = net.start(&[0], &[1], RATE / 10);
+    let more = Outgoing {
+        key: FlowKey {
+            flow: FlowId { batch: 1, index: 0 },
+            ..net.flows[0].key
+        },
+        meta: FlowMeta {
+            length: 100 * RATE,
+            ..net.flows[0].meta
+        },
+        source: SourceRef { token: 0, part: 1 },
+        ..net.flows[0]
+    };
+    net.flows.push(more);
+    net.hosts[0].send(0, more);
+    net.crowd(&[(2, 1), (2, 1)], RATE / 50, SECOND);
+    let honest = net.start(&[2], &[1], RATE / 5);
+    net.run_until(3 * SECOND);
+    assert!(net.saved_bytes(&understated) > RATE && net.finish_ms(honest) < 1500);
 }
 
 #[test]

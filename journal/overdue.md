@@ -1,0 +1,63 @@
+# Overdue coflows
+
+## The problem
+
+A stage that takes 2 s alone shared a downlink with two clients that each always had a stage of a tenth its size
+under way. Under `fair` it took 7 s. Under the default it was still running after 90 s: a newcomer stops passing it only
+when it is 128 × 1.8 s old, and turns give it 32 kB a second. "Age wins in the end" was true and useless.
+
+## Options
+
+In the fluid model, with the rank as it ships. Each cell is the mean over the unchanged rank's, then the worst stage's time over its
+time under fair sharing. *Mini* is fleet's stages on 800 hosts, at the same load.
+
+| | rack, worst of six seeds | trace | mini |
+|---|---|---|---|
+| Unchanged | 1, 1.7 | 1, 1.0 | 1, 1.0 |
+| A lateness of 8 in place of 128 | 1.025, 35 | 1.013, 1.0 | 1.003, 1.5 |
+| Overdue at 1 × its size, then in ticket order (two seeds) | 1.21, 27 | 1.032, 21 | 1.10, 26 |
+| Overdue at 2, then in ticket order | 1.003, 1.7 | 1.000, 1.0 | 1.001, 1.0 |
+| Overdue at 1, then by rank | 1.13, 2.1 | 1.016, 1.3 | |
+| Overdue at 1.5, then by rank | 1.05, 1.7 | 1.000, 1.0 | |
+| The same, with shares for each flow and not each coflow | 1.13, 12 | 1.000, 1.0 | |
+| **Overdue at 2, then by rank** | 1.003, 1.7 | 1.000, 1.0 | |
+
+**Less lateness** is one constant, would end the stage in about 20 s, and costs the mean under 3%. We expected to ship it. But it is blind
+to load. On a busy link every large stage ages, although fair sharing would have been no quicker for it, and then small
+ones wait for all of it: one took 35 times as long as under fair sharing. It moves the starvation, and does not bound it.
+
+**A guaranteed share** for the oldest, as in Homa, needs 9% of the link to end that stage in 24 s, all the time. Not built.
+
+**Counting fair sharing's progress** adapts by itself. This is the idea of the Fair Sojourn Protocol,
+used only as a deadline. A link keeps one number, the bytes that each of its coflows would have had, and a sorted
+set of the values at which each falls due. That is one division and one comparison for each burst.
+
+What happens next matters as much. In ticket order an overdue giant blocks everything until it ends. By rank, a small stage
+behind it falls overdue in turn, after twice its own fair time, and passes it. So the same rule bounds both.
+
+## In the protocol
+
+Simulated, rack seeds 1 to 6, over the mean with no such rule:
+
+| Factor | Mean | Stages over twice their fair time, of 2,400 |
+|---|---|---|
+| None | 1 | 1 |
+| 1 | 1.081 | 51 |
+| 1.5 | 1.000 | 1 |
+| **2** | 0.999 | 1 |
+| 3 | 1.000 | 2 |
+
+1.5 is free here and was not in the fluid model, so we kept a margin from the cliff. Real daemons end the stage above in 15 s.
+
+A link could promote the coflow by itself, but then hosts would disagree on the order, so the news travels as one bit. There
+was no spare bit: the marks' count and halvings now share 11 bits in place of 12.
+
+A plain bit has a trap. A coflow of unknown size starts as 1 ms, is overdue after any wait, and would then keep the privilege
+when it proves to be a giant. Understating a size would do the same on purpose. So the bit belongs to the size at which it was earned, and lapses when that grows.
+
+## What is left
+
+The goal was that no stage takes over twice its time under fair sharing. On rack 16 stages of 11,916 do, and 13 without this rule. All but three take under 60 ms,
+at 100 Mbit/s, where one full queue is 21 ms. We take them to be waits in queues, which no rank passes, and did not trace them.
+Shares are counted for each coflow, and `fair` gives them to each flow. So a stage with many flows on a link can lose more than the
+factor suggests. Counting flows cost 13% of the mean.

@@ -1,0 +1,146 @@
+#!/usr/bin/env python3
+"""Times one large stage on real daemons while other clients keep sending small ones.
+
+It starts a local cluster for each scene, checks every byte, and prints a table.
+"""
+
+import argparse
+import os
+import random
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+from tagflow import Client, Extent, Flow, new_id
+
+Routes = list[tuple[int, int]]
+ONE: Routes = [(0, 1)]
+MESH: Routes = [(a, b) for a in range(4) for b in range(4) if a != b]
+TOKENS = {"large": "large-0123456789", "small": "small-0123456789"}
+
+
+@dataclass
+class Scene:
+    name: str
+    large: Routes
+    # Each is a client that always has one stage under way.
+    small: list[Routes]
+    # The large stage's size over a small one's.
+    pieces: int = 100
+    weights: tuple[int, int] | None = None
+    priority: int = 0
+    policy: str = "fifo-tiers"
+    # The share of its usual size that the large stage has.
+    part: float = 1.0
+
+
+DOWNLINK = [[(2, 1)], [(3, 1)]]
+UPLINK = [[(0, 2)], [(0, 3)]]
+SCENES = [
+    Scene("alone", ONE, []),
+    Scene("mesh alone", MESH, []),
+    Scene("two small clients, fair", ONE, DOWNLINK, 10, policy="fair"),
+    Scene("two small clients", ONE, DOWNLINK, 10),
+    Scene("1:1 on a downlink", ONE, 4 * DOWNLINK, weights=(1, 1)),
+    Scene("1:1 on an uplink", ONE, 4 * UPLINK, weights=(1, 1)),
+    Scene("1:1 in a mesh", MESH, 8 * [MESH], weights=(1, 1)),
+    Scene("3:1 in a mesh", MESH, 8 * [MESH], weights=(3, 1)),
+    Scene("1:3 in a mesh", MESH, 8 * [MESH], weights=(1, 3)),
+    Scene("urgent on a downlink", ONE, 4 * DOWNLINK, priority=1),
+    Scene("urgent on an uplink", ONE, 4 * UPLINK, priority=1),
+    Scene("urgent in a mesh", MESH, 8 * [MESH], priority=1),
+    Scene("a tenth alone", MESH, [], part=0.1),
+    Scene("a tenth, urgent", MESH, 8 * [MESH], priority=1, part=0.1),
+    Scene("a hundredth alone", MESH, [], part=0.01),
+    Scene("a hundredth, urgent", MESH, 8 * [MESH], priority=1, part=0.01),
+]
+
+
+@contextmanager
+def cluster(plan: argparse.Namespace, scene: Scene) -> Iterator[list[Path]]:
+    """Gives the sockets of four hosts."""
+    command = [plan.tagflow, "cluster", "--name", f"contend-{os.getpid()}"]
+    weights = [f", weight = {weight}" for weight in scene.weights or ()] or ["", ""]
+    tenants = ", ".join(
+        f'{{name = "{name}", token = "{token}", max_priority = 1{weight}}}'
+        for (name, token), weight in zip(TOKENS.items(), weights, strict=True)
+    )
+    options = [f"--link-gbps={plan.gbps}", f"--policy={scene.policy}"]
+    options += [f"--root={plan.pool.parent}", f"--set=tenants=[{tenants}]"]
+    subprocess.check_output([*command, "start", *options])
+    try:
+        asks = ([*command, "socket", str(host)] for host in range(4))
+        yield [Path(subprocess.check_output(ask, text=True).strip()) for ask in asks]
+    finally:
+        subprocess.check_output([*command, "stop"])
+
+
+def run(plan: argparse.Namespace, scene: Scene, sockets: list[Path]) -> float:
+    pool, over = memoryview(plan.pool.read_bytes()), threading.Event()
+    checks: list[Future[None]] = []
+
+    def move(tenant: str, routes: Routes, size: int, priority: int = 0) -> float:
+        clients = [Client(socket, token=TOKENS[tenant]) for socket in sockets]
+        each = size // sum(to == routes[0][1] for _, to in routes)
+        starts = [random.randint(0, len(pool) - each) for _ in routes]
+        flows = [
+            Flow(a, b, extents=[Extent(plan.pool, start, each)], bytes=each)
+            for (a, b), start in zip(routes, starts, strict=True)
+        ]
+        coflow, began = new_id(), time.monotonic()
+        clients[0].submit(coflow, flows, priority=priority)
+        clients[0].wait(coflow)
+        took = time.monotonic() - began
+
+        def check() -> None:
+            for index, ((_, to), start) in enumerate(zip(routes, starts, strict=True)):
+                if clients[to].read(coflow, index) != pool[start : start + each]:
+                    raise RuntimeError(f"flow {index} of {coflow} is wrong")
+            clients[0].release(coflow)
+
+        checks.append(checkers.submit(check))
+        return took
+
+    def crowd(routes: Routes) -> None:
+        while not over.is_set():
+            move("small", routes, len(pool) // scene.pieces)
+
+    with ThreadPoolExecutor(4) as checkers, ThreadPoolExecutor(16) as threads:
+        crowds = [threads.submit(crowd, routes) for routes in scene.small]
+        time.sleep(1)
+        try:
+            size = int(scene.part * len(pool))
+            took = move("large", scene.large, size, scene.priority)
+        finally:
+            over.set()
+    for future in crowds + checks:
+        future.result()
+    return took
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tagflow", default="target/release/tagflow")
+    parser.add_argument("--gbps", type=float, default=0.1, help="each link (0.1)")
+    parser.add_argument("--runs", type=int, default=3, help="of each scene (3)")
+    plan = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        # A token may send only what every user can read.
+        Path(folder).chmod(0o755)
+        # Two seconds of a link.
+        plan.pool = Path(folder).resolve() / "pool"
+        plan.pool.write_bytes(os.urandom(int(plan.gbps * 250e6)))
+        for scene in SCENES:
+            with cluster(plan, scene) as sockets:
+                times = sorted(run(plan, scene, sockets) for _ in range(plan.runs))
+            print(f"{scene.name:24}", *(f"{took:7.3f} s" for took in times), flush=True)
+
+
+if __name__ == "__main__":
+    main()
