@@ -51,3 +51,39 @@ not the number of partitions.
   of the executor that is named, so the search for the culprit was deleted.
 - The first trial after an outage was a coflow with no flows, which the API refuses. The driver never
   came back, and `drivers_daemon_is_absent` said so.
+
+## A host that is really lost
+
+Going round a silent daemon is right when only the daemon is dead. When the whole host was, the fallback sent tasks to stock shuffle, which hung on the same host, and the
+host's own tasks hung too. With its processes stopped, a stage of 1 s ended after 68 s, when Spark's master missed the worker. With its link cut, it took 35 s.
+
+A fetch failure alone would not do: Spark keeps the executor, and may send the rerun there. So the driver also removes it, by the calls that Spark makes when heartbeats stop.
+
+The hard part is being sure, since a needless fetch failure can change a job's rows.
+
+| Evidence | Why it is not enough |
+|---|---|
+| The daemon is silent | It may be all that died |
+| Spark's heartbeats have stopped | They come every 10 s |
+| The driver cannot connect to the executor | A firewall may always have stopped that. Executors know what stock shuffle can reach |
+| A connection is accepted | The kernel accepts for a process that will never run again. So the witness ends its side, and waits for the server to close |
+| No block server answers, and the daemon is silent | On a host whose daemon died an hour ago, any long garbage collection would count |
+
+So both must stop together. One answer after the daemon fell silent clears the host until the daemon returns. What remains is a host that freezes whole for
+longer than 9 s and then comes back, or a daemon that dies inside a garbage collection as long. 8 s of knocking is the most that keeps the stage's cost safely under 15 s.
+
+Two things had to wait for the answer. Tasks must not turn to stock shuffle meanwhile, as nothing gets them out of it. And a stage that waits for packs has named no host to the daemons
+yet, so a late pack starts the knocking too.
+
+| The stage's time, s | Healthy | Host lost |
+|---|---|---|
+| Processes stopped before it | | 11.8 |
+| The same, with packs | | 13.2 |
+| Link cut before it | 0.4 | 11.4 |
+| Link cut in mid-transfer of a sort | 3.1 | 16.2 |
+
+## A damaged pack
+
+A block that could not be decoded was always blamed on its map, although in a pack it is our copy. Retrying by stock shuffle after a decode error would not do: records from before the error have been
+handed out, and a codec with no checksum gives wrong records and no error. A checksum for each partition is known too late for the same reason, and one for each block is 8% of a 50-byte block.
+So a pack is in frames of up to 64 KiB, each checked before any of it is decoded, and the existing fallback goes on from that byte.

@@ -154,6 +154,20 @@ public final class RddJobs {
     return digests(keptMany, "");
   }
 
+  /** Has packs. Each task that has input waits at {@code gate} once that has begun to come. */
+  public static String held(JavaSparkContext spark, String gate) {
+    return digests(
+        unevenPairs(spark, true, 1)
+            .mapPartitionsToPair(
+                records -> {
+                  if (records.hasNext()) {
+                    waitAt(gate);
+                  }
+                  return records;
+                }),
+        "");
+  }
+
   private static JavaPairRDD<Integer, byte[]> unevenPairs(
       JavaSparkContext spark, boolean kryo, int largeRecords) {
     var pairs =

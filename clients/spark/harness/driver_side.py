@@ -2,10 +2,10 @@
 
 import re
 
-from harness.application import Settings
+from harness.application import Job, Settings
 from harness.install import Spark
-from harness.judge import Judge
-from harness.testbed import Failure, require
+from harness.judge import BULK, Judge
+from harness.testbed import Failure, await_true, require
 
 SMALL_EVENT_QUEUE = {"spark.scheduler.listenerbus.eventqueue.shared.capacity": "2"}
 NO_PLUGIN = {"spark.plugins": None}
@@ -48,6 +48,24 @@ def partial_stage(judge: Judge) -> None:
     (estimate,) = map(int, re.findall(r"of about (\d+) bytes", outcome.log))
     read = outcome.events.remote_bytes
     require(read / 4 < estimate < read * 4, f"{read} bytes were taken for {estimate}")
+
+
+def priorities(judge: Judge) -> None:
+    """A job's priority reaches the links. One that cannot be had costs only a warning."""
+    ask: Job = ("with_property", "spark.tagflow.priority")
+
+    def is_queued() -> bool:
+        host = judge.bed.call(1, "GET", "/v1/host?queue=9")[1]
+        return any(queued["priority"] == -2 for queued in host["downlink"])
+
+    def watch() -> None:
+        await_true("the priority to show", is_queued, 60)
+
+    judge.on_tagflow(judge.run((*ask, "-2", *BULK), watch, like=BULK))
+    job: Job = ("jvm_rdd", "operators")
+    for value, cause in [("3", "at most 0"), ("high", "not a whole number")]:
+        log = judge.on_tagflow(judge.run((*ask, value, *job), like=job)).log
+        require(log.count(cause) == 1, f"the driver did not say '{cause}' once")
 
 
 def said_once(judge: Judge, reason: str) -> None:

@@ -128,6 +128,11 @@ class Jobs:
         )
         return [repr(row) for row in sums.sortByKey().collect()]
 
+    def with_property(self, key: str, value: str, job: str, *arguments: object) -> Any:
+        """Runs another job with a local property. Each job has a thread of its own."""
+        self.spark.sparkContext.setLocalProperty(key, value)
+        return getattr(self, job)(*arguments)
+
     def jvm_rdd(self, name: str, *arguments: object) -> list[str]:
         context: Any = self.spark.sparkContext
         text: str = getattr(context._jvm.RddJobs, name)(context._jsc, *arguments)

@@ -33,10 +33,15 @@ class Judge:
         like: Job | None = None,
     ) -> Outcome:
         """Requires the rows that `like`, or else the job itself, gives on stock shuffle."""
-        expected = self.expected(like or job)
+        self.expected(like or job)
         self.app.start(job)
         if meanwhile:
             meanwhile()
+        return self.finish(like or job)
+
+    def finish(self, job: Job) -> Outcome:
+        """Waits for the running job, and requires the rows that `job` gives on stock shuffle."""
+        expected = self.expected(job)
         outcome = self.app.finish()
         require(not outcome.error, f"{job} failed: {outcome.error[:3000]}")
         require(

@@ -1,5 +1,6 @@
 """Stages with many maps and many tasks, whose map outputs the executors pack."""
 
+import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -63,6 +64,19 @@ def packed_output_is_lost(judge: Judge) -> None:
     job: Job = ("jvm_rdd", "rereadMany")
     judge.on_tagflow(judge.run(job))
     damage_in_turn(judge, job)
+
+
+def pack_is_damaged(judge: Judge) -> None:
+    """The map outputs are sound, so that is no fetch failure."""
+
+    def damage() -> None:
+        for pack in (path for path in packs(judge) if path.suffix == ".data"):
+            with pack.open("r+b") as file:
+                # Inside the last partition, which no task has asked for yet.
+                at = file.seek(-100_000, os.SEEK_END)
+                os.pwrite(file.fileno(), bytes([file.read(1)[0] ^ 1]), at)
+
+    fell_back(judge, at_gate(judge, damage, ("jvm_rdd", "held")), "is damaged")
 
 
 def daemon_dies_inside_a_pack(judge: Judge) -> None:

@@ -95,9 +95,12 @@ final class Daemon implements AutoCloseable {
     return System.nanoTime() - goneAtNanos >= 0 ? lastTrouble : null;
   }
 
-  void open(Coflow coflow, String label, Estimate estimate) throws Unserved {
+  /** With a null {@code priority}, it has the tenant's usual one. */
+  void open(Coflow coflow, String label, Estimate estimate, Integer priority) throws Unserved {
     var sizes = Map.of("total_bytes", estimate.total(), "bottleneck_bytes", estimate.bottleneck());
-    submit(coflow, label, Map.of("open", true, "estimate", sizes));
+    var fields = new HashMap<String, Object>(Map.of("open", true, "estimate", sizes));
+    fields.put("priority", priority);
+    submit(coflow, label, fields);
   }
 
   /** Without a lease of its own, a complete coflow would outlive a dead driver for ever. */

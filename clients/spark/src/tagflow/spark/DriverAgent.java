@@ -26,6 +26,7 @@ import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.Packed;
 import tagflow.spark.Messages.Site;
 import tagflow.spark.Messages.StageAttempt;
+import tagflow.spark.Messages.Testimony;
 
 /** Opens a coflow for each stage attempt that reads across hosts, and keeps it until the end. */
 final class DriverAgent implements DriverPlugin {
@@ -50,7 +51,9 @@ final class DriverAgent implements DriverPlugin {
   private Duration patience;
   private Daemon daemon;
   private Health health;
+  private Inquiries inquiries;
   private Leases leases;
+  private String priority;
 
   @Override
   public Map<String, String> init(SparkContext spark, PluginContext context) {
@@ -60,7 +63,9 @@ final class DriverAgent implements DriverPlugin {
     daemon = new Daemon(settings);
     patience = settings.patience();
     health = new Health(daemon, executors, patience);
-    leases = new Leases(daemon, health, settings.lease());
+    inquiries = new Inquiries(spark, executors, health, settings.lostAfter());
+    leases = new Leases(daemon, this::noteSilent, settings.lease());
+    priority = context.conf().get(Settings.PRIORITY, "");
     context.metricRegistry().register("coflows", coflowsOpened);
     context.metricRegistry().register("fallbacks", fallbacks);
     String obstacle = Setup.obstacle(context.conf());
@@ -74,6 +79,12 @@ final class DriverAgent implements DriverPlugin {
     Threads.every(trier, Health.TRIAL_INTERVAL, health::tryAgain);
     spark.addSparkListener(listener);
     return Map.of();
+  }
+
+  /** Executors hear of a doubt first, or they would turn to stock shuffle and hang there. */
+  private void noteSilent(Set<Integer> hosts) {
+    inquiries.noteSilent(hosts);
+    health.noteSilent(hosts);
   }
 
   private void probe() {
@@ -102,6 +113,8 @@ final class DriverAgent implements DriverPlugin {
       if (stage != null) {
         stage.packings.get(report.pack()).onReport(report);
       }
+    } else if (message instanceof Testimony testimony) {
+      inquiries.onTestimony(testimony);
     } else {
       log((FellBack) message);
     }
@@ -118,7 +131,7 @@ final class DriverAgent implements DriverPlugin {
         .computeIfAbsent(
             find.pack(),
             pack -> new Packing(pack, stage.tasks(), find.partitions(), executors, patience))
-        .outcome();
+        .outcome(inquiries::suspect);
   }
 
   private Serializable join(Join join) {
@@ -189,7 +202,7 @@ final class DriverAgent implements DriverPlugin {
     // The name goes last, as it may be cut.
     String label = spark.applicationId() + " stage " + stage.attempt + ": " + spark.appName();
     try {
-      daemon.open(coflow, label, estimate);
+      openWithPriority(stage, coflow, label, estimate);
     } catch (Unserved e) {
       if (e.code.isEmpty()) {
         health.noteOutage(e.getMessage());
@@ -204,6 +217,29 @@ final class DriverAgent implements DriverPlugin {
       leases.seal(stage.coflow);
     }
     succeed(stage, coflow);
+  }
+
+  /** A stage is better off at the usual priority than on stock shuffle. */
+  private void openWithPriority(Stage stage, Coflow coflow, String label, Estimate estimate)
+      throws Unserved {
+    String asked = stage.property(Settings.PRIORITY, priority).strip();
+    String trouble;
+    try {
+      daemon.open(coflow, label, estimate, asked.isEmpty() ? null : Integer.valueOf(asked));
+      return;
+    } catch (NumberFormatException e) {
+      trouble = "it is not a whole number";
+    } catch (Unserved e) {
+      if (asked.isEmpty() || !e.code.matches("forbidden|bad_manifest")) {
+        throw e;
+      }
+      trouble = e.getMessage();
+    }
+    String line = "Ignoring %s=%s: %s".formatted(Settings.PRIORITY, asked, trouble);
+    if (reasonsWarned.put(line, true) == null) {
+      LOG.warn(line);
+    }
+    daemon.open(coflow, label, estimate, null);
   }
 
   private synchronized void succeed(Stage stage, Coflow next) {
@@ -275,6 +311,7 @@ final class DriverAgent implements DriverPlugin {
     trier.shutdownNow();
     sweeper.shutdownNow();
     stages.values().forEach(stage -> end(stage, stage.hasSucceeded()));
+    inquiries.stop();
     leases.stop();
     daemon.close();
   }

@@ -27,6 +27,7 @@ import tagflow.spark.Messages.FellBack;
 import tagflow.spark.Messages.FindPacks;
 import tagflow.spark.Messages.Join;
 import tagflow.spark.Messages.Joined;
+import tagflow.spark.Messages.Knock;
 import tagflow.spark.Messages.PackOrder;
 import tagflow.spark.Messages.PackReport;
 import tagflow.spark.Messages.PackState;
@@ -40,6 +41,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorAgent.class);
   private static final int STAGES_REMEMBERED = 1024;
   private static final long POLL_MS_MAX = 500;
+  private static final long DOUBT_POLL_MS = 50;
 
   private static volatile ExecutorAgent current;
 
@@ -61,9 +63,10 @@ final class ExecutorAgent implements ExecutorPlugin {
   private final ScheduledExecutorService reassurer = Threads.named("progress");
   private final ScheduledExecutorService joiner = Threads.named("join");
   private final Packer packer = new Packer(this::reportPack);
+  private final Witness witness = new Witness(this::tell);
   private volatile long sitesSeen;
   private volatile Site own;
-  private volatile Shunned shunned = new Shunned(0, Map.of());
+  private volatile Shunned shunned = Shunned.NONE;
   private PluginContext context;
   private Settings settings;
   private Daemon daemon;
@@ -108,6 +111,8 @@ final class ExecutorAgent implements ExecutorPlugin {
   private synchronized void hear(Object message) {
     if (message instanceof Shunned news && news.version() > shunned.version()) {
       shunned = news;
+    } else if (message instanceof Knock knock) {
+      witness.start(knock);
     } else if (message instanceof PackOrder order) {
       packer.start(order);
     } else if (message instanceof Discard discard) {
@@ -163,6 +168,14 @@ final class ExecutorAgent implements ExecutorPlugin {
   /** Null if the host is not shunned. */
   String whyShunned(int host) {
     return shunned.hosts().get(host);
+  }
+
+  /** Why an executor's outputs are lost, or null. It waits while that is in doubt. */
+  String whyLost(String executor) {
+    while (shunned.doubted().contains(executor) && !shunned.lost().containsKey(executor)) {
+      Daemon.pause(DOUBT_POLL_MS);
+    }
+    return shunned.lost().get(executor);
   }
 
   Slot slot(Read read) throws Unserved {
@@ -275,6 +288,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     reassurer.shutdownNow();
     joiner.shutdownNow();
     packer.stop();
+    witness.stop();
     daemon.close();
   }
 }

@@ -1,10 +1,16 @@
 package tagflow.spark;
 
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.spark.rpc.RpcEndpointRef;
+import tagflow.spark.Messages.Server;
 import tagflow.spark.Messages.Site;
 
 /** What the driver knows of its executors. A site outlives its executor, as map outputs can. */
@@ -36,6 +42,46 @@ final class Executors {
   synchronized int hosts() {
     var hosts = mailboxes.keySet().stream().map(executor -> sites.get(executor).site.host());
     return (int) hosts.distinct().count();
+  }
+
+  synchronized boolean isRunning(String executor) {
+    return mailboxes.containsKey(executor);
+  }
+
+  /** Null if it has no daemon. */
+  synchronized Integer hostOf(String executor) {
+    return sites.containsKey(executor) ? sites.get(executor).site.host() : null;
+  }
+
+  /** In the order that they were reported. */
+  synchronized List<Site> sitesOn(Integer host) {
+    var known = sites.values().stream().filter(each -> host.equals(each.site.host()));
+    return known.sorted(Comparator.comparingLong(Known::version)).map(Known::site).toList();
+  }
+
+  /** Every block server that should answer for these executors. */
+  synchronized Set<Server> servers(List<Site> some) {
+    Set<Server> servers = new HashSet<>();
+    for (Site site : some) {
+      if (isRunning(site.executor())) {
+        servers.add(site.server());
+      }
+      if (!site.service().equals(site.server())) {
+        servers.add(site.service());
+      }
+    }
+    return servers;
+  }
+
+  /** Some executors, on different hosts that have a daemon which is not silent. */
+  synchronized List<String> witnesses(int suspect, Set<Integer> silent, int count) {
+    Map<Integer, String> byHost = new HashMap<>();
+    mailboxes.keySet().forEach(executor -> byHost.put(hostOf(executor), executor));
+    byHost.keySet().removeIf(host -> host == null || host == suspect || silent.contains(host));
+    List<String> chosen = new ArrayList<>(byHost.values());
+    // Neighbours in number tend to share a rack, and so a fate.
+    Collections.shuffle(chosen);
+    return chosen.subList(0, Math.min(count, chosen.size()));
   }
 
   /** Returns false if the executor has gone. */

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
 import tagflow.spark.Messages.Shunned;
+import tagflow.spark.Messages.Site;
 
 /**
  * Remembers on the driver what has stopped working, so that only one stage waits to find it out.
@@ -23,7 +24,7 @@ final class Health {
   private final Executors executors;
   private final Duration patience;
   private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
-  private volatile Shunned shunned = new Shunned(0, Map.of());
+  private volatile Shunned shunned = Shunned.NONE;
 
   /** Why no coflow can be opened, or null. */
   private volatile String outage;
@@ -74,8 +75,23 @@ final class Health {
   synchronized void shun(int host, String reason) {
     var hosts = new HashMap<>(shunned.hosts());
     if (hosts.putIfAbsent(host, reason) == null) {
-      publish(hosts);
+      publish(hosts, shunned.doubted(), shunned.lost());
     }
+  }
+
+  /** Takes the executors that stock shuffle must not try yet, since it could hang on them. */
+  synchronized void doubt(Set<String> doubted) {
+    if (!doubted.equals(shunned.doubted())) {
+      publish(shunned.hosts(), doubted, shunned.lost());
+    }
+  }
+
+  synchronized void lose(int host, List<Site> sites, String reason) {
+    var hosts = new HashMap<>(shunned.hosts());
+    hosts.put(host, reason);
+    var lost = new HashMap<>(shunned.lost());
+    sites.forEach(site -> lost.put(site.executor(), reason));
+    publish(hosts, shunned.doubted(), lost);
   }
 
   private synchronized void welcome(int host) {
@@ -83,11 +99,11 @@ final class Health {
     silentSinceNanos.remove(host);
     var hosts = new HashMap<>(shunned.hosts());
     hosts.remove(host);
-    publish(hosts);
+    publish(hosts, shunned.doubted(), shunned.lost());
   }
 
-  private void publish(Map<Integer, String> hosts) {
-    shunned = new Shunned(shunned.version() + 1, hosts);
+  private void publish(Map<Integer, String> hosts, Set<String> doubted, Map<String, String> lost) {
+    shunned = new Shunned(shunned.version() + 1, hosts, doubted, lost);
     executors.tellAll(shunned);
   }
 
@@ -104,7 +120,7 @@ final class Health {
   private void tryOpening() {
     try {
       Coflow coflow = Coflow.create();
-      daemon.open(coflow, Daemon.TRIAL_LABEL, new Estimate(0, 0));
+      daemon.open(coflow, Daemon.TRIAL_LABEL, new Estimate(0, 0), null);
       daemon.call("DELETE", coflow, "", null);
       LOG.info("Tagflow is in use again");
       outage = null;

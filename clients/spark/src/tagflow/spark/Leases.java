@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
@@ -22,13 +23,14 @@ final class Leases {
   private final ScheduledExecutorService poller = Threads.named("lease");
   private final ScheduledExecutorService closer = Threads.named("release");
   private final Daemon daemon;
-  private final Health health;
+  private final Consumer<Set<Integer>> onSilent;
   private final Duration lease;
 
-  Leases(Daemon daemon, Health health, Duration lease) {
+  /** {@code onSilent} is told regularly which hosts the coflows need, and do not hear from. */
+  Leases(Daemon daemon, Consumer<Set<Integer>> onSilent, Duration lease) {
     this.lease = lease;
     this.daemon = daemon;
-    this.health = health;
+    this.onSilent = onSilent;
     Threads.every(poller, POLL_INTERVAL, this::poll);
   }
 
@@ -40,16 +42,16 @@ final class Leases {
     Set<Integer> silent = new HashSet<>();
     for (Coflow coflow : held) {
       try {
-        for (JsonNode holdup : daemon.call("GET", coflow, "", null).path("holdups")) {
-          if (holdup.path("cause").asText().equals("silent")) {
-            silent.add(holdup.path("host").asInt());
+        for (JsonNode trouble : daemon.call("GET", coflow, "", null).path("troubles")) {
+          if (trouble.path("kind").asText().equals("silent")) {
+            silent.add(trouble.path("host").asInt());
           }
         }
       } catch (Unserved e) {
         LOG.debug("Could not renew the lease of coflow {}: {}", coflow, e.getMessage());
       }
     }
-    health.noteSilent(silent);
+    onSilent.accept(silent);
   }
 
   /** With {@code seal}, the coflow first has the chance to complete. */

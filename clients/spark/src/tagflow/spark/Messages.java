@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.spark.TaskContext;
+import org.apache.spark.storage.BlockManagerId;
 
 /** What executors and the driver tell each other over Spark's RPC. */
 final class Messages {
@@ -51,12 +52,40 @@ final class Messages {
    * Where the daemon finds an executor's map outputs, and which Tagflow host that is.
    *
    * @param host null if none can send them, and then {@code trouble} says why
+   * @param server the executor's own block server
+   * @param service where stock shuffle fetches its outputs: the same, or a shuffle service
    */
-  record Site(String executor, Integer host, String trouble, String[] dirs, int subDirs)
+  record Site(
+      String executor,
+      Integer host,
+      String trouble,
+      String[] dirs,
+      int subDirs,
+      Server server,
+      Server service)
       implements Serializable {}
 
-  /** The hosts that no stage should use for now, each with the reason. */
-  record Shunned(long version, Map<Integer, String> hosts) implements Serializable {}
+  record Server(String host, int port) implements Serializable {
+    static Server of(BlockManagerId id) {
+      return new Server(id.host(), id.port());
+    }
+  }
+
+  /**
+   * @param hosts that no stage should use for now, each with the reason
+   * @param doubted executors whose host may be lost, which will soon be known
+   * @param lost executors that went with their host, each with the reason
+   */
+  record Shunned(
+      long version, Map<Integer, String> hosts, Set<String> doubted, Map<String, String> lost)
+      implements Serializable {
+    static final Shunned NONE = new Shunned(0, Map.of(), Set.of(), Map.of());
+  }
+
+  /** The driver asks an executor to try some servers for so long. It answers with a testimony. */
+  record Knock(long inquiry, Set<Server> servers, long seconds) implements Serializable {}
+
+  record Testimony(long inquiry, boolean answered) implements Serializable {}
 
   /** Why a coflow can take no more flows. {@code host} is the one at fault, or null. */
   record Failure(Coflow coflow, String code, Integer host, String reason) implements Serializable {

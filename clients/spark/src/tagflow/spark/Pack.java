@@ -2,9 +2,10 @@ package tagflow.spark;
 
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Serializable;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.hadoop.io.DataOutputBuffer;
 import org.apache.hadoop.io.WritableUtils;
@@ -16,7 +17,7 @@ import tagflow.spark.Read.Block;
  * then names one pair of files and costs one seek, however many maps the executor ran.
  *
  * <p>The index is like a map's. Each partition that has blocks is a {@link Header}, and then those
- * blocks in order of map ID.
+ * blocks in order of map ID, all in {@link Frames} of its own.
  */
 record Pack(StageAttempt stage, int shuffle) implements Serializable {
   /** Spark's cleaners spare files with the endings of map outputs. */
@@ -41,11 +42,9 @@ record Pack(StageAttempt stage, int shuffle) implements Serializable {
       lastMap = map;
     }
 
-    /** Returns how many bytes that was. */
-    int writeTo(DataOutputStream out) throws IOException {
-      out.writeInt(bytes.getLength());
+    void writeTo(OutputStream out) throws IOException {
+      out.write(ByteBuffer.allocate(Integer.BYTES).putInt(bytes.getLength()).array());
       bytes.writeTo(out);
-      return Integer.BYTES + bytes.getLength();
     }
 
     static long longest(int blocks) {

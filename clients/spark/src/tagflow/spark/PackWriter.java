@@ -26,9 +26,8 @@ final class PackWriter {
   /** By map, the index entries of the partitions in hand. */
   private final long[][] offsets;
 
-  private DataOutputStream data;
+  private Frames.Writer data;
   private DataOutputStream index;
-  private long written;
 
   /** {@code maps} is in ascending order, and {@code files} finds a file by its name. */
   PackWriter(int shuffle, long[] maps, Function<String, File> files, BooleanSupplier unwanted) {
@@ -54,7 +53,7 @@ final class PackWriter {
     }
     try (var dataOut = create(dataFile);
         var indexOut = create(indexFile)) {
-      data = dataOut;
+      data = new Frames.Writer(dataOut);
       index = indexOut;
       index.writeLong(0);
       int step = Math.max(1, OFFSETS_AT_ONCE / maps.length);
@@ -129,7 +128,7 @@ final class PackWriter {
           }
         }
       }
-      index.writeLong(written);
+      index.writeLong(data.end());
     }
   }
 
@@ -143,19 +142,17 @@ final class PackWriter {
         data.write(buffer, 0, bytes);
       }
     }
-    index.writeLong(written);
+    index.writeLong(data.end());
   }
 
-  /** Counts the blocks that will follow as written too. */
   private void writeHeader(int first, int at) throws IOException {
     header.start(first + at);
     for (int map = 0; map < maps.length; map++) {
       if (length(map, at) > 0) {
         header.add(maps[map], length(map, at));
-        written += length(map, at);
       }
     }
-    written += header.writeTo(data);
+    header.writeTo(data);
   }
 
   private static void read(File file, long position, byte[] into, int offset, int length)

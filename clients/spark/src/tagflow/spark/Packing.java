@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.spark.scheduler.MapStatus;
 import tagflow.spark.Messages.Discard;
 import tagflow.spark.Messages.PackOrder;
@@ -78,8 +79,14 @@ final class Packing {
   }
 
   /** The executors that have the pack, or null while some are worth waiting for. */
-  Packed outcome() {
+  Packed outcome(Consumer<String> onLate) {
     long now = System.nanoTime();
+    heardAtNanos.forEach(
+        (executor, at) -> {
+          if (now - at > 2 * Daemon.PROBE_INTERVAL.toNanos()) {
+            onLate.accept(executor);
+          }
+        });
     heardAtNanos.values().removeIf(at -> now - at > patience.toNanos());
     return heardAtNanos.isEmpty() ? new Packed(ready) : null;
   }

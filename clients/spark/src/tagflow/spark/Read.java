@@ -13,12 +13,14 @@ import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.internal.config.package$;
 import org.apache.spark.io.CompressionCodec$;
+import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.storage.ShuffleBlockFetcherIterator;
 import org.apache.spark.storage.ShuffleBlockId;
+import org.apache.spark.unsafe.Platform;
 import org.apache.spark.util.SystemClock;
 import scala.Function2;
 import scala.Tuple2;
@@ -99,6 +101,24 @@ record Read(
     return fetch(List.of(block), (id, stored) -> stored, false).next();
   }
 
+  /** Stock shuffle would take minutes to say the same. */
+  private static void failIfLost(Block block) {
+    ExecutorAgent agent = ExecutorAgent.current();
+    String reason = agent == null ? null : agent.whyLost(block.address().executorId());
+    if (reason != null) {
+      var id = block.id();
+      Platform.throwException(
+          new FetchFailedException(
+              block.address(),
+              id.shuffleId(),
+              id.mapId(),
+              block.mapIndex(),
+              id.reduceId(),
+              reason,
+              null));
+    }
+  }
+
   @SuppressWarnings("deprecation") // Scala 2.12 has no other converters.
   private Iterator<InputStream> fetch(
       List<Block> blocks, Function2<BlockId, InputStream, InputStream> wrap, boolean join) {
@@ -107,6 +127,9 @@ record Read(
     }
     Map<BlockManagerId, List<Tuple3<BlockId, Object, Object>>> grouped = new LinkedHashMap<>();
     for (Block block : blocks) {
+      if (!grouped.containsKey(block.address())) {
+        failIfLost(block);
+      }
       grouped
           .computeIfAbsent(block.address(), address -> new ArrayList<>())
           .add(new Tuple3<>(block.id(), block.size(), block.mapIndex()));

@@ -58,8 +58,9 @@ final class Router {
       local.addAll(own);
     } else {
       var flow = Batch.Flow.of(null, pack, own);
-      Rescue rescue = (cause, left) -> read.fetch(flatten(left));
-      var blocks = new FlowBlocks(List.of(flow), new OwnPack(flow), false, read, rescue);
+      Rescue rescue = (cause, left) -> byStock(left, cause);
+      var bytes = new Frames.Reader(new OwnPack(flow), List.of(flow));
+      var blocks = new FlowBlocks(List.of(flow), bytes, false, read, rescue);
       coming = new Chain<>(blocks, coming);
     }
     return new Chain<>(read.fetch(local), coming);
@@ -108,7 +109,8 @@ final class Router {
     var batches = Batch.cut(slot.coflow(), slot.firstBatch(), receiver, flows);
     Rescue rescue = (cause, left) -> fetchAfter(slot.coflow(), cause, left);
     var saved = new SavedFlows(this, batches);
-    var blocks = new FlowBlocks(saved.flows, saved, true, read, rescue);
+    var bytes = new Frames.Reader(saved, saved.flows);
+    var blocks = new FlowBlocks(saved.flows, bytes, true, read, rescue);
     return new Chain<>(read.fetch(stock), blocks);
   }
 

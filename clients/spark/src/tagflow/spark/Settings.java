@@ -11,6 +11,7 @@ import org.apache.spark.SparkConf;
  *
  * @param token empty if the daemon knows the tenant by its user
  * @param mounts directories as this process sees them, and as the daemon does
+ * @param lostAfter zero if Spark alone is to decide that a host is lost
  * @param manifestBytes a coflow with this much JSON in its batches is full
  */
 record Settings(
@@ -18,8 +19,14 @@ record Settings(
     String token,
     Map<Path, Path> mounts,
     Duration patience,
+    Duration lostAfter,
     Duration lease,
     long manifestBytes) {
+
+  /** A job's local property of this name goes before the application's. */
+  static final String PRIORITY = "spark.tagflow.priority";
+
+  private static final String LOST_AFTER = "spark.tagflow.lostAfter";
 
   static Settings of(SparkConf conf) {
     return new Settings(
@@ -27,6 +34,9 @@ record Settings(
         local(conf, "spark.tagflow.token", "TAGFLOW_TOKEN", ""),
         mounts(local(conf, "spark.tagflow.mounts", "TAGFLOW_MOUNTS", "")),
         duration(conf, "spark.tagflow.patience", "5s"),
+        conf.getTimeAsSeconds(LOST_AFTER, "8s") == 0
+            ? Duration.ZERO
+            : duration(conf, LOST_AFTER, "8s"),
         duration(conf, "spark.tagflow.lease", "120s"),
         conf.getSizeAsBytes("spark.tagflow.manifestBytes", "32m"));
   }

@@ -50,6 +50,12 @@ final class Stage {
     return tasks.numTasks();
   }
 
+  /** A local property of the job that started it. */
+  String property(String key, String standard) {
+    var properties = tasks.taskSet().properties();
+    return properties == null ? standard : properties.getProperty(key, standard);
+  }
+
   int tasksLeft() {
     synchronized (scheduler) {
       return Math.max(1, tasks.numTasks() - tasks.tasksSuccessful());

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.spark.SparkEnv;
+import tagflow.spark.Messages.Server;
 import tagflow.spark.Messages.Site;
 
 /** Finds out whether this host's daemon can send this executor's map outputs. */
@@ -35,6 +36,9 @@ final class Surveyor {
   /** This executor's site, or null while its daemon may be restarting. */
   Site survey() {
     JsonNode host = daemon.probe();
+    var blocks = SparkEnv.get().blockManager();
+    Server server = Server.of(blocks.blockManagerId());
+    Server service = Server.of(blocks.shuffleServerId());
     try {
       daemon.requirePresent();
       if (host == null) {
@@ -44,10 +48,10 @@ final class Surveyor {
       if (host.path("draining").asBoolean()) {
         throw new Unserved("host " + number + " is draining");
       }
-      int subDirs = SparkEnv.get().blockManager().diskBlockManager().subDirsPerLocalDir();
-      return new Site(executor, number, null, readableDirs(number), subDirs);
+      int subDirs = blocks.diskBlockManager().subDirsPerLocalDir();
+      return new Site(executor, number, null, readableDirs(number), subDirs, server, service);
     } catch (Unserved e) {
-      return new Site(executor, null, e.getMessage(), null, 0);
+      return new Site(executor, null, e.getMessage(), null, 0, server, service);
     }
   }
 
