@@ -102,8 +102,9 @@ class Client:
             else None
         )
         place = call.request if call.op == "read" else {}
-        if "crc32c" in place:
-            path += "&crc32c={crc32c}"
+        for name in ("crc32c", "digest"):
+            if name in place:
+                path += f"&{name}={place[name]}"
         connection.request(
             method, path.format(id=call.id, batch=call.batch, **place), body, headers
         )
@@ -118,6 +119,7 @@ class Client:
         if response.status == 200 and call.op == "read":
             call.got.append([call.batch, place["index"], len(data), digest(data)])
             call.crcs.append(int(response.getheader("Tagflow-Crc32c", "-1")))
+            call.version = response.getheader("Tagflow-Digest", "")
         elif data and call.op != "health":
             call.answer = json.loads(data)
 

@@ -15,6 +15,12 @@ Finding = tuple[Call | None, str]
 Findings = Iterator[Finding]
 
 
+def needs_digest(read: Call) -> bool:
+    """An offset with no digest is refused wherever the flow could have had another version."""
+    unnamed = bool(read.request.get("offset")) and "digest" not in read.request
+    return unnamed and read.code == "source_changed"
+
+
 class Coflow:
     def __init__(self, calls: list[Call], record: Record) -> None:
         self.record = record
@@ -29,7 +35,9 @@ class Coflow:
         reads = [c for c in self.calls if c.op in ("read", "read_many")]
         # These resume a version that never existed, and must be refused.
         self.misreads = [c for c in reads if c.tag == "other version"]
-        self.reads = [c for c in reads if c.tag != "other version"]
+        self.reads = [
+            c for c in reads if c.tag != "other version" and not needs_digest(c)
+        ]
         self.accepted = [c for c in self.statuses if c.op in ("submit", "add")]
         self.flows: dict[tuple[int, int], Json] = {}
         for call in self.accepted:

@@ -34,6 +34,8 @@ class Call:
     got: list[list[Any]] = field(default_factory=list)
     # The CRC-32C that came with each of `got`, if any did.
     crcs: list[int] = field(default_factory=list)
+    # The digest that came with a read of one flow. Releases before 0.3.0 give none.
+    version: str = ""
     broken: bool = False
 
     @property

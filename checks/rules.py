@@ -28,6 +28,8 @@ def right_bytes(coflow: Coflow) -> Findings:
             if flow is None:
                 yield call, f"flow {batch}/{index} was never admitted"
                 continue
+            if call.version and digests.setdefault(key, call.version) != call.version:
+                yield call, f"one version of flow {batch}/{index} had two digests"
             if key not in known:
                 count = VERSIONS if flow.get("path", "").endswith("/changing") else 1
                 versions = [
@@ -48,12 +50,14 @@ def right_bytes(coflow: Coflow) -> Findings:
 
 def right_checksums(coflow: Coflow) -> Findings:
     known: dict[tuple[int, int, int], int] = {}
+    digests: dict[tuple[int, int, int], str] = {}
     for call in coflow.reads:
         for (batch, index, _, hashed), crc in zip(call.got, call.crcs):
             flow, version = coflow.flows.get((batch, index)), 0
             if flow is None:
                 continue
-            if call.request.get("crc32c", crc) != crc:
+            named = call.request.get("digest", "any") in ("any", call.version)
+            if call.request.get("crc32c", crc) != crc or not named:
                 yield call, "a resumed read went on with another version"
             if flow.get("path", "").endswith("/changing"):
                 offset = call.request.get("offset", 0)

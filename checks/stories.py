@@ -213,12 +213,18 @@ class Story:
         request = {"index": index, "offset": offset}
         call = Call("read", host, self.id, batch, request, asked=[[batch, index]])
         first = self.fetch(call)
+        if first.code == "source_changed" and offset:
+            first = self.fetch(replace(call, request=request | {"digest": "any"}))
         if first.got and self.rng.random() < 0.3:
             offset += self.rng.randint(0, first.got[0][2])
-            request = {"index": index, "offset": offset, "crc32c": first.crcs[0]}
-            self.fetch(replace(call, request=request))
-            other = request | {"crc32c": first.crcs[0] ^ 1}
-            self.fetch(replace(call, request=other, tag="other version"))
+            right: Json = {"crc32c": first.crcs[0]}
+            wrong: Json = {"crc32c": first.crcs[0] ^ 1}
+            if first.version and self.rng.random() < 0.7:
+                right = {"digest": first.version}
+                wrong = {"digest": f"{int(first.version, 16) ^ 1:032x}"}
+            request = {"index": index, "offset": offset}
+            self.fetch(replace(call, request=request | right))
+            self.fetch(replace(call, request=request | wrong, tag="other version"))
 
     def fetch(self, read: Call) -> Call:
         """Repeats a read while a complete coflow's sender is away."""

@@ -117,7 +117,7 @@ impl Client {
         self
     }
 
-    /// Asks for no checksums in a read of many flows, which then cannot be resumed. Every release
+    /// Asks for no checksums or digests in a read of many flows, which then cannot be resumed. Every release
     /// of the daemon takes such a call.
     pub fn without_checksums(mut self) -> Self {
         self.checksums = false;
@@ -234,10 +234,11 @@ impl Client {
 
     /// Reads a flow that this host receives, waiting until it is saved.
     pub async fn read(&self, id: CoflowId, flow: FlowId) -> Result<FlowReader, Error> {
-        self.read_from(id, flow, 0).await
+        self.read_flow(id, flow, 0, "").await
     }
 
-    /// Skips the flow's first bytes. To go on with a read that broke, use [`resume`](Self::resume).
+    /// Skips the flow's first bytes. It is refused with [`Code::SourceChanged`] if an earlier read
+    /// could have had another version. To go on with one that broke, use [`resume`](Self::resume).
     pub async fn read_from(
         &self,
         id: CoflowId,
@@ -253,9 +254,9 @@ impl Client {
         &self,
         id: CoflowId,
         flow: FlowId,
-        Position { offset, crc32c }: Position,
+        Position { offset, digest, .. }: Position,
     ) -> Result<FlowReader, Error> {
-        self.read_flow(id, flow, offset, &format!("&crc32c={crc32c}"))
+        self.read_flow(id, flow, offset, &format!("&digest={digest}"))
             .await
     }
 
@@ -280,7 +281,7 @@ impl Client {
         self.read_request(id, &request).await
     }
 
-    /// The same with options. The client, not the request, decides on checksums.
+    /// The same with options. The client, not the request, decides on checksums and digests.
     pub async fn read_request(
         &self,
         id: CoflowId,
@@ -293,6 +294,7 @@ impl Client {
             .sum();
         let request = &ReadRequest {
             checksums: self.checksums,
+            digests: self.checksums,
             ..request.clone()
         };
         let response = self

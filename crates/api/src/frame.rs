@@ -3,7 +3,7 @@
 use crate::FlowId;
 
 /// Batch (32 bits), index (32 bits) and length (64 bits), all big-endian. If the call asked for
-/// `checksums`, the flow's CRC-32C (32 bits) follows.
+/// `checksums`, the flow's CRC-32C (32 bits) follows, and then for `digests` its digest (128).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub flow: FlowId,

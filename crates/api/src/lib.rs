@@ -2,6 +2,7 @@
 //! description is generated from the same types. `docs/api.md` is the manual.
 
 mod client;
+mod digest;
 mod error;
 mod fleet;
 pub mod frame;
@@ -13,6 +14,7 @@ mod reroute;
 mod status;
 
 pub use client::{Client, Endpoint};
+pub use digest::Digest;
 pub use error::{Code, Error, Problem};
 pub use fleet::*;
 pub use host::*;
@@ -32,6 +34,9 @@ pub const KEY_HEADER: &str = "tagflow-key";
 
 /// The header of a read that has the CRC-32C of the whole flow, in decimal.
 pub const CRC32C_HEADER: &str = "tagflow-crc32c";
+
+/// The header of a read that has the [`Digest`] of the whole flow.
+pub const DIGEST_HEADER: &str = "tagflow-digest";
 
 /// The path of a source that every host has and any tenant may send, to try the network with. It
 /// holds the big-endian 64-bit numbers from 0 up.

@@ -198,9 +198,12 @@ pub struct ReadRequest {
     /// Send each flow as soon as it is saved, instead of in the order asked for.
     #[serde(default)]
     pub any_order: bool,
-    /// Follow each header with the flow's CRC-32C, which a read that resumes must give.
+    /// Follow each header with the flow's CRC-32C.
     #[serde(default, skip_serializing_if = "is_default")]
     pub checksums: bool,
+    /// Then give its digest, which a read that resumes must name.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub digests: bool,
 }
 
 /// `count` flows of one batch, from `index` in steps of `stride`.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::frame::Header;
-use crate::{CRC32C_HEADER, Endpoint, Error, FlowId, Problem};
+use crate::{CRC32C_HEADER, DIGEST_HEADER, Digest, Endpoint, Error, FlowId, Problem};
 
 /// A response body, cut at chosen places.
 pub(crate) struct Body {
@@ -72,6 +72,7 @@ pub struct Position {
     pub offset: u64,
     /// Of the whole flow.
     pub crc32c: u32,
+    pub digest: Digest,
 }
 
 /// One flow's saved bytes.
@@ -80,14 +81,18 @@ pub struct FlowReader {
     left: u64,
     end: u64,
     crc32c: u32,
+    digest: Digest,
 }
 
 impl FlowReader {
     pub(crate) fn new(body: Body, offset: u64) -> Result<Self, Error> {
-        let crc32c = body.response.headers().get(CRC32C_HEADER);
-        let crc32c = crc32c.and_then(|text| text.to_str().ok()?.parse().ok());
-        let Some((left, crc32c)) = body.response.content_length().zip(crc32c) else {
-            let message = "a flow came without its length and checksum";
+        let header = |name| body.response.headers().get(name)?.to_str().ok();
+        let crc32c = header(CRC32C_HEADER).and_then(|text| text.parse().ok());
+        let digest = header(DIGEST_HEADER).and_then(|text| text.parse().ok());
+        let (Some(left), Some(crc32c), Some(digest)) =
+            (body.response.content_length(), crc32c, digest)
+        else {
+            let message = "a flow came without its length, checksum and digest";
             return Err(Error::Garbled(message.into()));
         };
         let end = offset.saturating_add(left);
@@ -96,6 +101,7 @@ impl FlowReader {
             left,
             end,
             crc32c,
+            digest,
         })
     }
 
@@ -103,6 +109,7 @@ impl FlowReader {
         Position {
             offset: self.end - self.left,
             crc32c: self.crc32c,
+            digest: self.digest,
         }
     }
 
@@ -130,6 +137,7 @@ pub struct FlowsReader {
     length: u64,
     checksums: bool,
     crc32c: u32,
+    digest: Digest,
 }
 
 impl FlowsReader {
@@ -141,6 +149,7 @@ impl FlowsReader {
             length: 0,
             checksums,
             crc32c: 0,
+            digest: Digest::default(),
         }
     }
 
@@ -149,6 +158,7 @@ impl FlowsReader {
         Position {
             offset: self.length - self.left,
             crc32c: self.crc32c,
+            digest: self.digest,
         }
     }
 
@@ -162,9 +172,9 @@ impl FlowsReader {
         }
         let header = self.body.exactly(&mut (Header::BYTES as u64)).await?;
         let header = Header::decode(header.try_into().expect("read exactly"));
-        let crc32c = match self.checksums {
-            true => self.body.exactly(&mut 4).await?,
-            false => vec![0; 4],
+        let sums = match self.checksums {
+            true => self.body.exactly(&mut 20).await?,
+            false => vec![0; 20],
         };
         if header.length == Header::FAILED {
             return Err(
@@ -176,7 +186,9 @@ impl FlowsReader {
         }
         self.flows_left -= 1;
         (self.left, self.length) = (header.length, header.length);
-        self.crc32c = u32::from_be_bytes(crc32c.try_into().expect("read exactly"));
+        let (crc32c, digest) = sums.split_first_chunk().expect("read exactly");
+        self.crc32c = u32::from_be_bytes(*crc32c);
+        self.digest = Digest(digest.try_into().expect("read exactly"));
         Ok(Some((header.flow, header.length)))
     }
 

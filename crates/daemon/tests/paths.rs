@@ -99,7 +99,7 @@ impl Pair {
                 batch: 0,
                 index: host as u32,
             };
-            let Response::Located { key, length } =
+            let Response::Located { key, length, .. } =
                 self.call(host, coflow, Call::Locate { flow }).await
             else {
                 panic!("host {host} has no copy");

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::control::{self, Plane};
 use crate::io::{Boot, Burst, Fresh, Output, Piece, kind};
 use crate::transport::{self, DataHeader, Transport};
-use crate::{HostId, Nanos};
+use crate::{Checksums, FlowKey, HostId, Nanos};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -84,6 +84,11 @@ impl Host {
         length: u32,
     ) -> Option<Fresh> {
         self.transport.handle_data(now, from, header, length)
+    }
+
+    /// All of a copy is stored. Say so before its last piece is reported saved.
+    pub fn handle_whole(&mut self, key: FlowKey, sums: Checksums) {
+        self.transport.handle_whole(key, sums);
     }
 
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {

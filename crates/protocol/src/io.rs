@@ -1,10 +1,10 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
-pub use crate::control::{Concern, Fingerprint};
+pub use crate::control::Concern;
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
-pub use crate::transport::{Burst, ENVELOPE_BYTES, Fresh, Piece, SourceRef, StoredFlow};
-use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
+pub use crate::transport::{Burst, ENVELOPE_BYTES, FlowCopy, Fresh, Piece, SourceRef, StoredFlow};
+use crate::{CoflowId, Digest, FlowKey, HostId, Nanos, Ticket};
 
 /// The first byte of an unsealed datagram without flow bytes.
 pub mod kind {
@@ -23,8 +23,10 @@ pub enum Output {
     },
     /// Append an empty flow's only piece.
     AppendEmpty(Piece),
-    /// Delete one flow's stored bytes.
+    /// Delete one copy of a flow.
     DiscardFlow(FlowKey),
+    /// Read all of a copy from the disk, then call `handle_reread`.
+    Reread(FlowKey),
     /// Delete all of a coflow's stored bytes.
     Discard(Ticket),
     /// Check and measure a source for `parts` receivers, then call `handle_source`. If it is
@@ -35,6 +37,8 @@ pub enum Output {
         source: Source,
         parts: u32,
         late: bool,
+        /// Give its digests, of a state that it really had, because some of it may have been sent.
+        check: bool,
     },
     CloseSource {
         token: u64,
@@ -60,7 +64,10 @@ pub enum Output {
 pub struct SourceInfo {
     /// Bytes for each receiver.
     pub lengths: Vec<u64>,
-    pub stamp: u64,
+    /// Differs at each opening.
+    pub opening: u64,
+    /// One for each receiver. With none, the driver vouches for each read that it lets through.
+    pub digests: Vec<Digest>,
 }
 
 /// What a host starts from. After a failed write or sync the driver drops its `Host`, recovers

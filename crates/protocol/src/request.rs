@@ -148,7 +148,12 @@ pub struct Estimate {
 #[derive(Clone, Debug)]
 pub enum Response {
     Status(Status),
-    Located { key: FlowKey, length: u64 },
+    Located {
+        key: FlowKey,
+        length: u64,
+        /// No reader can have been given other bytes for this flow.
+        original: bool,
+    },
     Listed(Vec<Listed>),
     Accounts(Accounts),
     Note(Note),

@@ -91,6 +91,7 @@ pub fn recover(
         key,
         meta: flow.meta,
         durable: flow.durable(),
+        sums: flow.sums,
     }));
 
     let seats = (disks.iter().zip(&mut opened))

@@ -212,11 +212,11 @@ class Client:
             try:
                 with self._exchange("GET", path) as response:
                     end = offset + int(response.headers["Content-Length"])
-                    crc32c = response.headers["Tagflow-Crc32c"]
+                    digest = response.headers["Tagflow-Digest"]
                     while offset < end:
                         size = min(end - offset, _CHUNK_BYTES)
                         yield _http.read_exactly(response, size)
-                        offset, version = offset + size, f"&crc32c={crc32c}"
+                        offset, version = offset + size, f"&digest={digest}"
                         retry.reset()
                 return
             except TagflowError as error:

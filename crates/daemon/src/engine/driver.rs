@@ -17,6 +17,7 @@ use super::disk_health::DiskHealth;
 use super::hub::{Hub, Outside, State};
 use super::limits::Limits;
 use super::node::{Lasting, Node};
+use super::rereads::Rereads;
 use super::rota::{Rota, Timing};
 use super::sizing::{Sizing, transport_for};
 use super::sources::Sources;
@@ -137,7 +138,7 @@ impl Driver {
         tracing::info!(records, flows, "recovered the disk");
 
         let (boot, mailer) = (random(), self.outside.mailer.clone());
-        let opener = Opener::start(move |token, result| {
+        let opener = Opener::start(config.link.realtime, move |token, result| {
             mailer.send(Mail::Source {
                 boot,
                 token,
@@ -182,10 +183,12 @@ impl Driver {
             let waiters = Waiters::new(hub.clone(), lanes, sockets.clone(), roots.clone());
             Hub::new(outside.clone(), recovered.store, waiters, state)
         });
+        let rereads = Rereads::new(hub.store.reader(), outside.mailer.clone(), recovered.boot);
         let mut node = Box::new(Node {
             boot: recovered.boot,
             plane: recovered.plane,
             sources: Sources::new(recovered.opener),
+            rereads,
             calls: Default::default(),
             lasting,
             trimmer: Default::default(),

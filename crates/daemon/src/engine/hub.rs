@@ -240,6 +240,7 @@ impl Hub {
         for event in events {
             match event {
                 Event::Saved(piece) => state.transport.handle_saved(now, piece),
+                Event::Whole(key, sums) => state.transport.handle_whole(key, sums),
                 event => state.posted.push(Post::Disk(event)),
             }
         }

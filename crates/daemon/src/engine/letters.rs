@@ -54,7 +54,10 @@ impl Node {
                 let failed = self.sources.fail(hub, token, &source);
                 self.report_source(now, hub, token, failed.then_some(Err(error)));
             }
-            Mail::Source { .. } | Mail::Stop => {}
+            Mail::Reread { boot, key, sums } if boot == self.boot => {
+                self.plane.handle_reread(now, key, sums)
+            }
+            Mail::Source { .. } | Mail::Reread { .. } | Mail::Stop => {}
         }
     }
 
@@ -68,7 +71,7 @@ impl Node {
         if let Some(mut result) = result {
             if let Err(error) = &mut result {
                 error.host = Some(hub.outside.host);
-                tracing::info!(%error, "cannot use a source");
+                tracing::info!(%error, "cannot use a source as it is");
             }
             self.plane.handle_source(now, token, result);
         }

@@ -9,7 +9,7 @@ use std::thread::Thread;
 
 use rustc_hash::FxHashSet;
 use tagflow_protocol::request::{Error, Request, RequestId, Response};
-use tagflow_protocol::{CoflowId, FlowKey};
+use tagflow_protocol::{Checksums, CoflowId, FlowKey};
 use tokio::sync::oneshot;
 
 use super::{Bell, Snapshot};
@@ -47,6 +47,12 @@ pub enum Mail {
         boot: u64,
         token: u64,
         result: Result<Opened, Error>,
+    },
+    /// A saved copy was read again, or could not be.
+    Reread {
+        boot: u64,
+        key: FlowKey,
+        sums: Option<Checksums>,
     },
     Unreadable {
         source: Weak<Opened>,

@@ -5,7 +5,8 @@
 //! | `worker` | Takes messages, data and timers, sends bursts whose bytes are cached, and runs the control plane. All are alike, and none waits for a disk. |
 //! | `waiter` | Sends the other bursts. |
 //! | `engine` | Boots the host, and then sleeps. |
-//! | `sources` | Opens sources, waits for late ones, and checks their checksums. Two when idle, and up to 16. |
+//! | `sources` | Opens sources, waits for late ones, and reads those in doubt for their digests. Two when idle, and up to 16. |
+//! | `reread` | Reads a saved copy again, for its digest or after an error. Up to four, while there is work. |
 //! | `store` | Writes and syncs. They exist only while there is work. |
 
 mod bell;
@@ -17,6 +18,7 @@ mod letters;
 mod limits;
 mod mail;
 mod node;
+mod rereads;
 mod rota;
 mod sizing;
 mod snapshot;
@@ -142,17 +144,17 @@ impl Engine {
 
     /// Returns the checked bytes of flows that `Locate` has found, and what each whole flow holds.
     /// It blocks on the disk.
-    /// If they are damaged or gone, the answer is `Unavailable` and a refetch starts: call `Locate`
-    /// again, then repeat the read.
+    /// If they are damaged or gone, the answer is `Unavailable` and a repair starts: call `Locate`
+    /// again, then repeat the read with the key that it gives.
     pub fn read(&self, spans: &[Span]) -> Result<(Vec<Bytes>, Vec<Content>), Error> {
         let reader = self.environment.reader.read().unwrap().clone();
         let reader = reader.ok_or_else(|| self.resting())?;
         reader.read_whole(spans).map_err(|error| {
-            if let ReadError::Damaged { key: first, .. } = error {
-                // Damage seldom stops at one flow, and all can be fetched together.
+            if let ReadError::Damaged { .. } = error {
+                // Damage seldom stops at one flow, and all can be fetched together. It may also
+                // have passed.
                 let is_damaged = |span: &&Span| {
-                    span.key == first
-                        || matches!(reader.read_whole(&[**span]), Err(ReadError::Damaged { .. }))
+                    matches!(reader.read_whole(&[**span]), Err(ReadError::Damaged { .. }))
                 };
                 let keys = spans.iter().filter(is_damaged).map(|span| span.key);
                 let damage = Mail::Damage(keys.collect(), error.to_string());
@@ -263,7 +265,7 @@ fn load(config_path: &Path) -> Result<(Config, HostList, PrivateKeys)> {
     Ok((config, hosts, keys))
 }
 
-fn random() -> u64 {
+pub(crate) fn random() -> u64 {
     let mut bytes = [0; 8];
     rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
         .expect("the system has a random source");

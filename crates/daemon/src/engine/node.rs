@@ -16,6 +16,7 @@ use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
 use super::hub::{Hub, Post, State};
 use super::limits::Limits;
+use super::rereads::Rereads;
 use super::sources::Sources;
 use super::tuning::Trimmer;
 use super::{Environment, Mail};
@@ -49,6 +50,7 @@ pub struct Node {
     pub boot: u64,
     pub plane: Plane,
     pub sources: Sources,
+    pub rereads: Rereads,
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
     pub lasting: Lasting,
     pub trimmer: Trimmer,
@@ -140,8 +142,7 @@ impl Node {
 
     fn handle_disk(&mut self, now: Nanos, event: Event) {
         match event {
-            Event::Saved(_) => unreachable!("the transport takes these"),
-            Event::Whole(key, sums) => self.plane.handle_checksum(key, sums.crc32c),
+            Event::Saved(_) | Event::Whole(..) => unreachable!("the transport takes these"),
             Event::Persisted(token) => self.plane.handle_persisted(now, token),
             Event::FreeSpace(bytes) => self.plane.handle_free_space(now, bytes),
             Event::Lost(keys) => self.handle_damage(now, &keys, "their disk has failed"),
@@ -160,16 +161,16 @@ impl Node {
     pub fn handle_damage(&mut self, now: Nanos, keys: &[FlowKey], error: &str) {
         // A read that races a release finds its bytes gone, which is no damage.
         if (keys.iter()).any(|key| self.plane.coflow_of(key.ticket).is_some()) {
-            tracing::warn!(error, flows = keys.len(), "fetching flows again");
+            tracing::warn!(error, flows = keys.len(), "cannot read saved flows");
         }
         (keys.iter()).for_each(|&key| self.plane.handle_damage(now, key));
     }
 
-    /// Sends what the control plane has to say, and does the work that it asks for.
-    pub fn perform(&mut self, hub: &Hub) {
+    /// Sends what the control plane has to say. Returns the datagrams' sizes.
+    fn speak(&mut self, hub: &Hub) -> Vec<usize> {
         let now = clock::now();
         let messages = Vec::from_iter(std::iter::from_fn(|| self.plane.poll_datagram(now)));
-        let mut sizes = Vec::from_iter(messages.iter().map(|(_, bytes)| bytes.len()));
+        let sizes = Vec::from_iter(messages.iter().map(|(_, bytes)| bytes.len()));
         for (to, bytes) in messages {
             self.lasting.peers.send(now, to, bytes);
         }
@@ -177,7 +178,12 @@ impl Node {
             let address = hub.outside.relay.unwrap_or(address);
             hub.outside.sockets.send_message(now, address, &bytes);
         }
+        sizes
+    }
 
+    /// Sends what the control plane has to say, and does the work that it asks for.
+    pub fn perform(&mut self, hub: &Hub) {
+        let mut sizes = self.speak(hub);
         // The disk keeps the order of its work, and a discard must follow the command that stops
         // its flows.
         let mut after_commands = Vec::new();
@@ -189,6 +195,8 @@ impl Node {
                 None => {}
             }
         }
+        // A source that was opened at once has its member report.
+        sizes.extend(self.speak(hub));
         let (mut fills, reopens) = (Vec::new(), self.plane.port.reopens());
         let most = if reopens { usize::MAX } else { FLOWS_PER_HOLD };
         while self.plane.port.has_requests() || !sizes.is_empty() {
@@ -229,6 +237,7 @@ impl Node {
                 source,
                 parts,
                 late,
+                check,
             } => {
                 // With no tenant, the coflow has been released since it asked.
                 let tenant = self.plane.tenant_of(ticket)?;
@@ -239,14 +248,18 @@ impl Node {
                 let confined = self.lasting.environment.confined.read().unwrap();
                 let wanted = Wanted {
                     roots: confined.get(tenant, user),
-                    earlier: self.plane.fingerprint(token),
+                    check,
                     token,
                     source,
                     parts,
                     late,
                 };
-                self.sources.open(ticket, wanted);
+                drop(confined);
+                if let Some(info) = self.sources.open(hub, ticket, wanted) {
+                    self.plane.handle_source(clock::now(), token, Ok(info));
+                }
             }
+            Output::Reread(key) => self.rereads.start(key),
             Output::CloseSource { token } => self.sources.close(hub, token),
             Output::Blame { coflow, host } => {
                 let coflow = tagflow_api::CoflowId::from_bytes(coflow.0);

@@ -29,10 +29,15 @@ impl Sources {
         }
     }
 
-    pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
+    /// Gives the answer, unless the opener is to report it.
+    pub fn open(&mut self, hub: &Hub, ticket: Ticket, wanted: Wanted) -> Option<SourceInfo> {
+        if let Some(opened) = self.opener.open_at_once(&wanted) {
+            return Some(publish(hub, wanted.token, opened));
+        }
         self.opening.insert(wanted.token, ticket);
         *self.awaited.entry(ticket).or_default() += 1;
         self.opener.open(ticket, wanted);
+        None
     }
 
     pub fn close(&mut self, hub: &Hub, token: u64) {
@@ -69,11 +74,7 @@ impl Sources {
         result: Result<Opened, Error>,
     ) -> Option<Result<SourceInfo, Error>> {
         self.end_opening(token)?;
-        Some(result.map(|opened| {
-            let (info, opened) = (opened.info(), Arc::new(opened));
-            hub.sources.lock().insert(token, opened);
-            info
-        }))
+        Some(result.map(|opened| publish(hub, token, opened)))
     }
 
     /// Closes a source that could not be read. Returns whether the token still stood for it.
@@ -97,4 +98,10 @@ impl Sources {
     pub fn flush(&mut self) {
         self.opener.flush();
     }
+}
+
+fn publish(hub: &Hub, token: u64, opened: Opened) -> SourceInfo {
+    let (info, opened) = (opened.info(), Arc::new(opened));
+    hub.sources.lock().insert(token, opened);
+    info
 }

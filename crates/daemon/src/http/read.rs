@@ -3,8 +3,8 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -14,9 +14,13 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use bytes::{Buf, Bytes, BytesMut};
 use futures_util::{Stream, StreamExt, stream};
+use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use tagflow_api::frame::Header;
-use tagflow_api::{CRC32C_HEADER, Code, CoflowId, FlowId, FlowRange, ReadRequest, limits};
+use tagflow_api::{
+    CRC32C_HEADER, Code, CoflowId, DIGEST_HEADER, Digest, FlowId, FlowRange, ReadRequest, limits,
+};
+use tagflow_protocol::FlowKey;
 use tagflow_protocol::request::{self, Call, Caller};
 use tagflow_store::{Content, Span};
 use utoipa::{IntoParams, ToSchema};
@@ -52,8 +56,11 @@ pub struct Start {
     #[serde(default)]
     #[param(required = false)]
     offset: u64,
-    /// Refuse the read unless the whole flow has this CRC-32C. To resume a read that broke, give
-    /// the one that it came with.
+    /// Refuse the read unless the whole flow has this digest. To resume a read that broke, give the
+    /// one that it came with. `any` reads from the middle of whichever version is saved.
+    #[param(required = false)]
+    digest: Option<String>,
+    /// Refuse the read unless the whole flow has this CRC-32C.
     #[param(required = false)]
     crc32c: Option<u32>,
 }
@@ -62,23 +69,39 @@ pub struct Start {
 #[utoipa::path(get, path = "/v1/coflows/{id}/flows/{batch}/{index}",
     params(("id" = Uuid, Path), ("batch" = u32, Path), ("index" = u32, Path), Start),
     responses((status = 200, description = "The bytes", body = Octets, content_type = "application/octet-stream",
-        headers(("Tagflow-Crc32c" = u32, description = "The CRC-32C of the whole flow")))))]
+        headers(("Tagflow-Crc32c" = u32, description = "The CRC-32C of the whole flow"),
+            ("Tagflow-Digest" = String, description = "The digest of the whole flow, in hexadecimal")))))]
 pub async fn read_flow(
     State(app): State<App>,
     Known(caller): Known,
     connection: Connection,
     Path((id, batch, index)): Path<(CoflowId, u32, u32)>,
-    Query(Start { offset, crc32c }): Query<Start>,
+    Query(Start {
+        offset,
+        digest,
+        crc32c,
+    }): Query<Start>,
 ) -> Result<Response, Refusal> {
-    let (flow, framing) = (FlowId { batch, index }, Framing::Bare);
+    let (flow, framing) = (FlowId { batch, index }, Framing::default());
+    let named = digest.is_some();
+    let digest = digest
+        .filter(|text| text != "any")
+        .map(|text| text.parse::<Digest>());
+    let digest = (digest.transpose()).map_err(|cause| Refusal::new(Code::BadRequest, cause))?;
     let reading = Reading::start(app, id, caller, framing);
     let mut part = reading.locate(flow).await?;
+    if offset > 0 && !named && !part.original {
+        return Err(perhaps_replaced(flow));
+    }
     let length = part.flow_bytes.saturating_sub(offset);
     (part.span.offset, part.span.length) = (offset.min(part.flow_bytes), length);
     let (body, found) = reading
         .body(stream::iter([Ok(part)]), 1, connection)
         .await?;
-    if crc32c.is_some_and(|wanted| wanted != found.crc32c) {
+    let found_digest = Digest(found.digest.0);
+    if crc32c.is_some_and(|wanted| wanted != found.crc32c)
+        || digest.is_some_and(|wanted| wanted != found_digest)
+    {
         return Err(replaced(flow));
     } else if offset > part.flow_bytes {
         let message = format!("the offset is past the flow's {} bytes", part.flow_bytes);
@@ -87,15 +110,16 @@ pub async fn read_flow(
     let headers = (
         [(header::CONTENT_LENGTH, length)],
         [(CRC32C_HEADER, found.crc32c)],
+        [(DIGEST_HEADER, found_digest.to_string())],
     );
-    Ok(([OCTETS], headers.0, headers.1, body).into_response())
+    Ok(([OCTETS], headers.0, headers.1, headers.2, body).into_response())
 }
 
 /// Read many flows that this host receives, each once it is saved
 ///
 /// Each flow is a 16-byte header (batch, index and length, as big-endian integers of 32, 32 and
-/// 64 bits), with `checksums` its CRC-32C in 4 more, and then its bytes. A length of all ones means
-/// that the rest of the body is an error.
+/// 64 bits), with `checksums` its CRC-32C in 4 more, with `digests` its digest in 16 more, and then
+/// its bytes. A length of all ones means that the rest of the body is an error.
 #[utoipa::path(post, path = "/v1/coflows/{id}/read", params(("id" = Uuid, Path)), request_body = ReadRequest,
     responses((status = 200, description = "Framed flows", body = Octets, content_type = "application/octet-stream")))]
 pub async fn read_flows(
@@ -110,9 +134,10 @@ pub async fn read_flows(
     let ranges = app.bodies.keep(client, size_of_val(&request.flows[..]))?;
     let (window, locates) = app.read_ahead.window(client, flow_count(&request));
     let shares = (ranges, locates);
-    let framing = match request.checksums {
-        true => Framing::Checksums,
-        false => Framing::Headers,
+    let framing = Framing {
+        headers: true,
+        checksums: request.checksums,
+        digests: request.digests,
     };
     let reading = Reading::start(app, id, caller, framing);
     let locator = reading.clone();
@@ -171,21 +196,33 @@ fn replaced(FlowId { batch, index }: FlowId) -> Refusal {
     Refusal::new(Code::SourceChanged, message)
 }
 
+fn perhaps_replaced(FlowId { batch, index }: FlowId) -> Refusal {
+    let message = format!(
+        "flow {index} of batch {batch} was sent again, so `offset` alone could join two versions: \
+         give the `digest` that the first answer had, or read it from the start"
+    );
+    Refusal::new(Code::SourceChanged, message)
+}
+
 /// What goes before each flow's bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Framing {
-    Bare,
-    Headers,
-    Checksums,
+#[derive(Clone, Copy, Debug, Default)]
+struct Framing {
+    headers: bool,
+    checksums: bool,
+    digests: bool,
 }
 
 impl Framing {
-    fn write(self, flow: FlowId, Content { length, crc32c, .. }: Content, out: &mut BytesMut) {
-        if self != Self::Bare {
+    fn write(self, flow: FlowId, content: Content, out: &mut BytesMut) {
+        let length = content.length;
+        if self.headers {
             out.extend_from_slice(&Header { flow, length }.encode());
         }
-        if self == Self::Checksums {
-            out.extend_from_slice(&crc32c.to_be_bytes());
+        if self.checksums {
+            out.extend_from_slice(&content.crc32c.to_be_bytes());
+        }
+        if self.digests {
+            out.extend_from_slice(&content.digest.0);
         }
     }
 }
@@ -195,6 +232,8 @@ impl Framing {
 struct Part {
     flow: FlowId,
     flow_bytes: u64,
+    /// No earlier read can have had another version.
+    original: bool,
     /// It is the answer's first of this flow.
     leads: bool,
     span: Span,
@@ -269,6 +308,8 @@ struct Reading {
     framing: Framing,
     /// It has found damage. Repairing that can make the host recover its disk.
     repairing: AtomicBool,
+    /// The copies that have taken the place of those that it located first.
+    replacements: Mutex<FxHashMap<FlowKey, FlowKey>>,
     _hold: Hold,
 }
 
@@ -281,6 +322,7 @@ impl Reading {
             caller,
             framing,
             repairing: AtomicBool::new(false),
+            replacements: Mutex::default(),
         })
     }
 
@@ -306,10 +348,15 @@ impl Reading {
             },
         };
         let refusal = match self.app.call(self.id, &self.caller, call).await {
-            Ok(request::Response::Located { key, length }) => {
+            Ok(request::Response::Located {
+                key,
+                length,
+                original,
+            }) => {
                 return Ok(Part {
                     flow,
                     flow_bytes: length,
+                    original,
                     leads: true,
                     span: Span {
                         key,
@@ -389,7 +436,7 @@ impl Reading {
                     .threads
                     .pool
                     .run(Client::group_of(&self.caller.tenant), move || {
-                        let spans: Vec<_> = wanted.iter().map(|part| part.span).collect();
+                        let spans = reading.spans(&wanted);
                         let (data, contents) = reading.app.engine.read(&spans)?;
                         let chunks = framed(reading.framing, &wanted, &contents, data);
                         Ok::<_, request::Error>((chunks, contents))
@@ -410,7 +457,7 @@ impl Reading {
                 Err(error) if error.code == request::Code::Unavailable && attempt < ATTEMPTS => {}
                 Err(error) => return Err(fail(error.into())),
             }
-            // A damaged flow is being fetched again, and locating it waits for that.
+            // A damaged flow is being read or fetched again, and locating it waits for that.
             self.repairing.store(true, Relaxed);
             tokio::time::sleep(Duration::from_millis(1 << attempt)).await;
             for part in parts.iter() {
@@ -421,9 +468,21 @@ impl Reading {
                 })?;
                 if located.flow_bytes != part.flow_bytes {
                     return Err(fail(replaced(part.flow)));
+                } else if located.span.key != part.span.key {
+                    let mut replacements = self.replacements.lock().unwrap();
+                    replacements.insert(part.span.key, located.span.key);
                 }
             }
         }
+    }
+
+    fn spans(&self, parts: &[Part]) -> Vec<Span> {
+        let replacements = self.replacements.lock().unwrap();
+        let span = |&Part { span, .. }: &Part| Span {
+            key: *replacements.get(&span.key).unwrap_or(&span.key),
+            ..span
+        };
+        parts.iter().map(span).collect()
     }
 }
 

@@ -12,7 +12,7 @@ use tagflow_protocol::request::Error;
 
 use super::late::Late;
 use super::measure::{Measure, Pins, STINT};
-use super::{Fault, Opened, Roots, Wanted};
+use super::{Fault, Opened, Roots, Wait, Wanted};
 use crate::engine::clock;
 
 pub(super) type Report = dyn Fn(u64, Result<Opened, Error>) + Send + Sync;
@@ -60,6 +60,7 @@ impl Backlog {
         let (asked_at, tokens) = (clock::now(), orders.open.iter().map(|wanted| wanted.token));
         let tokens: Vec<_> = tokens.collect();
         for wanted in orders.open {
+            self.late.charge_to(&wanted.roots.looks);
             let (wanted, attempt) = (Arc::new(wanted), None);
             self.jobs.insert(
                 wanted.token,
@@ -95,6 +96,13 @@ impl Backlog {
     pub fn due(&self) -> Option<Nanos> {
         let busy = !self.queue.is_empty() || self.late.is_in_round() || self.look;
         (!self.jobs.is_empty()).then(|| if busy { 0 } else { self.late.next_round() })
+    }
+
+    /// Whether the next stint starts on a source, as opposed to going on with a long one or looking
+    /// for late ones.
+    pub fn has_fresh_work(&self) -> bool {
+        (self.queue.front()).is_some_and(|(token, _)| !self.is_under_way(*token))
+            && !self.late.is_in_round()
     }
 
     pub fn run_stint(&mut self, report: &Report) {
@@ -152,9 +160,9 @@ impl Backlog {
 
 fn attempt(wanted: Arc<Wanted>, pins: Pins) -> Attempt {
     Box::pin(async move {
-        let mut measure = Measure::new(wanted.roots.clone(), pins);
+        let mut measure = Measure::new(wanted.roots.clone(), pins, Wait::AsNeeded);
         let outcome = measure
-            .open(&wanted.source, wanted.parts, wanted.earlier)
+            .open(&wanted.source, wanted.parts, wanted.check)
             .await;
         (outcome, measure.path)
     })

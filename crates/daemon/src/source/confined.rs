@@ -26,8 +26,8 @@ struct Confinement {
 
 impl Confined {
     pub fn new(host: &Roots, tenants: &[Tenant]) -> Result<Self> {
-        let confinement = |roots| Confinement {
-            roots: Arc::new(roots),
+        let confinement = |roots: Roots| Confinement {
+            roots: Arc::new(roots.apart()),
             users: Mutex::default(),
         };
         let mut all = FxHashMap::default();

@@ -5,8 +5,12 @@ use std::sync::Arc;
 
 use tagflow_protocol::request::Error;
 
+use super::opened::Run;
 use super::pinned::Pinned;
 use super::{Fault, Opened, Roots, Wait};
+
+/// A cursor that may not wait makes at most so many reads for one burst. Each may open a file.
+const MOST_PROMPT_RUNS: usize = 16;
 
 pub struct Cursor {
     roots: Arc<Roots>,
@@ -32,8 +36,8 @@ impl Cursor {
         self.open = None;
     }
 
-    /// Fills `buffer` from one receiver's part, with the bytes that the source had when it was
-    /// opened. Returns false if they cannot be read just now, or lie outside the part.
+    /// Fills `buffer` from one receiver's part, or returns false if the bytes cannot be read just
+    /// now, or lie outside the part. `SourceChanged` means that the source must be opened again.
     pub fn read(
         &mut self,
         source: &Opened,
@@ -45,24 +49,32 @@ impl Cursor {
         if offset.saturating_add(buffer.len() as u64) > part.end - part.start {
             return Ok(false);
         }
-        match self.read_runs(source, part.start + offset, buffer) {
+        match self.read_runs(
+            source,
+            part.start + offset,
+            buffer,
+            source.digests.is_empty(),
+        ) {
             Ok(()) => Ok(true),
             Err(Fault::Busy) => Ok(false),
             Err(Fault::Absent(error) | Fault::Unusable(error)) => Err(error),
         }
     }
 
-    fn read_runs(
+    /// With `guarded`, gives only the bytes that the source had when it was opened.
+    pub(super) fn read_runs(
         &mut self,
         source: &Opened,
         mut at: u64,
         mut buffer: &mut [u8],
+        guarded: bool,
     ) -> Result<(), Fault> {
+        let mut runs = source.runs_from(at).iter();
+        if self.wait == Wait::Never && !is_prompt(runs.as_slice(), at + buffer.len() as u64) {
+            return Err(Fault::Busy);
+        }
         while !buffer.is_empty() {
-            let run = &source.runs[source.runs.partition_point(|run| run.end <= at)];
-            if self.wait == Wait::Never && !run.file.seems_cached() {
-                return Err(Fault::Busy);
-            }
+            let run = runs.next().expect("the bytes are the source's");
             let left = run.end - at;
             let (now, later) = buffer.split_at_mut(left.min(buffer.len() as u64) as usize);
             let open = match self
@@ -71,16 +83,20 @@ impl Cursor {
                 .filter(|(pinned, _)| pinned.is_same_file(&run.file))
             {
                 Some(open) => open,
-                None => (
-                    run.file.clone(),
-                    self.roots.open(&run.file.path, self.wait)?.0,
-                ),
+                None => (run.file.clone(), run.file.reopen(&self.roots, self.wait)?),
             };
-            run.read(&open.1, run.range.end - left, now, self.wait)?;
+            (run.file).read(&open.1, run.range.end - left, now, self.wait, guarded)?;
             self.open = Some(open);
             at += now.len() as u64;
             buffer = later;
         }
         Ok(())
     }
+}
+
+/// Whether the runs up to `end` are few, and likely to be in memory.
+fn is_prompt(runs: &[Run], end: u64) -> bool {
+    let runs = runs.iter().take(MOST_PROMPT_RUNS);
+    runs.take_while(|run| run.file.seems_cached())
+        .any(|run| run.end >= end)
 }

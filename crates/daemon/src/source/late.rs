@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rustc_hash::FxHashMap;
@@ -12,16 +13,35 @@ use super::quiet::{changed_ns, is_old};
 /// A round comes after a quarter of the time that the newest source has waited, within these.
 const MIN_PAUSE: Nanos = 20 * MILLISECOND;
 const MAX_PAUSE: Nanos = SECOND / 2;
-/// The pause grows by this for each look of a round, of any coflow, so that looking takes a few
-/// percent of a core however many sources are late.
+/// Looks come this far apart on average, so that they take a few percent of a core however many
+/// sources are late. The tenants that have any share them evenly.
 const PAUSE_PER_LOOK: Nanos = 100_000;
 /// With more sources than this in one directory, they are looked for only if it has changed.
 const FEW: usize = 8;
 /// Or in one round of this many, since a link's target can appear elsewhere.
 const ROUNDS_PER_FULL: u32 = 256;
 
-/// The looks that all coflows make in a round in which nothing has changed.
-static LOOKS: AtomicU64 = AtomicU64::new(0);
+/// The tenants that make any looks.
+static TENANTS: AtomicU64 = AtomicU64::new(0);
+
+/// The looks that one tenant's coflows make in a round in which nothing has changed.
+#[derive(Default)]
+pub(super) struct Looks(AtomicU64);
+
+impl Looks {
+    fn change(&self, from: u64, to: u64) {
+        let step = to.wrapping_sub(from);
+        let before = self.0.fetch_add(step, Relaxed);
+        let [was, is] = [before, before.wrapping_add(step)].map(|looks| u64::from(looks > 0));
+        TENANTS.fetch_add(is.wrapping_sub(was), Relaxed);
+    }
+
+    fn least_pause(&self) -> Nanos {
+        // Another thread may have taken its tenant off before a third has put it on.
+        let tenants = (TENANTS.load(Relaxed) as i64).max(1) as u64;
+        self.0.load(Relaxed) * tenants * PAUSE_PER_LOOK
+    }
+}
 
 #[derive(Default)]
 struct Directory {
@@ -36,13 +56,18 @@ pub(super) struct Late {
     /// The directories left in this round.
     round: Vec<PathBuf>,
     rounds: u32,
-    /// This coflow's share of `LOOKS`.
+    /// Its tenant's looks, and how many of those are this coflow's.
+    tenant: Option<Arc<Looks>>,
     looks: u64,
     newest: Nanos,
     last_round: Nanos,
 }
 
 impl Late {
+    pub fn charge_to(&mut self, tenant: &Arc<Looks>) {
+        self.tenant.get_or_insert_with(|| tenant.clone());
+    }
+
     /// Waits for `path` to appear. Rounds come sooner if the source was asked for lately.
     pub fn park(&mut self, token: u64, path: &str, asked_at: Nanos) {
         let name = Path::new(path).parent().unwrap_or(Path::new(""));
@@ -60,8 +85,9 @@ impl Late {
     pub fn next_round(&self) -> Nanos {
         let last = self.last_round.max(self.newest);
         let pause = ((last - self.newest) / 4).clamp(MIN_PAUSE, MAX_PAUSE);
+        let least = self.tenant.as_deref().map_or(0, Looks::least_pause);
         // Rounded, so that many coflows share a wake-up.
-        (last + pause.max(LOOKS.load(Relaxed) * PAUSE_PER_LOOK)).next_multiple_of(MIN_PAUSE)
+        (last + pause.max(least)).next_multiple_of(MIN_PAUSE)
     }
 
     pub fn start_round(&mut self, now: Nanos) {
@@ -99,7 +125,9 @@ impl Late {
 
     fn set_looks(&mut self, looks: u64) {
         let before = std::mem::replace(&mut self.looks, looks);
-        LOOKS.fetch_add(looks.wrapping_sub(before), Relaxed);
+        self.tenant
+            .as_ref()
+            .inspect(|tenant| tenant.change(before, looks));
     }
 }
 

@@ -12,7 +12,6 @@ mod pinned;
 mod quiet;
 mod rights;
 mod roots;
-mod run;
 #[cfg(test)]
 mod tests;
 

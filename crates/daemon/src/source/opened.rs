@@ -1,12 +1,12 @@
 //! A source that has been checked and measured. It holds no descriptor, so any number can be live.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use crc_fast::{CrcAlgorithm, Digest};
+use tagflow_protocol::Digest;
 use tagflow_protocol::io::SourceInfo;
 
-use super::roots::Version;
-use super::run::Run;
+use super::pinned::Pinned;
 
 /// A source's bytes: its runs, joined.
 #[derive(Debug, Default)]
@@ -15,18 +15,18 @@ pub struct Opened {
     /// Where each receiver's bytes start, and the last one's end. Empty if each gets them all.
     pub(super) bounds: Vec<u64>,
     pub(super) parts: u32,
-    pub(super) stamp: u64,
+    /// One for each distinct part, if the source was read when it was opened. Receivers then check
+    /// its bytes. Otherwise its files' guards vouch for each read.
+    pub(super) digests: Vec<Digest>,
 }
 
-/// What a stamp is made from. Stamps are stored, so no release may change these.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Basis {
-    /// The checksums of all the bytes.
-    Content,
-    /// The files' numbers, lengths and times.
-    Times,
-    /// The same without the status-change times, as disk format 1 has them.
-    Format1,
+/// A range of one file, which is not empty.
+#[derive(Debug)]
+pub(super) struct Run {
+    pub file: Arc<Pinned>,
+    pub range: Range<u64>,
+    /// Where its bytes end among the source's.
+    pub end: u64,
 }
 
 impl Opened {
@@ -43,41 +43,19 @@ impl Opened {
         }
     }
 
-    pub(super) fn stamp_by(&mut self, basis: Basis) {
-        let mut stamp = Digest::new(CrcAlgorithm::Crc64Nvme);
-        let mut add = |word: u64| stamp.update(&word.to_le_bytes());
-        for Run {
-            file, range, sums, ..
-        } in &self.runs
-        {
-            let Version {
-                inode,
-                length,
-                modified_ns,
-            } = file.version;
-            if basis == Basis::Content {
-                add(range.end - range.start);
-                sums.iter().for_each(|&sum| add(sum.into()));
-                continue;
-            }
-            let words = [inode, length, modified_ns, range.start, range.end];
-            words.into_iter().for_each(&mut add);
-            if basis == Basis::Times {
-                add(file.changed_ns);
-            }
-        }
-        // The lengths, which go with every stamp, settle the other bounds.
-        if basis != Basis::Format1 {
-            add(self.bounds.first().copied().unwrap_or(0));
-        }
-        self.stamp = stamp.finalize();
+    /// The runs from the one that has the byte `at`.
+    pub(super) fn runs_from(&self, at: u64) -> &[Run] {
+        &self.runs[self.runs.partition_point(|run| run.end <= at)..]
     }
 
     pub fn info(&self) -> SourceInfo {
         let parts = (0..self.parts).map(|part| self.part(part));
+        let digests = self.digests.iter().cycle().take(self.parts as usize);
         SourceInfo {
             lengths: parts.map(|range| range.end - range.start).collect(),
-            stamp: self.stamp,
+            // Short ones save bytes in every offer.
+            opening: crate::engine::random() >> 32,
+            digests: digests.copied().collect(),
         }
     }
 }

@@ -4,30 +4,42 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::mem::take;
+use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 use std::thread;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::Fingerprint;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::Error;
-use tagflow_protocol::{Nanos, SECOND, Ticket};
+use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
 
 use super::backlog::{Backlog, Orders, Report};
-use super::{Opened, Roots, quiet};
-use crate::engine::{clock, tuning};
+use super::measure::{Measure, Pins};
+use super::{Opened, Roots, Wait, quiet};
+use crate::engine::clock;
+use crate::priority::{Raised, Ration};
 
 const MAX_THREADS: usize = 16;
 /// How often spare threads end, and watches on files that are no longer sources are removed.
 const TIDY_PERIOD: Nanos = SECOND;
+/// How long the caller's own thread opens sources between two flushes, and how many files one of
+/// those may have. Handing one to another thread and back takes longer (journal/content.md).
+const AT_ONCE: Nanos = 100 * MICROSECOND;
+const MOST_FILES_AT_ONCE: usize = 8;
+/// The threads' share of a core at a raised priority, in percent, and how much of it at once.
+const RATION: (u64, Nanos) = (20, 50 * MILLISECOND);
 
 pub struct Wanted {
     pub token: u64,
     pub source: Source,
     pub parts: u32,
     pub late: bool,
-    pub earlier: Option<Fingerprint>,
+    /// Some of it may have been sent before.
+    pub check: bool,
     /// What the caller who named the source may send.
     pub roots: Arc<Roots>,
 }
@@ -36,11 +48,14 @@ pub struct Wanted {
 pub struct Opener {
     pool: Arc<Pool>,
     staged: FxHashMap<Ticket, Orders>,
+    /// The time that `open_at_once` has taken since the last flush.
+    spent: Nanos,
 }
 
 impl Opener {
     /// `report` gets each token's result, once.
     pub fn start(
+        realtime: bool,
         report: impl Fn(u64, Result<Opened, Error>) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         quiet::start();
@@ -48,10 +63,35 @@ impl Opener {
             state: Mutex::default(),
             wake: Condvar::new(),
             report: Box::new(report),
+            tidying: AtomicBool::new(false),
+            realtime,
+            ration: Ration::new(RATION.0, RATION.1),
         });
         pool.spawn(pool.state.lock().unwrap())?;
-        let staged = FxHashMap::default();
-        Ok(Self { pool, staged })
+        let (staged, spent) = Default::default();
+        Ok(Self {
+            pool,
+            staged,
+            spent,
+        })
+    }
+
+    /// Opens a source on this thread, if that is quick and waits for nothing. If not, and for any
+    /// error, call [`Opener::open`].
+    pub fn open_at_once(&mut self, wanted: &Wanted) -> Option<Opened> {
+        let mut files = 0;
+        (self.spent < AT_ONCE && !wanted.check)
+            .then(|| wanted.source.path_lengths(|_| files += 1))?;
+        (files <= MOST_FILES_AT_ONCE).then_some(())?;
+        let started = clock::now();
+        let mut measure = Measure::new(wanted.roots.clone(), Pins::default(), Wait::Never);
+        let opening = pin!(measure.open(&wanted.source, wanted.parts, false));
+        let outcome = opening.poll(&mut Context::from_waker(Waker::noop()));
+        self.spent += clock::now() - started;
+        match outcome {
+            Poll::Ready(opened) => opened.ok(),
+            Poll::Pending => None,
+        }
     }
 
     pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
@@ -69,10 +109,14 @@ impl Opener {
 
     /// Hands over the calls made since the last flush.
     pub fn flush(&mut self) {
-        if self.staged.is_empty() {
+        // The watches that were made here must be removed in the end.
+        let untidy = take(&mut self.spent) > 0 && !self.pool.tidying.load(SeqCst);
+        if self.staged.is_empty() && !untidy {
             return;
         }
-        let (mut state, now) = (self.pool.state.lock().unwrap(), clock::now());
+        let mut state = self.pool.state.lock().unwrap();
+        state.tidy_at.get_or_insert(clock::now() + TIDY_PERIOD);
+        self.pool.tidying.store(true, SeqCst);
         for (ticket, orders) in take(&mut self.staged) {
             state
                 .coflows
@@ -80,7 +124,8 @@ impl Opener {
                 .or_default()
                 .orders
                 .append(orders);
-            state.schedule(ticket, now);
+            // New work goes before long work, and the oldest coflow's first.
+            state.schedule(ticket, 0);
         }
         drop(state);
         self.pool.wake.notify_one();
@@ -152,6 +197,10 @@ struct Pool {
     state: Mutex<State>,
     wake: Condvar,
     report: Box<Report>,
+    /// A tidying is to come, which saves waking a thread to set the time of one.
+    tidying: AtomicBool,
+    realtime: bool,
+    ration: Ration,
 }
 
 impl Pool {
@@ -164,14 +213,14 @@ impl Pool {
     }
 
     fn serve(self: Arc<Self>) {
-        // It may compute for a long time, so it gives up real-time priority.
-        tuning::be_prompt(false);
+        let mut raised = Raised::begin(self.realtime, self.ration.clone());
         let mut state = self.state.lock().unwrap();
         while !state.stopped {
             let now = clock::now();
             if state.tidy_at.take_if(|at| *at <= now).is_some() {
+                self.tidying.store(false, SeqCst);
                 drop(state);
-                let watching = quiet::sweep();
+                let watching = raised.lowered(quiet::sweep);
                 state = self.state.lock().unwrap();
                 let spare = state.threads > state.busy + 2;
                 state.tidy_at = state
@@ -183,13 +232,18 @@ impl Pool {
                 }
             } else if let Some((ticket, backlog, orders)) = state.begin_stint(now) {
                 self.keep_a_thread_free(state);
-                let backlog = self.run_stint(backlog, orders);
+                let backlog = self.run_stint(&mut raised, backlog, orders);
                 state = self.state.lock().unwrap();
                 state.end_stint(clock::now(), ticket, backlog);
             } else {
                 let next = state.schedule.first().map(|first| first.0);
-                let pause = next.into_iter().chain(state.tidy_at).min();
-                let pause = pause.map_or(Duration::MAX, |at| Duration::from_nanos(at - now));
+                let pause = [next, state.tidy_at, raised.check(now)]
+                    .into_iter()
+                    .flatten()
+                    .min();
+                let pause = pause.map_or(Duration::MAX, |at| {
+                    Duration::from_nanos(at.saturating_sub(now))
+                });
                 state = self.wake.wait_timeout(state, pause).unwrap().0;
             }
         }
@@ -206,9 +260,13 @@ impl Pool {
         }
     }
 
-    fn run_stint(&self, mut backlog: Backlog, orders: Orders) -> Backlog {
+    fn run_stint(&self, raised: &mut Raised, mut backlog: Backlog, orders: Orders) -> Backlog {
         backlog.obey(orders);
-        backlog.run_stint(&*self.report);
+        match backlog.has_fresh_work() {
+            true => backlog.run_stint(&*self.report),
+            false => raised.lowered(|| backlog.run_stint(&*self.report)),
+        }
+        raised.check(clock::now());
         // A large one is freed here, and not under the lock that the engine takes.
         backlog.due().map(|_| backlog).unwrap_or_default()
     }

@@ -1,23 +1,29 @@
 //! A file as it was when its source was opened.
 
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::fs::{File, Metadata};
 use std::io::{self, IoSliceMut};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, RwLock};
+use std::time::SystemTime;
 
+use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, preadv2};
 use tagflow_protocol::request::Code;
 
-use super::quiet::{Guard, changed_ns};
-use super::roots::{Roots, Version, io_fault};
+use super::quiet::Guard;
+use super::roots::{Roots, io_fault};
 use super::{Fault, Wait, unusable};
 
 /// File system types, from `statfs(2)`: ext4, XFS and Btrfs, and then others.
 const DISKS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
 const OVERLAY: u32 = 0x794c_7630;
 const TMPFS: u32 = 0x0102_1994;
+
+/// The devices that sources have been found on and that ask no server, with their file systems' types.
+static LOCAL: RwLock<BTreeMap<u64, u32>> = RwLock::new(BTreeMap::new());
 
 /// Where a file's bytes are, which decides whether they can be read without waiting.
 #[derive(Debug, PartialEq, Eq)]
@@ -29,14 +35,22 @@ enum Medium {
     Other,
 }
 
+/// A file's device, number and time of birth. Its caller's right to read it was checked, and holds
+/// for no other file that takes its name or its number.
+type Identity = (u64, u64, Option<SystemTime>);
+
+fn identity(meta: &Metadata) -> Identity {
+    (meta.dev(), meta.ino(), meta.created().ok())
+}
+
 #[derive(Debug)]
 pub(super) struct Pinned {
     pub path: Box<str>,
-    pub version: Version,
-    pub changed_ns: u64,
-    device: u64,
+    flags: OFlags,
+    pub length: u64,
+    identity: Identity,
     medium: Medium,
-    /// Without one, only checksums can show that the file's bytes are the same.
+    /// Without one, only a digest can show that the file's bytes are the same.
     guard: Option<Guard>,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
@@ -45,12 +59,29 @@ pub(super) struct Pinned {
 
 impl Pinned {
     /// With `guarded`, also tries to show that the file has no writer.
-    pub fn open(roots: &Roots, path: &str, guarded: bool) -> Result<(File, Arc<Self>), Fault> {
-        let file = roots.open(path, Wait::AsNeeded)?.0;
-        let kind = rustix::fs::fstatfs(&file).map_or(0, |stats| stats.f_type as u32);
+    pub fn open(
+        roots: &Roots,
+        path: &str,
+        guarded: bool,
+        wait: Wait,
+    ) -> Result<(File, Arc<Self>), Fault> {
+        let local = || LOCAL.try_read().ok()?.get(&roots.device_of(path)?).copied();
+        let known = match wait {
+            Wait::Never => Some(local().ok_or(Fault::Busy)?),
+            Wait::AsNeeded => None,
+        };
+        // Only the owner may ask for this. Anyone else's first read must be able to wait.
+        let flags = match known {
+            Some(TMPFS) | None => OFlags::empty(),
+            Some(_) => OFlags::NOATIME,
+        };
+        let file = roots.open_with(path, flags, wait)?;
+        let ask = || rustix::fs::fstatfs(&file).map_or(0, |stats| stats.f_type as u32);
+        let kind = known.unwrap_or_else(ask);
         let disk = DISKS.contains(&kind);
         let medium = match kind {
             TMPFS => Medium::Memory,
+            _ if known.is_some() => Medium::Disk,
             // The first read may also write the access time, which must not fall to the engine.
             _ if (disk || kind == OVERLAY) && read_cached(&file, 0, &mut [0]).is_ok() => {
                 Medium::Disk
@@ -58,16 +89,20 @@ impl Pinned {
             _ => Medium::Other,
         };
         // Elsewhere a lease misses writers: those on other hosts, or that map an overlay's file.
-        let found = match guarded && (disk || kind == TMPFS) {
-            true => Guard::new(&file, disk),
+        let is_local = disk || kind == TMPFS;
+        let found = match guarded && is_local {
+            true => Guard::new(&file, disk, wait),
             false => file.metadata().map(|meta| (None, meta)),
         };
         let (guard, meta) = found.map_err(|cause| io_fault(path, cause))?;
+        if is_local && known.is_none() && LOCAL.read().unwrap().get(&meta.dev()) != Some(&kind) {
+            LOCAL.write().unwrap().insert(meta.dev(), kind);
+        }
         let pinned = Self {
             path: path.into(),
-            version: Version::from(&meta),
-            changed_ns: changed_ns(&meta),
-            device: meta.dev(),
+            flags,
+            length: meta.len(),
+            identity: identity(&meta),
             medium,
             guard,
             cold: AtomicBool::new(false),
@@ -75,18 +110,25 @@ impl Pinned {
         Ok((file, Arc::new(pinned)))
     }
 
+    /// Opens whatever has the file's name now.
+    pub fn reopen(&self, roots: &Roots, wait: Wait) -> Result<File, Fault> {
+        match roots.open_with(&self.path, self.flags, wait) {
+            // The file may have a new owner.
+            Err(Fault::Unusable(_)) if !self.flags.is_empty() => match wait {
+                Wait::AsNeeded => roots.open(&self.path, wait),
+                Wait::Never => Err(Fault::Busy),
+            },
+            opened => opened,
+        }
+    }
+
     pub fn is_quiet(&self) -> bool {
         self.guard.is_some()
     }
 
-    pub fn is_in_memory(&self) -> bool {
-        self.medium == Medium::Memory
-    }
-
     /// Whether a descriptor opened for `other` serves for this too.
     pub fn is_same_file(&self, other: &Self) -> bool {
-        let name = |file: &Self| (file.device, file.version.inode);
-        name(self) == name(other) && self.path == other.path
+        self.identity == other.identity && self.path == other.path
     }
 
     /// Whether a caller that may not wait can try to open and read the file.
@@ -94,32 +136,16 @@ impl Pinned {
         self.medium != Medium::Other && !self.cold.load(Relaxed)
     }
 
-    /// Reads from `file`, which was opened at this path. Nothing vouches for the bytes: use
-    /// [`Pinned::read_guarded`], or check them.
-    pub fn read(&self, file: &File, at: u64, buffer: &mut [u8], wait: Wait) -> Result<(), Fault> {
-        self.read_with(file, at, buffer, wait, None)
-    }
-
-    /// Reads the bytes that a quiet file had when it was pinned.
-    pub fn read_guarded(
+    /// Reads from `file`, which was opened at this path. With `guarded`, gives only the bytes that a
+    /// quiet file had when it was pinned: a writer shows itself before it changes any, so a check
+    /// after the read covers it.
+    pub fn read(
         &self,
         file: &File,
         at: u64,
         buffer: &mut [u8],
         wait: Wait,
-    ) -> Result<(), Fault> {
-        let guard = self.guard.as_ref().ok_or_else(|| self.changed())?;
-        self.read_with(file, at, buffer, wait, Some(guard))
-    }
-
-    /// A writer shows itself before it changes any byte, so a check after the read covers it.
-    fn read_with(
-        &self,
-        file: &File,
-        at: u64,
-        buffer: &mut [u8],
-        wait: Wait,
-        guard: Option<&Guard>,
+        guarded: bool,
     ) -> Result<(), Fault> {
         let read = if wait == Wait::AsNeeded || self.medium == Medium::Memory {
             file.read_exact_at(buffer, at)
@@ -131,11 +157,13 @@ impl Pinned {
         };
         let fault = |cause| io_fault(&self.path, cause);
         let meta = file.metadata().map_err(fault)?;
-        let Version { inode, length, .. } = self.version;
-        let same = (meta.dev(), meta.ino(), meta.len()) == (self.device, inode, length)
-            && guard
-                .map_or(Some(true), |guard| guard.holds(file, &meta, wait))
-                .ok_or(Fault::Busy)?;
+        let holds = || match &self.guard {
+            Some(guard) => guard.holds(file, &meta, wait).ok_or(Fault::Busy),
+            None => Ok(false),
+        };
+        let same = identity(&meta) == self.identity
+            && meta.len() >= at + buffer.len() as u64
+            && (!guarded || (meta.len() == self.length && holds()?));
         if !same {
             return Err(self.changed());
         }
@@ -143,7 +171,7 @@ impl Pinned {
     }
 
     pub fn changed(&self) -> Fault {
-        let cause = "changed, or was opened for writing, after its flow was admitted";
+        let cause = "changed while it was being read";
         unusable(Code::SourceChanged, &self.path, cause)
     }
 }

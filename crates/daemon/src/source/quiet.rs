@@ -4,17 +4,21 @@
 //! tmpfs even a first store may not, and older kernels give two writes in one tick the same time.
 //! The kernel grants a read lease only while nobody has the file open or mapped for writing, and
 //! inotify tells of writers that came and went.
+//!
+//! This only saves work. Where it cannot be shown, the file is read and its bytes decide.
 
 use std::fs::{File, Metadata};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{LazyLock, Mutex, Once};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, Once};
 use std::time::{Duration, SystemTime};
 
 use rustc_hash::FxHashMap;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use rustix::io::ioctl_fionread;
 
 use super::Wait;
 
@@ -43,13 +47,18 @@ pub(super) struct Guard {
 
 impl Guard {
     /// Also gives the state of the file that the guard, if there can be one, vouches for.
-    pub fn new(file: &File, timed: bool) -> std::io::Result<(Option<Self>, Metadata)> {
-        let watch = WATCHER.as_ref().and_then(|watcher| watcher.watch(file));
+    pub fn new(file: &File, timed: bool, wait: Wait) -> std::io::Result<(Option<Self>, Metadata)> {
+        let watch = WATCHER
+            .as_ref()
+            .and_then(|watcher| watcher.watch(file, wait));
+        if watch.is_none() && wait == Wait::Never {
+            return Err(std::io::ErrorKind::WouldBlock.into());
+        }
         let meta = file.metadata()?;
         let settles = timed && is_old(&meta);
         let quiet = has_no_writer(file)
             && match &watch {
-                Some(watch) => watch.is_untouched(Wait::AsNeeded) == Some(true),
+                Some(watch) => watch.is_untouched(wait) == Some(true),
                 None => settles,
             };
         let settled_ns = AtomicU64::new(if settles { changed_ns(&meta) } else { 0 });
@@ -114,18 +123,17 @@ fn has_no_writer(file: &File) -> bool {
 #[derive(Debug)]
 struct Watch {
     id: i32,
-    events_before: u64,
+    touched: Arc<AtomicBool>,
 }
 
 impl Watch {
     fn is_untouched(&self, wait: Wait) -> Option<bool> {
         let watcher = WATCHER.as_ref()?;
-        let mut files = match wait {
-            Wait::AsNeeded => watcher.files.lock().unwrap(),
-            Wait::Never => watcher.files.try_lock().ok()?,
-        };
-        watcher.count_events(&mut files);
-        Some(files[&self.id].events == self.events_before)
+        // Nearly always there is no event, and then the threads that send share no lock.
+        if ioctl_fionread(&watcher.inotify) != Ok(0) || watcher.taking.load(SeqCst) {
+            watcher.take_events(&mut *watcher.files(wait)?);
+        }
+        Some(!self.touched.load(SeqCst))
     }
 }
 
@@ -141,13 +149,15 @@ impl Drop for Watch {
 #[derive(Default)]
 struct Watched {
     users: u32,
-    events: u64,
+    touched: Arc<AtomicBool>,
 }
 
 struct Watcher {
     inotify: OwnedFd,
-    /// The kernel gives one file one number, however often it is watched.
+    /// The kernel gives one file one number, however often it is watched, until its event.
     files: Mutex<FxHashMap<i32, Watched>>,
+    /// Events may have left the queue and not yet be noted.
+    taking: AtomicBool,
     dropped: Mutex<Vec<i32>>,
 }
 
@@ -159,34 +169,44 @@ impl Watcher {
         Some(Self {
             inotify: inotify.inspect_err(warn).ok()?,
             files: Mutex::default(),
+            taking: AtomicBool::new(false),
             dropped: Mutex::default(),
         })
     }
 
-    fn watch(&self, file: &File) -> Option<Watch> {
-        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-        let mut files = self.files.lock().unwrap();
-        let writes = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE;
-        let id = inotify::add_watch(&self.inotify, path, writes).ok()?;
-        if files.contains_key(&id) {
-            self.count_events(&mut files);
+    fn files(&self, wait: Wait) -> Option<MutexGuard<'_, FxHashMap<i32, Watched>>> {
+        match wait {
+            Wait::AsNeeded => self.files.lock().ok(),
+            Wait::Never => self.files.try_lock().ok(),
         }
-        let watched = files.entry(id).or_default();
-        watched.users += 1;
-        let events_before = watched.events;
-        Some(Watch { id, events_before })
     }
 
-    fn count_events(&self, files: &mut FxHashMap<i32, Watched>) {
+    fn watch(&self, file: &File, wait: Wait) -> Option<Watch> {
+        let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let mut files = self.files(wait)?;
+        // One event is enough, and more would let a busy writer fill the queue that all files share.
+        let writes = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::ONESHOT;
+        let id = inotify::add_watch(&self.inotify, path, writes).ok()?;
+        let watched = files.entry(id).or_default();
+        watched.users += 1;
+        let touched = watched.touched.clone();
+        Some(Watch { id, touched })
+    }
+
+    fn take_events(&self, files: &mut FxHashMap<i32, Watched>) {
+        self.taking.store(true, SeqCst);
         let mut buffer = [MaybeUninit::uninit(); 4_096];
         let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
         while let Ok(event) = events.next() {
             if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
-                files.values_mut().for_each(|file| file.events += 1);
+                files
+                    .values_mut()
+                    .for_each(|file| file.touched.store(true, SeqCst));
             } else if let Some(file) = files.get_mut(&event.wd()) {
-                file.events += 1;
+                file.touched.store(true, SeqCst);
             }
         }
+        self.taking.store(false, SeqCst);
     }
 }
 
@@ -207,7 +227,7 @@ pub(super) fn sweep() -> bool {
                 let _ = inotify::remove_watch(&watcher.inotify, *id);
             }
         }
-        watcher.count_events(&mut files);
+        watcher.take_events(&mut files);
     }
     let mut files = watcher.files.lock().unwrap();
     let left = files.len();

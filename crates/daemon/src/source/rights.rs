@@ -1,14 +1,20 @@
 //! Whether a caller could open a file by itself. The daemon may read more than its callers can, so
 //! it asks this of every source. Having the kernel decide would take the right to become any user.
 
-use std::cell::LazyCell;
+use std::cell::OnceCell;
 use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use nix::unistd::{Gid, User, getgrouplist};
 use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, getxattr, openat};
 use rustix::io::{Errno, Result};
+
+use super::Wait;
+
+/// The answer depends on the caller's groups, and the user database has no such user.
+pub(super) const UNKNOWN_USER: Errno = Errno::SRCH;
 
 const READ: u32 = 4;
 const SEARCH: u32 = 1;
@@ -31,8 +37,19 @@ pub enum Rights {
 }
 
 impl Rights {
-    /// Whether the caller may read `file`, or look up names in it if it is a directory.
-    pub(super) fn allow(self, root: &Path, file: BorrowedFd) -> Result<bool> {
+    /// Whether the caller may read `file`, or look up names in it if it is a directory. `AGAIN` means
+    /// that it cannot be told just now.
+    pub(super) fn allow(self, root: &Path, file: BorrowedFd, wait: Wait) -> Result<bool> {
+        self.allow_by(root, file, wait, groups_of)
+    }
+
+    fn allow_by(
+        self,
+        root: &Path,
+        file: BorrowedFd,
+        wait: Wait,
+        groups_of: impl Fn(u32) -> Result<Vec<Gid>>,
+    ) -> Result<bool> {
         let (uid, start) = match self {
             Self::Daemon | Self::User(0) => return Ok(true),
             Self::User(uid) => (Some(uid), Path::new("/")),
@@ -42,6 +59,8 @@ impl Rights {
         // Its directories do not count against an owner, who may see it through another mount.
         if uid == Some(found.st_uid) {
             return Ok(found.st_mode >> 6 & needed(&found) != 0);
+        } else if wait == Wait::Never {
+            return Err(Errno::AGAIN);
         }
         let real = rustix::fs::readlink(proc_path(file), [])?;
         let Some(below) = real.to_str().ok().map(Path::new) else {
@@ -51,14 +70,21 @@ impl Rights {
             return Ok(false);
         };
         // Walks by descriptors, and must end at the same file, so that no rename can mislead it.
-        let groups = LazyCell::new(|| uid.and_then(groups_of));
+        let groups = OnceCell::new();
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let (mut at, mut names) = (openat(CWD, start, flags, Mode::empty())?, below.iter());
         loop {
             let stat = fstat(&at)?;
             let acl = read_acl(at.as_fd())?;
-            if !permits(&stat, &acl, uid, || groups.as_deref()) {
-                return Ok(false);
+            let ask = || {
+                groups
+                    .get_or_init(|| uid.map(&groups_of))
+                    .as_ref()?
+                    .as_deref()
+                    .ok()
+            };
+            if !permits(&stat, &acl, uid, ask) {
+                return groups.into_inner().flatten().transpose().map(|_| false);
             }
             match names.next() {
                 Some(name) => at = openat(&at, name, flags, Mode::empty())?,
@@ -137,14 +163,38 @@ fn permits<'a>(
     }
 }
 
-fn groups_of(uid: u32) -> Option<Vec<Gid>> {
-    let user = User::from_uid(uid.into()).ok()??;
-    getgrouplist(&CString::new(user.name).ok()?, user.gid).ok()
+fn groups_of(uid: u32) -> Result<Vec<Gid>> {
+    static WARN: Once = Once::new();
+    let outage = |error| {
+        WARN.call_once(|| tracing::warn!(%error, "sources wait until the user database answers"));
+        Errno::AGAIN
+    };
+    let user = User::from_uid(uid.into()).map_err(outage)?;
+    let user = user.ok_or(UNKNOWN_USER)?;
+    let name = CString::new(user.name).map_err(|_| UNKNOWN_USER)?;
+    getgrouplist(&name, user.gid).map_err(outage)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_outage_of_the_user_database_is_no_refusal() {
+        let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
+        rustix::fs::fchmod(&file, Mode::from_raw_mode(0o640)).unwrap();
+        let Stat { st_uid, st_gid, .. } = fstat(&file).unwrap();
+        for (answer, expected) in [
+            (Ok(vec![st_gid.into()]), Ok(true)),
+            (Ok(vec![]), Ok(false)),
+            (Err(Errno::AGAIN), Err(Errno::AGAIN)),
+            (Err(UNKNOWN_USER), Err(UNKNOWN_USER)),
+        ] {
+            let (caller, wait) = (Rights::User(st_uid + 1), Wait::AsNeeded);
+            let found = caller.allow_by("/".as_ref(), file.as_fd(), wait, |_| answer.clone());
+            assert_eq!(found, expected);
+        }
+    }
 
     #[test]
     fn modes_groups_and_lists_count_as_they_do_for_the_kernel() {

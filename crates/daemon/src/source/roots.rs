@@ -3,41 +3,22 @@
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, makedev, openat2, statx};
 use rustix::io::Errno;
 use tagflow_protocol::request::Code;
 
+use super::late::Looks;
 use super::links::{is_operators, resolve};
-use super::rights::{Rights, proc_path};
+use super::rights::{Rights, UNKNOWN_USER, proc_path};
 use super::{Fault, Wait, error, unusable};
 
 const DIRECTORY: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 /// Without NONBLOCK, opening a pipe would wait for a writer.
 const READING: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK).union(OFlags::NOCTTY);
-
-/// What tells one state of a file from another. The status-change time is left out, because
-/// renaming or linking a file changes that and not its bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Version {
-    pub inode: u64,
-    pub length: u64,
-    pub modified_ns: u64,
-}
-
-impl From<&Metadata> for Version {
-    fn from(meta: &Metadata) -> Self {
-        let seconds = meta.mtime().wrapping_mul(1_000_000_000);
-        Self {
-            inode: meta.ino(),
-            length: meta.len(),
-            modified_ns: seconds.wrapping_add(meta.mtime_nsec()) as u64,
-        }
-    }
-}
 
 #[derive(Clone)]
 struct Root {
@@ -75,6 +56,8 @@ pub struct Roots {
     /// The daemon's own files that lie under a root.
     private: Vec<PathBuf>,
     rights: Rights,
+    /// The tenant's part in the watch for late sources.
+    pub(super) looks: Arc<Looks>,
 }
 
 impl Roots {
@@ -98,6 +81,7 @@ impl Roots {
             private: private.filter(exposed).collect(),
             roots,
             rights: Rights::Daemon,
+            looks: Arc::default(),
         })
     }
 
@@ -129,6 +113,12 @@ impl Roots {
         }
     }
 
+    /// The same roots, for a tenant of their own.
+    pub(super) fn apart(self) -> Self {
+        let looks = Arc::default();
+        Self { looks, ..self }
+    }
+
     /// The roots that cannot be entered just now, and why.
     pub fn unusable(&self) -> impl Iterator<Item = (&Path, String)> {
         self.roots.iter().filter_map(|root| {
@@ -145,8 +135,21 @@ impl Roots {
         roots.find_map(|root| Some((root, root.below(path)?)))
     }
 
+    /// The device that a file is on, if that can be told without asking a disk or a server.
+    pub(super) fn device_of(&self, path: &str) -> Option<u64> {
+        let (root, below) = self.find(Path::new(path))?;
+        let file = root.open(below, OFlags::PATH, Wait::Never).ok()?;
+        let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let found = statx(file, "", cached, StatxFlags::empty()).ok()?;
+        Some(makedev(found.stx_dev_major, found.stx_dev_minor))
+    }
+
     /// Opens a regular file.
-    pub(super) fn open(&self, path: &str, wait: Wait) -> Result<(File, Version), Fault> {
+    pub(super) fn open(&self, path: &str, wait: Wait) -> Result<File, Fault> {
+        self.open_with(path, OFlags::empty(), wait)
+    }
+
+    pub(super) fn open_with(&self, path: &str, flags: OFlags, wait: Wait) -> Result<File, Fault> {
         let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);
         let denied = || match self.rights {
             Rights::User(uid) => {
@@ -158,6 +161,9 @@ impl Roots {
         let fault = |errno| match errno {
             // Kernels before 5.12 do not know `CACHED`.
             Errno::INVAL | Errno::XDEV if wait == Wait::Never => Fault::Busy,
+            UNKNOWN_USER => forbidden(
+                "is open only to some groups, and the user database does not know the caller",
+            ),
             Errno::XDEV => forbidden("leaves its root, through `..` or a link"),
             Errno::LOOP => forbidden("has a loop of links, or a link in place of its root"),
             Errno::NOENT => Fault::Absent(error(Code::SourceMissing, path, "does not exist")),
@@ -167,14 +173,12 @@ impl Roots {
             return Err(forbidden("is for a tenant that its host does not list"));
         }
         if path == tagflow_api::FILLER_PATH {
-            let opened = crate::ops::filler::open().and_then(|file| Ok((file.metadata()?, file)));
-            let (meta, file) = opened.map_err(|cause| io_fault(path, cause))?;
-            return Ok((file, Version::from(&meta)));
+            return crate::ops::filler::open().map_err(|cause| io_fault(path, cause));
         }
         let inside = self.find(Path::new(path));
         let (mut root, mut below) =
             inside.ok_or_else(|| forbidden("is not under a configured root"))?;
-        let mut opened = root.open(below, READING, wait);
+        let mut opened = root.open(below, READING | flags, wait);
         let resolved;
         // The kernel refuses every absolute link, even one that stays inside.
         if matches!(opened, Err(Errno::XDEV)) && wait == Wait::AsNeeded {
@@ -182,10 +186,14 @@ impl Roots {
             resolved = resolve(&root.real.join(below), follow);
             if let Some(inside) = self.find(&resolved) {
                 (root, below) = inside;
-                opened = root.open(below, READING, wait);
+                opened = root.open(below, READING | flags, wait);
             }
         }
-        let allows = |file: &OwnedFd| self.rights.allow(&root.real, file.as_fd()).map_err(fault);
+        let allows = |file: &OwnedFd| {
+            self.rights
+                .allow(&root.real, file.as_fd(), wait)
+                .map_err(fault)
+        };
         let file = match opened {
             Ok(file) if allows(&file)? => File::from(file),
             Ok(_) => return Err(denied()),
@@ -210,7 +218,7 @@ impl Roots {
                 return Err(forbidden("is one of the daemon's own files"));
             }
         }
-        Ok((file, Version::from(&meta)))
+        Ok(file)
     }
 }
 

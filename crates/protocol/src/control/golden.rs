@@ -148,7 +148,8 @@ fn votes() -> [(&'static str, String); 2] {
         checked: 57,
         saved: TALLY,
         opened: TALLY.plus(TALLY),
-        content: Some(58),
+        content: Some(58.into()),
+        reopened: true,
         bytes_saved: 59,
         sending: true,
         holdup: Some(Holdup::Silent),
@@ -186,8 +187,7 @@ fn orders() -> [(&'static str, String); 2] {
     let decision = Decision {
         verdict: Verdict::Complete,
         sources: Some(62),
-        content: Some(63),
-        provable: true,
+        content: Some(super::tally::ContentSum::Digests(63.into())),
     };
     let brief = Brief {
         id: ID,
@@ -205,6 +205,7 @@ fn orders() -> [(&'static str, String); 2] {
     let to_member = [
         ToMember::Join(brief.into(), share(parts.into_values().collect())),
         ToMember::Order(66, Order::Poll),
+        ToMember::Order(66, Order::Recheck),
         ToMember::Leave,
         ToMember::Lost(vec![FLOW], error()),
     ];

@@ -15,12 +15,12 @@ use super::record::{Entry, Leases, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Memory, Slot, Version};
 use super::roster::Roster;
 use super::shares::Part;
-use super::tally::Tally;
+use super::tally::{ContentSum, Tally};
 use crate::request::{
     Caller, Error, Estimate, Holdup, Inventory, Status, Stock, Troubles, Verdict,
 };
 use crate::transport::Profile;
-use crate::{CoflowId, FlowId, HostId, Nanos, Ticket};
+use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -278,8 +278,10 @@ pub struct Report {
     /// The flows that it has saved, and those whose sources it has opened.
     pub saved: Tally,
     pub opened: Tally,
-    /// What the checksums of the flows that it receives sum to, once it has them all.
-    pub content: Option<u32>,
+    /// What the digests of the flows that it receives sum to, once it has them all.
+    pub content: Option<Digest>,
+    /// It has had a flow from a source that was opened twice.
+    pub reopened: bool,
     pub bytes_saved: u64,
     /// It has flows left to send.
     pub sending: bool,
@@ -324,6 +326,8 @@ pub enum Order {
     Decided(Decision),
     Poll,
     TakeStock,
+    /// Open every source again, and have its receivers compare their bytes with it.
+    Recheck,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -351,10 +355,8 @@ pub struct Decision {
     pub verdict: Verdict,
     /// What the member's sources summed to when the coflow completed, if that is known.
     pub sources: Option<u32>,
-    /// The same for the checksums of the flows that it receives.
-    pub content: Option<u32>,
-    /// Receivers have such sums, so a source that may have changed is worth sending.
-    pub provable: bool,
+    /// The same for the bytes of the flows that it receives.
+    pub content: Option<ContentSum>,
 }
 
 /// A member's parts of the log's batches before `upto`.

@@ -51,7 +51,6 @@ use self::disk::Key;
 use self::front::Front;
 use self::interviews::Interviews;
 use self::keeper::Keeper;
-pub use self::member::Fingerprint;
 use self::member::Members;
 use self::placement::{Lists, Placement};
 pub use self::plane::Plane;
@@ -61,7 +60,7 @@ use self::steward::{End, Steward};
 use crate::io::{Boot, Output, SourceInfo};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{Notice, Port};
-use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
+use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Refuses records that this version cannot read, and holds a restart to the same limit as a
 /// reload. Call it before booting from these records.
@@ -146,12 +145,8 @@ impl Control {
         self.members.on_source(&mut self.cx, net, token, result);
     }
 
-    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
-        self.members.fingerprint(token)
-    }
-
-    pub fn handle_checksum(&mut self, key: FlowKey, crc32c: u32) {
-        self.members.on_checksum(key, crc32c);
+    pub fn handle_reread(&mut self, net: &mut Port, key: FlowKey, sums: Option<Checksums>) {
+        self.members.on_reread(&mut self.cx, net, key, sums);
     }
 
     pub fn handle_damage(&mut self, net: &mut Port, key: FlowKey) {

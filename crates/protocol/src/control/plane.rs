@@ -5,10 +5,10 @@ use std::sync::Arc;
 use super::Control;
 use super::context::Pump;
 use crate::control;
-use crate::io::{Boot, Fingerprint, Output, SourceInfo};
+use crate::io::{Boot, Output, SourceInfo};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
-use crate::{CoflowId, FlowKey, HostId, Nanos, Ticket};
+use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
 
 /// One host's control plane. After any `handle_*` call, drain [`Plane::poll_output`] and
 /// [`Plane::poll_datagram`]. Whenever its port or the transport has something for the other, let
@@ -37,29 +37,24 @@ impl Plane {
         }
     }
 
-    /// The CRC-32C of a whole stored flow. Give it before the flow's last piece is reported saved,
-    /// and after a boot. Without it, a source that was only touched cannot be sent again.
-    pub fn handle_checksum(&mut self, key: FlowKey, crc32c: u32) {
-        self.control.handle_checksum(key, crc32c);
+    /// Answers `Reread`, with `None` if the copy could not be read.
+    pub fn handle_reread(&mut self, now: Nanos, key: FlowKey, sums: Option<Checksums>) {
+        self.control(now, |control, net| control.handle_reread(net, key, sums));
     }
 
     pub fn handle_persisted(&mut self, now: Nanos, token: u64) {
         self.control(now, |control, _| control.handle_persisted(token));
     }
 
-    /// Answers `OpenSource`. Also reports a source that later fails to read, or changes.
+    /// Answers `OpenSource`. Also reports a source that later fails to read, or with
+    /// `SourceChanged` one that may have changed, which is then opened again.
     pub fn handle_source(&mut self, now: Nanos, token: u64, result: Result<SourceInfo, Error>) {
         self.control(now, |control, net| {
             control.handle_source(net, token, result)
         });
     }
 
-    /// What a source that `OpenSource` asks for was when this host opened it before, if it did.
-    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
-        self.control.fingerprint(token)
-    }
-
-    /// A stored flow failed its checksum, or is gone.
+    /// A reader could not read this copy. It is kept until another is saved.
     pub fn handle_damage(&mut self, now: Nanos, key: FlowKey) {
         self.control(now, |control, net| control.handle_damage(net, key));
     }

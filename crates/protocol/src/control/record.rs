@@ -13,6 +13,7 @@ use super::config::MAX_BATCH_BYTES;
 use super::disk;
 use super::message::{Decision, Op};
 use super::packed::Packed;
+use super::tally::ContentSum;
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
 use crate::reroute::Reroute;
@@ -43,11 +44,11 @@ pub struct Record {
     /// From the admission to the verdict. Earlier releases did not record it.
     pub duration_micros: Option<NonZeroU64>,
     /// What each sending host's sources summed to when the coflow completed, in order of host. A
-    /// sender that lost its disk proves against this that its files are still the same.
+    /// sender proves against this that the digests which it remembers are the verdict's.
     pub sources: Vec<(HostId, u32)>,
-    /// The same for the checksums of each receiving host's flows. A receiver that lost some proves
+    /// The same for the bytes of each receiving host's flows. A receiver that lost some proves
     /// against this that it has been sent the same bytes again.
-    pub contents: Vec<(HostId, u32)>,
+    pub contents: Vec<(HostId, ContentSum)>,
     pub released: bool,
     pub additions: Additions,
 }
@@ -128,15 +129,14 @@ impl Record {
     }
 
     pub fn decision_for(&self, host: HostId) -> Option<Decision> {
-        let own = |sums: &[(HostId, u32)]| {
+        fn of<T: Copy>(host: HostId, sums: &[(HostId, T)]) -> Option<T> {
             let at = sums.binary_search_by_key(&host, |entry| entry.0);
             at.ok().map(|at| sums[at].1)
-        };
+        }
         Some(Decision {
             verdict: self.verdict.clone()?,
-            sources: own(&self.sources),
-            content: own(&self.contents),
-            provable: !self.contents.is_empty(),
+            sources: of(host, &self.sources),
+            content: of(host, &self.contents),
         })
     }
 

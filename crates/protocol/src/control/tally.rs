@@ -1,9 +1,9 @@
 //! A checksum over a set of flows, by which the two ends of a coflow are compared.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use crate::{FlowId, FlowMeta};
+use crate::{Digest, FlowId, FlowMeta};
 
 /// Counts flows, and sums a hash of each one's name, length and source stamp. Senders' and
 /// receivers' tallies add up to the same only if they mean the same versions of the same flows.
@@ -30,8 +30,8 @@ impl Tally {
         Self { flows: 1, sum }
     }
 
-    /// Of a flow's bytes, whatever source they came from. It is stored, like the other.
-    pub fn of_content(flow: FlowId, crc32c: u32) -> Self {
+    /// A flow's part in [`ContentSum::Crcs`].
+    pub fn of_crc(flow: FlowId, crc32c: u32) -> Self {
         Self::of_words(flow, 0, crc32c.into())
     }
 
@@ -48,6 +48,20 @@ impl Tally {
             sum: self.sum.wrapping_sub(other.sum),
         }
     }
+}
+
+/// What a verdict records of the bytes of all one receiver's flows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContentSum {
+    Digests(Digest),
+    /// All that disk format 2 has.
+    Crcs(u32),
+}
+
+/// A flow's part in a sum of digests. Such sums are stored, so no release may change this.
+pub fn content_term(flow: FlowId, length: u64, digest: Digest) -> Digest {
+    let name = u128::from(flow.batch) << 96 | u128::from(flow.index) << 64 | u128::from(length);
+    xxh3_128([name.to_be_bytes(), digest.0].as_flattened()).into()
 }
 
 impl std::iter::Sum for Tally {

@@ -23,7 +23,8 @@ pub(super) struct Coflow {
     pub outgoing: FxHashMap<FlowId, Handle>,
     pub incoming: FxHashMap<FlowId, Handle>,
     /// The lengths of the flows that are wholly durable here.
-    pub saved: SmallMap<FlowId, crate::FlowMeta>,
+    /// The length and digest of each flow that is whole here.
+    pub saved: SmallMap<FlowId, (u64, Option<crate::Digest>)>,
     /// Durable bytes, those of unfinished flows included.
     pub saved_bytes: u64,
     /// The whole lengths of the flows that are offered, begun or saved here, and the most that

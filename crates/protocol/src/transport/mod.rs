@@ -63,7 +63,7 @@ use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
 use self::wire::{Frame, Outbox};
-use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
+use crate::{Checksums, FlowKey, HostId, Nanos, Ticket};
 
 /// One host's sending and receiving. After any call that changes it, drain
 /// [`Transport::poll_datagram`] and then [`Transport::poll_event`].
@@ -176,20 +176,17 @@ impl Transport {
     pub fn close(&mut self, ticket: Ticket) {
         if let Some(slot) = self.common.coflows.slot(ticket) {
             self.sender.close(&mut self.common, slot);
-            self.receiver.close(&mut self.common, slot);
+            self.receiver.close(&mut self.common, slot, ticket);
             self.common.coflows.close(slot);
             self.bars.close(ticket);
         }
     }
 
-    /// The flow's length and stamp, if it is saved here.
-    pub fn saved_meta(&self, key: FlowKey) -> Option<FlowMeta> {
-        self.common
-            .coflows
-            .get(key.ticket)?
-            .saved
-            .get(&key.flow)
-            .copied()
+    /// Counts a copy as saved after all, and stops receiving its replacement.
+    pub fn keep(&mut self, key: FlowKey, copy: FlowCopy) {
+        if let Some(slot) = self.common.coflows.slot(key.ticket) {
+            self.receiver.keep(&mut self.common, slot, key, copy);
+        }
     }
 
     /// Flows and bytes of a coflow that are durable here, restored ones included.
@@ -320,9 +317,11 @@ impl Transport {
             } => sending.handle_queued(now, common, from, sender, epoch, report),
             Frame::Later { sender, epoch } => sending.handle_later(now, from, sender, epoch),
             Frame::Return(back) => receiving.handle_return(now, common, from, back),
-            Frame::Saved { sender, report } => {
-                sending.handle_saved(now, common, from, sender, report)
-            }
+            Frame::Saved {
+                sender,
+                digest,
+                report,
+            } => sending.handle_saved(now, common, from, sender, digest, report),
             Frame::Heard { rung } => common.paths.heard(now, from, rung),
             Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
@@ -381,6 +380,11 @@ impl Transport {
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
         self.touched.insert(piece.key.ticket);
         self.receiver.handle_saved(now, &mut self.common, piece);
+    }
+
+    /// All of a copy is stored. Say so before its last piece is reported saved.
+    pub fn handle_whole(&mut self, key: FlowKey, sums: Checksums) {
+        self.receiver.handle_whole(&self.common, key, sums);
     }
 
     pub fn handle_timeout(&mut self, now: Nanos) {

@@ -2,7 +2,7 @@
 
 use super::shape::Shape;
 use super::wire::DataHeader;
-use crate::{FlowKey, FlowMeta, HostId};
+use crate::{Checksums, Digest, FlowKey, FlowMeta, HostId, Stamp};
 
 /// A run of one flow's bytes. The driver reads them and cuts them into datagrams: the first ends
 /// with `header`, and each other with what [`DataHeader::after`] makes of the one before.
@@ -28,6 +28,7 @@ pub struct SourceRef {
 /// passes it to `handle_saved`; it may first join adjacent pieces of a flow by adding lengths.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Piece {
+    /// With the number of the copy.
     pub key: FlowKey,
     pub meta: FlowMeta,
     pub offset: u64,
@@ -55,4 +56,47 @@ pub struct StoredFlow {
     pub meta: FlowMeta,
     /// Synced bytes from the start, with no gap.
     pub durable: u64,
+    pub sums: Option<Checksums>,
+}
+
+impl StoredFlow {
+    pub fn whole(&self) -> Option<FlowCopy> {
+        (self.durable >= self.meta.length).then(|| FlowCopy::new(self.key, self.meta, self.sums))
+    }
+}
+
+/// A whole flow on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowCopy {
+    pub meta: FlowMeta,
+    pub sums: Option<Checksums>,
+    /// See [`FlowKey::with_copy`].
+    pub number: u8,
+    /// It has the bytes of its source's first opening, so no reader can have seen others.
+    pub original: bool,
+    /// Unless it was found on the disk.
+    pub sender: Option<HostId>,
+}
+
+impl FlowCopy {
+    pub(super) fn new(key: FlowKey, meta: FlowMeta, sums: Option<Checksums>) -> Self {
+        Self {
+            meta,
+            sums,
+            number: key.copy(),
+            original: matches!(meta.stamp, Stamp::Quiet(_) | Stamp::First(_)),
+            sender: None,
+        }
+    }
+
+    pub fn digest(&self) -> Option<Digest> {
+        self.sums?.digest
+    }
+
+    /// Whether its digest is known, and is the one that its stamp names, if that names any.
+    pub fn fits_stamp(&self) -> bool {
+        let wanted = self.meta.stamp.digest();
+        self.digest()
+            .is_some_and(|found| wanted.is_none_or(|wanted| wanted == found))
+    }
 }

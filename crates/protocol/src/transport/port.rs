@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 
 use super::Transport;
-use super::pieces::StoredFlow;
+use super::pieces::{FlowCopy, Piece, StoredFlow};
 use super::types::{Counters, Event, Outgoing, Profile, Stake};
-use crate::{FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
+use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Room that the queues keep while they are empty.
 const KEPT: usize = 64;
@@ -23,6 +23,7 @@ enum Command {
     Send(Outgoing),
     Cancel(FlowKey),
     Forget(FlowKey),
+    Keep(FlowKey, Box<FlowCopy>),
     Allow(Ticket, u64),
     Close(Ticket),
     StrainedTimeout(Nanos),
@@ -40,7 +41,7 @@ impl Command {
     fn outdates(&self) -> Option<Subject> {
         match *self {
             Self::Send(Outgoing { key, .. }) | Self::Cancel(key) => Some(Subject::Outgoing(key)),
-            Self::Forget(key) => Some(Subject::Incoming(key)),
+            Self::Forget(key) | Self::Keep(key, _) => Some(Subject::Incoming(key.with_copy(0))),
             Self::Close(ticket) => Some(Subject::Coflow(ticket)),
             _ => None,
         }
@@ -50,11 +51,13 @@ impl Command {
 impl Event {
     fn subjects(&self) -> [Subject; 2] {
         let (ticket, flow) = match *self {
-            Self::Saved { key, .. } | Self::Changed { key, .. } => {
-                (key.ticket, Subject::Incoming(key))
+            Self::Saved { key, .. }
+            | Self::Changed { key, .. }
+            | Self::Claimed { key, .. }
+            | Self::AppendEmpty(Piece { key, .. }) => {
+                (key.ticket, Subject::Incoming(key.with_copy(0)))
             }
-            Self::AppendEmpty(piece) => (piece.key.ticket, Subject::Incoming(piece.key)),
-            Self::Delivered { key } => (key.ticket, Subject::Outgoing(key)),
+            Self::Delivered { key, .. } => (key.ticket, Subject::Outgoing(key)),
             Self::WantsRoom(ticket) => (ticket, Subject::Coflow(ticket)),
         };
         [Subject::Coflow(ticket), flow]
@@ -109,7 +112,7 @@ pub struct Port {
     /// Only for coflows that have any.
     totals: FxHashMap<Ticket, Totals>,
     /// Flows that are wholly saved, until their member takes them.
-    saved: BTreeMap<FlowKey, FlowMeta>,
+    saved: BTreeMap<FlowKey, FlowCopy>,
     disk_bound: bool,
     links: Links,
 }
@@ -137,8 +140,8 @@ impl Port {
         let (flows, bytes) = totals.offered;
         totals.offered = (flows + 1, bytes.saturating_add(flow.meta.length));
         totals.saved_bytes += flow.durable;
-        if flow.durable >= flow.meta.length {
-            self.saved.insert(flow.key, flow.meta);
+        if let Some(copy) = flow.whole() {
+            self.saved.insert(flow.key.with_copy(0), copy);
         }
         self.command(Command::Restore(flow));
     }
@@ -152,10 +155,17 @@ impl Port {
     }
 
     /// The coflow's totals fall at the next exchange, which raises [`Event::WantsRoom`].
+    /// The flow's next bytes go to the copy that `key` names.
     pub fn forget(&mut self, key: FlowKey) {
-        self.saved.remove(&key);
+        self.saved.remove(&key.with_copy(0));
         self.reopens = true;
         self.command(Command::Forget(key));
+    }
+
+    pub fn keep(&mut self, key: FlowKey, copy: FlowCopy) {
+        self.saved.remove(&key);
+        self.reopens = true;
+        self.command(Command::Keep(key, Box::new(copy)));
     }
 
     pub fn allow(&mut self, ticket: Ticket, bytes: u64) {
@@ -201,7 +211,7 @@ impl Port {
     }
 
     /// What a flow holds, if it is wholly saved here. The port then forgets it.
-    pub fn take_saved(&mut self, key: FlowKey) -> Option<FlowMeta> {
+    pub fn take_saved(&mut self, key: FlowKey) -> Option<FlowCopy> {
         self.saved.remove(&key)
     }
 
@@ -273,9 +283,8 @@ impl Port {
     pub fn exchange(&mut self, now: Nanos, net: &mut Transport, mut most_flows: usize) -> bool {
         while let Some(event) = net.poll_event() {
             if is_current(&Notice::Event(event), &self.outdated) {
-                if let Event::Saved { key, .. } = event {
-                    self.saved
-                        .extend(net.saved_meta(key).map(|meta| (key, meta)));
+                if let Event::Saved { key, copy } = event {
+                    self.saved.insert(key, copy);
                 }
                 self.notices.push_back(Notice::Event(event));
             }
@@ -314,13 +323,21 @@ impl Port {
             Command::Cancel(key) => net.cancel(key),
             Command::Forget(key) => {
                 net.forget(key);
-                net.touched.insert(key.ticket);
-                (self.notices).push_back(Notice::Event(Event::WantsRoom(key.ticket)));
+                self.recount(net, key.ticket);
+            }
+            Command::Keep(key, copy) => {
+                net.keep(key, *copy);
+                self.recount(net, key.ticket);
             }
             Command::Allow(ticket, bytes) => net.allow(now, ticket, bytes),
             Command::Close(ticket) => net.close(ticket),
             Command::StrainedTimeout(timeout) => net.set_strained_timeout(timeout),
         }
+    }
+
+    fn recount(&mut self, net: &mut Transport, ticket: Ticket) {
+        net.touched.insert(ticket);
+        (self.notices).push_back(Notice::Event(Event::WantsRoom(ticket)));
     }
 
     fn look_at(&mut self, now: Nanos, net: &mut Transport) {

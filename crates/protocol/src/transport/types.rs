@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::level::Level;
 use super::marks::Span;
-use super::pieces::{Piece, SourceRef};
-use crate::{FlowKey, FlowMeta, HostId, Nanos, Ticket};
+use super::pieces::{FlowCopy, Piece, SourceRef};
+use crate::{Digest, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What every participant is told about a coflow, and ranks it by. Loads leave out flows within
 /// one host.
@@ -115,15 +115,24 @@ pub enum Event {
     /// This host has durably stored the whole flow. Raised once, and never for a restored one.
     Saved {
         key: FlowKey,
-        length: u64,
+        copy: FlowCopy,
     },
     /// The receiver acknowledged the whole flow as durable.
     Delivered {
         key: FlowKey,
+        digest: Option<Digest>,
     },
-    /// The sender offered other bytes than those that this host has begun to store.
+    /// The sender offered bytes that cannot be joined with those that this host has begun to store.
     Changed {
+        /// With the number of the copy.
         key: FlowKey,
+        sender: HostId,
+        resized: bool,
+    },
+    /// The sender offered a flow that is saved here, and says which digest it must have.
+    Claimed {
+        key: FlowKey,
+        meta: FlowMeta,
         sender: HostId,
     },
     AppendEmpty(Piece),

@@ -22,6 +22,7 @@ pub enum Input {
     Packet(HostId, Packet),
     Saved(Piece),
     Persisted(u64),
+    Reread(FlowKey),
     Freed,
 }
 
@@ -45,8 +46,16 @@ pub struct Cluster {
     pub caller: Caller,
     pub hosts: BTreeMap<HostId, Host>,
     pub disks: BTreeMap<HostId, Disk>,
-    /// Stamps by path, 0 where not listed. `None` is a file that does not exist.
+    /// Versions by path, 0 where not listed. `None` is a file that does not exist.
     pub files: BTreeMap<String, Option<u64>>,
+    /// Paths whose next read finds that a writer has been there.
+    pub touched: BTreeSet<String>,
+    /// By host and token, each opening's path, and the version that it gives unless it was checked.
+    openings: BTreeMap<(HostId, u64), (String, u64, bool)>,
+    /// How often sources were read for their digests.
+    pub checks: u32,
+    /// Copies that cannot be read.
+    pub unreadable: BTreeSet<FlowKey>,
     /// Hosts whose sources never open.
     pub hung: BTreeSet<HostId>,
     pub flow_bytes: u64,
@@ -54,9 +63,8 @@ pub struct Cluster {
     /// May make up a packet to arrive just before each real one.
     pub forger: Option<Forger>,
     pub clock_jumps: BTreeMap<HostId, i64>,
-    /// If set, hosts hear the checksum of each flow that they save, after missing this many.
-    pub checksums_missed: Option<u32>,
-    pub checksum: u32,
+    /// Stores know a flow's digest only once they have read it again, as after a restart.
+    pub digests_need_a_read: bool,
     /// The disks of limited size, whose hosts hear of each change in their free space.
     pub capacities: BTreeMap<HostId, u64>,
     /// Every control datagram sent.
@@ -91,13 +99,16 @@ impl Cluster {
             hosts: BTreeMap::new(),
             disks: BTreeMap::new(),
             files: BTreeMap::new(),
+            touched: BTreeSet::new(),
+            openings: BTreeMap::new(),
+            checks: 0,
+            unreadable: BTreeSet::new(),
             hung: BTreeSet::new(),
             flow_bytes: FLOW_BYTES,
             network: Network::new(HOP, 1),
             forger: None,
             clock_jumps: BTreeMap::new(),
-            checksums_missed: None,
-            checksum: 7,
+            digests_need_a_read: false,
             capacities: BTreeMap::new(),
             datagrams: Vec::new(),
             unknown: BTreeSet::new(),
@@ -254,7 +265,12 @@ impl Cluster {
     }
 
     fn receive(&mut self, from: HostId, to: HostId, packet: Packet) {
-        let Burst { header, length, .. } = match packet {
+        let Burst {
+            header,
+            length,
+            source,
+            ..
+        } = match packet {
             Packet::Data(burst) => burst,
             Packet::Datagram(bytes) => {
                 return self.on(to, |host, now| host.handle_datagram(now, from, &bytes));
@@ -267,8 +283,20 @@ impl Cluster {
             assert!(skip + piece.length <= length);
             // Wherever a host restarts, flows are so small that each is one piece.
             let (Piece { key, meta, .. }, durable) = (piece, piece.meta.length);
-            let disk = self.disks.entry(to).or_default();
-            disk.flows.insert(key, StoredFlow { key, meta, durable });
+            let version = self
+                .openings
+                .get(&(from, source.token))
+                .map_or(0, |opening| opening.1);
+            let (disk, sums) = (self.disks.entry(to).or_default(), Some(sums_of(version)));
+            disk.flows.insert(
+                key,
+                StoredFlow {
+                    key,
+                    meta,
+                    durable,
+                    sums,
+                },
+            );
             self.after_sync(to, Input::Saved(piece));
         }
     }
@@ -283,14 +311,19 @@ impl Cluster {
             }
             Input::Persisted(token) => self.on(to, |host, now| host.handle_persisted(now, token)),
             Input::Saved(piece) => {
-                let checksum = self.checksum;
-                match &mut self.checksums_missed {
-                    Some(0) => self.on(to, |host, _| host.handle_checksum(piece.key, checksum)),
-                    Some(left) => *left -= 1,
-                    None => {}
-                }
+                let stored = self.disks[&to].flows.get(&piece.key);
+                let mut sums = stored.and_then(|flow| flow.sums).unwrap_or(sums_of(0));
+                sums.digest.take_if(|_| self.digests_need_a_read);
+                self.on(to, |host, _| host.handle_whole(piece.key, sums));
                 self.on(to, |host, now| host.handle_saved(now, piece));
                 self.report_space(to);
+            }
+            Input::Reread(key) => {
+                let stored = self.disks[&to].flows.get(&key);
+                let sums = stored
+                    .and_then(|flow| flow.sums)
+                    .filter(|_| !self.unreadable.contains(&key));
+                self.on(to, |host, now| host.handle_reread(now, key, sums));
             }
             Input::Freed => self.report_space(to),
         }
@@ -331,12 +364,33 @@ impl Cluster {
                 }
                 Packet::Datagram(_) => {}
                 Packet::Data(burst) => {
-                    assert!(burst.offset + u64::from(burst.length) <= self.flow_bytes)
+                    assert!(burst.offset + u64::from(burst.length) <= self.flow_bytes);
+                    if !self.read_source(from, burst.source.token) {
+                        continue;
+                    }
                 }
             }
             self.network.send(self.now, from, to, packet);
         }
         panic!("host {from} never runs out of work");
+    }
+
+    /// Returns false if the source's guard fails.
+    fn read_source(&mut self, host: HostId, token: u64) -> bool {
+        let Some((path, version, checked)) = self.openings.get_mut(&(host, token)) else {
+            return true;
+        };
+        let now = self.files.get(path).copied().flatten().unwrap_or(0);
+        if *checked || (*version == now && !self.touched.remove(path)) {
+            *version = now;
+            return true;
+        }
+        let (doubt, host) = (
+            Error::new(Code::SourceChanged, "?"),
+            self.hosts.get_mut(&host),
+        );
+        host.unwrap().handle_source(self.now, token, Err(doubt));
+        false
     }
 
     fn carry_out(&mut self, host: HostId, output: Output) {
@@ -354,6 +408,7 @@ impl Cluster {
             Output::Unknown { peer, sent } => _ = self.unknown.insert((host, peer, sent)),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
+            Output::Reread(key) => self.after_sync(host, Input::Reread(key)),
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
                 self.after_sync(host, Input::Freed);
@@ -365,11 +420,26 @@ impl Cluster {
                 source: Source::Partitioned { path, .. },
                 parts,
                 late,
+                check,
                 ..
             } => {
                 let lengths = vec![self.flow_bytes; parts as usize];
                 let found = self.files.get(&path).copied().unwrap_or(Some(0));
-                let result = found.map(|stamp| SourceInfo { lengths, stamp });
+                let result = found.map(|version| {
+                    self.openings
+                        .insert((host, token), (path.clone(), version, check));
+                    self.checks += u32::from(check);
+                    let digests = sums_of(version)
+                        .digest
+                        .filter(|_| check)
+                        .into_iter()
+                        .cycle();
+                    SourceInfo {
+                        lengths,
+                        opening: self.now,
+                        digests: digests.take(parts as usize).collect(),
+                    }
+                });
                 if result.is_some() || !late {
                     let result = result.ok_or(Error::new(Code::SourceMissing, path));
                     self.hosts
@@ -381,6 +451,12 @@ impl Cluster {
             Output::OpenSource { .. } | Output::CloseSource { .. } | Output::Blame { .. } => {}
         }
     }
+}
+
+/// Of a flow from this version of a file. Every version has the same CRC.
+pub fn sums_of(version: u64) -> Checksums {
+    let digest = Some(u128::from(version).into());
+    Checksums { crc32c: 7, digest }
 }
 
 /// One flow from each sender to each receiver. Host `h` sends the file `data-h`.

@@ -316,19 +316,3 @@ fn malformed_datagrams_do_not_stop_a_host() {
         Some(Verdict::Complete)
     );
 }
-
-/// A store has no checksum for a flow that several boots wrote in overlapping pieces.
-#[test]
-fn a_touched_source_is_fetched_again_if_its_copy_has_no_checksum() {
-    let mut cluster = Cluster::new(6);
-    cluster.checksums_missed = Some(0);
-    let id = cluster.submit(0, shuffle(&[1], &[2]));
-    cluster.ok(0, id, Call::Wait);
-    cluster.sleep(SECOND);
-    cluster.files.insert("data-1".into(), Some(1));
-    cluster.disks.get_mut(&2).unwrap().flows.clear();
-    cluster.checksums_missed = Some(1);
-    cluster.boot(2);
-    let found = cluster.call(2, id, locate(0, 0));
-    assert!(matches!(found, Response::Located { .. }), "{found:?}");
-}

@@ -4,6 +4,7 @@ mod accounts;
 mod calls;
 mod clocks;
 mod cluster;
+mod content;
 mod cost;
 mod cuts;
 mod faults;

@@ -188,11 +188,14 @@ fn many_flows_come_framed_and_a_failure_among_them_is_an_error() {
 
 #[test]
 fn damage_in_the_middle_of_a_read_is_mended_or_reported() {
-    let site = Site::running(4, 1.0);
+    let mut site = Site::running(4, 1.0);
     let (path, bytes) = site.source("a", 12_000_000);
     let id = site.run(0, "submit --flow 1:0:in/a --wait").unwrap();
-    let damage = || {
-        let needle = &bytes[11_000_000..][..32];
+    // A running store may serve a frame that it has just written from memory.
+    let damage = |site: &mut Site| {
+        site.stop(0, rustix::process::Signal::TERM);
+        // Pieces are cut at each MiB, so none is cut just after.
+        let needle = &bytes[10 << 20..][..8];
         let mut copies = 0;
         for entry in fs::read_dir(site.path("host-0/data")).unwrap() {
             let path = entry.unwrap().path();
@@ -208,12 +211,13 @@ fn damage_in_the_middle_of_a_read_is_mended_or_reported() {
             }
         }
         assert!(copies > 0);
+        site.start(0);
     };
-    damage();
+    damage(&mut site);
     site.run(0, &format!("read {id} 0 -o out")).unwrap();
     assert!(fs::read(site.path("out")).unwrap() == bytes);
 
-    damage();
+    damage(&mut site);
     fs::remove_file(path).unwrap();
     block_on(async {
         let reader = site

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
@@ -93,19 +94,39 @@ fn every_read_names_its_version() {
     block_on(async {
         let (offset, crc32c) = (4, 0xe306_9283);
         let reader = client.read_from(id, FIRST, offset).await.unwrap();
-        assert_eq!(reader.position(), Position { offset, crc32c });
+        let digest = Digest(tagflow_store::digest::of(b"123456789").0);
+        let position = Position {
+            offset,
+            crc32c,
+            digest,
+        };
+        assert_eq!(reader.position(), position);
         let mut many = client
             .read_many(id, &[FlowRange::single(FIRST)])
             .await
             .unwrap();
         many.next_flow().await.unwrap();
-        assert_eq!(many.position().crc32c, crc32c);
+        assert_eq!(
+            many.position(),
+            Position {
+                offset: 0,
+                ..position
+            }
+        );
 
         let rest = client.resume(id, FIRST, reader.position()).await.unwrap();
         assert_eq!(rest.bytes().await.unwrap(), b"56789");
         for offset in [4, 9, 10] {
             let other = client
-                .resume(id, FIRST, Position { offset, crc32c: 1 })
+                .resume(
+                    id,
+                    FIRST,
+                    Position {
+                        offset,
+                        digest: Digest::default(),
+                        ..position
+                    },
+                )
                 .await;
             assert_eq!(other.err().unwrap().code(), Some(Code::SourceChanged));
         }
@@ -135,13 +156,9 @@ fn one_answer_does_not_go_on_with_another_version() {
     fs::remove_dir_all(site.path("host-2/data")).unwrap();
     fs::write(&path, vec![7; LARGE]).unwrap();
     lose_segments(&site, 1);
-    let other = site.command(1, &format!("read {id} 0 -o copy")).spawn();
-    until("the receiver has dropped its copy", || {
-        block_on(site.client(0).status(id)).unwrap().flows_saved == 0
-    });
     site.start(2);
-    assert!(other.unwrap().wait().unwrap().success());
-    assert!(fs::read(site.path("copy")).unwrap() == vec![7; LARGE]);
+    let error = site.run(1, &format!("read {id} 0 -o copy")).unwrap_err();
+    assert!(error.contains("source_changed"), "{error}");
     assert!(runtime.block_on(reader.bytes()).is_err());
 }
 
@@ -189,7 +206,7 @@ fn a_source_that_was_written_again_with_the_same_bytes_is_sent_again() {
         &|site| lose_segments(site, 1),
         &|site| lose_disk(site, 1, || ()),
         &|site| {
-            // What is left of the flow has the stamp of the time before.
+            // What is left of the flow is from the time before.
             site.stop(1, Signal::TERM);
             cut_segments(site, 1, 2_500_000);
             site.start(1);
@@ -234,5 +251,129 @@ fn one_read_outlasts_the_deletion_of_a_segment_that_is_being_written() {
     let site = Site::running(3, 10.0);
     let (id, _, bytes) = two_flows(&site);
     segments(&site, 1).for_each(|path| fs::remove_file(path).unwrap());
+    assert!(read(&site, id, 0).unwrap() == bytes);
+}
+
+/// 4 KiB pages that each end in their own CRC-32C. Any two such files of one length share theirs.
+fn pages(letter: u8, count: usize) -> Vec<u8> {
+    let payload = [letter; 4_092];
+    let page = [&payload[..], &crc_fast::crc32_iscsi(&payload).to_le_bytes()];
+    page.concat().repeat(count)
+}
+
+/// Sends a file from host 2 to host 1, and disturbs it in mid-flow. Returns what a read then gives.
+fn disturbed(
+    site: &mut Site,
+    path: &str,
+    disturb: impl FnOnce(&mut Site),
+) -> Result<Vec<u8>, Error> {
+    let (id, front) = (new_id(), site.client(0));
+    let submission = Submission {
+        flows: vec![Flow::file(2, 1, path)],
+        ..Submission::default()
+    };
+    block_on(front.submit(id, &submission)).unwrap();
+    until("some of it is saved", || {
+        block_on(site.client(0).status(id)).unwrap().bytes_saved > 0
+    });
+    disturb(site);
+    let bytes = read(site, id, 0);
+    let state = block_on(site.client(0).wait(id)).unwrap().state;
+    assert_eq!(state == State::Complete, bytes.is_ok());
+    bytes
+}
+
+#[test]
+fn the_bytes_decide_whether_a_source_changed_in_mid_flow() {
+    let mut site = Site::running(4, 0.1);
+    let (old, new) = (pages(b'A', 1_500), pages(b'B', 1_500));
+    let path = site.path("in/a").to_str().unwrap().to_owned();
+    let open = || fs::File::options().write(true).open(&path).unwrap();
+    let write = |bytes: &[u8]| open().write_all_at(bytes, 0).unwrap();
+    let restarts: [fn(&mut Site); 3] = [
+        |_| {},
+        |site| {
+            site.stop(2, Signal::KILL);
+            site.start(2);
+        },
+        |site| {
+            site.stop(1, Signal::KILL);
+            site.start(1);
+        },
+    ];
+    for restart in restarts {
+        fs::write(&path, &old).unwrap();
+        let same = disturbed(&mut site, &path, |site| {
+            write(&old);
+            restart(site);
+        });
+        assert!(same.unwrap() == old);
+        match disturbed(&mut site, &path, |site| {
+            write(&new);
+            restart(site);
+        }) {
+            Ok(bytes) => assert!(bytes == old || bytes == new),
+            Err(error) => assert_eq!(error.code(), Some(Code::SourceChanged)),
+        }
+    }
+    // With a writer from the start, it has its digest before any of it is sent.
+    fs::write(&path, &old).unwrap();
+    let _writer = open();
+    let read = disturbed(&mut site, &path, |_| write(&new));
+    assert!(read.is_err() || read.unwrap() == old);
+}
+
+#[test]
+fn a_source_with_the_same_crc_is_not_taken_for_the_verdicts() {
+    let mut site = Site::running(4, 10.0);
+    let path = site.path("in/a");
+    fs::write(&path, pages(b'A', 1)).unwrap();
+    let id = complete(&site, vec![Flow::file(2, 1, path.to_str().unwrap())]);
+    fs::write(&path, pages(b'B', 1)).unwrap();
+    lose_segments(&site, 1);
+    assert_eq!(read(&site, id, 0).unwrap_err().code(), Some(Code::DataLost));
+    lose_disk(&mut site, 1, || ());
+    assert_eq!(read(&site, id, 0).unwrap_err().code(), Some(Code::DataLost));
+}
+
+#[test]
+fn an_offset_alone_is_refused_once_the_flow_could_have_another_version() {
+    let mut site = Site::running(4, 10.0);
+    let (id, _) = unsealed(&site);
+    let from = |site: &Site| {
+        block_on(async { Ok::<_, Error>(site.client(1).read_from(id, FIRST, 5).await?.position()) })
+    };
+    let position = from(&site).unwrap();
+    site.stop(1, Signal::KILL);
+    site.start(1);
+    assert_eq!(from(&site).unwrap(), position);
+    lose_disk(&mut site, 1, || ());
+    assert_eq!(from(&site).unwrap_err().code(), Some(Code::SourceChanged));
+    let resumed = block_on(async {
+        site.client(1)
+            .resume(id, FIRST, position)
+            .await?
+            .bytes()
+            .await
+    });
+    assert_eq!(resumed.unwrap().len(), LARGE - 5);
+}
+
+#[test]
+fn a_copy_outlasts_a_read_error_though_its_source_is_gone() {
+    let mut site = Site::running(4, 10.0);
+    let (id, path, bytes) = two_flows(&site);
+    site.stop(1, Signal::TERM);
+    site.start(1);
+    fs::remove_file(path).unwrap();
+    let away = |path: &PathBuf| site.path("in").join(path.file_name().unwrap());
+    let segments: Vec<_> = segments(&site, 1).collect();
+    segments
+        .iter()
+        .for_each(|path| fs::rename(path, away(path)).unwrap());
+    assert_eq!(read(&site, id, 0).unwrap_err().code(), Some(Code::DataLost));
+    segments
+        .iter()
+        .for_each(|path| fs::rename(away(path), path).unwrap());
     assert!(read(&site, id, 0).unwrap() == bytes);
 }

@@ -234,7 +234,8 @@ fn resumes(history: &History) -> Breaches {
                     let no_source = excuses.spoiled.contains(&flow.coflow)
                         || excuses.out_of_reach(at, flow.coflow, Some(from));
                     let no_room = *cause == Cause::NoSpace && excuses.short_of_room;
-                    excuses.forgetful.contains(&to) && (no_source || no_room)
+                    let no_proof = excuses.lacks_proof(at, flow.coflow, (from, to), cause);
+                    excuses.forgetful.contains(&to) && (no_source || no_room || no_proof)
                 });
                 if !excused {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
@@ -342,6 +343,7 @@ struct Excuses {
     limited: BTreeSet<Coflow>,
     impossible: BTreeSet<Coflow>,
     forgetful: BTreeSet<Host>,
+    restarted: BTreeSet<Host>,
     short_of_room: bool,
     /// The sender and receiver of each flow.
     pairs: BTreeSet<(Coflow, Host, Host)>,
@@ -365,6 +367,7 @@ impl Excuses {
             Event::Written { flow, from, to, .. } => {
                 _ = self.pairs.insert((flow.coflow, *from, *to))
             }
+            Event::Booted { host, .. } if at > 0.0 => _ = self.restarted.insert(*host),
             Event::Lapsing { coflow } => _ = self.lapsed.insert(*coflow),
             Event::Cancelling { coflow } => _ = self.cancelled.insert(*coflow),
             Event::Leaving { coflow } => _ = self.left.insert(*coflow),
@@ -391,6 +394,23 @@ impl Excuses {
     fn out_of_reach(&self, now: f64, coflow: Coflow, host: Option<Host>) -> bool {
         let crosses = |from, to| self.pairs.contains(&(coflow, from, to));
         self.outages.out_of_reach_ms(now, host, crosses) > self.patience_ms
+    }
+
+    /// A sender that has forgotten a flow's digest leaves its receiver to prove it, which takes
+    /// all the flows of the receiver's other senders.
+    fn lacks_proof(
+        &self,
+        now: f64,
+        coflow: Coflow,
+        (from, to): (Host, Host),
+        cause: &Cause,
+    ) -> bool {
+        let &Cause::HostLost(Some(other)) = cause else {
+            return false;
+        };
+        (self.restarted.contains(&from) || self.forgetful.contains(&from))
+            && self.pairs.contains(&(coflow, other, to))
+            && self.out_of_reach(now, coflow, Some(other))
     }
 
     /// Whether an outage of the host ended so recently that its verdict may still be on the way.

@@ -216,7 +216,7 @@ impl Chaos<'_> {
         let answered = match (response, call.ask) {
             (response, Ask::Sweep) => self.swept(world.now, &call, response),
             (Response::Status(status), _) => self.status(world.now, &call, status),
-            (Response::Located { key, length }, Ask::Read(id)) => {
+            (Response::Located { key, length, .. }, Ask::Read(id)) => {
                 self.read(world, &call, id, key, length)
             }
             (Response::Error(error), _) => self.error(world.now, &call, error),
@@ -318,7 +318,8 @@ impl Chaos<'_> {
             world.input(call.host, Input::Damage(key));
             return false;
         }
-        let whole = replica.filter(|replica| replica.held.prefix() == length && key.flow == id);
+        let whole = replica
+            .filter(|replica| replica.held.prefix() == length && key.with_copy(0).flow == id);
         let version = whole.and_then(|replica| replica.version);
         let result = Ok(content(length, version));
         self.recorder.record(

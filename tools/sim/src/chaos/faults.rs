@@ -113,7 +113,7 @@ impl Chaos<'_> {
         }
     }
 
-    /// Rewrites or removes a file that a live job has on `host`.
+    /// Touches, rewrites or removes a file that a live job has on `host`.
     fn change_source(&mut self, world: &mut World, host: HostId) {
         let live = self.jobs.iter().enumerate();
         let live =
@@ -130,7 +130,12 @@ impl Chaos<'_> {
         let Some((number, entry)) = self.rng.choose_multiple(files, 1).pop() else {
             return;
         };
+        let first = self.jobs[number].first_flow(entry);
         let file = &mut self.jobs[number].files[entry];
+        if self.rng.u32(..3) == 0 {
+            // That excuses nothing.
+            return (world.node_mut(host)).change_source(number as u32, first, file.version);
+        }
         file.version += 1;
         match self.rng.u32(..3) {
             0 => file.removed = true,
@@ -144,9 +149,11 @@ impl Chaos<'_> {
             },
         );
         self.record_file(world.now, number, entry);
-        world
-            .node_mut(host)
-            .change_source(number as u32, self.jobs[number].first_flow(entry));
+        world.node_mut(host).change_source(
+            number as u32,
+            first,
+            self.jobs[number].files[entry].version,
+        );
     }
 }
 

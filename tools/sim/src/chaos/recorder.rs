@@ -25,13 +25,16 @@ enum Note {
     Booted(HostId, Vec<StoredFlow>),
 }
 
+/// A copy's number, and the note that a next piece in order may extend.
+type Latest = (u8, Option<usize>);
+
 #[derive(Default)]
 pub struct Recorder {
     pub outages: Outages,
     notes: Vec<(Nanos, Note)>,
     winners: BTreeMap<Ticket, Coflow>,
-    /// The flows on each disk, with the note that a next piece in order may extend.
-    stored: BTreeMap<(HostId, Ticket), BTreeMap<FlowId, Option<usize>>>,
+    /// The flows on each disk, with their latest copies.
+    stored: BTreeMap<(HostId, Ticket), BTreeMap<FlowId, Latest>>,
     admitted: BTreeSet<(Coflow, Ticket)>,
 }
 
@@ -66,9 +69,14 @@ impl Recorder {
 
     pub fn written(&mut self, now: Nanos, host: HostId, written: Written) {
         let (piece, origin) = (written.append.piece, written.append.origin);
-        let key = piece.key;
+        let (key, copy) = (piece.key.with_copy(0), piece.key.copy());
         let flows = self.stored.entry((host, key.ticket)).or_default();
-        let latest = flows.entry(key.flow).or_default();
+        let (current, latest) = flows.entry(key.flow).or_insert((copy, None));
+        if std::mem::replace(current, copy) != copy {
+            // A replacement starts afresh.
+            *latest = None;
+            self.notes.push((now, Note::Discarded(key)));
+        }
         let source = |origin: Option<Origin>| origin.map(|o| (o.coflow, o.salt, o.flow));
         match latest.map(|note| &mut self.notes[note].1) {
             Some(Note::Stored {
@@ -106,19 +114,24 @@ impl Recorder {
 
     pub fn discarded(&mut self, now: Nanos, host: HostId, ticket: Ticket, only: Option<FlowId>) {
         let flows = self.stored.entry((host, ticket)).or_default();
-        for (flow, _) in flows.extract_if(.., |&flow, _| only.is_none_or(|only| only == flow)) {
+        let is_gone = |&flow: &FlowId, &mut (copy, _): &mut Latest| {
+            only.is_none_or(|only| only == FlowKey { ticket, flow }.with_copy(copy).flow)
+        };
+        for (flow, _) in flows.extract_if(.., is_gone) {
             self.notes
                 .push((now, Note::Discarded(FlowKey { ticket, flow })));
         }
     }
 
-    pub fn booted(&mut self, now: Nanos, host: HostId, found: Vec<StoredFlow>) {
+    pub fn booted(&mut self, now: Nanos, host: HostId, mut found: Vec<StoredFlow>) {
         self.stored.retain(|place, _| place.0 != host);
-        for FlowKey { ticket, flow } in found.iter().map(|stored| stored.key) {
-            self.stored
-                .entry((host, ticket))
-                .or_default()
-                .insert(flow, None);
+        // Of two copies the last counts, and a whole one before any other.
+        found.sort_by_key(|stored| (stored.whole().is_some(), stored.key));
+        for stored in &mut found {
+            let copy = stored.key.copy();
+            stored.key = stored.key.with_copy(0);
+            let flows = self.stored.entry((host, stored.key.ticket)).or_default();
+            flows.insert(stored.key.flow, (copy, None));
         }
         self.notes.push((now, Note::Booted(host, found)));
     }

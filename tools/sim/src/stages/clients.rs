@@ -294,7 +294,7 @@ impl<'a> Clients<'a> {
     fn written(&mut self, world: &World, host: HostId, written: Written) {
         let (piece, origin) = (written.append.piece, written.append.origin);
         // An empty flow has only its source's stamp to say where it came from.
-        let stamped = piece.meta.stamp.opening().unwrap_or(0) as usize;
+        let stamped = piece.meta.stamp.opening().unwrap_or(0) as u32 as usize;
         let number = origin.map_or(stamped, |origin| origin.coflow as usize);
         let stage = &self.cast.workload.stages[number];
         let FlowId { batch, index } = piece.key.flow;

@@ -11,7 +11,9 @@ use fastrand::Rng;
 use rustc_hash::FxHashMap;
 use tagflow_protocol::io::{Concern, Piece, StoredFlow};
 use tagflow_protocol::transport::Ranges;
-use tagflow_protocol::{FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket};
+use tagflow_protocol::{
+    Checksums, Digest, FlowId, FlowKey, FlowMeta, MILLISECOND, Nanos, SECOND, Ticket,
+};
 
 use super::{NEVER, Origin};
 
@@ -43,9 +45,25 @@ pub struct Replica {
     pub version: Option<u32>,
     /// A bit has flipped, which the next read will notice.
     pub damaged: bool,
+    /// The store has its digest, or will once it is whole.
+    pub digested: bool,
+}
+
+/// Stands for that of a flow's bytes, which are those of one version of its source or a mixture.
+pub fn digest_of(length: u64, version: Option<u32>) -> Digest {
+    let version = version.map_or(u64::MAX, u64::from);
+    u128::from(if length == 0 { 0 } else { version }).into()
 }
 
 impl Replica {
+    /// Every version has the same CRC.
+    pub fn sums(&self) -> Option<Checksums> {
+        let digest = self
+            .digested
+            .then(|| digest_of(self.meta.length, self.version));
+        (self.held.prefix() == self.meta.length).then_some(Checksums { crc32c: 0, digest })
+    }
+
     /// Forgets everything from the first gap on, and from `end` on.
     pub fn truncate(&mut self, end: u64) {
         self.held = Ranges::up_to(self.held.prefix().min(end));
@@ -320,16 +338,25 @@ impl Image {
         self.flows.get(&key.ticket)?.get(&key.flow)
     }
 
+    pub fn reread(&mut self, key: FlowKey) -> Option<Checksums> {
+        let replica = self.flows.get_mut(&key.ticket)?.get_mut(&key.flow);
+        let replica = replica.filter(|replica| !replica.damaged)?;
+        replica.digested = true;
+        replica.sums()
+    }
+
     /// The flows as a starting host finds them.
     pub fn recover(&mut self) -> Vec<StoredFlow> {
         let mut found = Vec::new();
         for (&ticket, flows) in &mut self.flows {
             for (&flow, replica) in flows {
                 replica.truncate(u64::MAX);
+                replica.digested &= replica.held.prefix() == replica.meta.length;
                 found.push(StoredFlow {
                     key: FlowKey { ticket, flow },
                     meta: replica.meta,
                     durable: replica.held.prefix(),
+                    sums: replica.sums(),
                 });
             }
         }
@@ -355,10 +382,12 @@ impl Image {
                 held: Ranges::default(),
                 version,
                 damaged: false,
+                digested: true,
             }
         });
-        if (replica.version, replica.meta) != (version, meta) {
-            replica.version = None;
+        match replica.meta.joined(meta) {
+            Some(joined) if replica.version == version => replica.meta = joined,
+            joined => (replica.meta, replica.version) = (joined.unwrap_or(meta), None),
         }
         let range = offset..offset + u64::from(length);
         let fresh = match length {

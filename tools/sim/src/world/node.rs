@@ -8,9 +8,11 @@ use tagflow_protocol::control::{self, Racks, Stats};
 use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
-use tagflow_protocol::{Config, FlowId, FlowKey, Host, HostId, Nanos, Ticket};
+use tagflow_protocol::{
+    Checksums, Config, FlowId, FlowKey, Host, HostId, MILLISECOND, Nanos, Ticket,
+};
 
-use super::disk::{Append, Disk, Done};
+use super::disk::{Append, Disk, Done, Replica, digest_of};
 use super::network::{Body, Packet, Port};
 use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Setup, SourceRequest, World};
 
@@ -20,6 +22,9 @@ const FREE_BYTES: u64 = 1 << 60;
 const SOCKET_PACKETS: usize = 256;
 /// A host that asks to be woken this often at one instant would hang a daemon too.
 const MOST_WAKES_AT_ONCE: u32 = 100_000;
+
+/// The longest that it takes to read a copy again.
+const REREAD: Nanos = 50 * MILLISECOND;
 
 /// Which bytes a packet stands for.
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +56,8 @@ pub enum Input {
     Abandon(RequestId),
     Source(u64, Box<Result<Opened, Error>>),
     Damage(FlowKey),
+    /// The boot with this number has read a copy again.
+    Reread(u32, FlowKey),
     /// The disk has filled up, or been freed.
     Space,
     /// Its configuration has another host list, or other racks.
@@ -59,9 +66,12 @@ pub enum Input {
 }
 
 enum SourceState {
-    Opening(Ticket),
+    /// With whether its digests are wanted.
+    Opening(Ticket, bool),
     Open(Origin),
-    /// Rewritten since it was opened, which the next read will notice.
+    /// It was read for its digests, so later reads give whatever it has by then.
+    Checked(Origin),
+    /// Touched or rewritten since it was opened, which the next read will notice.
     Changed,
 }
 
@@ -153,15 +163,18 @@ impl Node {
             .map_or(0, |process| process.sources.len())
     }
 
-    /// Notes that the source whose first flow is `first` has been rewritten.
-    pub fn change_source(&mut self, coflow: u32, first: FlowId) {
+    /// Notes that the source whose first flow is `first` has been touched, and is in this version.
+    pub fn change_source(&mut self, coflow: u32, first: FlowId, version: u32) {
         for source in self
             .process
             .iter_mut()
             .flat_map(|process| process.sources.values_mut())
         {
-            if matches!(source, SourceState::Open(o) if (o.coflow, o.flow) == (coflow, first)) {
-                *source = SourceState::Changed;
+            let is_it = |origin: &Origin| (origin.coflow, origin.flow) == (coflow, first);
+            match source {
+                SourceState::Open(origin) if is_it(origin) => *source = SourceState::Changed,
+                SourceState::Checked(origin) if is_it(origin) => origin.version = version,
+                _ => {}
             }
         }
     }
@@ -290,6 +303,8 @@ impl World {
                         };
                         node.disk.append(self.now, self.now - spread, append);
                         if self.setup.has_bug(Bug::AcknowledgesBeforeSync) {
+                            let digest = Some(digest_of(piece.meta.length, Some(origin.version)));
+                            host.handle_whole(piece.key, Checksums { crc32c: 0, digest });
                             host.handle_saved(now, piece);
                         }
                     }
@@ -308,6 +323,10 @@ impl World {
             }
             Input::Drain(draining) => host.set_draining(draining),
             Input::Damage(key) => host.handle_damage(now, key),
+            Input::Reread(boot, key) if boot == node.boots => {
+                host.handle_reread(now, key, node.disk.image.reread(key))
+            }
+            Input::Reread(..) => {}
             Input::Space => {
                 host.handle_free_space(now, if node.disk.full { 0 } else { FREE_BYTES })
             }
@@ -340,6 +359,11 @@ impl World {
                 Done::Piece(piece, written) => {
                     self.notices
                         .extend(written.map(|written| (id, Notice::Written(written))));
+                    let whole = written.filter(|written| written.whole);
+                    let replica = whole.and_then(|_| node.disk.image.replica(piece.key));
+                    if let Some(sums) = replica.and_then(Replica::sums) {
+                        process.host.handle_whole(piece.key, sums);
+                    }
                     if !self.setup.has_bug(Bug::AcknowledgesBeforeSync) {
                         process.host.handle_saved(now, piece);
                     }
@@ -409,6 +433,10 @@ impl World {
                 process.sources.remove(&token);
                 return;
             }
+            Output::Reread(key) => {
+                let (at, input) = (now + node.rng.u64(..REREAD), Input::Reread(node.boots, key));
+                return self.schedule(id, at, id, Action::Input(input));
+            }
             Output::DiscardFlow(key) => {
                 node.disk.discard(now, key.ticket, Some(key.flow));
                 Notice::Discarded(key.ticket, Some(key.flow))
@@ -424,8 +452,11 @@ impl World {
                 source,
                 parts,
                 late,
+                check,
             } => {
-                process.sources.insert(token, SourceState::Opening(ticket));
+                process
+                    .sources
+                    .insert(token, SourceState::Opening(ticket, check));
                 let request = SourceRequest {
                     token,
                     boot: node.boots,
@@ -476,7 +507,7 @@ fn with_racks(setup: &Setup, racks: &Option<Racks>) -> control::Config {
 
 impl Process {
     fn source_opened(&mut self, now: Nanos, token: u64, result: Result<Opened, Error>) {
-        let Some(&SourceState::Opening(ticket)) = self.sources.get(&token) else {
+        let Some(&SourceState::Opening(ticket, check)) = self.sources.get(&token) else {
             return;
         };
         let info = result.map(
@@ -493,10 +524,20 @@ impl Process {
                     version,
                     offset: 0,
                 };
-                self.sources.insert(token, SourceState::Open(origin));
+                let state = if check {
+                    SourceState::Checked
+                } else {
+                    SourceState::Open
+                };
+                self.sources.insert(token, state(origin));
+                let digests = lengths.iter().filter(|_| check);
                 SourceInfo {
+                    digests: digests
+                        .map(|&length| digest_of(length, Some(version)))
+                        .collect(),
                     lengths,
-                    stamp: u64::from(version),
+                    // As long on the wire as the daemon's.
+                    opening: u64::from(version) | 1 << 32,
                 }
             },
         );
@@ -508,11 +549,11 @@ impl Process {
 
     fn read(&mut self, now: Nanos, burst: &Burst) -> Option<Origin> {
         match *self.sources.get(&burst.source.token)? {
-            SourceState::Open(mut origin) => {
+            SourceState::Open(mut origin) | SourceState::Checked(mut origin) => {
                 origin.flow.index += burst.source.part;
                 Some(origin)
             }
-            SourceState::Opening(_) => None,
+            SourceState::Opening(..) => None,
             SourceState::Changed => {
                 let error = Error {
                     code: Code::SourceChanged,

@@ -1,5 +1,6 @@
 package tagflow.spark;
 
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,11 +11,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedInputStream;
 import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.unsafe.Platform;
 import org.apache.spark.util.TaskCompletionListener;
+import org.sparkproject.guava.hash.Hasher;
+import org.sparkproject.guava.hash.Hashing;
 import tagflow.spark.Read.Block;
 
 /**
@@ -171,7 +172,10 @@ final class FlowBlocks implements Iterator<InputStream> {
    */
   private final class Stored extends BulkInputStream {
     private final Deque<Part> unread;
-    private final CRC32C handedOut = new CRC32C();
+
+    /** Has the first block's bytes before {@link #position}, unless there are none. */
+    private Hasher handedOut;
+
     private long position;
     private InputStream fetched;
 
@@ -206,16 +210,23 @@ final class FlowBlocks implements Iterator<InputStream> {
       } else {
         read.metrics().incLocalBytesRead(count);
       }
-      handedOut.update(into, offset, count);
+      if (position + count < unread.element().length()) {
+        handedOut = handedOut == null ? Hashing.murmur3_128().newHasher() : handedOut;
+        handedOut.putBytes(into, offset, count);
+      }
       return consume(count);
     }
 
     private int readFetched(byte[] into, int offset, int length) throws IOException {
       if (fetched == null) {
         fetched = read.fetchStored(unread.element().block());
-        var skipped = new CheckedInputStream(fetched, new CRC32C());
-        skipped.skipNBytes(position);
-        if (skipped.getChecksum().getValue() != handedOut.getValue()) {
+        Hasher skipped = Hashing.murmur3_128().newHasher();
+        for (long left = position; left > 0; left -= BUFFER_BYTES) {
+          byte[] bytes = new byte[(int) Math.min(left, BUFFER_BYTES)];
+          new DataInputStream(fetched).readFully(bytes);
+          skipped.putBytes(bytes);
+        }
+        if (handedOut != null && !skipped.hash().equals(handedOut.hash())) {
           throw new IOException(unread.element().block().id() + " changed while it was being read");
         }
       }
@@ -239,7 +250,7 @@ final class FlowBlocks implements Iterator<InputStream> {
       if (position == unread.element().length()) {
         unread.remove();
         position = 0;
-        handedOut.reset();
+        handedOut = null;
       }
       return count;
     }

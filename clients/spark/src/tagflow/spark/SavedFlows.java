@@ -4,6 +4,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import tagflow.spark.Messages.Failure;
 
 /**
  * Adds a read's batches, and gives their flows' bytes in the order that this host's daemon saves
- * them. If it restarts, reading goes on from the same byte, if the flow's checksum is the same.
+ * them. If it restarts, reading goes on from the same byte, if the flow's digest is the same.
  */
 final class SavedFlows implements Flows {
   private record Id(int batch, int index) {
@@ -42,7 +43,7 @@ final class SavedFlows implements Flows {
 
   private Id flow;
   private long length;
-  private long crc32c;
+  private byte[] digest;
   private long position;
 
   SavedFlows(Router router, List<Batch> batches) {
@@ -115,14 +116,15 @@ final class SavedFlows implements Flows {
       }
       List<Object> wanted = new ArrayList<>();
       unstarted.keySet().forEach(id -> wanted.add(Map.of("batch", id.batch, "index", id.index)));
-      var request = Map.of("flows", wanted, "any_order", true, "checksums", true);
+      var request = Map.of("flows", wanted, "any_order", true, "digests", true);
       response = daemon.send("POST", coflow, "/read", request, this::stopIfHopeless);
       framed = true;
     }
     var header = new DataInputStream(response.body);
     var id = new Id(header.readInt(), header.readInt());
     long size = header.readLong();
-    int identity = header.readInt();
+    byte[] identity = new byte[16];
+    header.readFully(identity);
     if (size == -1) {
       throw Daemon.refusal(response.body.readAllBytes());
     }
@@ -132,7 +134,7 @@ final class SavedFlows implements Flows {
     }
     flow = id;
     length = size;
-    crc32c = Integer.toUnsignedLong(identity);
+    digest = identity;
     position = 0;
     return place;
   }
@@ -157,7 +159,8 @@ final class SavedFlows implements Flows {
 
   private int readBody(byte[] into, int offset, int count) throws IOException, Unserved {
     if (response == null) {
-      String rest = "/flows/" + flow + "?offset=" + position + "&crc32c=" + crc32c;
+      String version = HexFormat.of().formatHex(digest);
+      String rest = "/flows/" + flow + "?offset=" + position + "&digest=" + version;
       response = daemon.send("GET", coflow, rest, null, () -> {});
       framed = false;
     }

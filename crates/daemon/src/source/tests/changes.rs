@@ -1,13 +1,13 @@
 //! Changes that move no time, and new times that come with no change.
 
 use std::os::unix::fs::PermissionsExt;
+use std::task::{Context, Poll, Waker};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
-use tagflow_protocol::FlowId;
+use tagflow_store::digest;
 
+use super::super::measure::{Measure, Pins};
 use super::*;
-
-const FIRST: FlowId = FlowId { batch: 0, index: 0 };
 
 /// A file's first byte, mapped for writing. The descriptor is closed.
 struct Mapped(*mut u8);
@@ -43,11 +43,11 @@ impl Drop for Mapped {
 }
 
 fn is_read_once(opened: &Opened) -> bool {
-    opened.runs.iter().all(|run| run.sums.is_empty())
+    opened.digests.is_empty()
 }
 
 #[test]
-fn a_store_through_a_map_that_was_dirty_at_the_start_is_seen() {
+fn a_file_with_a_map_that_was_dirty_at_the_start_gets_a_digest() {
     for mut disk in Disk::each() {
         let mapped = Mapped::new(&disk.write("in/a", "023456789"));
         mapped.increment();
@@ -55,9 +55,7 @@ fn a_store_through_a_map_that_was_dirty_at_the_start_is_seen() {
             let source = disk.extents(&[("in/a", 0, None)], crc32c);
             let opened = disk.open(source, 1).unwrap();
             assert_eq!(disk.read(&opened, 0).unwrap(), b"123456789");
-            mapped.increment();
-            assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
-            (0..255).for_each(|_| mapped.increment());
+            assert_eq!(opened.info().digests, [digest::of(b"123456789")]);
         }
     }
 }
@@ -97,67 +95,87 @@ fn a_new_closed_file_is_read_once_and_outlasts_a_new_mode_or_link() {
 }
 
 #[test]
-fn a_file_with_a_writer_is_checked_wherever_it_is_read() {
-    let mut disk = Disk::new();
-    let mut bytes = vec![0; 2_500_000];
-    let mut rng = fastrand::Rng::with_seed(1);
-    rng.fill(&mut bytes);
-    let writer = fs::File::options()
-        .write(true)
-        .open(disk.write("in/a", &bytes))
-        .unwrap();
-    let crc32c = Some(crc_fast::crc32_iscsi(&bytes[7..]));
-    let opened = disk
-        .open(disk.extents(&[("in/a", 7, None)], crc32c), 1)
-        .unwrap();
-    let mut cursor = Cursor::new(disk.roots.clone(), Wait::AsNeeded);
-    for _ in 0..200 {
-        let start = rng.usize(7..bytes.len());
-        let mut read = vec![0; rng.usize(1..70_000).min(bytes.len() - start)];
-        assert!(
-            cursor
-                .read(&opened, 0, start as u64 - 7, &mut read)
-                .unwrap()
-        );
-        assert!(read == bytes[start..][..read.len()]);
-    }
-    writer
-        .write_all_at(&[!bytes[2_499_999]], 2_499_999)
-        .unwrap();
-    assert!(cursor.read(&opened, 0, 2_499_992, &mut [0]).is_err());
-}
-
-#[test]
-fn a_source_keeps_its_stamp_when_its_writer_closes_it() {
+fn a_check_gives_the_digest_of_each_part() {
     for mut disk in Disk::each() {
-        let path = disk.write("in/a", "abc");
-        let writer = fs::File::options().write(true).open(&path).unwrap();
-        let first = disk.open(disk.whole("in/a"), 1).unwrap().info();
-        drop(writer);
-        disk.earlier = Some(Fingerprint::new(FIRST, &first));
-        assert_eq!(
-            disk.open(disk.whole("in/a"), 1).unwrap().info().stamp,
-            first.stamp
-        );
-        disk.write("in/a", "xyz");
-        assert_ne!(
-            disk.open(disk.whole("in/a"), 1).unwrap().info().stamp,
-            first.stamp
-        );
+        let mut bytes = vec![0; 700_000];
+        fastrand::Rng::with_seed(1).fill(&mut bytes);
+        let path = disk.write("in/data", &bytes);
+        disk.write_index("in/index", &[7, 300_001, 300_001, 699_999]);
+        let partitioned = Source::Partitioned {
+            path: disk.path("in/data"),
+            index: disk.path("in/index"),
+        };
+        let joined = disk.extents(&[("in/data", 600_000, None), ("in/data", 1, Some(5))], None);
+        disk.check = true;
+        for _writer in [
+            None,
+            Some(fs::File::options().write(true).open(&path).unwrap()),
+        ] {
+            let parts = [&bytes[7..300_001], &[], &bytes[300_001..699_999]];
+            let info = disk.open(partitioned.clone(), 3).unwrap().info();
+            assert_eq!(info.digests, parts.map(digest::of));
+            let whole = digest::of(&[&bytes[600_000..], &bytes[1..6]].concat());
+            assert_eq!(
+                disk.open(joined.clone(), 2).unwrap().info().digests,
+                [whole; 2]
+            );
+        }
+    }
+}
+
+/// The front is then old and the back is new, which the file never was.
+#[test]
+fn a_check_that_a_writer_overtakes_does_not_count() {
+    const LENGTH: u64 = 256 << 20;
+    let disk = Disk::under("/dev/shm".as_ref());
+    for opens_late in [false, true] {
+        let path = disk.write("in/a", "old");
+        let open = || fs::File::options().write(true).open(&path).unwrap();
+        open().set_len(LENGTH).unwrap();
+        let early = (!opens_late).then(open);
+        let source = disk.whole("in/a");
+        let mut measure = Measure::new(disk.roots.clone(), Pins::default(), Wait::AsNeeded);
+        let mut opening = std::pin::pin!(measure.open(&source, 1, true));
+        let mut poll = || {
+            opening
+                .as_mut()
+                .poll(&mut Context::from_waker(Waker::noop()))
+        };
+        assert!(poll().is_pending() && poll().is_pending());
+        let writer = early.unwrap_or_else(open);
+        writer.write_all_at(b"new", 0).unwrap();
+        writer.write_all_at(b"new", LENGTH - 3).unwrap();
+        let outcome = std::iter::repeat_with(poll).find(Poll::is_ready);
+        if let Some(Poll::Ready(Ok(opened))) = outcome {
+            assert_eq!(opened.digests, [digest::of(&fs::read(&path).unwrap())]);
+        }
     }
 }
 
 #[test]
-fn a_stamp_of_disk_format_1_is_recognised() {
+fn a_checked_source_is_not_read_from_a_file_that_has_taken_its_name() {
     let mut disk = Disk::new();
-    let meta = disk.write("in/a", "abc").metadata().unwrap();
-    let words = [std::os::unix::fs::MetadataExt::ino(&meta), 3, 0, 0, 3].map(u64::to_le_bytes);
-    let stamp = crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, words.as_flattened());
-    let lengths = vec![3];
-    let info = tagflow_protocol::io::SourceInfo { lengths, stamp };
-    disk.earlier = Some(Fingerprint::new(FIRST, &info));
+    let path = disk.write("in/a", "abc");
+    disk.check = true;
+    let opened = disk.open(disk.whole("in/a"), 1).unwrap();
+    fs::write(&path, "abcd").unwrap();
+    assert_eq!(disk.read(&opened, 0).unwrap(), b"abc");
+    fs::rename(disk.write("in/b", "abc"), path).unwrap();
+    assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
+}
+
+#[test]
+fn a_busy_writer_casts_no_doubt_on_another_file() {
+    let mut disk = Disk::under("/dev/shm".as_ref());
+    let names = ["in/a", "in/b", "in/c"];
+    let paths = names.map(|name| disk.write(name, "abc"));
+    let opened = names.map(|name| disk.open(disk.whole(name), 1).unwrap());
+    let writers = [1, 2].map(|n| fs::File::options().write(true).open(&paths[n]).unwrap());
+    // The kernel's queue has room for 16,384 events.
+    (0..20_000).for_each(|n| writers[n % 2].write_all_at(b"x", 0).unwrap());
+    assert_eq!(disk.read(&opened[0], 0).unwrap(), b"abc");
     assert_eq!(
-        disk.open(disk.whole("in/a"), 1).unwrap().info().stamp,
-        stamp
+        disk.read(&opened[1], 0).unwrap_err().code,
+        Code::SourceChanged
     );
 }

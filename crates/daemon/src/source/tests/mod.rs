@@ -8,7 +8,6 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use tagflow_protocol::Ticket;
-use tagflow_protocol::io::Fingerprint;
 use tagflow_protocol::manifest::{Extent, Source};
 use tempfile::TempDir;
 
@@ -20,7 +19,7 @@ struct Disk {
     roots: Arc<Roots>,
     opener: Opener,
     reports: mpsc::Receiver<(u64, Result<Opened, Error>)>,
-    earlier: Option<Fingerprint>,
+    check: bool,
 }
 
 /// Each token has a coflow of its own.
@@ -50,13 +49,13 @@ impl Disk {
         let roots = Arc::new(Roots::new(&[root], &[&key]).unwrap());
         let (report, reports) = mpsc::channel();
         let report = move |token, result| drop(report.send((token, result)));
-        let opener = Opener::start(report).unwrap();
+        let opener = Opener::start(false, report).unwrap();
         Self {
             dir,
             roots,
             opener,
             reports,
-            earlier: None,
+            check: false,
         }
     }
 
@@ -92,18 +91,20 @@ impl Disk {
         self.extents(&[(name, 0, None)], None)
     }
 
+    fn wanted(&self, token: u64, source: Source, parts: u32, late: bool) -> Wanted {
+        Wanted {
+            token,
+            source,
+            parts,
+            late,
+            check: self.check,
+            roots: self.roots.clone(),
+        }
+    }
+
     fn ask(&mut self, token: u64, source: Source, parts: u32, late: bool) {
-        self.opener.open(
-            ticket(token),
-            Wanted {
-                token,
-                source,
-                parts,
-                late,
-                earlier: self.earlier,
-                roots: self.roots.clone(),
-            },
-        );
+        let wanted = self.wanted(token, source, parts, late);
+        self.opener.open(ticket(token), wanted);
         self.opener.flush();
     }
 
@@ -214,7 +215,7 @@ fn nothing_outside_the_roots_is_read() {
 }
 
 #[test]
-fn a_change_is_seen_by_the_read_and_by_the_stamp() {
+fn a_change_is_seen_by_the_read() {
     let changes: [fn(&Disk, PathBuf); 3] = [
         |_, path| {
             let file = fs::File::options().write(true).open(path).unwrap();
@@ -227,13 +228,8 @@ fn a_change_is_seen_by_the_read_and_by_the_stamp() {
         let mut disk = Disk::new();
         let path = disk.write("in/a", "abc");
         let opened = disk.open(disk.whole("in/a"), 1).unwrap();
-        let again = disk.open(disk.whole("in/a"), 1).unwrap();
-        assert_eq!(again.info().stamp, opened.info().stamp);
-
         change(&disk, path);
         assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
-        let changed = disk.open(disk.whole("in/a"), 1).unwrap();
-        assert_ne!(changed.info().stamp, opened.info().stamp);
     }
 }
 

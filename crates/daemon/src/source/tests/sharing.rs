@@ -1,5 +1,7 @@
 //! What one source may cost, and that it costs the others nothing.
 
+use tagflow_protocol::SECOND;
+
 use super::*;
 
 fn sparse(disk: &Disk, name: &str, length: u64) {
@@ -60,4 +62,60 @@ fn many_late_sources_are_tried_only_when_their_directory_changes() {
     assert_eq!([round(&mut late), round(&mut late)], [100, 0]);
     disk.write("in/other", "");
     assert_eq!(round(&mut late), 100);
+}
+
+#[test]
+fn one_tenants_late_sources_do_not_slow_the_looks_for_anothers() {
+    let pause_with = |directories: u64| {
+        let mut late = late::Late::default();
+        late.charge_to(&Roots::default().apart().looks);
+        (0..directories).for_each(|token| late.park(token, &format!("/{token}/late"), 0));
+        late.start_round(0);
+        late
+    };
+    let (greedy, modest) = (pause_with(50_000), pause_with(1));
+    assert!(greedy.next_round() >= 10 * SECOND);
+    assert!(modest.next_round() <= SECOND / 25);
+}
+
+#[test]
+fn a_thread_that_may_not_wait_leaves_a_burst_of_many_extents_to_another() {
+    let mut disk = Disk::under("/dev/shm".as_ref());
+    disk.write("in/a", "x");
+    let opened = disk
+        .open(disk.extents(&[("in/a", 0, None); 100], None), 1)
+        .unwrap();
+    let read = |wait, bytes| {
+        Cursor::new(disk.roots.clone(), wait).read(&opened, 0, 0, &mut vec![0; bytes])
+    };
+    assert!(!read(Wait::Never, 100).unwrap());
+    assert!(read(Wait::AsNeeded, 100).unwrap());
+}
+
+#[test]
+fn only_a_source_that_needs_no_reading_is_opened_on_the_callers_thread() {
+    let mut disk = Disk::under("/dev/shm".as_ref());
+    let path = disk.write("in/a", "abc");
+    disk.open(disk.whole("in/a"), 1).unwrap();
+    let at_once = |disk: &mut Disk, source: Source| {
+        // Another test's thread can have a lock for a moment.
+        (0..1_000).find_map(|_| {
+            disk.opener.flush();
+            std::thread::yield_now();
+            disk.opener
+                .open_at_once(&disk.wanted(1, source.clone(), 1, false))
+        })
+    };
+    let (whole, declared) = (
+        disk.whole("in/a"),
+        disk.extents(&[("in/a", 0, None)], Some(0x364b_3fb7)),
+    );
+    let opened = at_once(&mut disk, whole.clone()).unwrap();
+    assert_eq!(disk.read(&opened, 0).unwrap(), b"abc");
+    for source in [declared, disk.whole("in/key"), disk.whole("in/none")] {
+        assert!(at_once(&mut disk, source).is_none());
+    }
+    let _writer = fs::File::options().write(true).open(path).unwrap();
+    assert!(at_once(&mut disk, whole).is_none());
+    assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
 }

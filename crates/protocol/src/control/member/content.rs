@@ -1,134 +1,118 @@
-//! Proves by their bytes that flows which were fetched again are those of the verdict.
-//!
-//! A sender knows its sources by their times, so one that was touched or written again is in doubt.
-//! After the verdict it sends such a source all the same, under a stamp that says so. The verdict
-//! records what each receiver's checksums summed to, and the receiver serves a doubted flow only
-//! once it has all its flows, and they sum to that again. The store has the checksums anyway, so no
-//! byte is read for this.
+//! What a receiver knows of its flows' bytes, and the doubts that it has yet to settle.
 
-use rustc_hash::FxHashSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::Resources;
-use super::coflow::Member;
-use crate::control::context::Context;
-use crate::control::tally::Tally;
-use crate::request::{Code, Error};
-use crate::small_map::SmallMap;
-use crate::transport::Port;
-use crate::{FlowId, FlowMeta, Nanos, Stamp};
+use crate::control::tally::{ContentSum, content_term};
+use crate::io::FlowCopy;
+use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Nanos, Stamp};
 
 #[derive(Default)]
 pub struct Content {
-    checksums: SmallMap<FlowId, u32>,
-    tally: Tally,
-    /// What the verdict says that the tally was.
-    pub recorded: Option<u32>,
-    /// Saved flows that may not be served yet.
-    doubted: FxHashSet<FlowId>,
-    /// When they were found not to be the verdict's.
-    disproved_at: Option<Nanos>,
+    /// Over the saved flows that have a digest, and how many those are.
+    sum: Digest,
+    digests: u32,
+    /// What the verdict says that all of them sum to.
+    pub recorded: Option<ContentSum>,
+    /// No earlier boot had the share, so no reader can have seen other copies than this one has.
+    pub first_hand: bool,
+    /// It has had a flow from a source that was opened twice.
+    pub reopened: bool,
+    /// Few coflows ever have any.
+    pub doubts: Option<Box<Doubts>>,
+}
+
+#[derive(Default)]
+pub struct Doubts {
+    /// Saved flows to look at before the present event ends.
+    pub due: Vec<FlowId>,
+    /// Saved flows that are withheld until they have been read again, or compared.
+    pub unjudged: BTreeSet<FlowId>,
+    /// Saved flows that are withheld until they are shown to be those of the verdict.
+    pub unproven: BTreeSet<FlowId>,
+    /// When they were found not to be.
+    pub disproved_at: Option<Nanos>,
+    /// What senders now say of saved flows, until the flows' digests are known.
+    pub claims: BTreeMap<FlowId, (FlowMeta, HostId)>,
+    pub aside: BTreeMap<FlowId, Aside>,
+    /// The copies that the driver is reading.
+    pub rereading: BTreeSet<FlowKey>,
+    /// When to try again to read the copies that are set aside, and the pause after that.
+    pub retry: Option<(Nanos, Nanos)>,
+}
+
+/// A copy that no longer counts as saved. It stays on the disk until another has taken its place.
+#[derive(Clone, Copy)]
+pub struct Aside {
+    pub copy: FlowCopy,
+    /// It can be read, and may not be the verdict's.
+    pub unproven: bool,
+    /// The source has other bytes, so only a new reader is a reason to fetch them again.
+    pub resting: bool,
 }
 
 impl Content {
-    pub fn set_checksum(&mut self, flow: FlowId, crc32c: u32) {
-        self.forget_checksum(flow);
-        self.checksums.insert(flow, crc32c);
-        self.tally = self.tally.plus(Tally::of_content(flow, crc32c));
-    }
-
-    fn forget_checksum(&mut self, flow: FlowId) {
-        if let Some(crc32c) = self.checksums.remove(&flow) {
-            self.tally = self.tally.minus(Tally::of_content(flow, crc32c));
+    pub fn add(&mut self, flow: FlowId, copy: FlowCopy) {
+        self.reopened |= matches!(copy.meta.stamp, Stamp::Again(_));
+        if let Some(term) = term(flow, copy) {
+            (self.sum, self.digests) = (self.sum.plus(term), self.digests + 1);
         }
     }
 
-    pub fn on_saved(&mut self, flow: FlowId, meta: FlowMeta) {
-        if matches!(meta.stamp, Stamp::Doubted(_)) {
-            self.doubted.insert(flow);
+    pub fn remove(&mut self, flow: FlowId, copy: FlowCopy) {
+        if let Some(term) = term(flow, copy) {
+            (self.sum, self.digests) = (self.sum.minus(term), self.digests - 1);
         }
     }
 
-    pub fn on_lost(&mut self, flow: FlowId) {
-        self.forget_checksum(flow);
-        self.doubted.remove(&flow);
+    /// What the digests sum to, if there is one for each of so many flows.
+    pub fn sum(&self, flows: usize) -> Option<Digest> {
+        (flows > 0 && self.digests as usize == flows).then_some(self.sum)
+    }
+
+    pub fn doubts(&mut self) -> &mut Doubts {
+        self.doubts.get_or_insert_default()
+    }
+
+    pub fn withholds(&self, flow: FlowId) -> bool {
+        let withholds = |d: &Doubts| d.unjudged.contains(&flow) || d.unproven.contains(&flow);
+        self.doubts.as_deref().is_some_and(withholds)
+    }
+
+    pub fn aside(&self, flow: FlowId) -> Option<Aside> {
+        self.doubts.as_ref()?.aside.get(&flow).copied()
+    }
+
+    pub fn deadline(&self) -> Option<Nanos> {
+        Some(self.doubts.as_ref()?.retry?.0)
+    }
+
+    pub fn drop_settled_doubts(&mut self) {
+        self.doubts.take_if(|doubts| {
+            doubts.unjudged.is_empty()
+                && doubts.unproven.is_empty()
+                && doubts.claims.is_empty()
+                && doubts.aside.is_empty()
+                && doubts.rereading.is_empty()
+        });
+    }
+}
+
+impl Doubts {
+    /// Withholds a saved flow until it has been looked at.
+    pub fn question(&mut self, flow: FlowId) {
+        self.unjudged.insert(flow);
+        self.due.push(flow);
+    }
+
+    /// The flow is no longer saved. Returns whether it was unproven.
+    pub fn forget(&mut self, flow: FlowId) -> bool {
+        self.unjudged.remove(&flow);
+        self.claims.remove(&flow);
         self.disproved_at = None;
-    }
-
-    pub fn is_doubted(&self, flow: FlowId) -> bool {
-        self.doubted.contains(&flow)
+        self.unproven.remove(&flow)
     }
 }
 
-impl Member {
-    /// What all the flows that this host receives sum to, if it has them.
-    pub(super) fn content_sum(&self) -> Option<u32> {
-        let Tally { flows, sum } = self.content.tally;
-        (flows > 0 && flows as usize == self.incoming.len() && !self.lacks_flows()).then_some(sum)
-    }
-
-    /// Answers the readers of doubted flows, if all is here that it takes to judge them.
-    pub(super) fn judge_doubted(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        if self.content.doubted.is_empty() || self.lacks_flows() || !self.is_complete() {
-            return;
-        }
-        // A copy that several boots wrote may have no checksum, which disproves nothing.
-        let content = &self.content;
-        let unsummed =
-            |flow: &FlowId| content.recorded.is_some() && !content.checksums.contains_key(flow);
-        let mut unsummed: Vec<_> = content.doubted.iter().copied().filter(unsummed).collect();
-        if !unsummed.is_empty() {
-            unsummed.sort_unstable();
-            return unsummed
-                .into_iter()
-                .for_each(|flow| self.discard(cx, all, net, flow));
-        }
-        if self.content.recorded.is_none() || self.content.recorded != self.content_sum() {
-            self.content.disproved_at.get_or_insert(cx.now());
-            return self.refuse_doubted(cx, all, &disproved(cx));
-        }
-        for flow in std::mem::take(&mut self.content.doubted) {
-            if let Some(meta) = self.incoming[&flow] {
-                all.readers.serve(cx, self.key_of(flow), meta.length);
-            }
-        }
-    }
-
-    pub(super) fn refuse_doubted(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
-        for &flow in &self.content.doubted {
-            all.readers.refuse(cx, self.key_of(flow), error);
-        }
-    }
-
-    /// Whether a new reader of this flow is to be refused. After a while one has the doubted flows
-    /// fetched again instead, since their sources may have been put right.
-    pub(super) fn check_disproved(
-        &mut self,
-        cx: &mut Context,
-        all: &mut Resources,
-        net: &mut Port,
-        flow: FlowId,
-    ) -> Result<(), Error> {
-        let Some(at) = self
-            .content
-            .disproved_at
-            .filter(|_| self.content.is_doubted(flow))
-        else {
-            return Ok(());
-        };
-        if cx.now() < at + cx.link().patience() {
-            return Err(disproved(cx));
-        }
-        for flow in std::mem::take(&mut self.content.doubted) {
-            self.discard(cx, all, net, flow);
-        }
-        Ok(())
-    }
-}
-
-fn disproved(cx: &Context) -> Error {
-    let host = cx.host();
-    let message = format!(
-        "host {host} lost its copy of the flow, and one of the sources that it needs has changed"
-    );
-    Error::new(Code::DataLost, message).at(host)
+fn term(flow: FlowId, copy: FlowCopy) -> Option<Digest> {
+    Some(content_term(flow, copy.meta.length, copy.digest()?))
 }

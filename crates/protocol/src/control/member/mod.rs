@@ -27,7 +27,7 @@ use self::readers::Readers;
 pub use self::restart::Promise;
 use self::room::Room;
 pub use self::source::Fingerprint;
-use self::source::{Tokens, source_changed};
+use self::source::Tokens;
 use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key};
@@ -35,9 +35,9 @@ use super::message::{Brief, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
 use crate::io::{Output, SourceInfo, StoredFlow};
-use crate::request::{Caller, Code, Error, Listed, RequestId, Response};
+use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
-use crate::{CoflowId, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
+use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// What all of a host's coflows draw on.
 #[derive(Default)]
@@ -233,9 +233,9 @@ impl Members {
                 });
             }
             ToMember::Lost(flows, cause) => {
-                for flow in flows {
-                    self.on_lost(cx, FlowKey { ticket, flow }, &cause);
-                }
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    (flows.into_iter()).for_each(|flow| member.on_lost(cx, all, net, flow, &cause))
+                });
             }
         }
     }
@@ -293,31 +293,6 @@ impl Members {
         member.leave(cx, &mut self.all, net);
     }
 
-    /// Before the verdict the cause fails the coflow, and readers hear of it that way.
-    fn on_lost(&mut self, cx: &mut Context, key: FlowKey, cause: &Error) {
-        if let Some(member) = self.members.get(&key.ticket).filter(|m| m.is_complete()) {
-            let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
-            // A silent sender may yet come back with its source.
-            let code = if cause.code == Code::HostLost {
-                Code::HostLost
-            } else {
-                Code::DataLost
-            };
-            let mut error = Error::new(code, message);
-            error.host = cause.host;
-            self.all.readers.refuse(cx, key, &error);
-            if member.incoming.get(&key.flow) == Some(&None) {
-                // Without this flow, none that is in doubt can be judged.
-                member.refuse_doubted(cx, &mut self.all, &error);
-            }
-        }
-    }
-
-    fn can_prove(&self, ticket: Ticket) -> bool {
-        let member = self.members.get(&ticket);
-        member.is_some_and(|member| member.content.recorded.is_some())
-    }
-
     pub fn on_notice(&mut self, cx: &mut Context, net: &mut Port, notice: Notice) {
         match notice {
             Notice::Event(event) => self.on_event(cx, net, event),
@@ -340,31 +315,26 @@ impl Members {
                     member.on_saved(cx, all, net, key.flow)
                 });
             }
-            Event::Delivered { key } => {
+            Event::Delivered { key, digest } => {
                 self.with(cx, net, key.ticket, |member, cx, all, net| {
-                    member.on_delivered(cx, all, net, key.flow)
+                    member.on_delivered(cx, all, net, key.flow, digest)
                 });
             }
-            // The part that is here may be of a source that has since been touched.
-            Event::Changed { key, .. } if self.can_prove(key.ticket) => {
-                self.with(cx, net, key.ticket, |member, cx, all, net| {
-                    member.discard(cx, all, net, key.flow)
+            Event::Changed {
+                key,
+                sender,
+                resized,
+            } => {
+                self.with(cx, net, key.ticket, |member, cx, _, net| {
+                    member.on_changed(cx, net, key, resized.then_some(sender))
                 });
             }
-            Event::Changed { key, sender } => {
-                let error = source_changed(key.flow, sender);
-                self.on_lost(cx, key, &error);
-                self.with(cx, net, key.ticket, |member, _, _, _| member.fail(error));
+            Event::Claimed { key, meta, sender } => {
+                self.with(cx, net, key.ticket, |member, cx, all, net| {
+                    member.on_claim(cx, all, net, key.flow, (meta, sender))
+                });
             }
         }
-    }
-
-    pub fn fingerprint(&self, token: u64) -> Option<Fingerprint> {
-        let first = self.all.tokens.get(token)?;
-        self.members
-            .get(&first.ticket)?
-            .sources
-            .fingerprint(first.flow)
     }
 
     pub fn on_source(
@@ -381,18 +351,21 @@ impl Members {
         }
     }
 
-    pub fn on_checksum(&mut self, key: FlowKey, crc32c: u32) {
-        if let Some(member) = self.members.get_mut(&key.ticket) {
-            member.content.set_checksum(key.flow, crc32c);
-        }
+    pub fn on_reread(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        key: FlowKey,
+        sums: Option<Checksums>,
+    ) {
+        self.with(cx, net, key.ticket, |member, cx, all, net| {
+            member.on_reread(cx, all, net, key, sums)
+        });
     }
 
     pub fn on_damage(&mut self, cx: &mut Context, net: &mut Port, key: FlowKey) {
-        self.with(cx, net, key.ticket, |member, cx, all, net| {
-            // Several readers may report one damaged copy, and the next must not be thrown away.
-            if member.incoming.get(&key.flow).is_some_and(Option::is_some) {
-                member.discard(cx, all, net, key.flow);
-            }
+        self.with(cx, net, key.ticket, |member, cx, _, _| {
+            member.on_damage(cx, key)
         });
     }
 
@@ -461,27 +434,12 @@ impl Members {
             };
             return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
         };
-        let key = FlowKey { ticket, flow };
         self.with(cx, net, ticket, |member, cx, all, net| {
-            let permitted = record::permit_owner(caller, &member.tenant, &owner_key);
-            let servable =
-                (permitted.clone()).and_then(|()| member.check_disproved(cx, all, net, flow));
-            let saved = member.incoming[&flow].filter(|_| !member.content.is_doubted(flow));
-            match (&servable, saved, member.failure()) {
-                (Err(error), ..) | (_, None, Some(error)) => {
-                    cx.reply(request, Response::Error(error.clone()))
-                }
-                (_, Some(FlowMeta { length, .. }), _) => {
-                    cx.reply(request, Response::Located { key, length })
-                }
-                (_, None, None) => {
-                    all.readers.wait(request, key);
-                    member.hurry(cx);
-                }
+            if let Err(error) = record::permit_owner(caller, &member.tenant, &owner_key) {
+                return cx.reply(request, Response::Error(error));
             }
-            if permitted.is_ok() {
-                member.note_reader(cx);
-            }
+            member.locate(cx, all, net, request, flow);
+            member.note_reader(cx);
         });
         None
     }

@@ -25,8 +25,8 @@ impl Readers {
         }
     }
 
-    pub fn serve(&mut self, cx: &mut Context, key: FlowKey, length: u64) {
-        self.answer(cx, key..=key, || Response::Located { key, length });
+    pub fn serve(&mut self, cx: &mut Context, key: FlowKey, located: &Response) {
+        self.answer(cx, key..=key, || located.clone());
     }
 
     pub fn refuse(&mut self, cx: &mut Context, key: FlowKey, error: &Error) {

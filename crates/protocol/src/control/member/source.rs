@@ -3,15 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 use crate::control::context::{Context, Flows, Records};
 use crate::control::disk::Key;
 use crate::control::message::ToMember;
 use crate::control::shares::{Feed, Targets};
-use crate::control::tally::Tally;
+use crate::control::tally::{Tally, content_term};
 use crate::io::{Output, SourceInfo, SourceRef};
 use crate::request::{Code, Error};
 use crate::transport::{Outgoing, Port};
-use crate::{FlowId, FlowKey, FlowMeta, HostId, Stamp, manifest};
+use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Stamp, manifest};
 
 /// The driver's names for the sources that are open on this host.
 #[derive(Default)]
@@ -31,26 +33,58 @@ impl Tokens {
     }
 }
 
-/// What a source was when its host first opened it.
-#[derive(Clone, Copy, Debug)]
+/// What a source was when it was last opened before the verdict. It is stored once all its flows
+/// are delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
-    first: FlowId,
-    tally: Tally,
+    /// Of its flows' stamps.
+    pub tally: Tally,
+    /// What their digests sum to, if the driver or all the receivers have said.
+    pub content: Option<Digest>,
 }
 
-impl Fingerprint {
-    /// Of a source whose first flow is `first`.
-    pub fn new(first: FlowId, info: &SourceInfo) -> Self {
-        let of = |part: usize| {
-            let index = first.index.wrapping_add(part as u32);
-            Tally::of(FlowId { index, ..first }, meta(info, part))
+/// Where a coflow stands when one of its sources is opened.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Undecided,
+    /// `known` if this host's fingerprints are those that the verdict counted.
+    Complete {
+        known: bool,
+    },
+}
+
+/// Which of [`Stamp`]'s variants an opening's flows have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    First,
+    Again,
+    Proven,
+    Doubted,
+}
+
+struct Opening {
+    info: SourceInfo,
+    kind: Kind,
+    /// The parts whose digests have come with their acknowledgements, and the sum of those.
+    heard: Vec<bool>,
+    heard_sum: Digest,
+}
+
+impl Opening {
+    fn meta(&self, part: usize) -> FlowMeta {
+        let stamp = match (self.kind, self.info.digests.get(part).copied()) {
+            (Kind::Doubted, _) => Stamp::Doubted(self.info.opening),
+            (_, None) => Stamp::Quiet(self.info.opening),
+            (Kind::First, Some(digest)) => Stamp::First(digest),
+            (Kind::Again, Some(digest)) => Stamp::Again(digest),
+            (Kind::Proven, Some(digest)) => Stamp::Proven(digest),
         };
-        let tally = (0..info.lengths.len()).map(of).sum();
-        Self { first, tally }
+        let length = self.info.lengths[part];
+        FlowMeta { length, stamp }
     }
 
-    pub fn matches(self, info: &SourceInfo) -> bool {
-        Self::new(self.first, info).tally == self.tally
+    fn precedes_verdict(&self) -> bool {
+        matches!(self.kind, Kind::First | Kind::Again)
     }
 }
 
@@ -68,13 +102,12 @@ pub struct Source {
     left: usize,
     /// Set while the driver has the source, or is looking for it.
     token: Option<u64>,
-    info: Option<SourceInfo>,
-    /// What the source was when it was first opened. Nothing else may be sent in its name.
-    pub fingerprint: Option<Tally>,
+    opening: Option<Box<Opening>>,
+    pub fingerprint: Option<Fingerprint>,
     /// A receiver asked for it again, and must hear if it cannot have it.
     asked: bool,
-    /// As it is open now, this host cannot show that it is what was sent before.
-    pub in_doubt: bool,
+    /// An earlier opening may have sent some of it.
+    pub again: bool,
 }
 
 impl Source {
@@ -89,10 +122,10 @@ impl Source {
             before,
             left: 0,
             token: None,
-            info: None,
+            opening: None,
             fingerprint: None,
             asked: false,
-            in_doubt: false,
+            again: false,
         }
     }
 
@@ -100,9 +133,18 @@ impl Source {
         self.wanted.len()
     }
 
-    pub fn earlier(&self) -> Option<Fingerprint> {
-        let (first, tally) = (self.first.flow, self.fingerprint?);
-        Some(Fingerprint { first, tally })
+    pub fn paths(&self) -> Vec<String> {
+        match self.files.unwrapped() {
+            manifest::Source::Extents { extents, .. } => {
+                extents.iter().map(|extent| extent.path.clone()).collect()
+            }
+            manifest::Source::Partitioned { path, index } => vec![path.clone(), index.clone()],
+            manifest::Source::Slices { prefix, files, .. } => {
+                let names = files.iter().flat_map(|(data, index)| [data, index]);
+                names.map(|name| prefix.clone() + name).collect()
+            }
+            manifest::Source::AsUser { .. } => Vec::new(),
+        }
     }
 
     /// Returns how many things it looked at.
@@ -118,7 +160,7 @@ impl Source {
 
     /// Whether the driver has been asked for it, and has yet to answer.
     pub fn is_opening(&self) -> bool {
-        self.token.is_some() && self.info.is_none()
+        self.token.is_some() && self.opening.is_none()
     }
 
     pub fn is_stalled(&self, net: &Port) -> bool {
@@ -135,7 +177,7 @@ impl Source {
 
     /// Receivers that have yet to acknowledge a flow on offer.
     pub fn awaited(&self) -> impl Iterator<Item = HostId> + '_ {
-        let offered = self.wanted_parts().filter(|_| self.info.is_some());
+        let offered = self.wanted_parts().filter(|_| self.opening.is_some());
         offered.map(|part| self.targets.hosts[part])
     }
 
@@ -149,17 +191,45 @@ impl Source {
         self.asked = true;
     }
 
-    pub fn on_delivered(&mut self, part: usize) {
-        if self.info.is_some() {
-            self.left -= usize::from(std::mem::take(&mut self.wanted[part]));
+    pub fn on_delivered(&mut self, cx: &mut Context, part: usize, digest: Option<Digest>) {
+        let flow = self.key(part).flow;
+        let Some(opening) = &mut self.opening else {
+            return;
+        };
+        self.left -= usize::from(std::mem::take(&mut self.wanted[part]));
+        if let Some(digest) = digest.filter(|_| !std::mem::replace(&mut opening.heard[part], true))
+        {
+            let term = content_term(flow, opening.info.lengths[part], digest);
+            opening.heard_sum = opening.heard_sum.plus(term);
+        }
+        let ended = self.left == 0 && opening.precedes_verdict();
+        if let Some(fingerprint) = self.fingerprint.as_mut().filter(|_| ended) {
+            let heard = (!opening.heard.contains(&false)).then_some(opening.heard_sum);
+            fingerprint.content = fingerprint.content.or(heard);
+            cx.store(Key::Stamp(self.first.ticket, self.first.flow), fingerprint);
         }
     }
 
-    /// Asks the driver for the source. Returns false if that was already done.
-    pub fn open(&mut self, cx: &mut Context, tokens: &mut Tokens, may_be_late: bool) -> bool {
-        if self.token.is_some() {
-            return false;
+    /// Whether its flows can be offered as it is open now.
+    pub fn is_ready(&self, phase: Phase) -> bool {
+        let fits = |opening: &Opening| opening.precedes_verdict() == (phase == Phase::Undecided);
+        self.opening.as_deref().is_some_and(fits)
+    }
+
+    /// Asks the driver for the source afresh, unless it is being opened. Before the verdict every
+    /// receiver must then compare what it has, so that they all have one version.
+    pub fn open(&mut self, cx: &mut Context, tokens: &mut Tokens, net: &mut Port, phase: Phase) {
+        if self.is_opening() {
+            return;
         }
+        self.withdraw(cx, tokens, net);
+        let check = match phase {
+            Phase::Undecided => {
+                self.want_all();
+                self.again
+            }
+            Phase::Complete { known } => known && self.content().is_some(),
+        };
         tokens.last += 1;
         tokens.open.insert(tokens.last, self.first);
         self.token = Some(tokens.last);
@@ -168,51 +238,65 @@ impl Source {
             ticket: self.first.ticket,
             source: self.files.clone(),
             parts: self.parts() as u32,
-            late: may_be_late && self.late && self.fingerprint.is_none(),
+            late: self.late && phase == Phase::Undecided && self.fingerprint.is_none(),
+            check,
         });
-        true
     }
 
-    /// Takes what the driver found, if it is what was found before or receivers can tell.
-    pub fn verify(
-        &mut self,
-        cx: &mut Context,
-        info: SourceInfo,
-        provable: bool,
-    ) -> Result<(), Error> {
-        let found = Fingerprint::new(self.first.flow, &info).tally;
-        let differs = self.fingerprint.is_some_and(|was| was != found);
-        if info.lengths.len() != self.parts() || (differs && !provable) {
-            return Err(source_changed(self.first.flow, cx.host()));
+    fn content(&self) -> Option<Digest> {
+        self.fingerprint?.content
+    }
+
+    /// Takes what the driver found, unless that is known to be wrong.
+    pub fn accept(&mut self, host: HostId, info: SourceInfo, phase: Phase) -> Result<(), Error> {
+        let changed = || source_changed(self.first.flow, Some(host));
+        if info.lengths.len() != self.parts() {
+            return Err(changed());
         }
-        let (bytes, declared) = (info.lengths.iter().copied(), self.declared_bytes);
-        let bytes = bytes.fold(0, u64::saturating_add);
-        // One that was accepted before has been judged already.
-        if bytes < declared && self.fingerprint != Some(found) {
-            let FlowId { batch, index } = self.first.flow;
-            let name = self.files.name();
-            let whole = format!("source {name:?}, of flow {index} in batch {batch},");
-            return Err(too_short(&whole, bytes, declared));
+        let parts = info.lengths.iter().zip(&info.digests).enumerate();
+        let terms = parts
+            .map(|(part, (&length, &digest))| content_term(self.key(part).flow, length, digest));
+        let content = terms.reduce(Digest::plus);
+        let same = self.content().map(|before| Some(before) == content);
+        let kind = match phase {
+            Phase::Complete { known: true } if same == Some(true) => Kind::Proven,
+            Phase::Complete { .. } => Kind::Doubted,
+            Phase::Undecided if same == Some(false) => return Err(changed()),
+            Phase::Undecided if self.again => Kind::Again,
+            Phase::Undecided => Kind::First,
+        };
+        let opening = Opening {
+            heard: vec![false; self.parts()],
+            heard_sum: Digest::default(),
+            info,
+            kind,
+        };
+        if opening.precedes_verdict() {
+            self.check_declared(&opening.info)?;
+            let of = |part| Tally::of(self.key(part).flow, opening.meta(part));
+            let tally = (0..self.parts()).map(of).sum();
+            (self.fingerprint, self.again) = (Some(Fingerprint { tally, content }), true);
         }
-        self.in_doubt |= differs;
-        if self.fingerprint.is_none() && !self.in_doubt {
-            self.fingerprint = Some(found);
-            cx.store(Key::Stamp(self.first.ticket, self.first.flow), &found);
-        }
-        self.info = Some(info);
+        self.opening = Some(Box::new(opening));
         Ok(())
     }
 
+    fn check_declared(&self, info: &SourceInfo) -> Result<(), Error> {
+        let bytes = info.lengths.iter().copied().fold(0, u64::saturating_add);
+        if bytes >= self.declared_bytes {
+            return Ok(());
+        }
+        let (FlowId { batch, index }, name) = (self.first.flow, self.files.name());
+        let whole = format!("source {name:?}, of flow {index} in batch {batch},");
+        Err(too_short(&whole, bytes, self.declared_bytes))
+    }
+
     pub fn offer(&self, transport: &mut Port, part: usize) {
-        if let Some((token, info)) = self.token.zip(self.info.as_ref()) {
-            let mut meta = meta(info, part);
-            if self.in_doubt {
-                meta.stamp = Stamp::Doubted(info.stamp);
-            }
+        if let Some((token, opening)) = self.token.zip(self.opening.as_ref()) {
             let flow = Outgoing {
                 key: self.key(part),
                 to: self.targets.hosts[part],
-                meta,
+                meta: opening.meta(part),
                 source: SourceRef {
                     token,
                     part: part as u32,
@@ -231,33 +315,28 @@ impl Source {
         }
     }
 
-    /// Returns whether it was open.
-    pub fn close(&mut self, cx: &mut Context, tokens: &mut Tokens, transport: &mut Port) -> bool {
-        if self.info.take().is_some() {
+    /// Takes its flows off offer, and gives it back to the driver. They are still wanted.
+    pub fn withdraw(&mut self, cx: &mut Context, tokens: &mut Tokens, transport: &mut Port) {
+        if self.opening.take().is_some() {
             self.wanted_parts()
                 .for_each(|part| transport.cancel(self.key(part)));
         }
+        if let Some(token) = self.token.take() {
+            tokens.open.remove(&token);
+            cx.output(Output::CloseSource { token });
+        }
+    }
+
+    pub fn close(&mut self, cx: &mut Context, tokens: &mut Tokens, transport: &mut Port) {
+        self.withdraw(cx, tokens, transport);
         self.wanted.fill(false);
-        (self.left, self.in_doubt) = (0, false);
-        let Some(token) = self.token.take() else {
-            return false;
-        };
-        tokens.open.remove(&token);
-        cx.output(Output::CloseSource { token });
-        true
+        self.left = 0;
     }
 
     fn key(&self, part: usize) -> FlowKey {
         let mut key = self.first;
         key.flow.index = key.flow.index.wrapping_add(part as u32);
         key
-    }
-}
-
-fn meta(info: &SourceInfo, part: usize) -> FlowMeta {
-    FlowMeta {
-        length: info.lengths[part],
-        stamp: Stamp::Quiet(info.stamp),
     }
 }
 
@@ -268,9 +347,12 @@ pub fn too_short(what: &str, bytes: u64, declared: u64) -> Error {
     Error::new(Code::SourceChanged, message)
 }
 
-pub fn source_changed(FlowId { batch, index }: FlowId, host: HostId) -> Error {
-    let message = format!(
-        "the source of flow {index} in batch {batch} changed on host {host} after it was opened"
-    );
-    Error::new(Code::SourceChanged, message).at(host)
+pub fn source_changed(FlowId { batch, index }: FlowId, sender: Option<HostId>) -> Error {
+    let place = sender.map_or(String::new(), |host| format!(" on host {host}"));
+    let message =
+        format!("the source of flow {index} in batch {batch} changed{place} after it was opened");
+    Error {
+        host: sender,
+        ..Error::new(Code::SourceChanged, message)
+    }
 }

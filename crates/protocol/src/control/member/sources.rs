@@ -2,36 +2,31 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rustc_hash::FxHashSet;
+
 use super::intake::Intake;
-use super::source::{Fingerprint, Source, Tokens};
+use super::source::{Fingerprint, Phase, Source, Tokens};
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
+use crate::control::earlier;
 use crate::control::shares::Part;
 use crate::control::tally::Tally;
 use crate::io::SourceInfo;
 use crate::request::{Code, Error};
 use crate::transport::Port;
-use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
+use crate::{Digest, FlowId, FlowKey, HostId, MILLISECOND, Nanos, Ticket};
 
-/// What says that a source is the one that the coflow was sent from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Proof {
-    /// There is no verdict yet, and the steward compares both ends before it gives one.
-    Undecided,
-    /// All the fingerprints must sum to this.
-    Sum(u32),
-    /// The verdict did not wait for this host, so it has only the fingerprints that it stored.
-    Stored,
-    /// The fingerprints do not make the sum, so only receivers can tell.
-    Failed,
-}
+/// Doubts that come within this time share one search for other sources of the same files.
+const DOUBT_PAUSE: Nanos = 5 * MILLISECOND;
+
+type Links<'a> = (&'a mut Port, &'a mut Tokens);
 
 pub struct Sources {
     ticket: Ticket,
     /// By first flow.
     sources: BTreeMap<FlowId, Box<Source>>,
     /// Fingerprints found on disk, of sources that the steward has yet to name.
-    stored: BTreeMap<FlowId, Tally>,
+    stored: BTreeMap<FlowId, Fingerprint>,
     /// Sources being checked, each after the length of log that came before it.
     checking: BTreeSet<(u32, FlowId)>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
@@ -39,13 +34,14 @@ pub struct Sources {
     intake: Intake,
     flows: u32,
     opened: Tally,
-    /// How many the driver has.
-    busy: usize,
-    proof: Proof,
-    /// Receivers can tell by its bytes whether a source is the same.
-    provable: bool,
-    /// Every source is being opened, to work out a sum that was lost.
-    vetting: bool,
+    /// How many the driver has, and how many of those it is opening for a second time.
+    busy: u32,
+    reopening: u32,
+    complete: bool,
+    /// What the verdict says that `opened` summed to.
+    recorded: Option<u32>,
+    /// Sources that may have been written to, and when to open them again.
+    shaken: Option<Box<(Vec<FlowId>, Nanos)>>,
 }
 
 impl Sources {
@@ -60,22 +56,40 @@ impl Sources {
             flows: 0,
             opened: Tally::default(),
             busy: 0,
-            proof: Proof::Undecided,
-            provable: false,
-            vetting: false,
+            reopening: 0,
+            complete: false,
+            recorded: None,
+            shaken: None,
         }
     }
 
-    pub fn restore(&mut self, first: FlowId, fingerprint: Tally) {
+    pub fn restore(&mut self, first: FlowId, fingerprint: Fingerprint) {
         self.stored.insert(first, fingerprint);
     }
 
     /// The coflow is complete, and its verdict records this sum for the host's sources.
-    pub fn complete(&mut self, sum: Option<u32>, provable: bool) {
-        if self.proof != Proof::Failed {
-            self.proof = sum.map_or(Proof::Stored, Proof::Sum);
+    pub fn complete(&mut self, sum: Option<u32>) {
+        (self.complete, self.recorded) = (true, sum);
+    }
+
+    fn phase(&self) -> Phase {
+        let known = self.has_opened_all() && self.recorded == Some(self.opened.sum);
+        match self.complete {
+            true => Phase::Complete { known },
+            false => Phase::Undecided,
         }
-        self.provable = provable;
+    }
+
+    /// Runs an event on one source, and keeps the totals.
+    fn with<T>(&mut self, first: FlowId, event: impl FnOnce(&mut Source) -> T) -> Option<T> {
+        let source = self.sources.get_mut(&first)?;
+        let before = shares(source);
+        let result = event(source);
+        let after = shares(source);
+        self.busy = self.busy + after.0 - before.0;
+        self.reopening = self.reopening + after.1 - before.1;
+        self.opened = self.opened.minus(before.2).plus(after.2);
+        Some(result)
     }
 
     pub fn has(&self, part: &Part) -> bool {
@@ -87,38 +101,41 @@ impl Sources {
         first.is_some_and(|first| self.sources.contains_key(&first))
     }
 
-    pub fn fingerprint(&self, first: FlowId) -> Option<Fingerprint> {
-        self.sources.get(&first)?.earlier()
-    }
-
+    /// What the steward may count on. That is nothing while a source is being checked.
     pub fn opened(&self) -> Tally {
-        self.opened
+        match self.reopening {
+            0 => self.opened,
+            _ => Tally::default(),
+        }
     }
 
-    pub fn has_opened_all(&self) -> bool {
+    pub fn is_vouched_for(&self) -> bool {
+        self.opened().flows == self.flows
+    }
+
+    fn has_opened_all(&self) -> bool {
         self.opened.flows == self.flows
     }
 
     pub fn open_count(&self) -> usize {
-        self.busy
+        self.busy as usize
     }
 
     /// Returns how many things it looked at.
     pub fn audit(&self) -> usize {
         let sources = || self.sources.values();
-        assert_eq!(
-            self.busy,
-            sources().filter(|source| source.is_open()).count()
-        );
-        assert_eq!(
-            self.opened,
-            sources().filter_map(|source| source.fingerprint).sum()
-        );
+        let add = |(a, b, c): (u32, u32, Tally), more: (_, _, _)| {
+            (a + more.0, b + more.1, c.plus(more.2))
+        };
+        let totals = sources()
+            .map(|source| shares(source))
+            .fold(Default::default(), add);
+        assert_eq!((self.busy, self.reopening, self.opened), totals);
         sources().map(|source| source.audit()).sum()
     }
 
     pub fn is_busy(&self) -> bool {
-        self.busy > 0
+        self.busy > 0 || self.shaken.is_some()
     }
 
     pub fn undelivered(&self) -> u32 {
@@ -155,7 +172,15 @@ impl Sources {
     }
 
     /// Takes on a part's sources. With `start`, the log's length before them, it sends them all.
-    pub fn add(&mut self, cx: &mut Context, tokens: &mut Tokens, part: Part, start: Option<u32>) {
+    /// With `again`, an earlier boot may have begun to.
+    pub fn add(
+        &mut self,
+        cx: &mut Context,
+        (net, tokens): Links,
+        part: Part,
+        start: Option<u32>,
+        again: bool,
+    ) {
         for sends in part.sends {
             for feed in sends.feeds {
                 let flow = FlowId {
@@ -169,167 +194,168 @@ impl Sources {
                     ticket: self.ticket,
                     flow,
                 };
-                let mut source =
-                    Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
-                source.fingerprint = self.stored.remove(&flow);
-                self.opened = self.opened.plus(source.fingerprint.unwrap_or_default());
+                let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.flows += source.parts() as u32;
                 if let Some(before) = start {
                     match source.late {
                         true => self.absent.insert(flow),
                         false => self.checking.insert((before, flow)),
                     };
-                    source.want_all();
-                    self.busy += usize::from(source.open(cx, tokens, true));
                 }
                 self.sources.insert(flow, Box::new(source));
+                let stored = self.stored.remove(&flow);
+                self.with(flow, |source| {
+                    (source.fingerprint, source.again) = (stored, again || stored.is_some());
+                    if start.is_some() {
+                        source.open(cx, tokens, net, Phase::Undecided);
+                    }
+                });
             }
         }
     }
 
+    /// Takes the driver's answer, or its word that a source that is open could not be read.
     pub fn on_opened(
         &mut self,
         cx: &mut Context,
-        (net, tokens): (&mut Port, &mut Tokens),
+        (net, tokens): Links,
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
-        let Some(source) = self.sources.get_mut(&first) else {
+        let (phase, Some(source)) = (self.phase(), self.sources.get(&first)) else {
             return Ok(());
         };
-        if self.checking.remove(&(source.before, first)) && self.checking.is_empty() {
+        let (before, parts) = (source.before, source.parts());
+        let doubt = |error: &Error| error.code == Code::SourceChanged;
+        if !source.is_opening() && result.as_ref().is_err_and(doubt) {
+            self.with(first, |source| source.withdraw(cx, tokens, net));
+            let later = || Box::new((Vec::new(), cx.now() + DOUBT_PAUSE));
+            self.shaken.get_or_insert_with(later).0.push(first);
+            return Ok(());
+        }
+        if self.checking.remove(&(before, first)) && self.checking.is_empty() {
             // An emptied tree keeps its root, which adds up over many coflows.
             self.checking.clear();
         }
         if self.absent.remove(&first) && self.absent.is_empty() {
             self.absent.clear();
         }
-        let new = source.fingerprint.is_none();
-        if let Err(error) = result.and_then(|info| source.verify(cx, info, self.provable)) {
-            let error = error.at(cx.host());
-            source.refuse(cx, &error);
-            self.busy -= usize::from(source.close(cx, tokens, net));
-            if self.vetting && new {
-                self.end_vetting(cx, (net, tokens));
-            }
-            return Err(error);
-        }
-        if let Some(fingerprint) = source.fingerprint.filter(|_| new) {
-            self.opened = self.opened.plus(fingerprint);
-        }
-        if !self.vetting {
-            self.intake.push(first, source.parts());
-            self.offer_opened(cx, net);
-        } else if self.has_opened_all() {
-            self.end_vetting(cx, (net, tokens));
-        }
+        let accept = |source: &mut Source| {
+            let accepted = result.and_then(|info| source.accept(cx.host(), info, phase));
+            accepted
+                .map_err(|error| error.at(cx.host()))
+                .inspect_err(|error| {
+                    source.refuse(cx, error);
+                    source.close(cx, tokens, net);
+                })
+        };
+        self.with(first, accept).expect("it was just found")?;
+        self.intake.push(first, parts);
+        self.offer_opened(cx, net);
         Ok(())
     }
 
     /// Offers the flows of the opened sources whose slice has come.
-    pub fn offer_opened(&mut self, cx: &Context, net: &mut Port) {
+    fn offer_opened(&mut self, cx: &Context, net: &mut Port) {
         while let Some(first) = self.intake.pop(cx.now()) {
-            // Vetting that has begun since offers them at its end, if it finds them sound.
-            if let Some(source) = self.sources.get(&first).filter(|_| !self.vetting) {
+            if let Some(source) = self.sources.get(&first) {
                 (source.wanted_parts()).for_each(|part| source.offer(net, part));
             }
         }
     }
 
-    /// When to call [`Self::offer_opened`].
-    pub fn deadline(&self) -> Option<Nanos> {
-        self.intake.deadline()
-    }
-
-    fn end_vetting(&mut self, cx: &mut Context, (net, tokens): (&mut Port, &mut Tokens)) {
-        let proven = self.has_opened_all() && self.proof == Proof::Sum(self.opened.sum);
-        if !proven && !self.provable {
-            return self.refuse_all(cx, (net, tokens));
-        } else if !proven {
-            self.proof = Proof::Failed;
-        }
-        self.vetting = false;
-        for source in self.sources.values_mut() {
-            source.in_doubt |= !proven && source.is_wanted();
-            source
-                .wanted_parts()
-                .for_each(|part| source.offer(net, part));
-            if !source.is_wanted() {
-                self.busy -= usize::from(source.close(cx, tokens, net));
+    pub fn on_timer(&mut self, cx: &mut Context, (net, tokens): Links) {
+        self.offer_opened(cx, net);
+        let Some(shaken) = self.shaken.take_if(|shaken| shaken.1 <= cx.now()) else {
+            return;
+        };
+        let (firsts, phase) = (shaken.0, self.phase());
+        if phase != Phase::Undecided {
+            for first in firsts {
+                self.with(first, |source| source.open(cx, tokens, net, phase));
             }
+            return;
         }
+        // What other flows have taken from the same files must still be there too.
+        let sources = firsts.iter().filter_map(|first| self.sources.get(first));
+        let paths: FxHashSet<String> = sources.flat_map(|source| source.paths()).collect();
+        let shares_a_file =
+            |source: &Source| source.paths().iter().any(|path| paths.contains(path));
+        self.check_again(cx, (net, tokens), shares_a_file);
     }
 
-    fn refuse_all(&mut self, cx: &mut Context, (net, tokens): (&mut Port, &mut Tokens)) {
-        let error = unproven(cx.host());
-        self.sources
-            .values()
-            .for_each(|source| source.refuse(cx, &error));
-        self.close_all(cx, (net, tokens));
+    /// When to call [`Self::on_timer`].
+    pub fn deadline(&self) -> Option<Nanos> {
+        earlier(
+            self.intake.deadline(),
+            self.shaken.as_ref().map(|shaken| shaken.1),
+        )
     }
 
-    /// Offers flows again. After the verdict, a source that cannot be shown to be the same is
-    /// offered as in doubt, or refused.
-    pub fn resend(
+    /// Before the verdict, has the receivers compare their bytes with those of the chosen sources.
+    pub fn check_again(
         &mut self,
         cx: &mut Context,
-        (net, tokens): (&mut Port, &mut Tokens),
-        flows: Vec<FlowId>,
+        (net, tokens): Links,
+        chosen: impl Fn(&Source) -> bool,
     ) {
-        let (proof, all_known) = (self.proof, self.has_opened_all());
-        let differs = proof == Proof::Failed
-            || matches!(proof, Proof::Sum(sum) if all_known && sum != self.opened.sum);
-        if matches!(proof, Proof::Sum(_))
-            && !all_known
-            && !std::mem::replace(&mut self.vetting, true)
-        {
-            for source in self
-                .sources
-                .values_mut()
-                .filter(|s| s.fingerprint.is_none())
-            {
-                self.busy += usize::from(source.open(cx, tokens, false));
-            }
+        let sources = self.sources.iter().filter(|_| !self.complete);
+        let sources = sources.filter(|(_, source)| source.fingerprint.is_some() && chosen(source));
+        for first in sources.map(|(&first, _)| first).collect::<Vec<_>>() {
+            self.with(first, |source| {
+                source.open(cx, tokens, net, Phase::Undecided)
+            });
         }
+    }
+
+    /// Offers flows again.
+    pub fn resend(&mut self, cx: &mut Context, (net, tokens): Links, flows: Vec<FlowId>) {
+        let phase = self.phase();
         for flow in flows {
-            let Some((source, part)) = find(&mut self.sources, flow) else {
+            let Some((first, part)) = self.find(flow) else {
                 continue;
             };
-            source.want_again(part);
-            let in_doubt = differs || (proof == Proof::Stored && source.fingerprint.is_none());
-            source.in_doubt |= in_doubt;
-            if in_doubt && !self.provable {
-                source.refuse(cx, &unproven(cx.host()));
-                self.busy -= usize::from(source.close(cx, tokens, net));
-            } else if source.open(cx, tokens, proof == Proof::Undecided) {
-                self.busy += 1;
-            } else if !self.vetting {
-                source.offer(net, part);
-            }
+            self.with(first, |source| {
+                source.want_again(part);
+                match source.is_ready(phase) {
+                    true => source.offer(net, part),
+                    false => source.open(cx, tokens, net, phase),
+                }
+            });
         }
     }
 
     pub fn on_delivered(
         &mut self,
         cx: &mut Context,
-        (net, tokens): (&mut Port, &mut Tokens),
+        (net, tokens): Links,
         flow: FlowId,
+        digest: Option<Digest>,
     ) {
-        if let Some((source, part)) = find(&mut self.sources, flow) {
-            source.on_delivered(part);
-            if !source.is_wanted() && !source.is_opening() {
-                self.busy -= usize::from(source.close(cx, tokens, net));
-            }
+        if let Some((first, part)) = self.find(flow) {
+            self.with(first, |source| {
+                source.on_delivered(cx, part, digest);
+                if !source.is_wanted() && !source.is_opening() {
+                    source.close(cx, tokens, net);
+                }
+            });
         }
     }
 
-    pub fn close_all(&mut self, cx: &mut Context, (net, tokens): (&mut Port, &mut Tokens)) {
+    pub fn close_all(&mut self, cx: &mut Context, (net, tokens): Links) {
         for source in self.sources.values_mut() {
             source.close(cx, tokens, net);
         }
         self.checking.clear();
         self.absent.clear();
-        (self.busy, self.vetting) = (0, false);
+        (self.busy, self.reopening, self.shaken) = (0, 0, None);
+    }
+
+    /// A flow's source, and which of its parts the flow is.
+    fn find(&self, flow: FlowId) -> Option<(FlowId, usize)> {
+        let (&first, source) = self.sources.range(..=flow).next_back()?;
+        let part = flow.index.checked_sub(first.index)? as usize;
+        (first.batch == flow.batch && part < source.parts()).then_some((first, part))
     }
 
     pub fn erase(&self, cx: &mut Context) {
@@ -343,14 +369,13 @@ impl Sources {
     }
 }
 
-/// A flow's source, and which of its parts the flow is.
-fn find(sources: &mut BTreeMap<FlowId, Box<Source>>, flow: FlowId) -> Option<(&mut Source, usize)> {
-    let (first, source) = sources.range_mut(..=flow).next_back()?;
-    let part = flow.index.checked_sub(first.index)? as usize;
-    (first.batch == flow.batch && part < source.parts()).then_some((source, part))
-}
-
-fn unproven(host: HostId) -> Error {
-    let message = format!("host {host} cannot show that its sources are as they were when sent");
-    Error::new(Code::SourceChanged, message).at(host)
+/// What a source adds to `busy`, `reopening` and `opened`.
+fn shares(source: &Source) -> (u32, u32, Tally) {
+    let reopening = source.is_opening() && source.fingerprint.is_some();
+    let tally = source.fingerprint.map(|fingerprint| fingerprint.tally);
+    (
+        source.is_open().into(),
+        reopening.into(),
+        tally.unwrap_or_default(),
+    )
 }

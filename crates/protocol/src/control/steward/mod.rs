@@ -360,16 +360,19 @@ impl Steward {
         } else if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
             if let Some(fault) = crew.fault.as_deref() {
                 self.fail(cx, fault.clone());
-            } else if record.sealed
-                && crew.shared == record.tip.len
-                && let Some(verdict) = crew.verdict(cx)
-            {
-                self.decide(cx, verdict);
+            } else if record.sealed && crew.shared == record.tip.len {
+                match crew.is_complete(cx) {
+                    true => self.decide(cx, Verdict::Complete),
+                    false => self
+                        .crew
+                        .iter_mut()
+                        .for_each(|crew| crew.recheck_if_stuck(cx)),
+                }
             }
         } else if let Some(crew) = &self.crew
             && record.verdict == Some(Verdict::Complete)
             && record.sources.len() < crew.senders()
-            && crew.verdict(cx) == Some(Verdict::Complete)
+            && crew.is_complete(cx)
         {
             // Senders that were silent at the verdict have since said what they sent.
             let sources = crew.sources();
@@ -416,6 +419,7 @@ impl Steward {
             self.next_look_at_lease(),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
+            (self.crew.as_ref()).and_then(|crew| crew.recheck_at.filter(|&at| at > cx.now())),
             (self.crew.as_ref().filter(|_| checking)).and_then(|crew| crew.rumour_deadline(cx)),
         ];
         let held = self

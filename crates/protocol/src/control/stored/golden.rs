@@ -9,6 +9,7 @@ use super::*;
 use crate::control::Roster;
 use crate::control::record::{Leases, Record, Saved, Tip};
 use crate::control::register::{Ballot, Version};
+use crate::control::tally::{ContentSum, Tally};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
 use crate::reroute::{Move, Reroute, SenderMove};
@@ -50,6 +51,10 @@ pub const BASIS: Basis = Basis {
     priority: -2,
 };
 pub const TALLY: Tally = Tally { flows: 16, sum: 17 };
+const FINGERPRINT: Fingerprint = Fingerprint {
+    tally: TALLY,
+    content: Some(crate::Digest([18; 16])),
+};
 
 pub fn error() -> Error {
     Error::new(Code::HostLost, "why").at(18).retry_after(19)
@@ -76,7 +81,10 @@ pub fn record() -> Arc<Record> {
         },
         duration_micros: 141.try_into().ok(),
         sources: vec![(26, 27)],
-        contents: vec![(126, 127)],
+        contents: vec![
+            (126, ContentSum::Crcs(127)),
+            (128, ContentSum::Digests(129.into())),
+        ],
         released: false,
         additions: Some(Arc::new(vec![0xad].into())),
     })
@@ -221,7 +229,7 @@ fn records_keep_their_bytes() {
         ),
         ("final", stored(Key::Final(ID), hex(&last()))),
         ("member", stored(Key::Member(TICKET), hex(&ID))),
-        ("stamp", stored(Key::Stamp(TICKET, FLOW), hex(&TALLY))),
+        ("stamp", stored(Key::Stamp(TICKET, FLOW), hex(&FINGERPRINT))),
         (
             "charge",
             stored(Key::Charge(TICKET), hex(&("etl", promise))),

@@ -16,11 +16,10 @@ use serde::de::DeserializeOwned;
 use super::context::{Context, Records};
 use super::disk::{self, Key};
 use super::keeper::TombstonePage;
-use super::member::Promise;
+use super::member::{Fingerprint, Promise};
 use super::message::{Final, Mark};
 use super::record::{Entry, Value};
 use super::register::Slot;
-use super::tally::Tally;
 use super::{Lists, additions};
 use crate::CoflowId;
 use crate::request::{Code, Error};
@@ -65,7 +64,7 @@ fn known_length(key: Key, value: &[u8]) -> Option<usize> {
         Key::Member(_) | Key::Admitted(_) => of::<CoflowId>(value),
         Key::Tombstones(_) => of::<TombstonePage>(value),
         Key::Charge(_) => of::<(String, Promise)>(value),
-        Key::Stamp(..) => of::<Tally>(value),
+        Key::Stamp(..) => of::<Fingerprint>(value),
     }
 }
 

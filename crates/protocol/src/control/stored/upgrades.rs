@@ -46,7 +46,13 @@ fn a_register_of_format_2_keeps_every_field() {
     assert_eq!((r.flows, r.bytes), (22, Some(23)));
     assert_eq!((r.saved.flows, r.saved.bytes), (24, 25));
     assert_eq!(r.verdict, Some(Verdict::Failed(error())));
-    assert_eq!((r.sources[0], r.contents[0]), ((26, 27), (126, 127)));
+    assert_eq!(
+        (r.sources[0], r.contents[0]),
+        (
+            (26, 27),
+            (126, crate::control::tally::ContentSum::Crcs(127))
+        )
+    );
     assert!(r.sealed && !r.released && !slot.blank);
 
     let (key, last): (_, Final) = upgraded("final");

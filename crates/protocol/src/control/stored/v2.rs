@@ -174,7 +174,9 @@ fn record(old: impl Into<Record>) -> Arc<record::Record> {
         },
         duration_micros: None,
         sources: old.sources,
-        contents: old.contents,
+        contents: (old.contents.into_iter())
+            .map(|(host, sum)| (host, tally::ContentSum::Crcs(sum)))
+            .collect(),
         released: old.released,
         additions: None,
     })
@@ -208,7 +210,8 @@ fn membership(id: CoflowId) -> Vec<u8> {
 }
 
 fn stamp((flows, sum): (u32, u32)) -> Vec<u8> {
-    encode(&tally::Tally { flows, sum })
+    let (tally, content) = (tally::Tally { flows, sum }, None);
+    encode(&member::Fingerprint { tally, content })
 }
 
 fn charge((tenant, declared, flows, source_bytes): (String, u64, u64, u64)) -> Vec<u8> {

@@ -5,11 +5,11 @@ use super::Receiver;
 use crate::transport::common::Common;
 use crate::transport::config::Policy;
 use crate::transport::outstanding::Cause;
-use crate::transport::pieces::{Fresh, Piece};
+use crate::transport::pieces::{FlowCopy, Fresh, Piece};
 use crate::transport::progress::Side;
 use crate::transport::types::Event;
 use crate::transport::wire::{DataHeader, Frame, News};
-use crate::{HostId, Nanos};
+use crate::{Checksums, FlowKey, HostId, Nanos};
 
 impl Receiver {
     pub fn handle_data(
@@ -77,7 +77,7 @@ impl Receiver {
             Policy::Fair | Policy::FifoLm => 0,
         };
         let piece = Piece {
-            key: flow.key,
+            key: flow.stored_as(),
             meta: flow.meta,
             offset: new.start,
             length: new_bytes as u32,
@@ -90,6 +90,15 @@ impl Receiver {
             skip: (new.start - offset) as u32,
             piece,
         })
+    }
+
+    pub fn handle_whole(&mut self, common: &Common, key: FlowKey, sums: Checksums) {
+        let coflow = common.coflows.get(key.ticket);
+        let handle = coflow.and_then(|coflow| coflow.incoming.get(&key.with_copy(0).flow));
+        let flow = handle.and_then(|handle| self.flows.get_mut(handle));
+        if let Some(flow) = flow.filter(|flow| flow.stored_as() == key) {
+            flow.sums = Some(sums);
+        }
     }
 
     pub fn handle_saved(&mut self, now: Nanos, common: &mut Common, piece: Piece) {
@@ -111,12 +120,17 @@ impl Receiver {
         if flow.durable.prefix() < length {
             return;
         }
-        coflow.saved.insert(key.flow, piece.meta);
+        let copy = FlowCopy {
+            sender: flow.sender.map(|sender| sender.0),
+            ..FlowCopy::new(piece.key, flow.meta, flow.sums)
+        };
+        coflow.saved.insert(key.flow, (length, copy.digest()));
         if let Some((to, sender)) = flow.sender {
             common.outbox.push(
                 to,
                 Frame::Saved {
                     sender,
+                    digest: copy.digest(),
                     report: coflow
                         .progress
                         .report(Side::Receives)
@@ -124,7 +138,7 @@ impl Receiver {
                 },
             );
         }
-        common.events.push_back(Event::Saved { key, length });
+        common.events.push_back(Event::Saved { key, copy });
         self.remove(common, piece.handle);
     }
 }

@@ -4,6 +4,7 @@ mod arrivals;
 mod granting;
 mod offers;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -13,7 +14,7 @@ use super::common::Common;
 use super::config::Config;
 use super::handles::Handles;
 use super::outstanding::{Cause, Outstanding};
-use super::pieces::StoredFlow;
+use super::pieces::{FlowCopy, StoredFlow};
 use super::progress::Side;
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
@@ -21,12 +22,15 @@ use super::reserve::Reserve;
 use super::timing::Timeout;
 use super::types::Event;
 use super::window::Window;
-use super::wire::{Demand, Handle, Report};
-use crate::{FlowKey, FlowMeta, HostId, Nanos};
+use super::wire::{Demand, Frame, Handle, Report};
+use crate::{Checksums, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 struct Flow {
     key: FlowKey,
     meta: FlowMeta,
+    /// The number of the copy that it is stored as, and that copy's sums once it is whole.
+    copy: u8,
+    sums: Option<Checksums>,
     place: Place,
     /// The sending host and its handle. A flow found on disk has none until it is offered.
     sender: Option<(HostId, Handle)>,
@@ -67,6 +71,8 @@ pub(super) struct Receiver {
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
     answers: Vec<Handle>,
+    /// The flows whose next bytes go to another copy than their first.
+    copies: BTreeMap<FlowKey, u8>,
     reserve: Reserve,
     pub window: Window,
     pub timeout: Timeout,
@@ -81,6 +87,7 @@ impl Receiver {
             outstanding: Outstanding::default(),
             next_grant: None,
             answers: Vec::new(),
+            copies: BTreeMap::new(),
             reserve: Reserve::default(),
             window: Window::new(config),
             timeout: Timeout::new(config),
@@ -94,7 +101,8 @@ impl Receiver {
 
     /// Starts a flow, of which `stored.durable` bytes are already on disk.
     fn add(&mut self, common: &mut Common, slot: Slot, stored: StoredFlow) -> Handle {
-        let StoredFlow { key, meta, durable } = stored;
+        let StoredFlow { meta, durable, .. } = stored;
+        let (key, copy) = (stored.key.with_copy(0), stored.key.copy());
         let handle = self.handles.issue();
         common.coflows.all[slot].incoming.insert(key.flow, handle);
         let (place, bytes_left) = (
@@ -105,6 +113,8 @@ impl Receiver {
         let flow = Flow {
             key,
             meta,
+            copy,
+            sums: None,
             place,
             sender: None,
             demand: Demand::default(),
@@ -129,14 +139,14 @@ impl Receiver {
 
     pub fn restore(&mut self, common: &mut Common, slot: Slot, stored: StoredFlow) {
         let coflow = &mut common.coflows.all[slot];
-        let flow = stored.key.flow;
+        let flow = stored.key.with_copy(0).flow;
         if coflow.saved.contains_key(&flow) || coflow.incoming.contains_key(&flow) {
             return;
         }
         coflow.saved_bytes += stored.durable;
         coflow.offered_bytes = coflow.offered_bytes.saturating_add(stored.meta.length);
-        if stored.durable >= stored.meta.length {
-            coflow.saved.insert(flow, stored.meta);
+        if let Some(copy) = stored.whole() {
+            coflow.saved.insert(flow, (copy.meta.length, copy.digest()));
         } else {
             self.add(common, slot, stored);
         }
@@ -166,11 +176,47 @@ impl Receiver {
         Some(flow)
     }
 
+    pub fn keep(&mut self, common: &mut Common, slot: Slot, key: FlowKey, copy: FlowCopy) {
+        let handle = common.coflows.all[slot].incoming.get(&key.flow);
+        if let Some(flow) = handle.map(|handle| &self.flows[handle])
+            && let Some((to, sender)) = flow.sender
+        {
+            let (meta, digest, report) = (flow.meta, copy.digest(), None);
+            common.outbox.push(
+                to,
+                Frame::Saved {
+                    sender,
+                    digest,
+                    report,
+                },
+            );
+            common.events.extend(claim(key, meta, to));
+        }
+        self.forget(common, slot, key);
+        let (meta, sums, durable) = (copy.meta, copy.sums, copy.meta.length);
+        self.restore(
+            common,
+            slot,
+            StoredFlow {
+                key,
+                meta,
+                durable,
+                sums,
+            },
+        );
+    }
+
+    /// The flow's next bytes go to the copy that `key` names.
     pub fn forget(&mut self, common: &mut Common, slot: Slot, key: FlowKey) {
+        let (key, copy) = (key.with_copy(0), key.copy());
+        match copy {
+            0 => self.copies.remove(&key),
+            _ => self.copies.insert(key, copy),
+        };
         let handle = common.coflows.all[slot].incoming.get(&key.flow).copied();
         let partial = handle.and_then(|handle| self.remove(common, handle));
         let coflow = &mut common.coflows.all[slot];
-        let whole = coflow.saved.remove(&key.flow).map_or(0, |meta| meta.length);
+        let whole = coflow.saved.remove(&key.flow).map_or(0, |saved| saved.0);
         let (begun, durable) = partial.map_or((0, 0), |f| (f.meta.length, f.durable.prefix()));
         coflow.saved_bytes -= whole + durable;
         coflow.offered_bytes = coflow.offered_bytes.saturating_sub(whole + begun);
@@ -201,7 +247,12 @@ impl Receiver {
         }
     }
 
-    pub fn close(&mut self, common: &mut Common, slot: Slot) {
+    pub fn close(&mut self, common: &mut Common, slot: Slot, ticket: Ticket) {
+        let key = |n| FlowKey {
+            ticket,
+            flow: FlowId { batch: n, index: n },
+        };
+        (self.copies.extract_if(key(0)..=key(u32::MAX), |_, _| true)).for_each(drop);
         for handle in std::mem::take(&mut common.coflows.all[slot].incoming).into_values() {
             self.remove(common, handle);
         }
@@ -256,7 +307,18 @@ impl Receiver {
     }
 }
 
+/// The event for an offer of a flow that is already saved, if it says anything of the bytes.
+fn claim(key: FlowKey, meta: FlowMeta, sender: HostId) -> Option<Event> {
+    meta.stamp
+        .digest()
+        .map(|_| Event::Claimed { key, meta, sender })
+}
+
 impl Flow {
+    fn stored_as(&self) -> FlowKey {
+        self.key.with_copy(self.copy)
+    }
+
     /// The coflow's progress, unless this flow's sender has been told the same.
     fn fresh_report(&mut self, common: &Common) -> Option<Report> {
         let report = common.coflows.report(self.place.slot, Side::Receives);

@@ -1,6 +1,6 @@
 //! Takes in senders' offers, whatever their order or boot.
 
-use super::Receiver;
+use super::{Receiver, claim};
 
 use crate::transport::common::Common;
 use crate::transport::pieces::{Piece, StoredFlow};
@@ -32,15 +32,24 @@ impl Receiver {
             demand,
             report,
         } = offer;
-        if meta.length > FIELD_MASK {
+        if meta.length > FIELD_MASK || key.copy() != 0 {
             return;
         }
         let coflow = &common.coflows.all[slot];
-        if coflow.saved.contains_key(&key.flow) {
+        if let Some(&(_, digest)) = coflow.saved.get(&key.flow) {
             let report = Some(coflow.progress.report(Side::Receives));
-            return common.outbox.push(from, Frame::Saved { sender, report });
+            common.events.extend(claim(key, meta, from));
+            return common.outbox.push(
+                from,
+                Frame::Saved {
+                    sender,
+                    digest,
+                    report,
+                },
+            );
         }
         let handle = coflow.incoming.get(&key.flow).copied().unwrap_or_else(|| {
+            let key = key.with_copy(self.copies.get(&key).copied().unwrap_or(0));
             let handle = self.add(
                 common,
                 slot,
@@ -48,6 +57,7 @@ impl Receiver {
                     key,
                     meta,
                     durable: 0,
+                    sums: None,
                 },
             );
             if meta.length == 0 {
@@ -66,10 +76,12 @@ impl Receiver {
             handle
         });
         let flow = self.flows.get_mut(&handle).expect("a coflow's flows exist");
-        if flow.meta != meta {
-            common
-                .events
-                .push_back(Event::Changed { key, sender: from });
+        let Some(meta) = flow.meta.joined(meta) else {
+            common.events.push_back(Event::Changed {
+                key: flow.stored_as(),
+                sender: from,
+                resized: flow.meta.length != meta.length,
+            });
             return common.outbox.push(
                 from,
                 Frame::Later {
@@ -77,7 +89,8 @@ impl Receiver {
                     epoch: demand.epoch,
                 },
             );
-        }
+        };
+        flow.meta = meta;
         common
             .coflows
             .hear(now, &mut flow.place, from, Side::Sends, Some(report));

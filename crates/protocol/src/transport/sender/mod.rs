@@ -394,6 +394,7 @@ impl Sender {
         common: &mut Common,
         from: HostId,
         handle: Handle,
+        digest: Option<crate::Digest>,
         report: Option<Report>,
     ) {
         if self
@@ -414,7 +415,10 @@ impl Sender {
             common
                 .coflows
                 .hear(now, &mut place, from, Side::Receives, report);
-            common.events.push_back(Event::Delivered { key: spec.key });
+            common.events.push_back(Event::Delivered {
+                key: spec.key,
+                digest,
+            });
         }
     }
 

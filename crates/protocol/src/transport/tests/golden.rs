@@ -118,7 +118,14 @@ fn frames_keep_their_bytes() {
             grant.handed_back(DEMAND),
             "7021000000000022000000000023240b0a0c",
         ),
-        (Frame::Saved { sender, report }, "8121000000000001020304"),
+        (
+            Frame::Saved {
+                sender,
+                digest: Some(0x37.into()),
+                report,
+            },
+            "81210000000000010000000000000000000000000000003701020304",
+        ),
         (Frame::Ping, "90"),
         (Frame::Pong, "a0"),
         (Frame::Heard { rung: 3 }, "b003"),

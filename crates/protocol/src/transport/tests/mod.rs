@@ -170,8 +170,8 @@ impl Net {
             match event {
                 Event::Saved { key, .. } => assert!(self.saved_at.insert(key, self.now).is_none()),
                 Event::AppendEmpty(piece) => self.hosts[host].handle_saved(self.now, piece),
-                Event::Delivered { key } => assert!(self.saved_at.contains_key(&key)),
-                Event::Changed { .. } => panic!("no source changed"),
+                Event::Delivered { key, .. } => assert!(self.saved_at.contains_key(&key)),
+                Event::Changed { .. } | Event::Claimed { .. } => panic!("no source changed"),
                 Event::WantsRoom(_) => {}
             }
         }
@@ -330,6 +330,7 @@ fn a_restarted_receiver_asks_only_for_what_it_lacks() {
     net.hosts[1] = Transport::new(1, net.config.clone(), 99);
     net.hosts[1].open(net.now, profile);
     net.hosts[1].restore(StoredFlow {
+        sums: None,
         key: flow.key,
         meta: flow.meta,
         durable,

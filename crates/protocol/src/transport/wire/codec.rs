@@ -96,7 +96,11 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
                 None,
             )
         }
-        Frame::Saved { sender, report } => out.put(SAVED, false, six(sender), report),
+        Frame::Saved {
+            sender,
+            digest,
+            report,
+        } => out.put(SAVED, false, (six(sender), digest), report),
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
         Frame::Heard { rung } => out.put(HEARD, false, rung, None),
@@ -199,6 +203,7 @@ impl<'a> Reader<'a> {
             }),
             SAVED => Frame::Saved {
                 sender: self.handle()?,
+                digest: self.take()?,
                 report: self.report(lead)?,
             },
             PING => Frame::Ping,

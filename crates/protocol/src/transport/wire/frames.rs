@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::fields::{Demand, Handle, Report, Tail};
-use crate::{FlowKey, FlowMeta};
+use crate::{Digest, FlowKey, FlowMeta};
 
 /// Sender to receiver: this flow is ready, and I have room for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +145,7 @@ pub enum Frame {
     /// The whole flow is durable.
     Saved {
         sender: Handle,
+        digest: Option<Digest>,
         report: Option<Report>,
     },
     Ping,

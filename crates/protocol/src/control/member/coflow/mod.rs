@@ -1,6 +1,8 @@
 //! This host's part in one coflow.
 
+mod judge;
 mod repair;
+mod replace;
 mod report;
 
 use self::repair::refetch_interval;
@@ -18,11 +20,11 @@ use crate::control::message::{Brief, Decision, Order, Share};
 use crate::control::register::Ballot;
 use crate::control::shares::{Part, Receives};
 use crate::control::tally::Tally;
-use crate::io::{Output, SourceInfo};
+use crate::io::{FlowCopy, Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
 use crate::transport::{Port, Question};
-use crate::{CoflowId, FlowId, FlowKey, FlowMeta, Nanos, Ticket};
+use crate::{CoflowId, Digest, FlowId, FlowKey, Nanos, Ticket};
 
 pub struct Member {
     pub id: CoflowId,
@@ -41,7 +43,7 @@ pub struct Member {
     pub lease: Lease,
     pub verdict: Option<Box<Verdict>>,
     /// The flows that this host receives, with what it has saved of each.
-    pub incoming: SmallMap<FlowId, Option<FlowMeta>>,
+    pub incoming: SmallMap<FlowId, Option<FlowCopy>>,
     saved: Tally,
     /// By batch, the entries whose declared sizes have yet to be compared with what came.
     declared: Vec<(u32, Receives)>,
@@ -117,7 +119,7 @@ impl Member {
         let saved = || {
             self.incoming
                 .iter()
-                .filter_map(|(&flow, &meta)| Some((flow, meta?)))
+                .filter_map(|(&flow, &copy)| Some((flow, copy?.meta)))
         };
         assert_eq!(
             self.saved,
@@ -162,11 +164,7 @@ impl Member {
         if fresh {
             self.tenant = brief.tenant;
             net.open(brief.profile);
-            all.stored
-                .remove(&self.ticket)
-                .into_iter()
-                .flatten()
-                .for_each(|flow| net.restore(flow));
+            self.restore(cx, net, all.stored.remove(&self.ticket).unwrap_or_default());
             self.keep_room(all, net);
             self.label = brief.label.into();
             self.lease = Lease::new(cx, brief.lease_ms, brief.again);
@@ -188,13 +186,16 @@ impl Member {
         let excess = (undecided && unproven)
             .then(|| self.vet(cx, all, &share, restored))
             .flatten();
-        self.take_on(cx, all, net, share, undecided);
+        let again = brief.again || brief.replayed || restarted;
+        self.content.first_hand |= fresh && !again;
+        self.take_on(cx, all, net, share, undecided.then_some(again));
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {
             self.fail(error);
         }
         if let Some(decision) = brief.decision {
             self.learn(cx, all, net, decision);
         }
+        self.settle(cx, all, net);
         // A new steward changes nothing between members, unless a request died with the old one.
         self.unsure |= fresh && (brief.again || cx.link().is_young(cx.now()));
         self.replayed = self.unsure && brief.replayed && !brief.again;
@@ -229,7 +230,9 @@ impl Member {
                         let grows = demand.charge.bytes() > had.bytes();
                         self.room.in_doubt |= grows && !all.unowned.is_empty();
                         let doubted = self.perhaps_acknowledged(cx, &share);
-                        self.take_on(cx, all, net, share, self.verdict.is_none());
+                        let again = self.replayed && cx.link().is_young(cx.now());
+                        self.take_on(cx, all, net, share, self.verdict.is_none().then_some(again));
+                        self.settle(cx, all, net);
                         self.fetch_unsaved(cx, doubted);
                     }
                     Err(error) => self.fail(error),
@@ -238,7 +241,10 @@ impl Member {
             Order::Resend(flows) if self.failure().is_none() => {
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
-            Order::Resend(_) => {}
+            Order::Recheck if self.verdict.is_none() => {
+                (self.sources).check_again(cx, (net, &mut all.tokens), |_| true);
+            }
+            Order::Resend(_) | Order::Recheck => {}
             Order::Confirm(key) => self.key = Some(key),
             Order::Decided(decision) => self.learn(cx, all, net, decision),
             Order::TakeStock => self.report_stock(cx),
@@ -252,13 +258,14 @@ impl Member {
         part.incoming().next().is_some_and(known) || self.sources.has(part)
     }
 
+    /// With `send` it also sends its sources, and is told whether an earlier boot may have.
     fn take_on(
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
         net: &mut Port,
         share: Share,
-        send: bool,
+        send: Option<bool>,
     ) {
         for part in share.parts {
             if self.has(&part) {
@@ -269,7 +276,7 @@ impl Member {
             let declared = part
                 .receives
                 .iter()
-                .filter(|run| send && run.bytes.is_some());
+                .filter(|run| send.is_some() && run.bytes.is_some());
             self.declared.extend(declared.map(|run| (part.batch, *run)));
             self.incoming.reserve(part.flows_in() as usize);
             for index in part.incoming() {
@@ -280,16 +287,13 @@ impl Member {
                 if self.incoming.contains_key(&flow) {
                     continue;
                 }
-                let meta = net.take_saved(self.key_of(flow));
-                if let Some(meta) = meta {
-                    self.content.on_saved(flow, meta);
-                    self.saved = self.saved.plus(Tally::of(flow, meta));
-                    self.room.saved += meta.length;
+                self.incoming.insert(flow, None);
+                if let Some(copy) = net.take_saved(self.key_of(flow)) {
+                    self.receive(flow, copy);
                 }
-                self.incoming.insert(flow, meta);
             }
-            self.sources
-                .add(cx, &mut all.tokens, part, send.then_some(self.upto));
+            let (start, again) = (send.map(|_| self.upto), send != Some(false));
+            (self.sources).add(cx, (net, &mut all.tokens), part, start, again);
         }
         self.upto = self.upto.max(share.upto);
         self.recharge(cx, all, net);
@@ -305,7 +309,7 @@ impl Member {
             let saved = run
                 .indexes()
                 .filter_map(|index| self.incoming[&FlowId { batch, index }]);
-            let bytes = saved.map(|meta| meta.length).sum();
+            let bytes = saved.map(|copy| copy.meta.length).sum();
             if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
                 let (host, first) = (cx.host(), run.indexes().next().unwrap_or(0));
                 let what = format!("host {host}, the receiver of flow {first} in batch {batch},");
@@ -323,14 +327,14 @@ impl Member {
             self.sources.close_all(cx, (net, &mut all.tokens));
             all.readers.refuse_all(cx, self.ticket, error);
         } else {
-            self.sources.complete(decision.sources, decision.provable);
+            self.sources.complete(decision.sources);
             self.content.recorded = decision.content;
             if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }
         }
         self.verdict = Some(Box::new(verdict));
-        self.judge_doubted(cx, all, net);
+        self.settle(cx, all, net);
         self.recharge(cx, all, net);
     }
 
@@ -350,22 +354,16 @@ impl Member {
         flow: FlowId,
     ) {
         // A flow can arrive before the order that names it. It is counted when that comes.
-        let key = self.key_of(flow);
-        let Some(saved @ None) = self.incoming.get_mut(&flow) else {
+        if self.incoming.get(&flow) != Some(&None) {
             return;
-        };
-        let Some(meta) = net.take_saved(key) else {
-            return;
-        };
-        *saved = Some(meta);
-        self.saved = self.saved.plus(Tally::of(flow, meta));
-        self.room.saved += meta.length;
-        self.recharge(cx, all, net);
-        self.content.on_saved(flow, meta);
-        if !self.content.is_doubted(flow) {
-            all.readers.serve(cx, self.key_of(flow), meta.length);
         }
-        self.judge_doubted(cx, all, net);
+        let Some(copy) = net.take_saved(self.key_of(flow)) else {
+            return;
+        };
+        self.receive(flow, copy);
+        self.recharge(cx, all, net);
+        self.serve(cx, all, flow);
+        self.settle(cx, all, net);
         if !self.lacks_flows() {
             (self.report_at, self.fetching) = (Some(cx.now()), false);
             self.check_declared(cx);
@@ -380,12 +378,12 @@ impl Member {
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) {
-        let waited_for = !self.sources.has_opened_all();
+        let before = self.sources.opened();
         match self
             .sources
             .on_opened(cx, (net, &mut all.tokens), first, result)
         {
-            Ok(()) if waited_for && self.sources.has_opened_all() => {
+            Ok(()) if self.sources.opened() != before && self.sources.is_vouched_for() => {
                 self.report_at = Some(cx.now())
             }
             Ok(()) => {}
@@ -399,8 +397,9 @@ impl Member {
         all: &mut Resources,
         net: &mut Port,
         flow: FlowId,
+        digest: Option<Digest>,
     ) {
-        self.sources.on_delivered(cx, (net, &mut all.tokens), flow);
+        (self.sources).on_delivered(cx, (net, &mut all.tokens), flow, digest);
         self.delivered = true;
         if !self.sources.is_busy() {
             // This only matters if the host dies, so it waits: most coflows are released first.
@@ -427,7 +426,8 @@ impl Member {
         if self.room.retry_at.is_some_and(|at| at <= cx.now()) {
             self.recharge(cx, all, net);
         }
-        self.sources.offer_opened(cx, net);
+        self.sources.on_timer(cx, (net, &mut all.tokens));
+        self.retry_if_due(cx, all);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
             self.fetch_missing(cx);
         }
@@ -450,6 +450,7 @@ impl Member {
             self.term.and(self.report_at),
             self.fetch_at,
             self.sources.deadline(),
+            self.content.deadline(),
             self.room.retry_at,
             self.rejoin_at,
             check_at,

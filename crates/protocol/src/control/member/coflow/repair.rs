@@ -2,38 +2,41 @@
 
 use super::Member;
 use crate::control::context::{Context, Flows};
-use crate::control::member::Resources;
+use crate::control::member::source::source_changed;
 use crate::control::message::{Message, Share, ToSteward};
 use crate::control::steward::host_lost;
-use crate::control::tally::Tally;
 use crate::io::Output;
 use crate::request::Error;
 use crate::transport::Port;
-use crate::{FlowId, Nanos};
+use crate::{FlowId, FlowKey, HostId, Nanos};
 
 /// In a backlog most coflows are stalled, and asking makes every sender offer its flows afresh. So
 /// this does not shrink with the host timeout.
 const STALL_FETCH_INTERVAL: Nanos = 30 * crate::SECOND;
 
 impl Member {
-    /// Drops what this host has of a flow, and asks for it again.
-    pub fn discard(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, flow: FlowId) {
-        net.forget(self.key_of(flow));
-        cx.output(Output::DiscardFlow(self.key_of(flow)));
-        self.content.on_lost(flow);
-        if let Some(meta) = self.incoming.get_mut(&flow).and_then(Option::take) {
-            self.saved = self.saved.minus(Tally::of(flow, meta));
-            self.room.saved -= meta.length;
-            self.recharge(cx, all, net);
+    /// The sender offers a flow under a stamp that cannot be joined with the part that is here.
+    pub fn on_changed(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        key: FlowKey,
+        resized: Option<HostId>,
+    ) {
+        if resized.is_some() && self.verdict.is_none() {
+            return self.fail(source_changed(key.with_copy(0).flow, resized));
         }
-        // A lost segment takes many flows with it, and one request serves them all.
-        (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
+        net.forget(key);
+        cx.output(Output::DiscardFlow(key));
+        self.fetch_at = Some(cx.now());
     }
 
     pub(super) fn fetch_missing(&mut self, cx: &mut Context) {
         if self.lacks_flows() {
             let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
-            self.fetch(cx, missing.map(|(flow, _)| *flow).collect());
+            let rests = |flow| self.content.aside(flow).is_some_and(|aside| aside.resting);
+            let flows = missing.map(|(flow, _)| *flow).filter(|&flow| !rests(flow));
+            self.fetch(cx, flows.collect());
         }
     }
 
@@ -50,13 +53,14 @@ impl Member {
 
     pub(super) fn fetch_unsaved(&mut self, cx: &mut Context, mut flows: Vec<FlowId>) {
         flows.retain(|flow| self.incoming.get(flow) == Some(&None));
-        if !flows.is_empty() {
-            self.fetch(cx, flows);
-        }
+        self.fetch(cx, flows);
     }
 
     fn fetch(&mut self, cx: &mut Context, flows: Vec<FlowId>) {
-        if let Some(term) = self.term.filter(|_| self.failure().is_none()) {
+        if let Some(term) = self
+            .term
+            .filter(|_| self.failure().is_none() && !flows.is_empty())
+        {
             cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
             self.fetching = true;
             self.fetch_at = self.is_complete().then(|| cx.now() + refetch_interval(cx));

@@ -24,6 +24,7 @@ impl Member {
             saved: self.saved,
             opened: self.sources.opened(),
             content: self.content_sum(),
+            reopened: self.content.reopened,
             bytes_saved: self.room.saved.max(net.saved_bytes(self.ticket)),
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),

@@ -22,7 +22,7 @@ use crate::control::survey::Survey;
 use crate::control::tally::Tally;
 use crate::manifest::Batch;
 use crate::request::{Code, Error, Holdup};
-use crate::{CoflowId, FlowId, HostId, Nanos, Ticket};
+use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Ticket};
 
 /// How far the ticket has come. Members serve no reader of a draft.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -67,7 +67,8 @@ struct MemberView {
     confirmed: bool,
     saved: Tally,
     opened: Tally,
-    content: Option<u32>,
+    content: Option<Digest>,
+    reopened: bool,
     /// For a status. Unlike `saved`, it stands until the next report.
     progress: Saved,
     sending: bool,
@@ -135,6 +136,9 @@ pub struct Crew {
     /// The first reason that a member gave why the coflow cannot complete.
     pub fault: Option<Box<Error>>,
     announced: bool,
+    /// How often the senders have been asked to check their sources, and when to ask next.
+    rechecks: u8,
+    pub recheck_at: Option<Nanos>,
     /// When to confirm the ticket to the receivers that have not asked.
     pub confirm_at: Option<Nanos>,
     polled_at: Option<Nanos>,
@@ -161,6 +165,8 @@ impl Crew {
             shared: 0,
             fault: None,
             announced: false,
+            rechecks: 0,
+            recheck_at: None,
             confirm_at: None,
             polled_at: None,
             gathered_at: cx.now(),
@@ -395,6 +401,7 @@ impl Crew {
             bytes: report.bytes_saved,
         };
         (member.holdup, member.content) = (report.holdup, report.content);
+        member.reopened = report.reopened;
         if report.serial >= member.busy_serial {
             member.sending = report.sending;
         }

@@ -3,29 +3,58 @@
 use super::{Crew, MemberView};
 use crate::HostId;
 use crate::control::context::Context;
+use crate::control::message::Order;
 use crate::control::record::Record;
-use crate::control::tally::Tally;
-use crate::request::{Code, Error, Verdict};
+use crate::control::tally::{ContentSum, Tally};
+
+/// The pause before senders are asked to check doubles so many times, since their offers may wait
+/// behind other coflows.
+const MOST_DOUBLINGS: u8 = 6;
 
 impl Crew {
-    /// The verdict on the flows shared out so far, once every one is saved and its sender has said
-    /// what it sent. A sender that has gone silent is not waited for.
-    pub fn verdict(&self, cx: &Context) -> Option<Verdict> {
-        let heard = |member: &MemberView| member.has_opened() || cx.link().is_suspect(member.host);
-        if !self
-            .members
-            .iter()
-            .all(|member| member.is_saved() && heard(member))
-        {
-            return None;
-        }
+    /// Whether the flows shared out so far are all saved, under the stamps that their senders gave.
+    pub fn is_complete(&self, cx: &Context) -> bool {
+        self.stamps_agree(cx) == Some(true)
+    }
+
+    /// `None` until all have said. A sender that has gone silent is not waited for, unless some
+    /// source was opened twice: only its sender knows whether all its receivers have one version.
+    fn stamps_agree(&self, cx: &Context) -> Option<bool> {
+        let excused = |member: &MemberView| cx.link().is_suspect(member.host);
+        let has_said = |member: &MemberView| {
+            let digested = member.receives == 0 || member.content.is_some();
+            member.is_saved() && digested && (member.has_opened() || excused(member))
+        };
+        self.members.iter().all(has_said).then_some(())?;
         let sum = |side: fn(&MemberView) -> Tally| self.members.iter().map(side).sum::<Tally>();
         let (opened, saved) = (sum(|member| member.opened), sum(|member| member.saved));
-        if opened.flows == saved.flows && opened != saved {
-            let message = "a source changed after its flows were saved, while its host restarted";
-            return Some(Verdict::Failed(Error::new(Code::SourceChanged, message)));
+        match opened.flows == saved.flows {
+            true => Some(opened == saved),
+            false => (!self.members.iter().any(|member| member.reopened)).then_some(true),
         }
-        Some(Verdict::Complete)
+    }
+
+    /// Stamps can differ for the same bytes, as when a host has forgotten a check. So if they go on
+    /// differing, the senders check again, and a receiver that has other bytes fails the coflow.
+    pub fn recheck_if_stuck(&mut self, cx: &mut Context) {
+        if self.stamps_agree(cx) != Some(false) {
+            self.recheck_at = None;
+            return;
+        }
+        let pause = cx.link().patience() << self.rechecks.min(MOST_DOUBLINGS);
+        if cx.now() < *self.recheck_at.get_or_insert(cx.now() + pause) {
+            return;
+        }
+        let ticket = self.ticket();
+        for member in self.members.iter_mut().filter(|member| member.sends > 0) {
+            // The live ones may well explain it, and a silent one that is asked fails the coflow.
+            if self.rechecks > 0 || !cx.link().is_suspect(member.host) {
+                member.order(cx, ticket, Order::Recheck);
+                (member.sending, member.busy_serial) = (true, member.serial);
+            }
+        }
+        (self.rechecks, self.recheck_at) =
+            (self.rechecks.saturating_add(1), Some(cx.now() + 2 * pause));
     }
 
     pub fn senders(&self) -> usize {
@@ -59,9 +88,9 @@ impl Crew {
             .collect()
     }
 
-    /// What each receiver's checksums sum to.
-    pub fn contents(&self) -> Vec<(HostId, u32)> {
-        let sum = |member: &MemberView| Some((member.host, member.content?));
+    /// What each receiver's digests sum to.
+    pub fn contents(&self) -> Vec<(HostId, ContentSum)> {
+        let sum = |member: &MemberView| Some((member.host, ContentSum::Digests(member.content?)));
         self.members.iter().filter_map(sum).collect()
     }
 

@@ -1,0 +1,244 @@
+//! Decides by its bytes whether a saved copy may be served.
+//!
+//! The store takes each flow's digest as it arrives. A sender that cannot vouch for its source says
+//! in its stamp what the digest must be. After the verdict a sender may not know even that, and then
+//! all this host's flows together must make the sum that the verdict records.
+
+use super::Member;
+use crate::control::context::{Clients, Context};
+use crate::control::member::Resources;
+use crate::control::member::source::source_changed;
+use crate::control::tally::{ContentSum, Tally};
+use crate::io::FlowCopy;
+use crate::request::{Code, Error, RequestId, Response};
+use crate::transport::Port;
+use crate::{Digest, FlowId, FlowMeta, HostId, MILLISECOND, Stamp};
+
+impl Member {
+    /// Sets which copy of a flow counts as saved, and returns the one that did.
+    pub(super) fn count(&mut self, flow: FlowId, new: Option<FlowCopy>) -> Option<FlowCopy> {
+        let old = std::mem::replace(self.incoming.get_mut(&flow)?, new);
+        if let Some(old) = old {
+            self.saved = self.saved.minus(Tally::of(flow, old.meta));
+            self.room.saved -= old.meta.length;
+            self.content.remove(flow, old);
+        }
+        if let Some(new) = new {
+            self.saved = self.saved.plus(Tally::of(flow, new.meta));
+            self.room.saved += new.meta.length;
+            self.content.add(flow, new);
+        }
+        old
+    }
+
+    /// Takes a copy that has arrived, or was found on the disk. [`Member::settle`] must follow.
+    pub(super) fn receive(&mut self, flow: FlowId, copy: FlowCopy) {
+        self.count(flow, Some(copy));
+        let unproven = match copy.meta.stamp {
+            Stamp::Doubted(_) => true,
+            Stamp::Proven(_) => false,
+            _ => self.is_complete(),
+        };
+        if unproven {
+            self.content.doubts().unproven.insert(flow);
+        }
+        if !copy.fits_stamp() || self.content.aside(flow).is_some() {
+            self.content.doubts().question(flow);
+        }
+    }
+
+    /// A sender has offered a saved flow, and says what its source now has.
+    pub fn on_claim(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+        claim: (FlowMeta, HostId),
+    ) {
+        if self.copy_of(flow).is_some() {
+            let doubts = self.content.doubts();
+            doubts.claims.insert(flow, claim);
+            doubts.due.push(flow);
+            self.settle(cx, all, net);
+        }
+    }
+
+    /// Judges all that can be judged.
+    pub(super) fn settle(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
+        while let Some(flow) = (self.content.doubts.as_mut()).and_then(|doubts| doubts.due.pop()) {
+            self.judge(cx, all, net, flow);
+        }
+        if self.is_complete() && !self.lacks_flows() {
+            self.compare_with_verdict(cx, all);
+        }
+        self.content.drop_settled_doubts();
+    }
+
+    fn judge(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, flow: FlowId) {
+        let Some(copy) = self.copy_of(flow) else {
+            return;
+        };
+        if copy.digest().is_none() {
+            let must_fit = copy.meta.stamp.digest().is_some() || self.content.aside(flow).is_some();
+            let claimed = self.content.doubts().claims.contains_key(&flow);
+            if must_fit || claimed || self.verdict.is_none() {
+                self.reread(cx, flow, copy);
+            }
+            if must_fit {
+                return;
+            }
+        } else if !copy.fits_stamp() || !self.take_place(cx, flow, copy) {
+            return self.reject(cx, all, net, flow);
+        } else if let Some(claim) = self.content.doubts().claims.remove(&flow) {
+            self.compare_with_claim(cx, flow, claim);
+        }
+        self.content.doubts().unjudged.remove(&flow);
+        self.serve(cx, all, flow);
+    }
+
+    fn compare_with_claim(&mut self, cx: &Context, flow: FlowId, claim: (FlowMeta, HostId)) {
+        let ((meta, sender), copy) = (claim, self.incoming[&flow].expect("it is being judged"));
+        let fits = meta.length == copy.meta.length && meta.stamp.digest() == copy.digest();
+        if fits && matches!(meta.stamp, Stamp::Proven(_)) {
+            self.content.doubts().unproven.remove(&flow);
+        } else if fits && self.verdict.is_none() {
+            // The steward compares stamps. Claims come in crowds, and share a report.
+            self.count(flow, Some(FlowCopy { meta, ..copy }));
+            if !self.lacks_flows() {
+                self.report_at.get_or_insert(cx.now() + MILLISECOND);
+            }
+        } else if self.verdict.is_none() {
+            self.fail(source_changed(flow, Some(sender)));
+        }
+    }
+
+    /// What the digests of all the flows that this host receives sum to, if it has them.
+    pub(super) fn content_sum(&self) -> Option<Digest> {
+        self.content.sum(self.incoming.len())
+    }
+
+    fn compare_with_verdict(&mut self, cx: &mut Context, all: &mut Resources) {
+        let doubts = self.content.doubts.as_deref();
+        if doubts.is_some_and(|doubts| !doubts.unjudged.is_empty() || !doubts.rereading.is_empty())
+        {
+            return;
+        }
+        let mut in_doubt = doubts.is_some_and(|doubts| !doubts.unproven.is_empty());
+        let found = match self.content.recorded {
+            Some(ContentSum::Crcs(_)) if in_doubt => self.crc_sum().map(ContentSum::Crcs),
+            Some(ContentSum::Digests(_)) => self.content_sum().map(ContentSum::Digests),
+            _ if in_doubt => return self.disprove(cx, all),
+            _ => None,
+        };
+        let copies = |member: &Self| {
+            let saved = member.incoming.iter();
+            let mut copies: Vec<_> = saved
+                .filter_map(|(&flow, &copy)| Some((flow, copy?)))
+                .collect();
+            copies.sort_unstable_by_key(|copy| copy.0);
+            copies.into_iter()
+        };
+        if found.is_none() && in_doubt {
+            for (flow, copy) in copies(self).filter(|(_, copy)| copy.digest().is_none()) {
+                self.reread(cx, flow, copy);
+            }
+        } else if found == self.content.recorded && in_doubt {
+            for flow in std::mem::take(&mut self.content.doubts().unproven) {
+                self.serve(cx, all, flow);
+            }
+        } else if found.is_some() && found != self.content.recorded {
+            if !in_doubt {
+                // As on a disk from before this host lost a flow, and was sent another version.
+                let open = |(_, copy): &(_, FlowCopy)| !matches!(copy.meta.stamp, Stamp::Proven(_));
+                let flows: Vec<_> = copies(self).filter(open).map(|copy| copy.0).collect();
+                in_doubt = !flows.is_empty();
+                self.content.doubts().unproven.extend(flows);
+            }
+            if in_doubt {
+                self.disprove(cx, all);
+            }
+        }
+    }
+
+    fn crc_sum(&self) -> Option<u32> {
+        let term = |(&flow, copy): (_, &Option<FlowCopy>)| {
+            Some(Tally::of_crc(flow, copy.as_ref()?.sums?.crc32c))
+        };
+        Some(self.incoming.iter().map(term).sum::<Option<Tally>>()?.sum)
+    }
+
+    fn disprove(&mut self, cx: &mut Context, all: &mut Resources) {
+        self.content.doubts().disproved_at.get_or_insert(cx.now());
+        self.refuse_unproven(cx, all, &disproved(cx));
+    }
+
+    pub(super) fn refuse_unproven(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
+        for &flow in self.content.doubts.iter().flat_map(|d| &d.unproven) {
+            all.readers.refuse(cx, self.key_of(flow), error);
+        }
+    }
+
+    pub(super) fn copy_of(&self, flow: FlowId) -> Option<FlowCopy> {
+        *self.incoming.get(&flow)?
+    }
+
+    fn located(&self, flow: FlowId) -> Option<Response> {
+        let copy = self
+            .copy_of(flow)
+            .filter(|_| !self.content.withholds(flow))?;
+        Some(Response::Located {
+            key: self.key_of(flow).with_copy(copy.number),
+            length: copy.meta.length,
+            original: copy.original || self.content.first_hand,
+        })
+    }
+
+    /// Answers a flow's readers, unless it is withheld.
+    pub(super) fn serve(&self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
+        if let Some(located) = self.located(flow) {
+            all.readers.serve(cx, self.key_of(flow), &located);
+        }
+    }
+
+    /// Answers a reader, now or later.
+    pub fn locate(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        request: RequestId,
+        flow: FlowId,
+    ) {
+        if let Some(located) = self.located(flow) {
+            return cx.reply(request, located);
+        }
+        let doubts = self.content.doubts.as_deref();
+        let unproven = doubts.filter(|doubts| doubts.unproven.contains(&flow));
+        if let Some(at) = unproven.and_then(|doubts| doubts.disproved_at) {
+            if cx.now() < at + cx.link().patience() {
+                return cx.reply(request, Response::Error(disproved(cx)));
+            }
+            // Their sources may have been put right.
+            for flow in self.content.doubts().unproven.clone() {
+                self.set_aside(cx, all, net, flow, true);
+            }
+        }
+        let on_disk = self.copy_of(flow).is_some() || self.retry_aside(cx, flow);
+        match self.failure().filter(|_| !on_disk) {
+            Some(error) => cx.reply(request, Response::Error(error.clone())),
+            None => {
+                all.readers.wait(request, self.key_of(flow));
+                self.hurry(cx);
+            }
+        }
+    }
+}
+
+pub(super) fn disproved(cx: &Context) -> Error {
+    let host = cx.host();
+    let message = format!(
+        "host {host} lost its copy of the flow, and one of the sources that it needs has changed"
+    );
+    Error::new(Code::DataLost, message).at(host)
+}

@@ -1,0 +1,308 @@
+//! Replaces a saved copy that cannot be read, or may not be the verdict's.
+//!
+//! The copy is first read again, since most errors pass. If that fails too it is set aside, and its
+//! replacement is stored beside it under the next number. It is deleted only once the replacement is
+//! saved and has been judged, and it counts again if it can be read before then.
+
+use super::Member;
+use super::judge::disproved;
+use super::repair::refetch_interval;
+use crate::control::context::{Context, Flows};
+use crate::control::member::Resources;
+use crate::control::member::content::Aside;
+use crate::control::member::source::source_changed;
+use crate::control::tally::ContentSum;
+use crate::io::{FlowCopy, Output, StoredFlow};
+use crate::request::{Code, Error};
+use crate::transport::Port;
+use crate::{Checksums, FlowId, FlowKey, MILLISECOND, Nanos, Stamp};
+
+/// The pause before a copy that was set aside is tried again. It doubles each time.
+const FIRST_RETRY: Nanos = 50 * MILLISECOND;
+
+impl Member {
+    /// Hands the transport what was found on the disk. A crash may have left two copies of a flow.
+    pub(super) fn restore(&mut self, cx: &mut Context, net: &mut Port, mut found: Vec<StoredFlow>) {
+        found
+            .sort_unstable_by_key(|flow| (flow.key.with_copy(0), flow.whole().is_some(), flow.key));
+        for copies in found.chunk_by(|a, b| a.key.with_copy(0) == b.key.with_copy(0)) {
+            let mut copies = copies.iter().rev().peekable();
+            net.restore(*copies.next().expect("no chunk is empty"));
+            if let Some(before) = copies.next_if(|flow| flow.whole().is_some()) {
+                let copy = before.whole().expect("it was just seen");
+                let aside = Aside {
+                    copy,
+                    unproven: matches!(copy.meta.stamp, Stamp::Doubted(_)),
+                    resting: false,
+                };
+                let flow = before.key.with_copy(0).flow;
+                self.content.doubts().aside.insert(flow, aside);
+            }
+            copies.for_each(|flow| cx.output(Output::DiscardFlow(flow.key)));
+        }
+    }
+
+    /// A reader could not read this copy.
+    pub fn on_damage(&mut self, cx: &mut Context, key: FlowKey) {
+        let flow = key.with_copy(0).flow;
+        if let Some(copy) = self.copy_of(flow).filter(|copy| copy.number == key.copy()) {
+            self.content.doubts().unjudged.insert(flow);
+            self.reread(cx, flow, copy);
+        }
+    }
+
+    pub(super) fn reread(&mut self, cx: &mut Context, flow: FlowId, copy: FlowCopy) {
+        let key = self.key_of(flow).with_copy(copy.number);
+        if self.content.doubts().rereading.insert(key) {
+            cx.output(Output::Reread(key));
+        }
+    }
+
+    pub fn on_reread(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        key: FlowKey,
+        sums: Option<Checksums>,
+    ) {
+        self.content.doubts().rereading.remove(&key);
+        let flow = key.with_copy(0).flow;
+        let (saved, aside) = (self.copy_of(flow), self.content.aside(flow));
+        match (saved, aside, sums) {
+            (Some(copy), _, Some(_)) if copy.number == key.copy() => {
+                self.count(flow, Some(FlowCopy { sums, ..copy }));
+                self.content.doubts().question(flow);
+                if copy.digest().is_none() && self.content_sum().is_some() {
+                    self.report_at = Some(cx.now());
+                }
+            }
+            (Some(copy), _, None) if copy.number == key.copy() => {
+                self.set_aside(cx, all, net, flow, false);
+            }
+            (None, Some(mut aside), Some(_)) if aside.copy.number == key.copy() => {
+                aside.copy.sums = sums;
+                self.put_back(cx, all, net, flow, aside);
+            }
+            (None, Some(aside), None) if aside.copy.number == key.copy() => {
+                if aside.resting && all.readers.any_of(self.ticket) {
+                    let resting = false;
+                    (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
+                    self.fetch_at.get_or_insert(Nanos::MAX);
+                }
+                self.hurry(cx);
+            }
+            _ => {}
+        }
+        if let Some(error) = self.failure().filter(|_| self.copy_of(flow).is_none()) {
+            all.readers.refuse(cx, self.key_of(flow), error);
+        }
+        self.settle(cx, all, net);
+    }
+
+    /// Stops counting a flow as saved, and asks for it again.
+    pub(super) fn set_aside(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+        readable: bool,
+    ) {
+        if self.content.aside(flow).is_some() {
+            // It is a replacement that has yet to be judged.
+            self.drop_copy(cx, all, net, flow);
+        } else if let Some(copy) = self.count(flow, None) {
+            net.forget(self.key_of(flow).with_copy(copy.number.wrapping_add(1)));
+            let doubts = self.content.doubts();
+            let (unproven, resting) = (doubts.forget(flow), false);
+            let aside = Aside {
+                copy,
+                unproven,
+                resting,
+            };
+            doubts.aside.insert(flow, aside);
+            if !readable {
+                doubts
+                    .retry
+                    .get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
+            }
+            self.recharge(cx, all, net);
+        }
+        // A lost segment takes many flows with it, and one request serves them all.
+        let more_to_come = !self.content.doubts().rereading.is_empty();
+        let at = cx.now() + if more_to_come { FIRST_RETRY } else { 0 };
+        self.fetch_at = Some(self.fetch_at.map_or(at, |before| before.min(at)));
+        self.report_at = Some(self.report_at.map_or(at, |before| before.min(at)));
+    }
+
+    fn put_back(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+        Aside { copy, unproven, .. }: Aside,
+    ) {
+        let key = self.key_of(flow);
+        net.keep(key, copy);
+        cx.output(Output::DiscardFlow(
+            key.with_copy(copy.number.wrapping_add(1)),
+        ));
+        self.count(flow, Some(copy));
+        let doubts = self.content.doubts();
+        doubts.aside.remove(&flow);
+        doubts.unproven.extend(unproven.then_some(flow));
+        doubts.question(flow);
+        self.recharge(cx, all, net);
+        if !self.lacks_flows() {
+            (self.report_at, self.fetching) = (Some(cx.now()), false);
+        }
+    }
+
+    /// Tries again to read a flow's copy that was set aside. Returns whether there is one to try.
+    pub(super) fn retry_aside(&mut self, cx: &mut Context, flow: FlowId) -> bool {
+        let Some(aside) = self.content.aside(flow).filter(|aside| !aside.unproven) else {
+            return false;
+        };
+        self.reread(cx, flow, aside.copy);
+        let retry = &mut self.content.doubts().retry;
+        retry.get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
+        true
+    }
+
+    /// While someone waits for copies that were set aside, tries them again from time to time.
+    pub(super) fn retry_if_due(&mut self, cx: &mut Context, all: &Resources) {
+        let Some(doubts) = &mut self.content.doubts else {
+            return;
+        };
+        let due = doubts.retry.take_if(|retry| retry.0 <= cx.now());
+        let awaited = self.verdict.is_none() || all.readers.any_of(self.ticket);
+        if let Some((_, pause)) = due.filter(|_| awaited) {
+            let pause = refetch_interval(cx).min(2 * pause);
+            doubts.retry = Some((cx.now() + pause, pause));
+            let wanted = doubts.aside.iter().filter(|(_, aside)| !aside.resting);
+            for flow in wanted.map(|(&flow, _)| flow).collect::<Vec<_>>() {
+                self.retry_aside(cx, flow);
+            }
+        }
+    }
+
+    /// Deletes the copy that `new` was fetched to replace, if any. Returns false if it may not.
+    pub(super) fn take_place(&mut self, cx: &mut Context, flow: FlowId, new: FlowCopy) -> bool {
+        let Some(Aside {
+            copy: old,
+            unproven,
+            ..
+        }) = self.content.aside(flow)
+        else {
+            return true;
+        };
+        let crc = |copy: FlowCopy| copy.sums.map(|sums| sums.crc32c);
+        let differs = old.meta.length != new.meta.length
+            || (old.sums.is_some() && crc(old) != crc(new))
+            || (old.digest().is_some() && old.digest() != new.digest());
+        let proven = matches!(new.meta.stamp, Stamp::Proven(_));
+        if differs && !(unproven && (proven || matches!(old.meta.stamp, Stamp::Doubted(_)))) {
+            return false;
+        }
+        // A coflow of an earlier disk format has nothing better than CRCs.
+        let by_crc =
+            self.is_complete() && !matches!(self.content.recorded, Some(ContentSum::Digests(_)));
+        let same = !differs && (old.digest().is_some() || (old.sums.is_some() && by_crc));
+        let original = new.original || (same && old.original);
+        self.count(flow, Some(FlowCopy { original, ..new }));
+        let doubts = self.content.doubts();
+        if proven || (same && !unproven) {
+            doubts.unproven.remove(&flow);
+        } else if unproven {
+            doubts.unproven.insert(flow);
+        }
+        doubts.aside.remove(&flow);
+        cx.output(Output::DiscardFlow(self.key_of(flow).with_copy(old.number)));
+        true
+    }
+
+    /// Deletes a copy that is known to have the wrong bytes.
+    pub(super) fn reject(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+    ) {
+        let sender = self
+            .drop_copy(cx, all, net, flow)
+            .and_then(|copy| copy.sender);
+        if let Some(error) = self.failure() {
+            all.readers.refuse(cx, self.key_of(flow), error);
+        } else if self.verdict.is_none() {
+            self.fail(source_changed(flow, sender));
+        } else if let Some(aside) = self.content.aside(flow) {
+            all.readers.refuse(cx, self.key_of(flow), &disproved(cx));
+            let resting = true;
+            (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
+            if aside.unproven {
+                self.put_back(cx, all, net, flow, aside);
+            }
+        } else {
+            self.fetch_at = Some(cx.now());
+        }
+    }
+
+    fn drop_copy(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+    ) -> Option<FlowCopy> {
+        let copy = self.count(flow, None)?;
+        let key = self.key_of(flow).with_copy(copy.number);
+        net.forget(key);
+        cx.output(Output::DiscardFlow(key));
+        self.content.doubts().forget(flow);
+        self.recharge(cx, all, net);
+        Some(copy)
+    }
+
+    /// The sender cannot send a flow again. Before the verdict that fails the coflow, and readers
+    /// hear of it that way.
+    pub fn on_lost(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+        cause: &Error,
+    ) {
+        if !self.is_complete() || self.incoming.get(&flow) != Some(&None) {
+            return;
+        }
+        let (key, aside) = (self.key_of(flow), self.content.aside(flow));
+        let doubts = self.content.doubts.as_deref();
+        let is_read = |aside: Aside| {
+            doubts
+                .is_some_and(|doubts| doubts.rereading.contains(&key.with_copy(aside.copy.number)))
+        };
+        // If that read fails too, the sender is asked again.
+        if aside.is_some_and(is_read) {
+            return;
+        }
+        let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
+        // A silent sender may yet come back with its source.
+        let code = match cause.code {
+            Code::HostLost => Code::HostLost,
+            _ => Code::DataLost,
+        };
+        let mut error = Error::new(code, message);
+        error.host = cause.host;
+        all.readers.refuse(cx, key, &error);
+        match aside.filter(|aside| aside.unproven) {
+            Some(aside) => self.put_back(cx, all, net, flow, aside),
+            // Without this flow, none can be proved.
+            None => self.refuse_unproven(cx, all, &error),
+        }
+        self.settle(cx, all, net);
+    }
+}
