@@ -23,6 +23,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [credit.md](credit.md) | Offers, one small window, and handing credit back |
 | | [carrier.md](carrier.md) | UDP against framed TCP |
 | | [sealing.md](sealing.md) | The handshake and the envelope |
+| | [versions.md](versions.md) | Releases and keys that change one host at a time |
 | | [engine-threads.md](engine-threads.md) | The daemon's threads and bottlenecks |
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
 | | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
