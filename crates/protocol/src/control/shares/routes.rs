@@ -241,9 +241,8 @@ impl Routed {
                 change.flows_out += shape.stride as u64;
                 change.source_bytes += sender.source.expanded_bytes();
             });
-            let (files, bytes) =
-                (source.clone()).unwrap_or((sender.source.unwrapped().clone(), sender.bytes));
-            (sender.source, sender.bytes) = (as_user(files, plan.reroute.user), bytes);
+            let (files, bytes) = (source.clone()).unwrap_or((sender.source.clone(), sender.bytes));
+            (sender.source, sender.bytes) = (as_user(files, plan.reroute.user)?, bytes);
             sender.late = *late || (sender.late && source.is_none());
             let bytes = shares::declared(bytes, shape.total.unwrap_or(0), shape.count);
             parts.add(hosts.to, SENDS, shape.load(SENDS, bytes), |part| {
@@ -402,13 +401,21 @@ fn host_of(group: &Group, side: usize, entry: usize) -> HostId {
     }
 }
 
-fn as_user(source: Source, user: Option<u32>) -> Source {
-    match user {
-        Some(user) => Source::AsUser {
+/// Files that keep their names must be open both to whoever named them and to whoever moves them.
+fn as_user(source: Source, mover: Option<u32>) -> Result<Source, Error> {
+    match (&source, mover) {
+        (Source::AsUser { user, .. }, Some(mover)) if *user != mover => {
+            let message = format!(
+                "user {user} named {:?}, so give a source of your own",
+                source.name()
+            );
+            Err(Error::new(Code::SourceForbidden, message))
+        }
+        (Source::AsUser { .. }, _) | (_, None) => Ok(source),
+        (_, Some(user)) => Ok(Source::AsUser {
             user,
             source: source.into(),
-        },
-        None => source,
+        }),
     }
 }
 
@@ -463,4 +470,22 @@ pub fn check_alone(reroute: &Reroute, placement: &Placement) -> Result<(), Error
 fn has_repeats<'a>(mut moves: impl Iterator<Item = &'a Move>) -> bool {
     let mut seen = FxHashSet::default();
     !moves.all(|one| seen.insert(one.flow.ok_or(one.from)))
+}
+
+#[cfg(test)]
+#[test]
+fn a_move_widens_no_users_rights() {
+    let plain = || Source::Extents {
+        extents: Vec::new(),
+        crc32c: None,
+    };
+    let of = |user| Source::AsUser {
+        user,
+        source: plain().into(),
+    };
+    assert_eq!(as_user(plain(), None), Ok(plain()));
+    for (source, mover) in [(plain(), Some(1)), (of(1), Some(1)), (of(1), None)] {
+        assert_eq!(as_user(source, mover), Ok(of(1)));
+    }
+    assert!(as_user(of(1), Some(2)).is_err());
 }
