@@ -144,9 +144,13 @@ impl Transport {
     }
 
     /// Turns away a flow's offers from this sender, or with `None` from any.
-    pub fn bar(&mut self, key: FlowKey, sender: Option<HostId>) {
-        if self.common.coflows.slot(key.ticket).is_some() {
+    pub fn bar(&mut self, now: Nanos, key: FlowKey, sender: Option<HostId>) {
+        if let Some(slot) = self.common.coflows.slot(key.ticket) {
             self.bars.add(key, sender);
+            let handle = self.common.coflows.all[slot].incoming.get(&key.flow);
+            if let Some((&handle, host)) = handle.zip(sender) {
+                self.receiver.dismiss(now, &mut self.common, handle, host);
+            }
         }
     }
 

@@ -22,6 +22,7 @@ enum Command {
     Restore(StoredFlow),
     Send(Outgoing),
     Cancel(FlowKey),
+    Bar(FlowKey, Option<HostId>),
     Forget(FlowKey),
     Keep(FlowKey, Box<FlowCopy>),
     Allow(Ticket, u64),
@@ -152,6 +153,10 @@ impl Port {
 
     pub fn cancel(&mut self, key: FlowKey) {
         self.command(Command::Cancel(key));
+    }
+
+    pub fn bar(&mut self, key: FlowKey, sender: Option<HostId>) {
+        self.command(Command::Bar(key, sender));
     }
 
     /// The coflow's totals fall at the next exchange, which raises [`Event::WantsRoom`].
@@ -321,6 +326,7 @@ impl Port {
             Command::Restore(flow) => net.restore(flow),
             Command::Send(flow) => net.send(now, flow),
             Command::Cancel(key) => net.cancel(key),
+            Command::Bar(key, sender) => net.bar(now, key, sender),
             Command::Forget(key) => {
                 net.forget(key);
                 self.recount(net, key.ticket);

@@ -17,6 +17,7 @@ mod overload;
 mod portions;
 mod proof;
 mod racks;
+mod reroutes;
 mod restarts;
 mod restored;
 mod room;

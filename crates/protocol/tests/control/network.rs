@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tagflow_protocol::io::Burst;
+use tagflow_protocol::io::{Burst, kind};
 use tagflow_protocol::transport::{self, Transport};
 use tagflow_protocol::{Host, HostId, MILLISECOND, Nanos, SECOND};
 
@@ -63,6 +63,8 @@ pub struct Network<Input> {
     pub copies: f64,
     /// Pairs that cannot send, from the first to the second.
     pub cuts: BTreeSet<(HostId, HostId)>,
+    /// Hosts that get flows' datagrams, and no others.
+    pub deaf_to_control: BTreeSet<HostId>,
     /// All packets between hosts pass through one queue, and each takes this long to leave it.
     pub relay_time: Nanos,
     /// How many have been handed to that queue.
@@ -95,6 +97,7 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             loss: 0.0,
             copies: 0.0,
             cuts: BTreeSet::new(),
+            deaf_to_control: BTreeSet::new(),
             relay_time: 0,
             relayed: 0,
             link: None,
@@ -115,6 +118,11 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
 
     pub fn send(&mut self, now: Nanos, from: HostId, to: HostId, packet: Packet) {
         if self.cuts.contains(&(from, to)) || (from != to && !self.carries(&packet)) {
+            return;
+        }
+        if matches!(&packet, Packet::Datagram(bytes) if bytes[0] == kind::CONTROL)
+            && self.deaf_to_control.contains(&to)
+        {
             return;
         }
         let count =

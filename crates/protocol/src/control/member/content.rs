@@ -15,6 +15,7 @@ pub struct Content {
     pub recorded: Option<ContentSum>,
     /// No earlier boot had the share, so no reader can have seen other copies than this one has.
     pub first_hand: bool,
+    pub has_readers: bool,
     /// It has had a flow from a source that was opened twice.
     pub reopened: bool,
     /// Few coflows ever have any.

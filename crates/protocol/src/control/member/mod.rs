@@ -34,6 +34,7 @@ use super::disk::{self, Key};
 use super::message::{Brief, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
+use super::shares;
 use crate::io::{Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
@@ -264,6 +265,7 @@ impl Members {
                     let refusal = ToSteward::Report(
                         ticket,
                         Report {
+                            routed: shares::routed(&share.parts),
                             fault,
                             ..Report::default()
                         },

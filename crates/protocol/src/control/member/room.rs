@@ -59,6 +59,11 @@ impl Room {
             charge.flows += part.flows_in() + part.flows_out();
             charge.source_bytes += part.source_bytes();
             charge.declared = charge.declared.saturating_add(part.reserve);
+            if let Some(change) = &part.change {
+                charge.flows -= change.flows_in() + change.flows_out;
+                charge.source_bytes -= change.source_bytes;
+                charge.declared = charge.declared.saturating_sub(change.unreserve);
+            }
             receives |= !part.receives.is_empty();
         }
         Demand { charge, receives }
@@ -114,6 +119,9 @@ impl Member {
         }
         charge.written = net.saved_bytes(self.ticket);
         charge.allowed = charge.allowed.max(offered.min(charge.bytes()));
+        if self.has_given_up_flows() {
+            charge.allowed = charge.allowed.min(offered);
+        }
         let doomed = self.is_doomed();
         if doomed || !self.lacks_flows() {
             // A declared size is only a bound.

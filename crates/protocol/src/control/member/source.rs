@@ -94,7 +94,7 @@ pub struct Source {
     files: manifest::Source,
     pub late: bool,
     declared_bytes: u64,
-    targets: Arc<Targets>,
+    pub targets: Arc<Targets>,
     /// The length of the log that came before it.
     pub before: u32,
     /// Which targets still need their flows, and how many do.

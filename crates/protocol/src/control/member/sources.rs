@@ -1,6 +1,7 @@
 //! A member's sending side: opens its sources, and offers their flows until they are delivered.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use rustc_hash::FxHashSet;
 
@@ -9,7 +10,7 @@ use super::source::{Fingerprint, Phase, Source, Tokens};
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
 use crate::control::earlier;
-use crate::control::shares::Part;
+use crate::control::shares::{Part, Retarget};
 use crate::control::tally::Tally;
 use crate::io::SourceInfo;
 use crate::request::{Code, Error};
@@ -306,6 +307,42 @@ impl Sources {
                 source.open(cx, tokens, net, Phase::Undecided)
             });
         }
+    }
+
+    /// Gives up a source that another host now sends.
+    pub fn remove(&mut self, cx: &mut Context, (net, tokens): Links, first: FlowId) {
+        self.with(first, |source| {
+            source.close(cx, tokens, net);
+            source.fingerprint = None;
+        });
+        if let Some(source) = self.sources.remove(&first) {
+            self.flows -= source.parts() as u32;
+            self.checking.remove(&(source.before, first));
+            self.absent.remove(&first);
+            cx.erase(Key::Stamp(self.ticket, first));
+        }
+    }
+
+    /// Takes flows off offer and aims them at other hosts. Returns those flows.
+    pub fn retarget(&mut self, net: &mut Port, batch: u32, retarget: &Retarget) -> Vec<FlowId> {
+        let (mut flows, mut shared) = (Vec::new(), None);
+        for &index in &retarget.firsts {
+            let Some(source) = self.sources.get_mut(&FlowId { batch, index }) else {
+                continue;
+            };
+            let targets = shared.get_or_insert_with(|| {
+                let mut targets = (*source.targets).clone();
+                (retarget.targets.iter())
+                    .for_each(|&(part, host)| targets.hosts[part as usize] = host);
+                Arc::new(targets)
+            });
+            source.targets = targets.clone();
+            let moved = retarget.targets.iter().map(|target| index + target.0);
+            flows.extend(moved.map(|index| FlowId { batch, index }));
+        }
+        let ticket = self.ticket;
+        (flows.iter()).for_each(|&flow| net.cancel(FlowKey { ticket, flow }));
+        flows
     }
 
     /// Offers flows again.

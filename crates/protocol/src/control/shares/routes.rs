@@ -423,6 +423,11 @@ pub fn undecodable() -> Error {
     Error::new(Code::BadManifest, "a batch or a reroute cannot be decoded")
 }
 
+pub fn wrong_host(FlowId { batch, index }: FlowId, receiver: HostId) -> Error {
+    let message = format!("flow {index} of batch {batch} goes to host {receiver}");
+    Error::new(Code::WrongHost, message).at(receiver)
+}
+
 pub fn no_flow(FlowId { batch, index }: FlowId) -> Error {
     let message = format!("the coflow has no flow {index} in batch {batch}");
     Error::new(Code::NotFound, message)

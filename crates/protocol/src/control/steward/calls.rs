@@ -12,7 +12,7 @@ use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Op, Standing};
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
-use crate::control::shares::routes::{Routed, no_flow};
+use crate::control::shares::routes::{Routed, no_flow, wrong_host};
 use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error, Status, Stock, Troubles, Verdict};
 use crate::{FlowId, HostId, MILLISECOND, Nanos};
@@ -369,8 +369,7 @@ impl Steward {
         let ends = found.and_then(|found| shares::ends(&found, [index].into_iter()).next());
         match (ends, &mut self.crew) {
             (Some((_, _, receiver)), _) if receiver != reader => {
-                let message = format!("flow {index} of batch {batch} goes to host {receiver}");
-                return Err(Error::new(Code::WrongHost, message).at(receiver));
+                return Err(wrong_host(flow, receiver));
             }
             (Some(_), Some(crew)) if standing == Standing::Joined => {
                 crew.confirm(cx, record, reader)

@@ -140,6 +140,23 @@ impl Receiver {
         self.owe_answer(now, common, offer.receiver);
     }
 
+    /// Takes a flow from a sender that has been barred. What has arrived stays, for the next one.
+    pub fn dismiss(&mut self, now: Nanos, common: &mut Common, handle: Handle, host: HostId) {
+        let flow = self.flows.get_mut(&handle).expect("a coflow's flows exist");
+        flow.displaced.take_if(|((from, _), _)| *from == host);
+        if flow.sender.take_if(|(from, _)| *from == host).is_some() {
+            (flow.sender, flow.demand) = match flow.displaced.take() {
+                Some((sender, demand)) => (Some(sender), demand),
+                None => Default::default(),
+            };
+            self.outstanding.void(handle, 0..u64::MAX);
+            flow.unclaim(0..flow.meta.length);
+            flow.named = false;
+        }
+        self.reserve.left((host, flow.place.slot), handle);
+        self.wake(now, common, handle);
+    }
+
     fn owe_answer(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
         let flow = self.flows.get_mut(&handle).expect("the caller found it");
         // Its sender is alive, and may be another host than the one that fell silent.

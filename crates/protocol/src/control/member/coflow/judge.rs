@@ -91,25 +91,42 @@ impl Member {
         } else if !copy.fits_stamp() || !self.take_place(cx, flow, copy) {
             return self.reject(cx, all, net, flow);
         } else if let Some(claim) = self.content.doubts().claims.remove(&flow) {
-            self.compare_with_claim(cx, flow, claim);
+            self.compare_with_claim(cx, all, net, flow, claim);
         }
         self.content.doubts().unjudged.remove(&flow);
         self.serve(cx, all, flow);
     }
 
-    fn compare_with_claim(&mut self, cx: &Context, flow: FlowId, claim: (FlowMeta, HostId)) {
+    fn compare_with_claim(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+        claim: (FlowMeta, HostId),
+    ) {
         let ((meta, sender), copy) = (claim, self.incoming[&flow].expect("it is being judged"));
         let fits = meta.length == copy.meta.length && meta.stamp.digest() == copy.digest();
         if fits && matches!(meta.stamp, Stamp::Proven(_)) {
             self.content.doubts().unproven.remove(&flow);
         } else if fits && self.verdict.is_none() {
             // The steward compares stamps. Claims come in crowds, and share a report.
-            self.count(flow, Some(FlowCopy { meta, ..copy }));
+            self.count(
+                flow,
+                Some(FlowCopy {
+                    meta,
+                    sender: Some(sender),
+                    ..copy
+                }),
+            );
             if !self.lacks_flows() {
                 self.report_at.get_or_insert(cx.now() + MILLISECOND);
             }
+        } else if self.verdict.is_none() && self.may_supersede(copy, sender) {
+            self.drop_copy(cx, all, net, flow);
+            (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
         } else if self.verdict.is_none() {
-            self.fail(source_changed(flow, Some(sender)));
+            self.blame(source_changed(flow, Some(sender)));
         }
     }
 
@@ -210,6 +227,7 @@ impl Member {
         request: RequestId,
         flow: FlowId,
     ) {
+        self.content.has_readers = true;
         if let Some(located) = self.located(flow) {
             return cx.reply(request, located);
         }

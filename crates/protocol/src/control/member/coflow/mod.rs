@@ -4,8 +4,10 @@ mod judge;
 mod repair;
 mod replace;
 mod report;
+mod reroute;
 
 use self::repair::refetch_interval;
+use self::reroute::Rerouted;
 use super::Resources;
 use super::content::Content;
 use super::lease::Lease;
@@ -18,13 +20,20 @@ use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::{Brief, Decision, Order, Share};
 use crate::control::register::Ballot;
-use crate::control::shares::{Part, Receives};
+use crate::control::shares::{self, Receives};
 use crate::control::tally::Tally;
 use crate::io::{FlowCopy, Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
 use crate::transport::{Port, Question};
 use crate::{CoflowId, Digest, FlowId, FlowKey, Nanos, Ticket};
+
+/// Why the coflow cannot complete.
+struct Fault {
+    error: Error,
+    /// It is found again if it still holds after a reroute.
+    of_peer: bool,
+}
 
 pub struct Member {
     pub id: CoflowId,
@@ -50,7 +59,8 @@ pub struct Member {
     pub content: Content,
     pub sources: Sources,
     pub room: Room,
-    fault: Option<Box<Error>>,
+    fault: Option<Box<Fault>>,
+    rerouted: Option<Box<Rerouted>>,
     serial: u32,
     upto: u32,
     /// What the last report said of `checked`, unless one is owed.
@@ -93,6 +103,7 @@ impl Member {
             sources: Sources::new(ticket),
             room: Room::default(),
             fault: None,
+            rerouted: None,
             serial: 0,
             upto: 0,
             reported: None,
@@ -183,6 +194,10 @@ impl Member {
         let restarted = all.rejoining.remove(&self.ticket);
         // Any other share has just been admitted, though against the known tenants' bytes only.
         let unproven = brief.again || restarted || !all.unowned.is_empty();
+        let refusal = (undecided && !fresh)
+            .then(|| self.vet_reroutes(cx, all, &share))
+            .flatten();
+        refusal.into_iter().for_each(|error| self.fail(error));
         let excess = (undecided && unproven)
             .then(|| self.vet(cx, all, &share, restored))
             .flatten();
@@ -252,12 +267,6 @@ impl Member {
         }
     }
 
-    pub fn has(&self, part: &Part) -> bool {
-        let batch = part.batch;
-        let known = |index| self.incoming.contains_key(&FlowId { batch, index });
-        part.incoming().next().is_some_and(known) || self.sources.has(part)
-    }
-
     /// With `send` it also sends its sources, and is told whether an earlier boot may have.
     fn take_on(
         &mut self,
@@ -267,11 +276,17 @@ impl Member {
         share: Share,
         send: Option<bool>,
     ) {
+        let routed = shares::routed(&share.parts);
         for part in share.parts {
             if self.has(&part) {
                 continue;
             }
             self.reserve(all, &part);
+            if let Some(change) = &part.change {
+                self.change(cx, all, net, (part.batch, change), send.is_some());
+                // A reader may have begun with the former receiver's copies.
+                self.content.first_hand &= part.receives.is_empty();
+            }
             net.extend(self.ticket, &part.stake);
             let declared = part
                 .receives
@@ -292,9 +307,11 @@ impl Member {
                     self.receive(flow, copy);
                 }
             }
-            let (start, again) = (send.map(|_| self.upto), send != Some(false));
+            let again = send != Some(false) || part.change.is_some();
+            let start = send.map(|_| self.upto);
             (self.sources).add(cx, (net, &mut all.tokens), part, start, again);
         }
+        self.set_routed(routed);
         self.upto = self.upto.max(share.upto);
         self.recharge(cx, all, net);
         self.check_declared(cx);
@@ -305,7 +322,7 @@ impl Member {
         if self.lacks_flows() {
             return;
         }
-        for (batch, run) in std::mem::take(&mut self.declared) {
+        while let Some(&(batch, run)) = self.declared.last() {
             let saved = run
                 .indexes()
                 .filter_map(|index| self.incoming[&FlowId { batch, index }]);
@@ -313,9 +330,11 @@ impl Member {
             if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
                 let (host, first) = (cx.host(), run.indexes().next().unwrap_or(0));
                 let what = format!("host {host}, the receiver of flow {first} in batch {batch},");
-                return self.fail(too_short(&what, bytes, declared).at(host));
+                return self.blame(too_short(&what, bytes, declared).at(host));
             }
+            self.declared.pop();
         }
+        self.declared.shrink_to_fit();
     }
 
     fn learn(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, decision: Decision) {
@@ -340,8 +359,21 @@ impl Member {
 
     /// Tells the steward that the coflow cannot complete.
     pub fn fail(&mut self, error: Error) {
-        if self.fault.is_none() {
-            self.fault = Some(Box::new(error));
+        self.set_fault(error, false);
+    }
+
+    /// The same, for what a peer has sent or failed to answer.
+    fn blame(&mut self, error: Error) {
+        self.set_fault(error, true);
+    }
+
+    fn set_fault(&mut self, error: Error, of_peer: bool) {
+        if self
+            .fault
+            .as_ref()
+            .is_none_or(|old| old.of_peer && !of_peer)
+        {
+            self.fault = Some(Box::new(Fault { error, of_peer }));
             self.report_at = Some(0);
         }
     }

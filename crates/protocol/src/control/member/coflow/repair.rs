@@ -23,8 +23,9 @@ impl Member {
         key: FlowKey,
         resized: Option<HostId>,
     ) {
-        if resized.is_some() && self.verdict.is_none() {
-            return self.fail(source_changed(key.with_copy(0).flow, resized));
+        let flow = key.with_copy(0).flow;
+        if resized.is_some() && self.verdict.is_none() && !self.disinherit(flow) {
+            return self.blame(source_changed(flow, resized));
         }
         net.forget(key);
         cx.output(Output::DiscardFlow(key));
@@ -89,14 +90,14 @@ impl Member {
         if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
             for receiver in self.sources.awaited() {
                 if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
-                    self.fail(host_lost(cx, receiver));
+                    self.blame(host_lost(cx, receiver));
                 } else if net.unheard(receiver) >= cx.config().host_timeout {
                     let message = format!(
                         "host {receiver} answers host {} and gets none of its data: look for a \
                          filter, or an MTU under 1,280 bytes",
                         cx.host()
                     );
-                    self.fail(Error {
+                    self.blame(Error {
                         message,
                         ..host_lost(cx, receiver)
                     });

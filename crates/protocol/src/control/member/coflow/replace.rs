@@ -236,8 +236,10 @@ impl Member {
             .and_then(|copy| copy.sender);
         if let Some(error) = self.failure() {
             all.readers.refuse(cx, self.key_of(flow), error);
+        } else if self.verdict.is_none() && self.disinherit(flow) {
+            self.fetch_at = Some(cx.now());
         } else if self.verdict.is_none() {
-            self.fail(source_changed(flow, sender));
+            self.blame(source_changed(flow, sender));
         } else if let Some(aside) = self.content.aside(flow) {
             all.readers.refuse(cx, self.key_of(flow), &disproved(cx));
             let resting = true;
@@ -250,7 +252,7 @@ impl Member {
         }
     }
 
-    fn drop_copy(
+    pub(super) fn drop_copy(
         &mut self,
         cx: &mut Context,
         all: &mut Resources,

@@ -19,7 +19,7 @@ impl Member {
     pub fn report(&mut self, cx: &mut Context, net: &Port, ahead: Option<CoflowId>) {
         let report = Report {
             serial: self.serial,
-            routed: 0,
+            routed: self.routed(),
             checked: self.sources.checked(self.upto),
             saved: self.saved,
             opened: self.sources.opened(),
@@ -28,7 +28,7 @@ impl Member {
             bytes_saved: self.room.saved.max(net.saved_bytes(self.ticket)),
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),
-            fault: self.fault.clone(),
+            fault: (self.fault.as_ref()).map(|fault| fault.error.clone().into()),
             silent: cx.link().rumours(),
             pulse: self.polled.then(|| self.pulse(cx, net)),
         };

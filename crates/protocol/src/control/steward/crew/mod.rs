@@ -69,6 +69,8 @@ struct MemberView {
     opened: Tally,
     content: Option<Digest>,
     reopened: bool,
+    /// A reroute has given it sources.
+    stands_in: bool,
     /// For a status. Unlike `saved`, it stands until the next report.
     progress: Saved,
     sending: bool,
@@ -118,6 +120,8 @@ impl MemberView {
             self.receives -= change.flows_in() as u32;
             self.sends -= change.flows_out as u32;
         }
+        self.stands_in |=
+            (parts.iter()).any(|part| part.change.is_some() && !part.sends.is_empty());
         self.routed = self.routed.max(shares::routed(parts));
         self.sending |= self.sends > 0 && parts.iter().any(|part| !part.sends.is_empty());
         self.busy_serial = self.serial + 1;

@@ -18,7 +18,7 @@ impl Crew {
     }
 
     /// `None` until all have said. A sender that has gone silent is not waited for, unless some
-    /// source was opened twice: only its sender knows whether all its receivers have one version.
+    /// source was opened twice or moved: only its sender knows whether all its receivers have one version.
     fn stamps_agree(&self, cx: &Context) -> Option<bool> {
         let excused = |member: &MemberView| cx.link().is_suspect(member.host);
         let has_said = |member: &MemberView| {
@@ -30,7 +30,11 @@ impl Crew {
         let (opened, saved) = (sum(|member| member.opened), sum(|member| member.saved));
         match opened.flows == saved.flows {
             true => Some(opened == saved),
-            false => (!self.members.iter().any(|member| member.reopened)).then_some(true),
+            false => (!self
+                .members
+                .iter()
+                .any(|member| member.reopened || member.stands_in))
+            .then_some(true),
         }
     }
 

@@ -1,0 +1,168 @@
+//! Acts on what a reroute changes: gives up flows, aims sources at other hosts, and bars former senders.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashSet;
+
+use super::Member;
+use crate::control::context::{Context, Flows};
+use crate::control::member::Resources;
+use crate::control::message::Share;
+use crate::control::shares::routes::wrong_host;
+use crate::control::shares::{self, Change, Part};
+use crate::io::{FlowCopy, Output};
+use crate::request::Error;
+use crate::transport::Port;
+use crate::{FlowId, HostId};
+
+/// The reroutes that a member has acted on.
+#[derive(Default)]
+pub struct Rerouted {
+    /// The position in the log just past the last.
+    upto: u32,
+    /// The batches that they changed. It has had its first parts of those, though it may have no flow left.
+    batches: BTreeSet<u32>,
+    gave_up: bool,
+    /// Flows whose first bytes may be a former sender's.
+    inherited: FxHashSet<FlowId>,
+}
+
+impl Member {
+    pub(super) fn routed(&self) -> u32 {
+        self.rerouted.as_ref().map_or(0, |rerouted| rerouted.upto)
+    }
+
+    pub fn has_given_up_flows(&self) -> bool {
+        self.rerouted
+            .as_ref()
+            .is_some_and(|rerouted| rerouted.gave_up)
+    }
+
+    pub(super) fn set_routed(&mut self, upto: u32) {
+        if let Some(rerouted) = &mut self.rerouted {
+            rerouted.upto = rerouted.upto.max(upto);
+        }
+    }
+
+    /// Whether it has taken this part on before.
+    pub fn has(&self, part: &Part) -> bool {
+        let batch = part.batch;
+        if let Some(change) = &part.change {
+            return change.position < self.routed();
+        }
+        let known = |index| self.incoming.contains_key(&FlowId { batch, index });
+        (self.rerouted.as_ref()).is_some_and(|rerouted| rerouted.batches.contains(&batch))
+            || part.incoming().next().is_some_and(known)
+            || self.sources.has(part)
+    }
+
+    /// Prepares a running member for a share with new reroutes. Returns why it cannot take them.
+    pub(super) fn vet_reroutes(
+        &mut self,
+        cx: &Context,
+        all: &Resources,
+        share: &Share,
+    ) -> Option<Error> {
+        if shares::routed(&share.parts) <= self.routed() {
+            return None;
+        }
+        // The steward has ignored its blame of a peer, which the reroute may explain.
+        if self.fault.take_if(|fault| fault.of_peer).is_some() {
+            self.fetch_at = Some(cx.now());
+        }
+        let new = share.parts.iter().filter(|part| !self.has(part));
+        let (had, mut demand) = (self.room.charge, self.room.with(new));
+        let charge = &mut demand.charge;
+        (charge.flows, charge.declared) = (
+            charge.flows.max(had.flows),
+            charge.declared.max(had.declared),
+        );
+        charge.source_bytes = charge.source_bytes.max(had.source_bytes);
+        all.ledger
+            .admit(cx, &self.tenant, Some(had), demand)
+            .err()
+            .filter(|_| demand.charge != had)
+    }
+
+    /// With `send`, flows that have new targets are offered to them.
+    pub(super) fn change(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        (batch, change): (u32, &Change),
+        send: bool,
+    ) {
+        let rerouted = self.rerouted.get_or_insert_default();
+        rerouted.batches.insert(batch);
+        rerouted.gave_up |= !change.leaving.is_empty();
+        let flow = |index| FlowId { batch, index };
+        for &(run, to) in &change.leaving {
+            (run.indexes()).for_each(|index| self.give_up(cx, all, net, flow(index), to));
+        }
+        let left = change.leaving.iter().map(|(run, _)| run.first);
+        let unbound = BTreeSet::from_iter(left.chain(change.resized.iter().copied()));
+        (self.declared).retain(|(of, run)| *of != batch || !unbound.contains(&run.first));
+        for &(index, sender) in &change.barred {
+            net.bar(self.key_of(flow(index)), Some(sender));
+            (self.rerouted.get_or_insert_default().inherited).insert(flow(index));
+            if let Some(doubts) = &mut self.content.doubts
+                && doubts
+                    .claims
+                    .get(&flow(index))
+                    .is_some_and(|claim| claim.1 == sender)
+            {
+                doubts.claims.remove(&flow(index));
+            }
+        }
+        for &first in &change.closing {
+            self.sources.remove(cx, (net, &mut all.tokens), flow(first));
+        }
+        for retarget in &change.retargets {
+            let flows = self.sources.retarget(net, batch, retarget);
+            if send {
+                self.sources.resend(cx, (net, &mut all.tokens), flows);
+            }
+        }
+    }
+
+    /// The register has chosen another receiver, so nothing here counts any more.
+    fn give_up(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+        to: HostId,
+    ) {
+        let key = self.key_of(flow);
+        let saved = self.count(flow, None).or_else(|| net.take_saved(key));
+        self.incoming.remove(&flow);
+        let aside = self.content.doubts.as_mut().and_then(|doubts| {
+            doubts.forget(flow);
+            doubts.aside.remove(&flow)
+        });
+        let (saved, aside) = (
+            saved.map(|copy| copy.number),
+            aside.map(|it| it.copy.number),
+        );
+        let latest = saved.or(aside.map(|number| number.wrapping_add(1)));
+        net.bar(key, None);
+        net.forget(key);
+        for number in aside.into_iter().chain([latest.unwrap_or(0)]) {
+            cx.output(Output::DiscardFlow(key.with_copy(number)));
+        }
+        all.readers.refuse(cx, key, &wrong_host(flow, to));
+    }
+
+    /// Whether bytes that do not fit their sender's may have come from the one before. That holds once.
+    pub(super) fn disinherit(&mut self, flow: FlowId) -> bool {
+        (self.rerouted.as_mut()).is_some_and(|rerouted| rerouted.inherited.remove(&flow))
+    }
+
+    /// Whether a copy may give way to other bytes from `sender`. Those of a stand-in may differ, but
+    /// a reader must not get some flows from each.
+    pub(super) fn may_supersede(&self, copy: FlowCopy, sender: HostId) -> bool {
+        !self.content.has_readers && copy.sender.is_some_and(|former| former != sender)
+    }
+}
