@@ -118,3 +118,14 @@ fn a_question_needs_no_keeper_and_its_reply_fits_no_later_boot() {
     let unlisted = Call::Interview(Interview::Ask(9, String::new()));
     assert_eq!(cluster.refusal(0, NO_ID, unlisted).code, Code::NotFound);
 }
+
+#[test]
+fn a_dead_host_counts_as_silent_only_where_a_coflow_waits_for_it() {
+    let mut cluster = Cluster::new(8);
+    cluster.kill(7);
+    cluster.start(0, NO_ID, Call::Interview(Interview::Ask(7, String::new())));
+    cluster.submit(1, shuffle(&[7], &[2]));
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.hosts[&1].stats().peers_silent, 1);
+    assert_eq!(cluster.hosts[&0].stats().peers_silent, 0);
+}

@@ -2,7 +2,9 @@
 
 use std::fs;
 use std::io::{Read, Write};
+use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tagflow_api::{Code, Condition, FILLER_BYTES, FILLER_PATH, Flow, FlowId, Submission, new_id};
@@ -56,6 +58,32 @@ fn check_fails_for_a_host_that_is_cut_off_or_stopped_but_not_for_a_new_one() {
     fs::copy(site.path("host-1/host.key"), site.path("host-0/host.key")).unwrap();
     let found = site.run(0, CHECK).unwrap_err();
     assert_says(&found, &["FAIL  daemon", "not this host's key"]);
+}
+
+#[test]
+fn check_fails_where_messages_pass_and_data_does_not() {
+    let mut site = Site::new(2, 1.0);
+    // Host 1's listed address is a filter's, which passes only short datagrams on to it.
+    let filter = UdpSocket::bind((site.claim.address, site.ports[&1])).unwrap();
+    let behind = SocketAddr::from((site.claim.address, 7_399));
+    site.configure(|config| config.link.bind = (config.host == 1).then_some(behind));
+    let pause = Duration::from_millis(100);
+    filter.set_read_timeout(Some(pause)).unwrap();
+    site.start_all();
+    let (own, all) = std::thread::scope(|scope| {
+        let own = scope.spawn(|| site.run(0, CHECK));
+        let all = scope.spawn(|| site.run(0, &format!("{CHECK} --peers")));
+        let mut datagram = vec![0; 1 << 16];
+        while !own.is_finished() || !all.is_finished() {
+            if let Ok(length @ ..1_000) = filter.recv(&mut datagram) {
+                filter.send_to(&datagram[..length], behind).unwrap();
+            }
+        }
+        (own.join().unwrap(), all.join().unwrap())
+    });
+    let stall = "host 1: messages pass, but data does not pass from this host";
+    assert_says(&own.unwrap_err(), &["FAIL  network", stall]);
+    assert_says(&all.unwrap_err(), &["FAIL  peers", stall]);
 }
 
 #[test]

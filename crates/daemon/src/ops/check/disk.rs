@@ -1,7 +1,9 @@
-//! The disk that holds the log: its kind, its room and its synced write rate.
+//! The disks that hold the log: their kind, their room and their synced write rate.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -16,58 +18,58 @@ const PROBE_TIME: Duration = Duration::from_secs(1);
 /// With less than this free, a probe could itself fill the disk.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 
-pub fn check(config: &Config) -> Finding {
-    // Before the first start, the directory's nearest ancestor stands in for it.
-    let dir = config.storage.dir[0]
-        .ancestors()
-        .find(|dir| dir.exists())
-        .unwrap_or(Path::new("/"));
-    measure(dir, config.link.gbps).unwrap_or_else(|error| {
-        let found = format!("cannot write in {}: {error}", dir.display());
-        Finding::failure(
-            "disk",
-            found,
-            "Create storage.dir for the daemon's user, and run this as that user.",
-        )
-    })
+/// One disk may be missing or broken, since the host goes on with the rest.
+pub fn check(config: &Config, report: &mut impl FnMut(Finding)) {
+    let (dirs, mut rates) = (&config.storage.dir, BTreeMap::new());
+    // Before the first start, a directory's nearest ancestor stands in for it.
+    let dirs = dirs
+        .iter()
+        .map(|dir| dir.ancestors().find(|dir| dir.exists()));
+    let dirs = dirs.map(|dir| dir.unwrap_or(Path::new("/")));
+    let results: Vec<_> = dirs.map(|dir| (dir, measure(dir, &mut rates))).collect();
+    let none_works = results.iter().all(|(_, result)| result.is_err());
+    for (dir, result) in results {
+        report(result.unwrap_or_else(|error| {
+            let advice = "Create storage.dir for the daemon's user, and run this as that user.";
+            Finding::ok(
+                "disk",
+                format!("cannot write in {}: {error}", dir.display()),
+            )
+            .fail_if(none_works, advice)
+            .warn_if(true, advice)
+        }));
+    }
+    let (gbps, link_gbps) = (rates.values().sum::<f64>(), config.link.gbps);
+    if !rates.is_empty() && gbps < link_gbps {
+        let found = format!("{gbps:.1} Gbps in all, for a link of {link_gbps}");
+        let advice = "Disks may limit this host before its link does. storage.dir takes a list.";
+        report(Finding::warning("disk", found, advice));
+    }
 }
 
 /// Whether a daemon has run here.
 pub fn is_in_use(config: &Config) -> bool {
-    let files = config.storage.dir[0]
-        .read_dir()
-        .into_iter()
-        .flatten()
-        .flatten();
-    files
-        .filter_map(|file| file.file_type().ok())
-        .any(|kind| kind.is_file())
+    let dirs = config.storage.dir.iter().flat_map(|dir| dir.read_dir());
+    let kinds = dirs.flatten().flatten().flat_map(|file| file.file_type());
+    kinds.into_iter().any(|kind| kind.is_file())
 }
 
-fn measure(dir: &Path, link_gbps: f64) -> io::Result<Finding> {
+/// Adds the disk's rate to `rates`, by device.
+fn measure(dir: &Path, rates: &mut BTreeMap<u64, f64>) -> io::Result<Finding> {
     let system = rustix::fs::statfs(dir)?;
     let free = system.f_bavail * system.f_bsize as u64;
     let room = format!("{:.1} GB free in {}", free as f64 / 1e9, dir.display());
     if free < LEAST_FREE_BYTES {
-        return Ok(Finding::warning(
-            "disk",
-            room,
-            "Free some space, or move storage.dir.",
-        ));
+        let advice = "Free some space, or move storage.dir.";
+        return Ok(Finding::warning("disk", room, advice));
     }
     let gbps = synced_gbps(dir)?;
-    let in_memory = system.f_type == libc::TMPFS_MAGIC;
-    Ok(
-        Finding::ok("disk", format!("{room}; one writer syncs {gbps:.1} Gbps"))
-            .warn_if(
-                in_memory,
-                "This is memory, so saved flows will not survive a reboot. Move storage.dir.",
-            )
-            .warn_if(
-                gbps < link_gbps,
-                format!("The disk may limit this host before its {link_gbps} Gbps link does."),
-            ),
-    )
+    rates.insert(dir.metadata()?.dev(), gbps);
+    let found = format!("{room}; one writer syncs {gbps:.1} Gbps");
+    Ok(Finding::ok("disk", found).warn_if(
+        system.f_type == libc::TMPFS_MAGIC,
+        "This is memory, so saved flows will not survive a reboot. Move storage.dir.",
+    ))
 }
 
 /// Writes to a file with no name, which is gone however the process ends.
@@ -87,4 +89,19 @@ fn synced_gbps(dir: &Path) -> io::Result<f64> {
         blocks += 1;
     }
     Ok((blocks * BLOCK_BYTES) as f64 * 8e-9 / start.elapsed().as_secs_f64())
+}
+
+#[cfg(test)]
+#[test]
+fn a_host_fails_only_if_none_of_its_disks_works() {
+    use super::Level::{Failure, Warning};
+    let dir = tempfile::tempdir().unwrap();
+    let (good, bad) = (dir.path(), dir.path().join("a file"));
+    std::fs::write(&bad, "").unwrap();
+    for (second, level) in [(good, Warning), (&bad.join("below"), Failure)] {
+        let (mut config, mut levels) = (Config::new(0), Vec::new());
+        config.storage = toml::from_str(&format!("dir = [{bad:?}, {second:?}]")).unwrap();
+        check(&config, &mut |finding| levels.push(finding.level));
+        assert_eq!(levels[0], level);
+    }
 }

@@ -11,6 +11,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 
+use super::init::is_plain_rack_name;
 use crate::config::{Config, HostEntry, HostList, PrivateKeys};
 pub(super) use machine::header_bytes;
 
@@ -84,6 +85,18 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
         )
     })?;
     report(identity(&config, own, hosts.entries().len())?);
+    if let Some(name) = hosts
+        .racks()
+        .values()
+        .find(|name| !is_plain_rack_name(name))
+    {
+        let advice = "If it is a slip, it makes two racks of one. Correct the host list.";
+        report(Finding::warning(
+            "config",
+            format!("a rack is named {name:?}"),
+            advice,
+        ));
+    }
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
@@ -92,7 +105,7 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
     report(machine::clock());
     report(machine::buffers(&config.link));
     report(machine::mtu(&config, &hosts));
-    report(disk::check(&config));
+    disk::check(&config, &mut report);
     let prober = probe::Prober {
         client: tagflow_api::Client::unix(&config.api.socket),
         own: config.host,

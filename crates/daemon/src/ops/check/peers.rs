@@ -137,7 +137,8 @@ pub async fn survey(prober: &Prober, own: &HostInfo, report: &mut impl FnMut(Fin
     });
     let passed = judge_peers(outcomes.collect().await, report);
     let (listed, answering) = (peers.len(), peers.len() - silent.len());
-    let found = format!("{answering} of {listed} answer, and data passes to and from {passed}");
+    let found =
+        format!("{answering} of {listed} answer, and data passes to and from {passed} of them");
     let advice = format!("The survey stopped when {MOST_MISSES} had not passed.");
     report(Finding::ok("peers", found).fail_if(misses > MOST_MISSES, advice));
 }

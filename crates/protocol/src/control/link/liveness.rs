@@ -117,8 +117,13 @@ impl Link {
         self.timeout(2)
     }
 
+    /// How many of the peers that some role waits for are suspect.
     pub fn suspects(&self) -> usize {
-        self.peers.keys().filter(|&&h| self.is_suspect(h)).count()
+        let watched = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.watchers != [0; 3]);
+        watched.filter(|(host, _)| self.is_suspect(**host)).count()
     }
 
     /// A peer that is only busy with a huge manifest must not be made to start again.
