@@ -24,7 +24,10 @@ const TICKET: Ticket = Ticket {
 
 fn key(index: u64) -> FlowKey {
     FlowKey {
-        ticket: TICKET,
+        ticket: Ticket {
+            micros: TICKET.micros + (index >> 32),
+            ..TICKET
+        },
         flow: FlowId {
             batch: 0,
             index: index as u32,
@@ -184,6 +187,26 @@ fn latency(directory: &Path, stores: usize) {
     println!("{stores:>3} stores     record {record}, 50 kB flow {flow}");
 }
 
+/// The longest that another coflow's small flows wait while one of very many is released, and the
+/// journal starts again from snapshots.
+fn hold_up(directory: &Path) {
+    let mut host = Host::open(directory);
+    host.save(0, 250_000, 100, 1);
+    let mut longest = |first: u64, beside: &dyn Fn(&Store)| {
+        let wait = |flow| {
+            beside(&host.store);
+            time(|| host.save(flow, 1, 1_000, 1)).0
+        };
+        (first..first + 30_000).map(wait).fold(0.0, f64::max) * 1e3
+    };
+    let unused = Ticket { salt: 1, ..TICKET };
+    let snapshots = longest(1 << 32, &|store| {
+        (0..200).for_each(|_| store.discard(unused))
+    });
+    let release = longest(2 << 32, &|store| store.discard(TICKET));
+    println!("250,000 flows  hold up others for {snapshots:.1} ms, and {release:.1} when released");
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let root = std::env::args_os()
         .nth(1)
@@ -192,6 +215,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     throughput(fresh()?.path(), "1 sender", 8, BULK_BYTES / 8, 1);
     throughput(fresh()?.path(), "32 senders", 32, BULK_BYTES / 32, 32);
     throughput(fresh()?.path(), "100,000 flows", 100_000, 16 << 10, 4);
+    hold_up(fresh()?.path());
     latency(fresh()?.path(), 1);
     latency(fresh()?.path(), 48);
     Ok(())

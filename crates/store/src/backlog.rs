@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tagflow_protocol::io::Piece;
 
 use crate::batch::{Batch, Gap, Shape};
-use crate::buffer::{BUFFER_BYTES, Buffer};
+use crate::buffer::{BUFFER_BYTES, Buffer, LEAST_STREAMING_BYTES};
 use crate::era::Era;
 use crate::volume::VolumeId;
 
@@ -19,9 +19,6 @@ const MOST_PASSES: u32 = 16;
 /// About this many flows are remembered, each in the place that it hashes to. Forgetting a flow's
 /// end costs it [`LINGER`].
 const REMEMBERED: usize = 509;
-
-/// After a batch of this size the next may get a huge page, which the disk takes much faster.
-const LEAST_STREAMING_BYTES: usize = BUFFER_BYTES / 8;
 
 /// A new batch must be begun, in a buffer of this kind.
 pub struct WantsBuffer {

@@ -11,6 +11,9 @@ use crate::lock::Lock;
 /// One huge page: the main part of a pooled buffer, and so the largest frame of flow data.
 pub const BUFFER_BYTES: usize = 2 << 20;
 
+/// After a batch of this size, the next are worth a huge page.
+pub const LEAST_STREAMING_BYTES: usize = BUFFER_BYTES / 8;
+
 /// Small pages after that, for the padding that makes a read of [`BUFFER_BYTES`] whole blocks.
 const TAIL_BYTES: usize = 128 << 10;
 pub const POOLED_BYTES: usize = BUFFER_BYTES + TAIL_BYTES;

@@ -11,7 +11,7 @@ use tagflow_protocol::{Checksums, Digest, FlowKey, FlowMeta};
 
 use crate::digest::Partial;
 use crate::frame::HEADER_BYTES;
-use crate::index::{Extent, Flow, Index, SegmentId, Target};
+use crate::index::{Extent, Flow, Index, STEP_ITEMS, SegmentId, Target};
 use crate::recent::Place;
 use crate::records::Records;
 use crate::space::Space;
@@ -128,6 +128,12 @@ impl Change<'_> {
     }
 }
 
+/// Where a snapshot goes on: after this key.
+pub enum Step {
+    Records(Option<Bytes>),
+    Flows(FlowKey),
+}
+
 #[derive(Default)]
 pub struct Catalog {
     pub records: Records,
@@ -191,8 +197,8 @@ impl Catalog {
         }
     }
 
-    /// Changes that build this catalog from an empty one.
-    pub fn snapshot(&self, mut out: impl Write) {
+    /// The first of the changes that build this catalog from an empty one.
+    pub fn begin_snapshot(&self, mut out: impl Write) -> Step {
         Change::Counters {
             next_piece: self.next_piece,
             next_segment: self.next_segment,
@@ -204,14 +210,39 @@ impl Catalog {
         for (id, end) in self.space.ends() {
             Change::Segment { id, end }.encode(&mut out);
         }
-        for (key, value) in self.records.iter() {
+        Step::Records(None)
+    }
+
+    /// Some more of them. Returns where to go on, unless they were the last.
+    pub fn continue_snapshot(&self, step: Step, mut out: impl Write) -> Option<Step> {
+        let after = match step {
+            Step::Records(after) => match self.snapshot_records(after, &mut out) {
+                Some(last) => return Some(Step::Records(Some(last))),
+                None => None,
+            },
+            Step::Flows(after) => Some(after),
+        };
+        self.snapshot_flows(after, out).map(Step::Flows)
+    }
+
+    fn snapshot_records(&self, after: Option<Bytes>, mut out: impl Write) -> Option<Bytes> {
+        for (count, (key, value)) in (1..).zip(self.records.after(after.as_deref())) {
             let (key, value) = (
                 Bytes::copy_from_slice(key),
                 Some(Bytes::copy_from_slice(value)),
             );
+            let last = (count == STEP_ITEMS).then(|| key.clone());
             Change::Record { key, value }.encode(&mut out);
+            if last.is_some() {
+                return last;
+            }
         }
-        for (key, flow) in self.index.flows() {
+        None
+    }
+
+    fn snapshot_flows(&self, after: Option<FlowKey>, mut out: impl Write) -> Option<FlowKey> {
+        let mut count = 0;
+        for (key, flow) in self.index.flows_after(after) {
             let extents = Cow::Borrowed(&flow.extents[..]);
             Change::Flow {
                 key,
@@ -220,7 +251,12 @@ impl Catalog {
             }
             .encode(&mut out);
             Change::sums(key, flow.sums).inspect(|sums| sums.encode(&mut out));
+            count += flow.extents.len().max(1);
+            if count >= STEP_ITEMS {
+                return Some(key);
+            }
         }
+        None
     }
 
     /// The most that a snapshot could take, with every integer at its longest.
@@ -242,6 +278,11 @@ impl Catalog {
     fn remove(&mut self, target: Target) {
         self.index
             .remove(target, |extent| self.space.vacate(extent));
+    }
+
+    /// Frees some of what large discards have left. Returns whether any is still left.
+    pub fn sweep(&mut self) -> bool {
+        self.index.sweep(|extent| self.space.vacate(extent))
     }
 
     fn add_frame(&mut self, frame: Frame) {
@@ -267,8 +308,8 @@ impl Catalog {
             let partial = partials.next();
             let extents = (length > 0).then_some(extent);
             let covers = |target| self.tombstones.get(target).is_some_and(|b| number < *b);
-            // A load that was written twice may be found twice.
-            let is_twin = |flow: &Flow| flow.meta == meta && flow.has_twin(&extent);
+            // A load that was written twice may be found twice, and a snapshot may have the frame.
+            let is_twin = |flow: &Flow| flow.meta.joined(meta).is_some() && flow.has_twin(&extent);
             if Target::covering(key).iter().any(covers) || self.index.get(key).is_some_and(is_twin)
             {
                 self.space.note_unused(&extent);
@@ -287,6 +328,7 @@ impl Catalog {
         extents: &[Extent],
         partial: Option<Partial>,
     ) {
+        while self.index.is_discarded(key.ticket) && self.sweep() {}
         let joined = self.index.get(key).map(|flow| flow.meta.joined(meta));
         if joined == Some(None) {
             self.remove(Target::Flow(key));

@@ -13,6 +13,8 @@ use crate::catalog::Change;
 pub struct Unapplied {
     pub list: Vec<(Change<'static>, Option<u64>)>,
     pub bytes: usize,
+    /// One may take long to apply, since it can cover any number of flows.
+    pub has_discard: bool,
 }
 
 /// They are counted from the start of a boot.
@@ -30,6 +32,7 @@ pub struct Changes {
 
 impl Changes {
     pub fn push(&mut self, change: Change<'static>, concern: Concern, token: Option<u64>) {
+        self.unapplied.has_discard |= matches!(change, Change::Discard { .. });
         self.unapplied.list.push((change, token));
         self.queued += 1;
         match concern {

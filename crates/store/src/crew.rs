@@ -76,6 +76,21 @@ pub fn start(storage: &Arc<Storage>) -> io::Result<()> {
     make(storage, call)
 }
 
+/// The same as [`schedule`], but it first does what would take less time than waking a worker.
+pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: MutexGuard<'a, Queue>) {
+    // A write, and the commit that it may have to wait for.
+    for _ in 0..2 {
+        let quick = queue.is_memory().then(|| storage.ledger.try_lock());
+        let job =
+            (quick.flatten()).and_then(|ledger| queue.take_quick_job(Instant::now(), &ledger));
+        let Some(job) = job else { break };
+        drop(queue);
+        jobs::run(storage, job);
+        queue = storage.queue.lock();
+    }
+    schedule(storage, queue);
+}
+
 /// Unlocks the queue, and makes sure that a worker looks at it when its next job is due.
 pub fn schedule(storage: &Arc<Storage>, mut queue: MutexGuard<Queue>) {
     let now = Instant::now();
@@ -116,6 +131,7 @@ fn make(storage: &Arc<Storage>, call: Call) -> io::Result<()> {
 }
 
 fn work(storage: &Arc<Storage>) {
+    (storage.options.on_thread_start)();
     let (me, mut last_job) = (thread::current(), Instant::now());
     let mut queue = storage.queue.lock();
     queue.crew.answer(&me);

@@ -46,6 +46,10 @@ pub trait Disk: Send + Sync {
     }
     /// Whether reads and writes bypass the page cache.
     fn is_direct(&self) -> bool;
+    /// Whether no call can wait for a device.
+    fn is_memory(&self) -> bool {
+        false
+    }
     /// Whether a write is a copy by the calling thread, and not a request to a device.
     fn writes_by_copying(&self) -> bool {
         !self.is_direct()
@@ -58,6 +62,11 @@ pub trait File: Send + Sync {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
     /// Starts to bring a range into the page cache.
     fn prefetch(&self, _offset: u64, _length: u64) {}
+    /// Grows a file in memory by the huge page at `offset`. Returns whether it got one, or
+    /// `None` if it is no such file.
+    fn grow_huge(&self, _offset: u64) -> Option<bool> {
+        None
+    }
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Makes the contents durable. Later reads see what the disk holds, not what a cache does.
     fn sync(&self) -> io::Result<()>;

@@ -67,7 +67,7 @@ impl<'a> Fill<'a> {
         // The bytes in the middle of a batch change nothing of what is due.
         let news = !batch.is_filling() && (batch.due <= now || !replace(&mut batch.timed, true));
         if news || queue.crew.has_unanswered_call() {
-            crew::schedule(storage, queue);
+            crew::help(storage, queue);
         }
     }
 }

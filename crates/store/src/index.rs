@@ -1,6 +1,6 @@
 //! Where each flow's bytes are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,10 @@ pub const STRIDE: u64 = 1 << 20;
 /// Unfinished digests keep at most this many blocks, or 16 MiB. A flow that would add one more is
 /// read again when it is whole.
 const MOST_EDGES: usize = 4_096;
+
+/// Long work on the catalog lets go of it after this many flows, extents or records, which take
+/// about 0.1 ms (`journal/store-threads.md`).
+pub const STEP_ITEMS: usize = 512;
 
 pub type SegmentId = u32;
 
@@ -145,13 +149,21 @@ pub struct Index {
     flows: BTreeMap<FlowKey, Flow>,
     pub extent_count: u64,
     edge_count: usize,
+    /// Coflows whose flows count as gone, and are still to be swept out.
+    discarded: BTreeSet<Ticket>,
     /// The flows that have become whole, until the owner is told.
     pub completed: Vec<FlowKey>,
 }
 
 impl Index {
     pub fn get(&self, key: FlowKey) -> Option<&Flow> {
-        self.flows.get(&key)
+        self.flows
+            .get(&key)
+            .filter(|_| !self.is_discarded(key.ticket))
+    }
+
+    pub fn is_discarded(&self, ticket: Ticket) -> bool {
+        self.discarded.contains(&ticket)
     }
 
     pub fn set_sums(&mut self, key: FlowKey, crc32c: u32, digest: Digest) {
@@ -169,13 +181,14 @@ impl Index {
     }
 
     pub fn flows(&self) -> impl Iterator<Item = (FlowKey, &Flow)> {
-        self.flows.iter().map(|(key, flow)| (*key, flow))
+        self.flows_after(None)
     }
 
     /// In key order, from the start or after a key.
     pub fn flows_after(&self, key: Option<FlowKey>) -> impl Iterator<Item = (FlowKey, &Flow)> {
         let later = (self.flows).range((key.map_or(Unbounded, Excluded), Unbounded));
-        later.map(|(key, flow)| (*key, flow))
+        let kept = later.filter(|(key, _)| !self.is_discarded(key.ticket));
+        kept.map(|(key, flow)| (*key, flow))
     }
 
     /// Points a flow at another copy of one of its extents. Returns whether it had that extent.
@@ -226,7 +239,8 @@ impl Index {
         self.extent_count += extents.len() as u64;
     }
 
-    /// Removes the target's flows, and shows each of their extents to `freed`.
+    /// Removes the target's flows, and shows each of their extents to `freed`. Of a large coflow
+    /// it only begins to, and [`Index::sweep`] goes on.
     pub fn remove(&mut self, target: Target, mut freed: impl FnMut(&Extent)) {
         let [first, last] = match target {
             Target::Flow(key) => [key; 2],
@@ -235,11 +249,27 @@ impl Index {
                 flow: FlowId { batch: n, index: n },
             }),
         };
+        let mut count = 0;
         for (_, flow) in self.flows.extract_if(first..=last, |_, _| true) {
             self.extent_count -= flow.extents.len() as u64;
             self.edge_count -= flow.edge_count();
             flow.extents.iter().for_each(&mut freed);
+            count += flow.extents.len().max(1);
+            if let Target::Coflow(ticket) = target
+                && count >= STEP_ITEMS
+            {
+                self.discarded.insert(ticket);
+                break;
+            }
         }
+    }
+
+    /// Returns whether there is more to sweep.
+    pub fn sweep(&mut self, freed: impl FnMut(&Extent)) -> bool {
+        if let Some(ticket) = self.discarded.pop_first() {
+            self.remove(Target::Coflow(ticket), freed);
+        }
+        !self.discarded.is_empty()
     }
 
     /// Drops the extents that `keep` refuses. It is also given the key, and how many bytes the flow

@@ -31,35 +31,52 @@ pub struct Update {
 impl Update {
     /// The `encoded` changes bring the copy to `version`.
     pub fn changes(pool: &Pool, version: Version, encoded: &[u8]) -> Self {
-        Self::new(pool, version, encoded.len(), |table| {
-            table.write_all(encoded).expect("it was given room");
-        })
-    }
-
-    pub fn snapshot(pool: &Pool, catalog: &Catalog) -> Self {
-        let most = catalog.snapshot_bytes() as usize;
-        let mut update = Self::new(pool, catalog.version, most, |table| catalog.snapshot(table));
-        update.is_snapshot = true;
+        let mut update = Self::snapshot(pool, version, encoded.len());
+        update.add(pool, encoded);
+        update.is_snapshot = false;
         update
     }
 
-    fn new(
-        pool: &Pool,
-        version: Version,
-        most: usize,
-        fill: impl FnOnce(&mut io::Cursor<&mut [u8]>),
-    ) -> Self {
-        let most = Version::BYTES + most;
-        let mut buffer = pool.take(frame::frame_bytes(0, most), false);
-        let mut table = io::Cursor::new(&mut buffer[HEADER_BYTES..][..most]);
-        Change::Version(version).encode(&mut table);
-        fill(&mut table);
-        let table_bytes = table.position() as usize;
-        Self {
-            buffer,
-            table_bytes,
-            is_snapshot: false,
+    /// An empty one, with room for `bytes`.
+    pub fn snapshot(pool: &Pool, version: Version, bytes: usize) -> Self {
+        let mut update = Self {
+            buffer: pool.take(frame::frame_bytes(0, Version::BYTES + bytes), false),
+            table_bytes: 0,
+            is_snapshot: true,
+        };
+        Change::Version(version).encode(update.writer(pool));
+        update
+    }
+
+    pub fn add(&mut self, pool: &Pool, encoded: &[u8]) {
+        let (end, table_bytes) = (
+            HEADER_BYTES + self.table_bytes,
+            self.table_bytes + encoded.len(),
+        );
+        if frame::frame_bytes(0, table_bytes) > self.buffer.len() {
+            let mut larger = pool.take(frame::frame_bytes(0, 2 * table_bytes), false);
+            larger[..end].copy_from_slice(&self.buffer[..end]);
+            self.buffer = larger;
         }
+        self.buffer[end..][..encoded.len()].copy_from_slice(encoded);
+        self.table_bytes = table_bytes;
+    }
+
+    pub fn writer<'a>(&'a mut self, pool: &'a Pool) -> impl Write + 'a {
+        Table(self, pool)
+    }
+}
+
+struct Table<'a>(&'a mut Update, &'a Pool);
+
+impl Write for Table<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.add(self.1, bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 

@@ -22,6 +22,7 @@ mod fill;
 mod frame;
 #[cfg(test)]
 mod golden;
+mod huge;
 mod index;
 mod jobs;
 mod journal;
@@ -37,6 +38,7 @@ mod records;
 mod recover;
 mod seat;
 mod segment;
+mod snapshot;
 mod space;
 mod storage;
 mod store;

@@ -1,5 +1,6 @@
 //! The lock of everything that a store's threads share.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -7,30 +8,52 @@ use std::time::{Duration, Instant};
 /// lock may take far longer to get a core back (`journal/store-threads.md`).
 const SPIN: Duration = Duration::from_micros(20);
 
+/// About how long a sleeping thread takes to run.
+const WAKING: Duration = Duration::from_micros(100);
+
 /// It is never handed to a sleeping thread: whoever runs may take it. Nobody wakes a thread or
 /// touches a disk while holding one.
 #[derive(Default)]
-pub struct Lock<T>(Mutex<T>);
+pub struct Lock<T> {
+    mutex: Mutex<T>,
+    waiters: AtomicU32,
+}
 
 impl<T> Lock<T> {
     pub fn new(value: T) -> Self {
-        Self(Mutex::new(value))
+        Self {
+            mutex: Mutex::new(value),
+            waiters: 0.into(),
+        }
     }
 
     pub fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
-        self.0.try_lock().ok()
+        self.mutex.try_lock().ok()
     }
 
     pub fn lock(&self) -> MutexGuard<'_, T> {
-        let mut until = None;
-        loop {
-            if let Some(guard) = self.try_lock() {
-                return guard;
-            }
-            if Instant::now() > *until.get_or_insert_with(|| Instant::now() + SPIN) {
-                return self.0.lock().expect("no holder panics");
-            }
-            (0..16).for_each(|_| std::hint::spin_loop());
+        if let Some(guard) = self.try_lock() {
+            return guard;
         }
+        self.waiters.fetch_add(1, Relaxed);
+        let until = Instant::now() + SPIN;
+        let guard = loop {
+            (0..16).for_each(|_| std::hint::spin_loop());
+            if let Some(guard) = self.try_lock() {
+                break guard;
+            } else if Instant::now() > until {
+                break self.mutex.lock().expect("no holder panics");
+            }
+        };
+        self.waiters.fetch_sub(1, Relaxed);
+        guard
+    }
+
+    /// For the next step of long work: those who waited for the last step go first.
+    pub fn lock_last(&self) -> MutexGuard<'_, T> {
+        if self.waiters.load(Relaxed) > 0 {
+            std::thread::sleep(WAKING);
+        }
+        self.lock()
     }
 }

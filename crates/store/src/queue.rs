@@ -11,6 +11,7 @@ use crate::buffer::BUFFER_BYTES;
 use crate::changes::Changes;
 use crate::crew::Crew;
 use crate::journal::Journal;
+use crate::ledger::Ledger;
 use crate::load::{Cargo, Load, Taken};
 use crate::placement::Placement;
 use crate::seat::{Part, Seat};
@@ -26,6 +27,11 @@ pub const TIDY_PERIOD: Duration = Duration::from_secs(1);
 const COMMIT_PATIENCE: Duration = Duration::from_millis(3);
 const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 
+/// So much is written to memory sooner than a worker wakes, if none has written for so long
+/// (`journal/store-threads.md`).
+const QUICK_BYTES: usize = 128 << 10;
+const CALM: Duration = Duration::from_micros(200);
+
 pub enum Job {
     Write(VolumeId, Option<Writer>, Cargo),
     /// With the number below which every piece is indexed.
@@ -35,6 +41,7 @@ pub enum Job {
     Mend(VolumeId, Vec<Writer>),
     /// Onto this volume.
     Compact(VolumeId),
+    Sweep,
     Tidy,
 }
 
@@ -60,6 +67,7 @@ pub struct Queue {
     commit_due: Option<Instant>,
     tidy_due: Option<Instant>,
     pub tidying: bool,
+    pub sweep_wanted: bool,
     pub compaction_wanted: bool,
     pub compacting: bool,
     pub crew: Crew,
@@ -78,6 +86,7 @@ impl Queue {
             commit_due: None,
             tidy_due: None,
             tidying: false,
+            sweep_wanted: false,
             compaction_wanted: false,
             compacting: false,
             crew: Crew::default(),
@@ -192,11 +201,42 @@ impl Queue {
         let others = [
             self.next_write(now),
             compaction,
+            self.sweep_wanted.then_some(now),
             self.tidy_due.filter(|_| !self.tidying),
         ];
         (commits.into_iter().chain(upkeep).chain(others))
             .flatten()
             .min()
+    }
+
+    pub fn is_memory(&self) -> bool {
+        self.seats.iter().all(|seat| seat.in_memory)
+    }
+
+    /// A commit or a write that is due, and moves only a few bytes.
+    pub fn take_quick_job(&mut self, now: Instant, ledger: &Ledger) -> Option<Job> {
+        let unapplied = &self.changes.unapplied;
+        if unapplied.has_discard || unapplied.bytes > QUICK_BYTES {
+            return None;
+        }
+        if let Some((_, volume)) = self.next_commit().filter(|(due, _)| *due <= now) {
+            let journal = self.seats[volume].journal.as_ref()?;
+            let behind = ledger.unjournaled[volume].as_ref()?.len() + unapplied.bytes;
+            let appends = journal.has_room(behind) && !journal.is_oversized(&ledger.catalog);
+            let snapshot_bytes = if appends {
+                0
+            } else {
+                ledger.catalog.snapshot_bytes()
+            };
+            let is_quick = behind + snapshot_bytes as usize <= QUICK_BYTES;
+            return is_quick.then(|| self.take_job(now))?;
+        }
+        // In a stream of writes the workers are awake, and let pieces share a frame.
+        let is_calm =
+            |seat: &Seat| seat.writing == 0 && seat.wrote_at.is_none_or(|at| now > at + CALM);
+        let is_short = matches!(&self.backlog.batches[..], [only] if only.bytes() <= QUICK_BYTES);
+        (is_short && self.flights.is_empty() && self.seats.iter().all(is_calm))
+            .then(|| self.take_write(now))?
     }
 
     pub fn take_job(&mut self, now: Instant) -> Option<Job> {
@@ -220,6 +260,9 @@ impl Queue {
                 seat.reclaiming = true;
                 return Some(Job::Reclaim(volume, take(&mut seat.reclaims)));
             }
+        }
+        if take(&mut self.sweep_wanted) {
+            return Some(Job::Sweep);
         }
         if let Some(volume) = self.next_compaction(now) {
             self.compacting = true;

@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::ops::Bound::{Excluded, Unbounded};
 
 const LEAD_BYTES: usize = size_of::<u32>();
 
@@ -69,6 +70,14 @@ impl Records {
             self.bytes += new.0.len() as u64;
             self.all.insert(new);
         }
+    }
+
+    /// From the start, or after a key.
+    pub fn after(&self, key: Option<&[u8]>) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let later = self
+            .all
+            .range::<[u8], _>((key.map_or(Unbounded, Excluded), Unbounded));
+        later.map(Record::parts)
     }
 
     /// Keys and values, in key order.

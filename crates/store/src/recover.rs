@@ -95,7 +95,7 @@ pub fn recover(
     }));
 
     let seats = (disks.iter().zip(&mut opened))
-        .map(|(disk, opened)| Seat::new(disk.writes_by_copying(), opened.journal.take()));
+        .map(|(disk, opened)| Seat::new(&**disk, opened.journal.take()));
     let mut queue = Queue::new(seats.collect(), lead, catalog.next_piece);
     // This journals what recovery found, and resumes any reclaiming that a crash cut short.
     queue.commit_within(Duration::ZERO);
@@ -279,6 +279,7 @@ fn index(
         ledger.record(Change::Frame(frame));
     }
     let catalog = &mut ledger.catalog;
+    while catalog.sweep() {}
     for (&id, file) in &listed {
         catalog.extend_segment(id, 0);
         catalog.space.adopt(id, file.volume, &file.allocated);

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use crate::Error;
+use crate::disk::Disk;
 use crate::journal::Journal;
 use crate::pace::Pace;
 use crate::segment::Writer;
@@ -22,6 +23,8 @@ pub enum Part {
 
 pub struct Seat {
     pub pace: Pace,
+    pub in_memory: bool,
+    pub wrote_at: Option<Instant>,
     /// The segments that no write has.
     pub writers: Vec<Writer>,
     pub writing: usize,
@@ -53,9 +56,11 @@ pub struct Seat {
 }
 
 impl Seat {
-    pub fn new(copying: bool, journal: Option<Journal>) -> Self {
+    pub fn new(disk: &dyn Disk, journal: Option<Journal>) -> Self {
         Self {
-            pace: Pace::new(copying),
+            pace: Pace::new(disk.writes_by_copying()),
+            in_memory: disk.is_memory(),
+            wrote_at: None,
             writers: Vec::new(),
             writing: 0,
             writing_part: None,
@@ -107,7 +112,7 @@ impl Seat {
     }
 
     pub fn end_write(&mut self) {
-        self.writing -= 1;
+        (self.writing, self.wrote_at) = (self.writing - 1, Some(Instant::now()));
         (self.suspect, self.silent_tidyings) = (false, 0);
     }
 

@@ -44,6 +44,9 @@ pub struct Options {
     pub direct_io: bool,
     /// The size at which a segment ends and the next begins. At most 1 GiB is used.
     pub segment_bytes: u32,
+    /// Called first by each of the store's threads, which would else inherit the priority of
+    /// whichever thread happened to start it.
+    pub on_thread_start: fn(),
 }
 
 impl Default for Options {
@@ -57,6 +60,7 @@ impl Default for Options {
             batch_bytes: BUFFER_BYTES,
             direct_io: true,
             segment_bytes: 128 << 20,
+            on_thread_start: || {},
         }
     }
 }
@@ -117,7 +121,7 @@ pub struct DiskStats {
     pub bytes_written: u64,
 }
 
-/// One host's storage, for use from any thread. No call but `open` and `drop` waits for a write.
+/// One host's storage, for use from any thread. No call but `open` and `drop` waits for a device.
 ///
 /// Records and discards reach the disk in order, and before any later piece that they
 /// [concern](Concern) is reported saved. They do not wait for earlier pieces. What fails to be
@@ -220,10 +224,10 @@ impl Store {
         });
     }
 
-    /// Starts on the records and discards that are queued. It may wake a thread, so call it with
-    /// no lock held.
+    /// Starts on the records and discards that are queued. It may wake a thread, or write a few
+    /// to memory and notify, so call it with no lock held.
     pub fn commit(&self) {
-        crew::schedule(&self.storage, self.storage.queue.lock());
+        crew::help(&self.storage, self.storage.queue.lock());
     }
 
     /// Takes the waiting events.

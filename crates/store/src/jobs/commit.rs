@@ -12,7 +12,7 @@ use crate::seat::Part;
 use crate::space::Reclaim;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, segment};
+use crate::{Error, segment, snapshot};
 
 /// Holes that are this fraction of the free space are punched at once.
 const HOLE_SHARE: u64 = 32;
@@ -41,9 +41,6 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     let shrinks = journal.is_oversized(&ledger.catalog) && count == was_awaited;
     let encoded = ledger.unjournaled[volume].replace(Vec::new());
     let encoded = encoded.filter(|e| !shrinks && (e.is_empty() || journal.has_room(e.len())));
-    let snapshot = encoded
-        .is_none()
-        .then(|| Update::snapshot(pool, &ledger.catalog));
     ledger.unjournaled_data_bytes = 0;
     // Taken now, because only what is unused in the state being synced may go.
     let punch = ledger.holes_age >= HOLE_TIDYINGS
@@ -53,10 +50,13 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     if !ledger.catalog.space.may_have_holes() {
         ledger.holes_age = 0;
     }
-    drop(ledger);
-
-    let changes = encoded.filter(|encoded| !encoded.is_empty());
-    let update = snapshot.or(changes.map(|encoded| Update::changes(pool, version, &encoded)));
+    let update = match encoded {
+        None => Some(snapshot::take(storage, ledger, volume)),
+        Some(encoded) => {
+            drop(ledger);
+            (!encoded.is_empty()).then(|| Update::changes(pool, version, &encoded))
+        }
+    };
     let written = update.map_or(Ok(()), |mut update| {
         write(storage, volume, &mut journal, &mut update, &reclaims)
     });
@@ -72,7 +72,9 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
         return storage.fail(&mut queue, volume, Part::Journal, &error);
     }
     storage.post(ledger.synced(count));
+    let sweeps = ledger.catalog.sweep();
     let mut queue = storage.settle(ledger);
+    queue.sweep_wanted |= sweeps;
     queue.changes.note_synced(count);
     let seat = &mut queue.seats[volume];
     (seat.journal, seat.committing_since) = (Some(journal), None);

@@ -12,14 +12,12 @@ use tagflow_protocol::FlowKey;
 use crate::buffer::BUFFER_BYTES;
 use crate::catalog::Change;
 use crate::frame::{self, HEADER_BYTES};
-use crate::index::{Extent, SegmentId};
+use crate::index::{Extent, STEP_ITEMS, SegmentId};
 use crate::segment::Writer;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
 use crate::{Error, Reader};
 
-/// The index is searched this many flows at a time, so that no write waits long for it.
-const FLOWS_PER_STEP: usize = 2_048;
 /// The most that one compaction moves. Segments that it leaves unfinished are offered again.
 const MOST_EXTENTS: usize = 1 << 16;
 const MOST_BYTES: u64 = 32 << 20;
@@ -50,8 +48,8 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
 fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Vec<(FlowKey, Extent)> {
     let (mut found, mut bytes, mut after) = (Vec::new(), 0, None);
     loop {
-        let (ledger, mut last) = (storage.ledger.lock(), None);
-        for (key, flow) in ledger.catalog.index.flows_after(after).take(FLOWS_PER_STEP) {
+        let (ledger, mut last) = (storage.ledger.lock_last(), None);
+        for (key, flow) in ledger.catalog.index.flows_after(after).take(STEP_ITEMS) {
             for extent in (flow.extents.iter()).filter(|e| segments.contains(&e.segment)) {
                 bytes += u64::from(extent.length);
                 found.push((key, *extent));

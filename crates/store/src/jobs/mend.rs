@@ -9,13 +9,13 @@ use crate::buffer::BUFFER_BYTES;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
 use crate::index::SegmentId;
-use crate::journal::{Journal, Update};
+use crate::journal::Journal;
 use crate::pace::Pace;
 use crate::seat::Part;
 use crate::segment::{self, Writer};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, Event};
+use crate::{Error, Event, snapshot};
 
 /// Not a segment's name, so recovery ignores it.
 const TRIAL_FILE: &str = "segment-trial";
@@ -37,12 +37,13 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     }
     storage.volumes[volume].measure();
     storage.volumes[volume].down.store(!works, Relaxed);
-    let copying = disk.writes_by_copying();
+    let (copying, in_memory) = (disk.writes_by_copying(), disk.is_memory());
 
     let mut queue = storage.settle(storage.ledger.lock());
     queue.commit_within(Duration::ZERO);
     let (now, seat) = (Instant::now(), &mut queue.seats[volume]);
     (seat.mending, seat.mend_at, seat.faults) = (false, None, [None, None]);
+    seat.in_memory = in_memory;
     let segment_error = trial
         .as_ref()
         .map_or(journal.as_ref().err(), |t| t.as_ref().err());
@@ -69,10 +70,7 @@ fn renew_journal(storage: &Storage, volume: VolumeId) -> Result<Journal, Error> 
             "the other directories".into(),
         ));
     }
-    let mut ledger = storage.ledger.lock();
-    let mut snapshot = Update::snapshot(pool, &ledger.catalog);
-    ledger.unjournaled[volume] = Some(Vec::new());
-    drop(ledger);
+    let mut snapshot = snapshot::take(storage, storage.ledger.lock(), volume);
     let written = journal.write(&mut snapshot);
     if written.is_err() {
         storage.ledger.lock().unjournaled[volume] = None;

@@ -20,6 +20,7 @@ pub fn run(storage: &Arc<Storage>, job: Job) {
         Job::Reclaim(volume, reclaims) => tidy::reclaim(storage, volume, reclaims),
         Job::Mend(volume, writers) => mend::mend(storage, volume, writers),
         Job::Compact(volume) => compact::compact(storage, volume),
+        Job::Sweep => tidy::sweep(storage),
         Job::Tidy => tidy::tidy(storage),
     }
     storage.announce();

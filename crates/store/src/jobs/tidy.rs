@@ -41,6 +41,12 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
     storage.queue.lock().seats[volume].reclaiming = false;
 }
 
+/// Frees what large discards have left in the index.
+pub fn sweep(storage: &Storage) {
+    while storage.ledger.lock_last().catalog.sweep() && !storage.stopped.load(Relaxed) {}
+    drop(storage.settle(storage.ledger.lock()));
+}
+
 pub fn tidy(storage: &Storage) {
     drop(retire(storage));
     let (mut low, any_other) = (false, storage.volumes.len() > 1);

@@ -189,5 +189,5 @@ fn the_longest_names_fit_in_frames_and_snapshots() {
     assert_eq!(host.found.flows.len(), flows.len());
     host.store.discard(ticket);
     host.set("index", None);
-    assert_eq!(host.store.stats().flows, 0);
+    eventually("they are swept out", || host.store.stats().flows == 0);
 }

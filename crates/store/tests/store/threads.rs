@@ -127,3 +127,38 @@ fn a_stuck_commit_holds_up_only_the_coflows_that_it_concerns() {
     assert_eq!(saved, [other.key]);
     host.wait_for_pieces();
 }
+
+#[test]
+fn snapshots_and_large_discards_that_are_taken_in_steps_lose_nothing_and_bring_nothing_back() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let flows = |coflow| (0..3_000).map(move |index| Flow::new(coflow, index, 20));
+    let mut live = std::collections::BTreeSet::new();
+    for round in 0..30 {
+        // The record is too large for the journal's room, so its commit is a snapshot.
+        let coflow = round * 7 % 10;
+        let value = (round % 2 == 0).then(|| vec![0; 2 << 20]);
+        host.store.persist(vec![1], value, Some(round));
+        host.store.commit();
+        host.store.discard(Flow::new(coflow, 0, 0).key.ticket);
+        live.remove(&coflow);
+        for half in [0..10, 10..20].into_iter().filter(|_| round % 3 > 0) {
+            flows(coflow).for_each(|flow| host.append(flow, half.clone()));
+            live.insert(coflow);
+        }
+        host.wait_for_pieces();
+    }
+    host.store.persist(vec![2], None, Some(99));
+    host.wait(|host| host.tokens.contains(&99));
+    let bytes = |host: &Host| host.store.stats().disk_bytes;
+    drop(host);
+
+    let host = Host::on(&disk, Options::default());
+    assert_eq!(host.found.flows.len(), live.len() * 3_000);
+    (live.iter().flat_map(|coflow| flows(*coflow))).for_each(|flow| host.assert_holds(flow));
+    for coflow in live {
+        host.store.discard(Flow::new(coflow, 0, 0).key.ticket);
+    }
+    host.store.commit();
+    eventually("all space is free", || bytes(&host) == 0);
+}
