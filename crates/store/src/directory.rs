@@ -13,10 +13,10 @@ use rustix::fs::{Advice, AtFlags, FallocateFlags, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 use tagflow_protocol::HostId;
 
+use crate::FORMAT_VERSION;
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
 use crate::lock::Lock;
-use crate::{FORMAT_VERSION, huge};
 
 /// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
 const FORMAT_PREFIX: &str = "format-";
@@ -160,11 +160,7 @@ impl Attached {
             // The reader chooses what to prefetch. The kernel would guess at megabytes.
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
         }
-        Ok(RealFile {
-            file,
-            direct,
-            in_memory: self.in_memory,
-        })
+        Ok(RealFile { file, direct })
     }
 }
 
@@ -260,7 +256,6 @@ impl Disk for Directory {
 struct RealFile {
     file: fs::File,
     direct: bool,
-    in_memory: bool,
 }
 
 impl File for RealFile {
@@ -282,11 +277,6 @@ impl File for RealFile {
     fn prefetch(&self, offset: u64, length: u64) {
         // Only advice: the read that follows reports any error.
         let _ = rustix::fs::fadvise(&self.file, offset, NonZero::new(length), Advice::WillNeed);
-    }
-
-    fn grow_huge(&self, offset: u64) -> Option<bool> {
-        self.in_memory
-            .then(|| huge::grow(&self.file, offset).is_ok())
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -62,11 +62,6 @@ pub trait File: Send + Sync {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
     /// Starts to bring a range into the page cache.
     fn prefetch(&self, _offset: u64, _length: u64) {}
-    /// Grows a file in memory by the huge page at `offset`. Returns whether it got one, or
-    /// `None` if it is no such file.
-    fn grow_huge(&self, _offset: u64) -> Option<bool> {
-        None
-    }
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Makes the contents durable. Later reads see what the disk holds, not what a cache does.
     fn sync(&self) -> io::Result<()>;

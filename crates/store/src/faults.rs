@@ -231,10 +231,6 @@ impl File for FaultyFile {
         self.file.read_at(buffer, offset)
     }
 
-    fn grow_huge(&self, offset: u64) -> Option<bool> {
-        self.file.grow_huge(offset)
-    }
-
     fn prefetch(&self, offset: u64, length: u64) {
         self.file.prefetch(offset, length);
     }

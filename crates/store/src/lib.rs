@@ -22,7 +22,6 @@ mod fill;
 mod frame;
 #[cfg(test)]
 mod golden;
-mod huge;
 mod index;
 mod jobs;
 mod journal;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Instant;
 
-use crate::buffer::{BUFFER_BYTES, LEAST_STREAMING_BYTES, Pool};
+use crate::buffer::Pool;
 use crate::catalog::{Entry, Frame};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
@@ -33,17 +33,6 @@ pub struct Writer {
     name: String,
     file: Box<dyn File>,
     name_synced: bool,
-    /// How far the file may reach past its frames, and whether to grow it so again.
-    grown: u64,
-    grows_huge: bool,
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        if self.grown > self.end.into() {
-            let _ = self.file.truncate(self.end.into());
-        }
-    }
 }
 
 impl Writer {
@@ -57,8 +46,6 @@ impl Writer {
             name,
             file,
             name_synced: false,
-            grown: 0,
-            grows_huge: true,
         })
     }
 
@@ -71,7 +58,6 @@ impl Writer {
         let (start, mut bytes) = (Instant::now(), 0);
         for frame in frames {
             let offset = u64::from(self.end) + bytes as u64;
-            self.grow_for(offset..offset + frame.len() as u64);
             let written = self.file.write_at(frame, offset);
             if written.is_err() {
                 // Recovery must not find flow bytes where it expects the next frame's header.
@@ -85,19 +71,6 @@ impl Writer {
         self.end += bytes as u32;
         let sync = start.elapsed() - write;
         Ok(Timing { bytes, write, sync })
-    }
-
-    /// A long frame that starts a huge page will likely be followed by enough to fill it.
-    fn grow_for(&mut self, frame: Range<u64>) {
-        let page = frame.start.next_multiple_of(BUFFER_BYTES as u64);
-        if self.grows_huge
-            && page < frame.end
-            && frame.end - frame.start >= LEAST_STREAMING_BYTES as u64
-        {
-            let grown = self.file.grow_huge(page);
-            self.grows_huge = grown.is_some_and(|huge| huge);
-            self.grown = grown.map_or(0, |_| page + BUFFER_BYTES as u64);
-        }
     }
 
     fn sync(&mut self, disk: &dyn Disk) -> Result<(), Error> {
