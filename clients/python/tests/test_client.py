@@ -146,6 +146,33 @@ def test_the_example_counts_words(cluster: Cluster) -> None:
     ]
 
 
+def test_the_example_goes_on_without_a_mapper_and_reducer(cluster: Cluster) -> None:
+    files = sorted(PACKAGE.glob("src/tagflow/*.py"))
+    sockets = [f"--socket={cluster.run('socket', host)}" for host in range(4)]
+    cluster.run("pause", 1)
+    try:
+        first, *output = subprocess.check_output(
+            [sys.executable, PACKAGE / "examples/lost_hosts.py", *sockets, *files],
+            env=os.environ | {"PYTHONPATH": str(PACKAGE / "src")},
+            text=True,
+        ).splitlines()
+    finally:
+        cluster.run("resume", 1)
+    assert first == "host 1 is silent, so host 3 stands in"
+    words = Counter(word for f in files for word in f.read_text().lower().split())
+    assert len(output) == 10
+    assert all(words[word] == int(n) for n, word in map(str.split, output))
+
+
+def test_the_inventory_gives_ranges_that_can_be_read(cluster: Cluster) -> None:
+    (path, data), coflow, client = source(cluster, 1_000), new_id(), cluster.client(1)
+    client.submit(coflow, [Flow(0, 1, path), Flow(0, 2, path), Flow(2, 1, path)])
+    assert client.watch(coflow).state == "complete"
+    stock, _ = client.inventory(coflow)
+    assert (stock.host, stock.missing) == (1, [])
+    assert list(client.read_many(coflow, *stock.saved)) == [data, data]
+
+
 def test_a_read_does_not_resume_into_another_version(cluster: Cluster) -> None:
     (path, data), coflow = source(cluster, 24_000_000), new_id()
     cluster.client(0).open(coflow)

@@ -167,6 +167,17 @@ impl Client {
         .await
     }
 
+    /// Gives flows of an undecided coflow to other hosts, under a number of the caller's choosing.
+    pub async fn reroute(
+        &self,
+        id: CoflowId,
+        number: u32,
+        reroute: &Reroute,
+    ) -> Result<Status, Error> {
+        let path = format!("/v1/coflows/{id}/reroutes/{number}");
+        self.call(Method::PUT, &path, json(reroute)).await
+    }
+
     pub async fn seal(&self, id: CoflowId) -> Result<Status, Error> {
         self.call(Method::POST, &format!("/v1/coflows/{id}/seal"), None)
             .await

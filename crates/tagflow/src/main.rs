@@ -59,6 +59,10 @@ subcommands! {
     Status => client::simple::status,
     /// Say what a coflow is waiting behind
     Why => client::why,
+    /// List which flows each receiver has saved
+    Flows => client::flows,
+    /// Give a lost or slow host's flows to another host
+    Reroute => client::reroute,
     /// Copy saved flows out of their receivers
     Read => client::read,
     /// Fail a coflow, unless it already has a verdict

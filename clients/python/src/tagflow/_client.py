@@ -19,6 +19,7 @@ from ._types import (
     Flow,
     FlowRange,
     Held,
+    Move,
     Path,
     Shuffle,
     Status,
@@ -122,6 +123,22 @@ class Client:
     ) -> Status:
         """Adds flows to an open coflow, under a batch number of your choice."""
         return self._status("PUT", coflow, f"/batches/{batch}", _batch(flows, shuffles))
+
+    def reroute(
+        self,
+        coflow: str,
+        *,
+        senders: Sequence[Move] = (),
+        receivers: Sequence[Move] = (),
+        number: int | None = None,
+    ) -> Status:
+        """Gives flows of an undecided coflow to other hosts.
+
+        With a `number` of your choice, it is safe to repeat from another client too.
+        """
+        number = secrets.randbits(32) if number is None else number
+        body = {"senders": list(senders), "receivers": list(receivers)}
+        return self._status("PUT", coflow, f"/reroutes/{number}", body)
 
     def seal(self, coflow: str, *, wait: float = 0.0) -> Status:
         """Says that an open coflow has all its batches. `wait` is as for `status`."""

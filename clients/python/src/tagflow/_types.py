@@ -80,6 +80,34 @@ class Shuffle:
 
 
 @dataclass(frozen=True)
+class Source:
+    """A sender's files, with the fields that a `Flow` or a `Sender` has for them."""
+
+    path: Path | None = None
+    _: KW_ONLY
+    index: Path | None = None
+    extents: Sequence[Extent] | None = None
+    bytes: int | None = None
+    crc32c: int | None = None
+
+
+@dataclass(frozen=True)
+class Move:
+    """Gives host `new` the entries of host `old`, or only the one that has `flow`.
+
+    A sender's files keep their names, unless it has a `flow` and a `source`.
+    """
+
+    old: int
+    new: int
+    _: KW_ONLY
+    flow: int | None = None
+    batch: int | None = None
+    source: Source | None = None
+    late: bool = False
+
+
+@dataclass(frozen=True)
 class Estimate:
     total_bytes: int
     bottleneck_bytes: int
@@ -152,8 +180,8 @@ class Held:
     bytes: int
 
 
-_SENT = (Flow, Extent, Shuffle, Sender, Receiver, FlowRange, Estimate)
-_JSON_NAMES = {"sender": "from", "receiver": "to"}
+_SENT = (Flow, Extent, Shuffle, Sender, Receiver, FlowRange, Estimate, Move, Source)
+_JSON_NAMES = {"sender": "from", "receiver": "to", "old": "from", "new": "to"}
 
 
 def to_json(value: object) -> object:

@@ -16,9 +16,9 @@ use super::upload::Upload;
 use super::{App, Refusal, convert};
 use crate::config::Config;
 
-type Answer = Result<Json<Status>, Refusal>;
+pub type Answer = Result<Json<Status>, Refusal>;
 
-async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Answer {
+pub async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Answer {
     require_version_7(id)?;
     match app.call(id, caller, call).await? {
         Response::Status(status) => Ok(Json(convert::status(id, status))),

@@ -130,6 +130,47 @@ fn sender(sender: api::Sender) -> Result<Sender, &'static str> {
     })
 }
 
+/// A source as a flow or a shuffle's sender would give it, and its declared size.
+pub fn source(source: api::Source) -> Result<(Source, Option<u64>), &'static str> {
+    let api::Source {
+        path,
+        index,
+        extents,
+        slices,
+        bytes,
+        crc32c,
+    } = source;
+    let (host, late) = (0, false);
+    let sender = match (slices, index) {
+        (None, index @ Some(_)) => sender(api::Sender {
+            host,
+            path,
+            index,
+            extents,
+            bytes,
+            late,
+            crc32c,
+        })?,
+        (slices, None) => {
+            let (from, to) = (host, host);
+            flow(api::Flow {
+                from,
+                to,
+                path,
+                extents,
+                slices,
+                bytes,
+                late,
+                crc32c,
+            })?
+            .senders
+            .remove(0)
+        }
+        (Some(_), Some(_)) => return Err("slices cannot go with index"),
+    };
+    Ok((sender.source, sender.bytes))
+}
+
 fn extents(
     path: Option<String>,
     parts: Option<Vec<api::Extent>>,

@@ -17,6 +17,7 @@ mod patience;
 pub(crate) mod pool;
 mod read;
 mod refusal;
+mod reroute;
 mod shares;
 mod socket;
 mod stream;
@@ -93,6 +94,7 @@ fn routes() -> OpenApiRouter<App> {
         .routes(routes!(coflows::submit, coflows::status, coflows::release))
         .routes(routes!(list::list))
         .routes(routes!(coflows::add))
+        .routes(routes!(reroute::reroute))
         .routes(routes!(coflows::seal))
         .routes(routes!(coflows::inventory))
         .routes(routes!(coflows::cancel))

@@ -3,9 +3,11 @@
 pub mod add;
 pub mod connect;
 mod describe;
+pub mod flows;
 mod manifest;
 pub mod new_id;
 pub mod read;
+pub mod reroute;
 mod saved;
 pub mod simple;
 mod sizes;
