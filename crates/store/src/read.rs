@@ -518,3 +518,57 @@ fn prefetch(file: &dyn File, runs: &[Run]) {
         next = end;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tagflow_protocol::{FlowId, Ticket};
+
+    use super::*;
+    use crate::recent::Place;
+    use crate::{Options, Store};
+
+    #[test]
+    fn a_kept_frame_is_checked_like_the_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let reader = (Store::open(&[&directory], Options::default(), || {})
+            .unwrap()
+            .0)
+            .reader();
+        let (ticket, flow) = (
+            Ticket {
+                micros: 0,
+                host: 0,
+                salt: 0,
+            },
+            FlowId { batch: 0, index: 0 },
+        );
+        let need = Need {
+            key: FlowKey { ticket, flow },
+            extent: Extent {
+                offset: 0,
+                segment: 0,
+                position: 100,
+                length: 3,
+                checksum: frame::checksum(b"abc"),
+            },
+            wanted: 0..3,
+        };
+        let kept = || reader.find_kept(std::slice::from_ref(&need)).remove(0);
+        assert_eq!(kept(), None);
+        for (bytes, expected) in [(b"abc", Some("abc".into())), (b"abd", None)] {
+            let mut buffer = reader.storage.pool.take(BLOCK, false);
+            buffer[100..103].copy_from_slice(bytes);
+            let place = Place {
+                segment: 0,
+                range: 0..BLOCK as u32,
+                data_bytes: 3,
+            };
+            reader
+                .storage
+                .recent
+                .lock()
+                .offer(Instant::now(), place, buffer);
+            assert_eq!(kept(), expected);
+        }
+    }
+}

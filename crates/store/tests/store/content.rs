@@ -120,3 +120,41 @@ fn a_flow_goes_on_under_a_stamp_with_a_digest_and_under_no_other() {
         assert_eq!((found.meta, found.durable), (meta, durable));
     }
 }
+
+#[test]
+fn only_a_running_store_that_finds_bytes_gone_calls_them_damaged() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut host = Host::in_directory(directory.path(), Options::default()).unwrap();
+    let flow = Flow::new(1, 0, 1_000);
+    host.save(flow);
+    let reader = host.store.reader();
+    let read = || reader.reread(flow.key);
+    let names = std::fs::read_dir(&directory).unwrap().flatten();
+    let mut paths = names.map(|entry| entry.path());
+    let segment = paths
+        .find(|path| path.to_str().unwrap().contains("segment-"))
+        .unwrap();
+    std::fs::remove_file(&segment).unwrap();
+    assert!(matches!(read(), Err(ReadError::Damaged { .. })));
+    // This error says nothing of the bytes.
+    std::os::unix::fs::symlink(&segment, &segment).unwrap();
+    assert!(matches!(read(), Err(ReadError::Busy(_))));
+    std::fs::remove_file(&segment).unwrap();
+    drop(host);
+    assert!(matches!(read(), Err(ReadError::Busy(_))));
+}
+
+#[test]
+fn unfinished_digests_keep_a_bounded_number_of_blocks() {
+    const FLOWS: u32 = 5_000;
+    let mut host = Host::on(&MemoryDisk::default(), Options::default());
+    for range in [0..1, 1..2] {
+        (0..FLOWS).for_each(|index| host.append(Flow::new(1, index, 2), range.clone()));
+        host.wait_for_pieces();
+    }
+    let digested = host.whole.iter().filter(|whole| whole.1.digest.is_some());
+    assert_eq!(
+        (digested.count(), host.whole.len()),
+        (4_096, FLOWS as usize)
+    );
+}
