@@ -78,7 +78,7 @@ impl Class {
 }
 
 /// A coflow's standing on every link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Rank {
     pub class: Class,
     /// Microseconds on the tickets' clock. The lowest goes first.
@@ -88,7 +88,7 @@ pub(super) struct Rank {
     /// It goes before those of its class that are not.
     pub overdue: bool,
     /// The fair share of one of this host's links at which it falls overdue, in bytes, or 0.
-    pub due: u64,
+    pub due: f32,
 }
 
 impl Rank {
@@ -112,7 +112,7 @@ pub(super) fn rank(policy: Policy, progress: &Progress) -> Rank {
         time: profile.ticket.micros,
         heavy: false,
         overdue: false,
-        due: 0,
+        due: 0.0,
     };
     match policy {
         Policy::Fair => {}
@@ -132,7 +132,7 @@ pub(super) fn rank(policy: Policy, progress: &Progress) -> Rank {
             rank.overdue = view.is_overdue(profile);
             if !rank.overdue {
                 let bottleneck = view.extent(profile).bytes().max(least) as f64;
-                rank.due = (OVERDUE_FACTOR * bottleneck / progress.slowness) as u64;
+                rank.due = (OVERDUE_FACTOR * bottleneck / progress.slowness) as f32;
             }
         }
     }

@@ -1,11 +1,13 @@
 //! The order in which one link serves the flows that wait for it. Uplink and downlink each have a
 //! queue, and the three policies differ only in how it keys coflows and flows.
 
+mod backlog;
 mod classes;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
+use self::backlog::Backlog;
 use self::classes::Classes;
 use super::config::{Config, PATIENCE, Policy};
 use super::rank::Rank;
@@ -81,32 +83,6 @@ pub(super) struct Pending {
     pub last: Key,
 }
 
-/// One coflow on this link.
-#[derive(Debug)]
-struct Backlog {
-    ticket: Ticket,
-    rank: Rank,
-    /// Whether flows' lengths may be used to order them.
-    declared: bool,
-    seated: bool,
-    /// Virtual time under `fifo-lm`.
-    clock: u64,
-    waiting: BTreeSet<(u64, Handle)>,
-    /// The coflow's key while it has flows waiting.
-    listed: Option<u64>,
-    /// Unfinished flows, waiting or not.
-    flows: u32,
-    /// Wide, because a million sparse files can each claim 2^48 bytes.
-    bytes_left: u128,
-    bytes_moved: u64,
-    /// What equal shares of this link would have given it. While it has unfinished flows, this is
-    /// less its class's fair share.
-    fair_share: i64,
-    last_served: Nanos,
-    /// Since when it has been watched for starvation, and when it is next looked at.
-    watch: Option<(Nanos, Nanos)>,
-}
-
 pub(super) struct Queue {
     policy: Policy,
     backlogs: Vec<Option<Backlog>>,
@@ -152,26 +128,12 @@ impl Queue {
     pub fn open(&mut self, now: Nanos, slot: Slot, ticket: Ticket, rank: Rank, declared: bool) {
         self.backlogs
             .resize_with(self.backlogs.len().max(slot + 1), || None);
-        self.backlogs[slot] = Some(Backlog {
-            ticket,
-            rank,
-            declared,
-            seated: false,
-            clock: 0,
-            waiting: BTreeSet::new(),
-            listed: None,
-            flows: 0,
-            bytes_left: 0,
-            bytes_moved: 0,
-            fair_share: 0,
-            last_served: now,
-            watch: None,
-        });
+        self.backlogs[slot] = Some(Backlog::new(now, ticket, rank, declared));
     }
 
     /// Removes a coflow, all of whose flows have left.
     pub fn close(&mut self, slot: Slot) {
-        debug_assert!(self.backlog(slot).flows == 0 && self.backlog(slot).listed.is_none());
+        debug_assert!(!self.backlog(slot).is_busy());
         self.backlogs[slot] = None;
     }
 
@@ -183,9 +145,10 @@ impl Queue {
     /// Counts a flow as unfinished.
     pub fn join(&mut self, place: &Place, bytes_left: u64) {
         let backlog = opened(&mut self.backlogs, place.slot);
-        backlog.flows += 1;
-        backlog.bytes_left += u128::from(bytes_left);
-        if backlog.flows == 1 {
+        let unfinished = backlog.unfinished.get_or_insert_default();
+        unfinished.flows += 1;
+        unfinished.bytes_left += u128::from(bytes_left);
+        if unfinished.flows == 1 {
             let lineup = self.classes.join(backlog.rank.class);
             backlog.fair_share -= lineup.fair_share() as i64;
             lineup.set_due(place.slot, None, backlog.due());
@@ -196,11 +159,9 @@ impl Queue {
     pub fn leave(&mut self, place: &mut Place, bytes_left: u64) {
         self.remove(place);
         let backlog = opened(&mut self.backlogs, place.slot);
-        backlog.flows -= 1;
-        backlog.bytes_left -= u128::from(bytes_left);
-        if backlog.flows == 0 {
-            // An emptied tree keeps its root, and idle coflows are many.
-            backlog.waiting.clear();
+        backlog.busy().flows -= 1;
+        backlog.busy().bytes_left -= u128::from(bytes_left);
+        if backlog.unfinished.take_if(|all| all.flows == 0).is_some() {
             let lineup = self.classes.get(backlog.rank.class);
             lineup.set_due(place.slot, backlog.due(), None);
             backlog.fair_share += lineup.fair_share() as i64;
@@ -213,7 +174,7 @@ impl Queue {
         let backlog = opened(&mut self.backlogs, slot);
         let old = backlog.due();
         backlog.rank = rank;
-        if backlog.flows > 0 {
+        if backlog.is_busy() {
             (self.classes.get(rank.class)).set_due(slot, old, backlog.due());
         }
         self.reseat(slot);
@@ -230,7 +191,7 @@ impl Queue {
         let (entry, heavy, active) = (
             (backlog.ticket, changed),
             backlog.rank.heavy,
-            backlog.flows > 0,
+            backlog.is_busy(),
         );
         self.by_weight
             .iter_mut()
@@ -307,13 +268,14 @@ impl Queue {
     pub fn push(&mut self, now: Nanos, place: &mut Place, offset: u64, length: u64) {
         let flow_key = self.flow_key(place, offset, length, 0);
         let backlog = opened(&mut self.backlogs, place.slot);
+        let due = now.max(backlog.last_served + PATIENCE);
+        let unfinished = backlog.busy();
         if let Some(old) = place.listed.replace(flow_key) {
-            backlog.waiting.remove(&(old, place.handle));
+            unfinished.waiting.remove(&(old, place.handle));
         }
-        backlog.waiting.insert((flow_key, place.handle));
-        if backlog.watch.is_none() {
-            let due = now.max(backlog.last_served + PATIENCE);
-            backlog.watch = Some((now, due));
+        unfinished.waiting.insert((flow_key, place.handle));
+        if unfinished.watch.is_none() {
+            unfinished.watch = Some((now, due));
             self.watches.push(Reverse((due, place.slot)));
         }
         self.relist(place.slot);
@@ -321,25 +283,22 @@ impl Queue {
 
     pub fn remove(&mut self, place: &mut Place) {
         if let Some(flow_key) = place.listed.take() {
-            self.backlog_mut(place.slot)
-                .waiting
-                .remove(&(flow_key, place.handle));
+            let unfinished = self.backlog_mut(place.slot).busy();
+            unfinished.waiting.remove(&(flow_key, place.handle));
             self.relist(place.slot);
         }
     }
 
     fn relist(&mut self, slot: Slot) {
         let backlog = self.backlog(slot);
-        let key = backlog
-            .waiting
-            .first()
-            .map(|first| self.coflow_key(backlog, first.0, 0));
-        let (old, salt) = (backlog.listed, backlog.ticket.salt);
+        let first = backlog.waiting().next();
+        let key = first.map(|first| self.coflow_key(backlog, first.0, 0));
+        let (old, salt) = (backlog.listed(), backlog.ticket.salt);
         if key != old {
             let order = &mut self.classes.get(backlog.rank.class).order;
             old.inspect(|&old| _ = order.remove(&(old, salt, slot)));
             key.inspect(|&key| _ = order.insert((key, salt, slot)));
-            self.backlog_mut(slot).listed = key;
+            self.backlog_mut(slot).busy().listed = key;
         }
     }
 
@@ -360,7 +319,7 @@ impl Queue {
 
     /// A coflow's flows that wait, best first.
     pub fn waiting(&self, slot: Slot) -> impl Iterator<Item = Handle> {
-        self.backlog(slot).waiting.iter().map(|&(_, handle)| handle)
+        self.backlog(slot).waiting().map(|(_, handle)| handle)
     }
 
     /// A coflow's place on this link just now. The lowest goes first, and under `fair` all are level.
@@ -409,7 +368,7 @@ impl Queue {
         self.longest_wait = self.longest_wait.max(wait);
         let backlog = self.backlog_mut(slot);
         backlog.last_served = now;
-        backlog.bytes_left -= u128::from(new_bytes);
+        backlog.busy().bytes_left -= u128::from(new_bytes);
         backlog.bytes_moved += new_bytes;
     }
 
@@ -421,11 +380,14 @@ impl Queue {
             let Some(backlog) = &mut self.backlogs[slot] else {
                 continue;
             };
-            let Some((since, _)) = backlog.watch.filter(|watch| watch.1 == due) else {
+            let Some(unfinished) = &mut backlog.unfinished else {
                 continue;
             };
-            let Some(&(_, handle)) = backlog.waiting.first() else {
-                backlog.watch = None;
+            let Some((since, _)) = unfinished.watch.filter(|watch| watch.1 == due) else {
+                continue;
+            };
+            let Some(&(_, handle)) = unfinished.waiting.first() else {
+                unfinished.watch = None;
                 continue;
             };
             let starves_at = backlog.last_served + PATIENCE;
@@ -434,7 +396,7 @@ impl Queue {
             } else {
                 now + retry
             };
-            backlog.watch = Some((since, next));
+            unfinished.watch = Some((since, next));
             self.watches.push(Reverse((next, slot)));
             if starves_at <= now {
                 // A late timer may catch up, so that the rate of turns holds.
@@ -463,7 +425,7 @@ impl Queue {
             .backlogs
             .iter()
             .flatten()
-            .filter(|backlog| backlog.flows > 0)
+            .filter(|backlog| backlog.is_busy())
             .collect();
         backlogs.sort_unstable_by_key(|backlog| (backlog.rank.key(), backlog.ticket.salt));
         let describe = |backlog: &Backlog| Queued {
@@ -472,8 +434,8 @@ impl Queue {
             priority: backlog.rank.class.priority,
             overdue: backlog.rank.overdue,
             seated: backlog.seated,
-            flows: backlog.flows,
-            bytes_left: u64::try_from(backlog.bytes_left).unwrap_or(u64::MAX),
+            flows: backlog.unfinished.as_ref().map_or(0, |all| all.flows),
+            bytes_left: backlog.bytes_left(),
             bytes_moved: backlog.bytes_moved,
             last_served: backlog.last_served,
         };
@@ -481,30 +443,17 @@ impl Queue {
     }
 
     pub fn is_waiting(&self, slot: Slot) -> bool {
-        self.backlog(slot).listed.is_some()
+        self.backlog(slot).listed().is_some()
     }
 
     /// `other`'s ticket, if it outranks `slot` while both have unfinished flows.
     pub fn outranked_by(&self, slot: Slot, other: Slot) -> Option<Ticket> {
         let (backlog, ahead) = (self.backlog(slot), self.backlogs.get(other)?.as_ref()?);
-        let both = backlog.flows > 0 && ahead.flows > 0;
+        let both = backlog.is_busy() && ahead.is_busy();
         (both && self.rank_of(other) < self.rank_of(slot)).then_some(ahead.ticket)
     }
 }
 
 fn opened(backlogs: &mut [Option<Backlog>], slot: Slot) -> &mut Backlog {
     backlogs[slot].as_mut().expect("the coflow is open")
-}
-
-impl Backlog {
-    /// Its class's fair share at which it falls overdue. It has unfinished flows.
-    fn due(&self) -> Option<u64> {
-        (self.rank.due > 0).then(|| self.rank.due.saturating_add_signed(-self.fair_share))
-    }
-
-    fn wait(&self, now: Nanos) -> Nanos {
-        self.watch.map_or(0, |(since, _)| {
-            now.saturating_sub(since.max(self.last_served))
-        })
-    }
 }
