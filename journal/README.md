@@ -43,6 +43,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | Clients | [client-api.md](client-api.md) | The HTTP API |
 | | [who-may-send.md](who-may-send.md) | Reading with privilege, and checking each source against its user |
 | | [sharing-the-api.md](sharing-the-api.md) | Keeping one client from holding what all need |
+| | [prompt-calls.md](prompt-calls.md) | Serving calls above the lanes, within a ration of CPU |
 | | [operator-tools.md](operator-tools.md) | Installing, watching and maintaining |
 | | [spark-mapping.md](spark-mapping.md), [spark-speed.md](spark-speed.md) | How a Spark stage becomes a coflow, and what slowed it |
 | | [spark-width.md](spark-width.md), [spark-bad-hosts.md](spark-bad-hosts.md) | Wide stages and small blocks, and going round a bad host |

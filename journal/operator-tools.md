@@ -14,6 +14,38 @@ asks the kernel about each route, and relays the daemon's own warning once real 
 narrower path. Clocks are not compared between hosts: the check asks whether the kernel's is
 synchronised.
 
+## A host's health, apart from its peers'
+
+That `check` failed whenever any peer was down, which in 4,000 is always, and took 194 s with 4,000 listed. It also passed
+where batches of full datagrams were dropped, since its flows were empty.
+
+Now a host is judged by a few peers, and blamed only if data passes with none of them. The hard case is a host that hears no one: it is
+either the first of a new cluster, or cut off. Passing it would let a roll-out cut off every host in turn, and failing it would fail every first install. A host
+that keeps or holds any coflow has had peers, so that decides. By the same thought a stopped daemon now fails the check, if it has ever run there.
+
+Real data needs a source on both hosts, and the roots are the applications'. A new kind of source would have changed the
+manifest's encoding and every reader of it. A fixed name that opens a small memory file takes the ordinary path in every other respect, which is the point of the probe.
+My first version handed out copies of one descriptor. They share one lease, so two probes at once took each other for writers, in about one run of eight.
+
+## The fleet
+
+| Design | Why not |
+|---|---|
+| Gossip | It costs every host something all the time, and an idle daemon must stay asleep |
+| Reading the link's table of silent peers | A host knows only the few that it has spoken to lately |
+| A probe coflow for each host | It needs keepers, so it fails just when it is wanted, and leaves 20,000 records |
+| Asking every host on demand | Chosen |
+
+The protocol carries only opaque text between two daemons, and the HTTP server asks its own engine for the next question. So the answers
+are the API's own JSON, which can gain fields between versions, and can draw on anything that the daemon knows.
+
+Questions leave at a fixed rate, and not 256 at a time: each dead host would hold a place for 2 s, and 4,000 dead would take half a minute.
+
+For a search, only a coflow's steward names it, or a shuffle of 4,000 hosts would come back 4,000 times. That missed coflows whose keepers had no quorum, since they
+have no steward. The test showed it in three runs of five. Members now name a coflow while they know of no steward.
+
+A first look at 3,994 dead hosts put them all in `peers_silent` for two minutes. The gauge now counts only peers that some role waits for.
+
 ## Do vanished clients leak?
 
 The test abandons coflows at eight points of their life, some in the middle of a call, and then asks

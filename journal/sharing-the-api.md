@@ -40,3 +40,22 @@ more than its small loads suggested, for three reasons:
 - Each call waited for 1,024 flows at once. That window now comes from a budget.
 
 Shares are never taken back, so a process that stalls many reads slows its own next ones.
+
+## Portions of the host's own limits
+
+The server's resources were shared, and the control plane's were not: 8,000 waiting reads of one tenant took all 100,000 calls, and
+every other tenant got `overloaded`. The same held for coflows, flows, manifests and the disk. These are worked out, not measured:
+
+| Rule | What 50 greedy tenants get in turn, of 100,000 calls | Why not |
+|---|---|---|
+| An equal split | 2,000 each | Two wide reads fill that, on a host that is otherwise idle |
+| Seven eighths of what others leave | 87,500, 10,937, 1,367, 171, 21, 3, 0 | The sixth shuts out the rest |
+| A floor for each, and the rest to whoever comes first | 93,750, then 125 each | Behind one greedy tenant, an ordinary one cannot make one wide read |
+| Both | 82,032, 10,254, 1,281, 161, then 125 each | Chosen |
+
+Taking back, as connections do, fits only what can be broken off and repeated. An admitted coflow cannot.
+
+Two limits needed more. The links cannot say whose manifests they are backlogged with, and tagging their streams was not worth it:
+past the limit each tenant may add an equal part of as much again. And a semaphore for each tenant's disk reads would have been wrong. Its permits go to
+waiting futures whether or not they are polled, and the future of a stalled reader is not, so twelve stalled readers would have stopped their whole tenant.
+Jobs wait in a queue that the pool's own threads serve.
