@@ -178,10 +178,11 @@ impl Driver {
         let (Sizing { lanes, workers, .. }, outside) = (self.sizing, &self.outside);
         let (sockets, roots) = (&outside.sockets, &self.environment.roots);
         let transport = Transport::new(outside.host, self.transport.clone(), random());
-        let state = State::new(transport, Rota::new(workers, self.timing), workers);
+        let state = State::new(transport);
+        let rota = Rota::new(workers, self.timing);
         let hub = Arc::new_cyclic(|hub| {
             let waiters = Waiters::new(hub.clone(), lanes, sockets.clone(), roots.clone());
-            Hub::new(outside.clone(), recovered.store, waiters, state)
+            Hub::new(outside.clone(), recovered.store, waiters, state, rota)
         });
         let rereads = Rereads::new(hub.store.reader(), outside.mailer.clone(), recovered.boot);
         let mut node = Box::new(Node {
@@ -192,6 +193,7 @@ impl Driver {
             calls: Default::default(),
             lasting,
             trimmer: Default::default(),
+            posted: Vec::new(),
         });
         for limit in node.limits_met(&hub) {
             tracing::warn!("{limit}");

@@ -14,8 +14,9 @@ use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
 use super::node::{End, Node};
-use super::rota::Rota;
+use super::rota::{Outlook, Rota};
 use super::waiters::Waiters;
+use super::worker::Errand;
 use super::{Mail, Mailer, clock};
 use crate::latch::Latch;
 use crate::net::{Job, Route, Shipped, Shipper, Sockets};
@@ -37,6 +38,8 @@ pub enum Post {
 
 pub struct Hub {
     state: Latch<State>,
+    /// It may be taken while the state is held.
+    pub rota: Latch<Rota<Errand>>,
     /// The opened sources, by the protocol's tokens.
     pub sources: Latch<FxHashMap<u64, Arc<Opened>>>,
     pub store: Store,
@@ -57,27 +60,22 @@ pub struct Outside {
 
 pub struct State {
     pub transport: Transport,
-    pub rota: Rota,
     /// `None` while a worker runs it.
     pub node: Option<Box<Node>>,
     pub posted: Vec<Post>,
     /// When the control plane next has something to do of its own accord.
     pub node_due: Nanos,
-    /// The burst that each worker is sending, and since when.
-    pub in_hand: Vec<Option<(Nanos, Arc<Job>)>>,
     pub end: Option<End>,
     stripe: u8,
 }
 
 impl State {
-    pub fn new(transport: Transport, rota: Rota, workers: usize) -> Self {
+    pub fn new(transport: Transport) -> Self {
         Self {
             transport,
-            rota,
             node: None,
             posted: Vec::new(),
             node_due: 0,
-            in_hand: vec![None; workers],
             end: None,
             stripe: 0,
         }
@@ -87,15 +85,6 @@ impl State {
     pub fn control_due(&self) -> Option<Nanos> {
         let has_news = !self.posted.is_empty() || self.transport.has_events();
         (self.node.as_ref()).map(|_| if has_news { 0 } else { self.node_due })
-    }
-
-    /// Whether any flow has credit, or awaits an answer.
-    pub fn is_moving(&self) -> bool {
-        (self
-            .transport
-            .next_burst()
-            .or_else(|| self.transport.next_deadline()))
-        .is_some()
     }
 
     fn post(&mut self, post: Post) {
@@ -111,9 +100,16 @@ impl State {
 }
 
 impl Hub {
-    pub fn new(outside: Outside, store: Store, waiters: Waiters, state: State) -> Self {
+    pub fn new(
+        outside: Outside,
+        store: Store,
+        waiters: Waiters,
+        state: State,
+        rota: Rota<Errand>,
+    ) -> Self {
         Self {
             state: Latch::new(state),
+            rota: Latch::new(rota),
             sources: Latch::default(),
             store,
             waiters,
@@ -128,23 +124,37 @@ impl Hub {
 
     /// Lets go of the latch, sends the transport's frames, and makes sure that another worker will
     /// look while this one is busy.
-    pub fn release(&self, now: Nanos, mut state: MutexGuard<State>) {
-        let mut frames = Vec::new();
-        self.take_frames(now, &mut state, &mut frames);
-        let moving = state.is_moving();
-        let called = state.rota.call(now, moving);
-        drop(state);
-        self.send_messages(now, frames);
-        self.wake(called);
+    pub fn release(&self, now: Nanos, state: MutexGuard<State>) {
+        self.release_with(now, state, |_| ());
     }
 
-    pub fn take_frames(&self, now: Nanos, state: &mut State, frames: &mut Vec<(HostId, Vec<u8>)>) {
+    /// The same, with more to tell the rota first.
+    pub fn release_with(
+        &self,
+        now: Nanos,
+        mut state: MutexGuard<State>,
+        note: impl FnOnce(&mut Rota<Errand>),
+    ) {
+        let mut frames = Vec::new();
         while let Some((to, bytes)) = state.transport.poll_datagram(now) {
             match to == self.outside.host {
                 true => _ = state.transport.handle_datagram(now, to, &bytes),
                 false => frames.push((to, bytes)),
             }
         }
+        let outlook = Outlook {
+            burst: (state.transport.next_burst()).filter(|_| self.waiters.has_room()),
+            timer: state.transport.next_deadline(),
+            control: state.control_due(),
+        };
+        let mut rota = self.rota.lock();
+        drop(state);
+        rota.outlook = outlook;
+        note(&mut rota);
+        let called = rota.call(now);
+        drop(rota);
+        self.send_messages(now, frames);
+        self.wake(called);
     }
 
     pub fn wake(&self, worker: Option<usize>) {
@@ -154,7 +164,7 @@ impl Hub {
     }
 
     /// Seals and sends datagrams. Those for a peer with no keys wait for a handshake.
-    pub fn send_messages(&self, now: Nanos, messages: Vec<(HostId, Vec<u8>)>) {
+    fn send_messages(&self, now: Nanos, messages: Vec<(HostId, Vec<u8>)>) {
         for (to, bytes) in messages {
             let Some(route) = self.route(now, to, 0) else {
                 self.signal(Signal::Unsent(to, bytes));
@@ -183,19 +193,22 @@ impl Hub {
         self.outside.mailer.bell.ring();
     }
 
-    /// Hands received datagrams to the transport or the control plane, and flow bytes to the log.
-    pub fn deliver(&self, batch: &mut Inbound, bulk: bool) {
-        let (mut state, mut fills) = (self.lock(), Vec::new());
-        let now = clock::now();
+    /// Hands received datagrams to the transport or the control plane. Drop the result, which copies
+    /// the new flow bytes into the log, once the latch is free.
+    pub fn deliver<'a>(
+        &self,
+        now: Nanos,
+        state: &mut State,
+        batch: &'a mut Inbound,
+    ) -> Vec<Fill<'a>> {
+        let mut fills = Vec::new();
         for item in batch.items.drain(..) {
             match item {
                 Item::Data {
                     from,
                     header,
                     bytes,
-                } => {
-                    fills.extend(self.take_data(now, &mut state, from, header, &batch.plain[bytes]))
-                }
+                } => fills.extend(self.take_data(now, state, from, header, &batch.plain[bytes])),
                 Item::Message { from, bytes } => match &batch.plain[bytes] {
                     bytes @ [kind::CONTROL, ..] => state.post(Post::Datagram(from, bytes.to_vec())),
                     bytes => {
@@ -210,14 +223,9 @@ impl Hub {
                 }
             }
         }
-        if bulk {
-            state.rota.note_bulk(now);
-        }
-        self.release(now, state);
-        drop(fills);
+        fills
     }
 
-    /// Drop the result, which copies the new bytes into the log, once the latch is free.
     fn take_data<'a>(
         &self,
         now: Nanos,
@@ -254,7 +262,11 @@ impl Hub {
             true => None,
             false => Some(self.route(now, burst.to, stripe)?),
         };
-        Some(Job::new(burst, source, route))
+        Some(Job {
+            burst,
+            source,
+            route,
+        })
     }
 
     /// Finishes what [`Shipper::ship`] began. Returns false if the disk or the socket was not ready.

@@ -1,7 +1,7 @@
 //! The control plane of one boot, with all that only it uses. One worker at a time runs it, and the
 //! others move bytes meanwhile.
 
-use std::sync::{Arc, MutexGuard};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::control::Plane;
@@ -54,16 +54,20 @@ pub struct Node {
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
     pub lasting: Lasting,
     pub trimmer: Trimmer,
+    pub posted: Vec<Post>,
 }
 
 impl Node {
-    /// Does one pass of control work, and puts itself back. It lets go of the latch meanwhile.
-    pub fn run(mut self: Box<Self>, hub: &Hub, began: Nanos, mut state: MutexGuard<State>) {
-        (self.plane.port).exchange(began, &mut state.transport, usize::MAX);
-        let posted = std::mem::take(&mut state.posted);
+    /// Takes what the transport and the workers have left for it.
+    pub fn collect(&mut self, now: Nanos, state: &mut State) {
+        (self.plane.port).exchange(now, &mut state.transport, usize::MAX);
+        self.posted = std::mem::take(&mut state.posted);
         state.node_due = Nanos::MAX;
-        hub.release(began, state);
+    }
 
+    /// Does one pass of control work, and puts itself back.
+    pub fn run(mut self: Box<Self>, hub: &Hub) {
+        let (began, posted) = (clock::now(), std::mem::take(&mut self.posted));
         let ration = self.lasting.ration.clone();
         let lowered = ration.as_ref().is_some_and(|ration| ration.is_spent(began));
         if lowered {
@@ -94,9 +98,10 @@ impl Node {
             .flatten()
             .fold(state.node_due, Nanos::min);
         state.node = Some(self);
-        if end.is_some() {
-            state.end = end;
-            drop(state);
+        let ends = end.is_some();
+        state.end = end;
+        hub.release(now, state);
+        if ends {
             hub.outside
                 .mailer
                 .engine

@@ -41,32 +41,84 @@ pub struct Timing {
     pub always_covered: bool,
 }
 
-pub struct Rota {
-    pub timing: Timing,
+/// When there will next be work, as of the last change to the transport.
+#[derive(Clone, Copy, Default)]
+pub struct Outlook {
+    pub burst: Option<Nanos>,
+    pub timer: Option<Nanos>,
+    /// `None` while a worker runs the control plane.
+    pub control: Option<Nanos>,
+}
+
+/// `T` is work that another worker can take over.
+pub struct Rota<T> {
+    timing: Timing,
+    pub outlook: Outlook,
     seats: Vec<Seat>,
+    in_hand: Vec<(usize, Nanos, T)>,
     polling_until: Nanos,
     worked_at: Nanos,
 }
 
-impl Rota {
+impl<T> Rota<T> {
     pub fn new(workers: usize, timing: Timing) -> Self {
         Self {
             timing,
+            outlook: Outlook::default(),
+            in_hand: Vec::new(),
             seats: vec![Seat::Working { since: 0 }; workers],
             polling_until: 0,
             worked_at: 0,
         }
     }
 
-    pub fn begin_turn(&mut self, worker: usize, now: Nanos) {
+    pub fn begin_turn(&mut self, worker: usize, now: Nanos, work: Option<T>) {
         self.seats[worker] = Seat::Working { since: now };
+        self.in_hand.extend(work.map(|work| (worker, now, work)));
+    }
+
+    pub fn put_down(&mut self, worker: usize) {
+        self.in_hand.retain(|held| held.0 != worker);
+    }
+
+    fn abandoned_at(&self) -> Option<Nanos> {
+        Some(self.in_hand.first()?.1 + 2 * self.timing.patience)
+    }
+
+    /// Work that a worker has had for so long that it must have lost its core.
+    pub fn take_abandoned(&mut self, now: Nanos) -> Option<T> {
+        (self.abandoned_at()? <= now).then(|| self.in_hand.remove(0).2)
+    }
+
+    pub fn is_control_free(&self) -> bool {
+        self.outlook.control.is_some()
+    }
+
+    fn due(&self, now: Nanos) -> Nanos {
+        let Outlook {
+            burst,
+            timer,
+            control,
+        } = self.outlook;
+        // Under bulk data the next turn is soon enough for the transport's timers.
+        let timer = timer.filter(|_| !self.is_polling(now));
+        let times = [burst, timer, control, self.abandoned_at()];
+        times.into_iter().flatten().min().unwrap_or(Nanos::MAX)
+    }
+
+    pub fn is_overdue(&self, now: Nanos) -> bool {
+        self.due(now) <= now
+    }
+
+    fn wants_stand_in(&self) -> bool {
+        self.timing.always_covered || self.outlook.burst.or(self.outlook.timer).is_some()
     }
 
     pub fn note_bulk(&mut self, now: Nanos) {
         self.polling_until = now + LINGER_TICKS * self.timing.tick;
     }
 
-    pub fn is_polling(&self, now: Nanos) -> bool {
+    fn is_polling(&self, now: Nanos) -> bool {
         now < self.polling_until
     }
 
@@ -84,13 +136,12 @@ impl Rota {
         self.seats.iter().filter(in_time).count()
     }
 
-    /// A resting worker that the caller must wake, if too few would look in its place. `moving` says
-    /// whether any flow does.
-    pub fn call(&mut self, now: Nanos, moving: bool) -> Option<usize> {
+    /// A resting worker that the caller must wake, if too few would look in its place.
+    pub fn call(&mut self, now: Nanos) -> Option<usize> {
         let lacking = match self.is_polling(now) {
             true => self.alarms(now).count() < self.timing.lined_up,
             false => {
-                (moving || self.timing.always_covered)
+                self.wants_stand_in()
                     && self.alarms(now).next().is_none()
                     && self.watchers(Nanos::MAX) == 0
             }
@@ -101,14 +152,9 @@ impl Rota {
         Some(worker)
     }
 
-    /// Ends a worker's turn. `due` is the next timer, and `worked` whether it found anything to do.
-    pub fn sleep(
-        &mut self,
-        worker: usize,
-        now: Nanos,
-        due: Nanos,
-        (worked, moving): (bool, bool),
-    ) -> Sleep {
+    /// Ends a worker's turn. `worked` says whether it found anything to do.
+    pub fn sleep(&mut self, worker: usize, now: Nanos, worked: bool) -> Sleep {
+        let due = self.due(now);
         let Timing { tick, patience, .. } = self.timing;
         self.seats[worker] = Seat::Asleep(Sleep::Rest);
         if worked {
@@ -121,7 +167,7 @@ impl Rota {
             Sleep::Nap(self.alarms(now).fold(now, Nanos::max) + tick)
         } else if worked || (self.watchers(due) == 0 && !about_to_look) {
             Sleep::Watch(due)
-        } else if !moving && !self.timing.always_covered {
+        } else if !self.wants_stand_in() {
             Sleep::Rest
         } else if about_to_look || is_recent(self.worked_at) {
             match self.alarms(now).any(|at| at > now) {

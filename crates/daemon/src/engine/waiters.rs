@@ -14,7 +14,7 @@ use tagflow_protocol::transport::PATIENCE;
 use super::clock;
 use super::hub::Hub;
 use crate::latch::Latch;
-use crate::net::{Job, Shipper, Sockets};
+use crate::net::{Job, Progress, Shipper, Sockets};
 use crate::source::{Roots, Wait};
 
 /// The most threads, those stuck in a read included.
@@ -147,7 +147,7 @@ impl Shared {
             self.hub
                 .upgrade()
                 .inspect(|hub| hub.outside.mailer.bell.ring());
-            let shipped = shipper.ship(&job);
+            let shipped = shipper.ship(&job, &Progress::default());
             let mut desk = self.desk.lock();
             let own = desk.tasks.iter().position(|task| task.thread == me.id());
             let stuck = desk.tasks.swap_remove(own.expect("it was added")).stuck;

@@ -4,12 +4,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tagflow_protocol::io::Burst;
 use tagflow_protocol::{Nanos, SECOND};
 
 use super::clock;
 use super::hub::{Hub, State};
 use super::rota::Sleep;
-use crate::net::{Job, Reader, Shipper};
+use crate::net::{Job, Progress, Reader, Shipper};
 
 /// A turn that moves this much is a sign of bulk data.
 const BULK_BYTES: usize = 96 << 10;
@@ -30,157 +31,120 @@ pub struct Worker {
     pub shrink_at: Option<Nanos>,
 }
 
-/// What a turn has found so far.
-#[derive(Default)]
-struct Turn {
-    worked: bool,
-    /// All that had arrived by this time has been read.
-    read_up_to: Option<Nanos>,
+/// A burst with its stripe, and how far it has got.
+#[derive(Clone)]
+pub struct Errand {
+    burst: Burst,
+    stripe: u8,
+    progress: Arc<Progress>,
+}
+
+impl Errand {
+    fn new(burst: Burst, stripe: u8) -> Self {
+        Self {
+            burst,
+            stripe,
+            progress: Arc::default(),
+        }
+    }
 }
 
 impl Worker {
     pub fn run(mut self) {
-        let (hub, mut turn) = (self.hub.clone(), Turn::default());
+        let mut worked = false;
         loop {
             let began = clock::now();
-            hub.outside.mailer.bell.answer();
-            let more_messages = self.reader.receive_messages();
-            turn.worked |= self.deliver(began);
-            let Some(worked) = self.control() else {
-                return;
-            };
-            let more_data = self.reader.receive_data();
-            turn.worked |= self.deliver(began) || worked;
-            turn.read_up_to = (!more_messages && !more_data).then_some(began);
-            if let Some(sleep) = self.send(&mut turn) {
-                self.sleep(sleep);
-                turn = Turn::default();
+            // Control's work comes first, and leaves the data to others.
+            let more = self.reader.receive_messages()
+                || self.reader.has_control()
+                || self.hub.outside.mailer.has_mail() && self.hub.rota.lock().is_control_free()
+                || self.reader.receive_data();
+            match self.take_turn((!more).then_some(began)) {
+                Some(found) => worked |= found,
+                None => return,
             }
+            let (mut rota, now) = (self.hub.rota.lock(), clock::now());
+            rota.put_down(self.number);
+            if more || rota.is_overdue(now) {
+                continue;
+            }
+            let (sleep, called) = (rota.sleep(self.number, now, worked), rota.call(now));
+            drop(rota);
+            self.hub.wake(called);
+            self.sleep(sleep);
+            worked = false;
         }
     }
 
-    fn deliver(&mut self, now: Nanos) -> bool {
-        let bulk = self.reader.batch.bytes() >= BULK_BYTES;
-        let any = !self.reader.batch.items.is_empty();
-        if any {
-            self.hub.deliver(&mut self.reader.batch, bulk);
-            self.shrink_at = Some(now + QUIET);
-        }
-        any
-    }
-
-    /// Takes the disk's news, and runs the control plane if it has work and no other worker has it.
-    /// Returns whether there was either, or `None` once the boot has ended.
-    fn control(&mut self) -> Option<bool> {
-        let hub = &*self.hub;
+    /// Tells the transport all that has happened, in one hold of the latch, and does what is then
+    /// due. All that had arrived by `read_up_to` has been read. Returns whether there was anything,
+    /// or `None` once the host stops.
+    fn take_turn(&mut self, read_up_to: Option<Nanos>) -> Option<bool> {
+        let (hub, batch) = (&*self.hub, &mut self.reader.batch);
+        let (received, any_received) = (batch.bytes(), !batch.items.is_empty());
+        hub.outside.mailer.bell.answer();
         let (mut state, now) = (hub.lock(), clock::now());
         if state.end.is_some() {
             return None;
         }
-        state.rota.begin_turn(self.number, now);
+        let fills = hub.deliver(now, &mut state, batch);
         let synced = hub.poll_store(now, &mut state);
+        read_up_to.inspect(|&time| state.transport.set_read_up_to(time));
+        let timed_out = (state.transport.next_deadline()).is_some_and(|due| due <= now);
+        if timed_out {
+            state.transport.handle_timeout(now);
+        }
         if hub.outside.mailer.has_mail() {
             state.node_due = 0;
         }
-        if state.control_due().is_none_or(|due| now < due) {
-            if synced {
-                hub.release(now, state);
+        let is_due = state.control_due().is_some_and(|due| due <= now);
+        let mut node = state.node.take_if(|_| is_due);
+        let errands = match &mut node {
+            Some(node) => {
+                node.collect(now, &mut state);
+                Vec::new()
             }
-            return Some(synced);
+            None => take_errands(now, hub, &mut state),
+        };
+        let taken: u32 = errands.iter().map(|errand| errand.burst.length).sum();
+        hub.release_with(now, state, |rota| {
+            let large = (errands.last()).filter(|last| last.burst.length as usize >= BULK_BYTES);
+            rota.begin_turn(self.number, now, large.cloned());
+            if received.max(taken as usize) >= BULK_BYTES {
+                rota.note_bulk(now);
+            }
+        });
+        drop(fills);
+
+        let worked = any_received || synced || timed_out || node.is_some() || !errands.is_empty();
+        if let Some(node) = node {
+            node.run(hub);
         }
-        let node = state.node.take().expect("it is due");
-        node.run(hub, now, state);
-        Some(true)
+        if any_received || !errands.is_empty() {
+            self.shrink_at = Some(now + QUIET);
+        }
+        errands
+            .into_iter()
+            .for_each(|errand| self.ship(now, errand));
+        Some(worked)
     }
 
-    /// Fires the timers, and sends what is due. Returns how to sleep, if nothing more is.
-    fn send(&mut self, turn: &mut Turn) -> Option<Sleep> {
-        let hub = self.hub.clone();
-        let (mut state, now) = (hub.lock(), clock::now());
-        if let Some(time) = turn.read_up_to {
-            state.transport.set_read_up_to(time);
-        }
-        if state
-            .transport
-            .next_deadline()
-            .is_some_and(|due| due <= now)
-        {
-            state.transport.handle_timeout(now);
-            turn.worked = true;
-        }
-        let (mut bursts, mut taken, mut frames) = (Vec::new(), 0, Vec::new());
-        let abandoned = take_abandoned(now, &mut state);
-        while abandoned.is_none()
-            && taken < TAKE_BYTES
-            && hub.waiters.has_room()
-            && let Some(burst) = state.transport.poll_burst(now)
-        {
-            taken += burst.length;
-            bursts.push((burst, state.next_stripe()));
-        }
-        if abandoned.is_none() && bursts.is_empty() {
-            hub.take_frames(now, &mut state, &mut frames);
-            if frames.is_empty() {
-                return self.finish(now, state, turn);
-            }
-        }
-        if taken as usize >= BULK_BYTES {
-            state.rota.note_bulk(now);
-        }
-        hub.release(now, state);
-        hub.send_messages(now, frames);
-        let jobs = bursts.into_iter();
-        let jobs = jobs.filter_map(|(burst, stripe)| hub.job_for(now, burst, stripe));
-        for job in abandoned.into_iter().chain(jobs) {
-            self.ship(now, Arc::new(job));
-        }
-        turn.worked = true;
-        let (mut state, now) = (hub.lock(), clock::now());
-        state.in_hand[self.number] = None;
-        self.finish(now, state, turn)
-    }
-
-    fn ship(&mut self, now: Nanos, job: Arc<Job>) {
-        if job.burst.length as usize >= BULK_BYTES && job.route.is_some() {
-            self.hub.lock().in_hand[self.number] = Some((now, job.clone()));
-        }
-        let shipped = self.shipper.ship(&job);
+    fn ship(&mut self, now: Nanos, errand: Errand) {
+        let Some(job) = self.hub.job_for(now, errand.burst, errand.stripe) else {
+            return;
+        };
+        let shipped = self.shipper.ship(&job, &errand.progress);
         if !self.hub.settle(&job, shipped, &self.shipper)
-            && let Some(rest) = job.take_over()
+            && let Some(burst) = errand.progress.take_over(job.burst)
         {
-            self.hub.waiters.push(rest);
-            self.hub.lock().node_due = 0;
+            self.hub.waiters.push(Job { burst, ..job });
+            let mut state = self.hub.lock();
+            state.node_due = 0;
+            self.hub.release(clock::now(), state);
         }
         if self.shipper.cursor.is_open() {
             self.close_at.get_or_insert(now + KEEP_OPEN);
         }
-        self.shrink_at = Some(now + QUIET);
-    }
-
-    /// Ends the turn, unless work is overdue.
-    fn finish(
-        &self,
-        now: Nanos,
-        mut state: std::sync::MutexGuard<State>,
-        turn: &Turn,
-    ) -> Option<Sleep> {
-        let next_burst = state.transport.next_burst();
-        let times = [
-            next_burst.filter(|_| self.hub.waiters.has_room()),
-            state.control_due(),
-            // Under bulk data the next turn is soon enough for these.
-            (state.transport.next_deadline()).filter(|_| !state.rota.is_polling(now)),
-        ];
-        let due = times.into_iter().flatten().min().unwrap_or(Nanos::MAX);
-        if due <= now || turn.read_up_to.is_none() || state.end.is_some() {
-            return None;
-        }
-        let moving = state.is_moving();
-        let sleep = (state.rota).sleep(self.number, now, due, (turn.worked, moving));
-        let called = state.rota.call(now, moving);
-        drop(state);
-        self.hub.wake(called);
-        Some(sleep)
     }
 
     fn sleep(&mut self, sleep: Sleep) {
@@ -209,10 +173,21 @@ impl Worker {
     }
 }
 
-/// The rest of a burst whose worker has had it for so long that it must have lost its core.
-fn take_abandoned(now: Nanos, state: &mut State) -> Option<Job> {
-    let patience = state.rota.timing.patience;
-    let mut overdue = (state.in_hand.iter_mut())
-        .filter_map(|held| held.take_if(|(since, _)| *since + 2 * patience <= now));
-    overdue.find_map(|(_, job)| job.take_over())
+/// The rest of a burst whose worker must have lost its core, or else the bursts that are due.
+fn take_errands(now: Nanos, hub: &Hub, state: &mut State) -> Vec<Errand> {
+    let abandoned = hub.rota.lock().take_abandoned(now);
+    if let Some(errand) = abandoned
+        && let Some(rest) = errand.progress.take_over(errand.burst)
+    {
+        return vec![Errand::new(rest, errand.stripe)];
+    }
+    let (mut errands, mut taken) = (Vec::new(), 0);
+    while taken < TAKE_BYTES
+        && hub.waiters.has_room()
+        && let Some(burst) = state.transport.poll_burst(now)
+    {
+        taken += burst.length;
+        errands.push(Errand::new(burst, state.next_stripe()));
+    }
+    errands
 }

@@ -7,5 +7,5 @@ mod socket;
 mod steering;
 
 pub use reader::Reader;
-pub use shipper::{Job, Route, Shipped, Shipper};
+pub use shipper::{Job, Progress, Route, Shipped, Shipper};
 pub use socket::Sockets;

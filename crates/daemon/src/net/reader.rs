@@ -1,14 +1,16 @@
 //! Receives and decrypts datagrams. Any number of threads may do so at once.
 
 use std::io::IoSliceMut;
+use std::ops::Range;
 use std::sync::Arc;
 
 use quinn_udp::RecvMeta;
+use tagflow_protocol::io::kind;
 
 use super::Sockets;
 use super::count::Count;
 use crate::engine::tuning;
-use crate::seal::{Inbound, Keyring};
+use crate::seal::{Inbound, Item, Keyring};
 
 /// Room for the datagrams that the kernel joins into one.
 const BUFFER_BYTES: usize = 1 << 16;
@@ -45,8 +47,15 @@ impl Reader {
         self.drain(0, 4 * CALLS)
     }
 
+    /// Whether the batch has a datagram for the control plane.
+    pub fn has_control(&self) -> bool {
+        let Inbound { items, plain, .. } = &self.batch;
+        let is_control = |bytes: &Range<usize>| plain[bytes.clone()].starts_with(&[kind::CONTROL]);
+        (items.iter()).any(|item| matches!(item, Item::Message { bytes, .. } if is_control(bytes)))
+    }
+
+    /// Adds the data that has arrived. Returns whether more may have.
     pub fn receive_data(&mut self) -> bool {
-        self.batch.clear();
         let count = self.sockets.listening().count() - 1;
         self.next += 1;
         (0..count).any(|at| self.drain(1 + (self.next + at) % count, 2 * CALLS))

@@ -20,33 +20,26 @@ pub struct Job {
     pub source: Arc<Opened>,
     /// `None` for a flow within this host.
     pub route: Option<Route>,
-    /// The flow bytes that have left, and whether another thread sends the rest.
-    sent: AtomicU32,
-    taken_over: AtomicBool,
 }
 
-#[derive(Clone)]
 pub struct Route {
     pub address: SocketAddr,
     pub session: Arc<Session>,
     pub stripe: u8,
 }
 
-impl Job {
-    pub fn new(burst: Burst, source: Arc<Opened>, route: Option<Route>) -> Self {
-        Self {
-            burst,
-            source,
-            route,
-            sent: AtomicU32::new(0),
-            taken_over: AtomicBool::new(false),
-        }
-    }
+/// The bytes of a burst that have left, and whether another thread sends the rest.
+#[derive(Default)]
+pub struct Progress {
+    sent: AtomicU32,
+    taken_over: AtomicBool,
+}
 
-    /// What is left of it, if no other thread has taken that. Its own thread stops after the send
-    /// that it is in, whose bytes may then arrive twice.
-    pub fn take_over(&self) -> Option<Self> {
-        let (sent, mut burst) = (self.sent.load(Relaxed), self.burst);
+impl Progress {
+    /// What is left of the burst, if no other thread has taken that. Its own thread stops after the
+    /// send that it is in, whose bytes may then arrive twice.
+    pub fn take_over(&self, mut burst: Burst) -> Option<Burst> {
+        let sent = self.sent.load(Relaxed);
         if self.taken_over.swap(true, Relaxed) || sent == burst.length {
             return None;
         }
@@ -54,7 +47,7 @@ impl Job {
             burst.header = burst.header.after(sent as usize);
             (burst.offset, burst.length) = (burst.offset + u64::from(sent), burst.length - sent);
         }
-        Some(Self::new(burst, self.source.clone(), self.route.clone()))
+        Some(burst)
     }
 }
 
@@ -90,7 +83,7 @@ impl Shipper {
     }
 
     /// Reads a job's bytes, and sends them if it has a route.
-    pub fn ship(&mut self, job: &Job) -> Shipped {
+    pub fn ship(&mut self, job: &Job, progress: &Progress) -> Shipped {
         let Burst { source, offset, .. } = job.burst;
         self.read = job.burst.length as usize;
         self.plain.resize(self.plain.len().max(self.read), 0);
@@ -104,7 +97,7 @@ impl Shipper {
             (Ok(true), None) => Shipped::Read,
             (Ok(true), Some(route)) => {
                 let mut counted = Count::default();
-                let shipped = self.send(route, job, &mut counted);
+                let shipped = self.send(route, &job.burst, progress, &mut counted);
                 self.sockets.count_sent(counted);
                 shipped
             }
@@ -116,14 +109,20 @@ impl Shipper {
     }
 
     /// Seals no more at a time than one call sends, so that the kernel copies it from the cache.
-    fn send(&mut self, route: &Route, job: &Job, counted: &mut Count) -> Shipped {
-        let (mut header, mut rest) = (job.burst.header, &self.plain[..self.read]);
-        let size = job.burst.shape.datagram_bytes as usize;
-        let datagrams = match job.burst.shape.batched {
+    fn send(
+        &mut self,
+        route: &Route,
+        burst: &Burst,
+        progress: &Progress,
+        counted: &mut Count,
+    ) -> Shipped {
+        let (mut header, mut rest) = (burst.header, &self.plain[..self.read]);
+        let size = burst.shape.datagram_bytes as usize;
+        let datagrams = match burst.shape.batched {
             true => self.sockets.batch_datagrams(size),
             false => 1,
         };
-        while !rest.is_empty() && !job.taken_over.load(Relaxed) {
+        while !rest.is_empty() && !progress.taken_over.load(Relaxed) {
             let out = &mut self.sealed[..datagrams * size];
             // A key that is worn out loses the burst.
             let Some((batch, flow_bytes)) =
@@ -137,7 +136,7 @@ impl Shipper {
                 Err(Unsent::TooLarge) => break,
                 Err(Unsent::NoRoom) => return Shipped::NotReady,
             }
-            job.sent.fetch_add(flow_bytes as u32, Relaxed);
+            progress.sent.fetch_add(flow_bytes as u32, Relaxed);
             (header, rest) = (header.after(flow_bytes), &rest[flow_bytes..]);
         }
         Shipped::Sent
