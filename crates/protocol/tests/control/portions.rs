@@ -173,3 +173,28 @@ fn of_manifests_that_wait_to_be_sent() {
     assert!((0..8).any(|_| !is_taken("hog", &batch)));
     assert!(is_taken("other", &batch) && !is_taken("other", &batch));
 }
+
+#[test]
+fn of_the_disk_unless_a_quota_says_otherwise() {
+    let flows_to_2 = |cluster: &mut Cluster, flows| {
+        let id = cluster.id();
+        match cluster.call(0, id, whole(shuffle(&vec![3; flows], &[2]))) {
+            Response::Error(error) => Err((error.code, error.retry_after_ms.is_some())),
+            _ => Ok(cluster.ok(0, id, Call::Wait).flows_saved),
+        }
+    };
+    let mut cluster = shared(Config::default());
+    cluster.capacities.insert(2, 100 * FLOW_BYTES);
+    cluster.report_space(2);
+    assert_eq!(flows_to_2(&mut cluster, 83), Err((Code::NoSpace, false)));
+    assert_eq!(flows_to_2(&mut cluster, 80), Ok(80));
+    assert_eq!(flows_to_2(&mut cluster, 3), Err((Code::NoSpace, true)));
+    assert_eq!(flows_to_2(&mut cluster, 2), Ok(2));
+    serves_another_tenant(&mut cluster);
+
+    let mut limits = cluster.limits.clone();
+    limits.quotas.get_mut("hog").unwrap().bytes = Some(1 << 40);
+    cluster.on(2, |host, _| host.set_limits(limits));
+    cluster.caller.tenant = "hog".into();
+    assert_eq!(flows_to_2(&mut cluster, 16), Ok(16));
+}

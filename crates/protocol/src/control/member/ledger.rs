@@ -287,6 +287,15 @@ impl Ledger {
             (Code::OverQuota, format!("allows tenant {tenant:?} {most}"))
         } else if let Some(most) = self.disk.capacity.filter(|&most| bytes > most) {
             (Code::NoSpace, format!("can store {most}"))
+        } else if let Some((tenant, capacity)) = tenant.zip(self.disk.capacity)
+            && cx.config().quota(tenant).bytes.is_none()
+            && let most = cx.config().portion(capacity, 0)
+            && bytes > most
+        {
+            (
+                Code::NoSpace,
+                format!("can store for tenant {tenant:?} {most}"),
+            )
         } else {
             return Ok(());
         };
@@ -327,9 +336,31 @@ impl Ledger {
         } else if let Some(lack) = lack(room, Some(&self.claims)) {
             let reason = format!("has room on its disk for {room} bytes, and {lack}");
             Err(refusal(cx, Code::NoSpace, reason, Lasts::ForNow))
+        } else if let Some(tenant) = tenant
+            && let Some(room) = self.left_of_portion(cx, tenant, room)
+            && let Some(lack) = lack(room, self.tenants.get(tenant).map(|usage| &usage.claims))
+        {
+            let reason = format!(
+                "has {room} bytes left of tenant {tenant:?}'s portion of its disk, and {lack}"
+            );
+            Err(refusal(cx, Code::NoSpace, reason, Lasts::ForNow))
         } else {
             Ok(())
         }
+    }
+
+    /// How much of the disk's `room` a tenant may take. A quota, which an operator chose, stands in
+    /// for this.
+    fn left_of_portion(&self, cx: &Context, tenant: &str, room: u64) -> Option<u64> {
+        let bytes = |usage: &Usage| u64::try_from(usage.bytes).unwrap_or(u64::MAX);
+        let own = self.tenants.get(tenant).map_or(0, bytes);
+        let all = self
+            .tenants
+            .values()
+            .map(bytes)
+            .fold(0, u64::saturating_add);
+        let portion = cx.config().portion(all.checked_add(room)?, all - own);
+        (cx.config().quota(tenant).bytes.is_none()).then(|| portion.saturating_sub(own))
     }
 
     /// Refuses, for now, what the tenant has been charged, if it and `more` pass its quota.
