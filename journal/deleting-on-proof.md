@@ -1,0 +1,59 @@
+# Deleting on proof, and living with wrong clocks
+
+## The problem
+
+Naming racks deleted 11 of 40 complete coflows. They were older than the retention time, so their new keepers, whose low-water marks had passed them, answered
+blank. The steward took three blanks for expiry, and the receiver took `expired` for a release. Two mistakes were needed, and both are fixed: new keepers no longer have
+to remember a register, and absence deletes nothing.
+
+## Every place that deletes saved bytes
+
+| Place | Was | Is |
+|---|---|---|
+| The steward's `Leave` after a chosen release, or a keeper's last record | Proof | The same |
+| A lapsed lease | By the steward's monotonic clock, which runs through a pause and an outage | The steward looks eight times a lease, and starts it afresh if it is late or hears no quorum |
+| `Leave` for a draft that was refused, or lost its race | Proof: only its own steward could have written that ticket | The same |
+| A member asks for its share and hears `released` | Proof | The same |
+| It hears `not_found` | Deleted. Wrong if a quorum has lost the record | Deleted only if it never heard that the ticket was admitted, which it now stores |
+| It hears `expired` | Deleted | An inquiry |
+| Flows on disk with no member record | Deleted after `host_timeout`, even if no steward could be reached | An inquiry |
+| A sender's fingerprints | Dropped on any of those answers | The same. They are no saved bytes, and tallies stand in for them |
+| A copy that failed a read, or may be of another version | See [content.md](content.md) | |
+| Recovery forgets the extents of a segment that is gone | The bytes are already lost | The same |
+
+A keeper still drops its copy of a register when a quorum under every list is blank. That deletes no bytes.
+
+## Proof that outlasts the record
+
+A host that is down for a day comes back with the bytes of coflows whose records are gone. If absence deletes nothing, something else must. Only the last of these was built.
+
+| Option | Why not, or what it costs |
+|---|---|
+| Keep a record until every receiver has confirmed its deletion | A message and a sync for each receiver of each coflow, and no help for a restored disk |
+| Keep it only for receivers that are silent at the release | Misses one that died in the 5 s before |
+| Take unanimous absence for proof | Still absence: it deletes exactly when the keepers have been lost |
+| Tombstones, bounded by count | 32 bytes each, and no message. Chosen |
+
+At 60,000 coflows an hour a keeper among 4,000 gets 90 an hour, so 262,144 last four months. Past that the bytes stay, listed, until an operator releases them.
+
+An inquiry goes to every host, for two reasons. Flows with no member record have a ticket and no ID, so their keepers are unknown. And a tombstone may be with the keepers of an older list.
+Such flows are normal after a power cut, as a frame can reach the disk before its record. None of them was ever reported saved, but a damaged journal leaves the same state, so they wait until every host has answered.
+
+## Clocks
+
+One fast host raised its mark into the future, passed it on to newcomers, and any one blank refused an ID. A mark made of intervals needs no clock, but a
+client can date its IDs so that they merge over the next day, and a cluster that was 8 hours fast would lock itself out 8 hours later. Lowering a mark that is ahead of the clock lets a slow clock
+erase it. So the mark is left as it is and clamped when it is used, and tombstones cover the IDs that the clamp exposes.
+
+The limit of a day on an ID's lead was checked by the front for every call, so a slow receiver refused reads. Its reason was that such records could not expire. Now they do, so the limit only catches mistakes, and only at admission.
+
+## Records under load
+
+Above `max_coflows`, records used to expire after a minute, which broke the promise of an hour at 28 coflows a second. Now none expires early, and admission is refused at `max_records`. We estimate 400 bytes a record, with
+the store's copy, so the default is the old ceiling of 400,000. That is 111 coflows a second for six hosts, sustained for an hour, and it grows with the cluster. A cluster that needs more must raise it or shorten the retention, where it used to forget in silence.
+
+## What the soak found
+
+It had missed all this because no coflow lived past the retention time while anything happened. A third of its seeds now have a second act.
+
+SOAK
