@@ -37,6 +37,9 @@ const YEAR_MS: u64 = 365 * 86_400_000;
 pub struct Config {
     /// This host's number in the host list.
     pub host: HostId,
+    /// It was added to a running cluster, or took another machine's place in one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joins: bool,
     pub hosts_file: PathBuf,
     pub key_file: PathBuf,
     /// Sources may be read only from under these directories.
@@ -243,6 +246,7 @@ impl Config {
     pub fn new(host: HostId) -> Self {
         Self {
             host,
+            joins: false,
             hosts_file: Path::new("..").join(HOSTS_FILE),
             key_file: "host.key".into(),
             roots: Vec::new(),
@@ -337,6 +341,7 @@ impl Config {
             max_host_flows: limits.max_host_flows,
             max_calls: limits.max_calls,
             racks: hosts.racks().clone(),
+            joins: self.joins,
             default_quota: quota(None, None),
             quotas: tenants
                 .map(|t| (t.name.clone(), quota(t.max_bytes, t.max_coflows)))

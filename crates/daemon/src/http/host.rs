@@ -77,6 +77,14 @@ pub async fn host(
         downlink: snapshot.downlink.iter().map(queued).collect(),
         warnings: snapshot.limits_met,
     };
+    if snapshot.control.joining {
+        let message = "no host of the cluster has accepted this one yet: roll out the host list";
+        // Applications learn the host's number here. Elsewhere it may still mean a dead machine.
+        if !caller.operator {
+            return Err(Refusal::new(Code::Unavailable, message));
+        }
+        info.warnings.push(message.into());
+    }
     if caller.operator {
         list::label_queues(&app, &mut info).await?;
     }

@@ -73,6 +73,14 @@ pub fn move_listener(path: &Path, from: SocketAddr, to: SocketAddr) -> Result<()
     Ok(())
 }
 
+/// Marks a replacement as one that must hear from the cluster before it serves.
+pub fn set_joins(path: &Path) -> Result<()> {
+    let text = config::read_text(path)?;
+    let is_other = |line: &&str| line.split('=').next().map(str::trim) != Some("joins");
+    let rest: String = text.split_inclusive('\n').filter(is_other).collect();
+    Ok(fs::write(path, format!("joins = true\n{rest}"))?)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,7 +10,7 @@ use tagflow_protocol::HostId;
 use tagflow_protocol::control::Roster;
 
 use super::check::header_bytes;
-use super::inherit::{Model, move_listener};
+use super::inherit::{Model, move_listener, set_joins};
 use crate::config::{
     self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, PrivateKeys, Tenant, config_path,
 };
@@ -122,6 +122,7 @@ pub fn init(
             if let Some(model) = &model {
                 model.pass_on(config, address_of[&config.host], &mut warn);
             }
+            config.joins = !known.is_empty();
             adjust(config, plan, datagram_bytes)
         })?;
     }
@@ -221,6 +222,7 @@ fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses
     }
     for (path, from, to) in moves {
         move_listener(&path, from, to)?;
+        set_joins(&path)?;
     }
     config::write_host_list(dir, &list)
 }

@@ -441,7 +441,9 @@ impl Control {
             };
         }
         let seconds = self.cx.config().call_timeout as f64 / SECOND as f64;
-        let message = format!("too few of the coflow's keepers answered in {seconds} s");
+        let message = format!(
+            "too few of the coflow's keepers answered in {seconds} s; if most have restarted since its ID was made, all must"
+        );
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
         self.end_call(net, number, Response::Error(error));
     }

@@ -24,3 +24,4 @@ mod room;
 mod storms;
 mod troubles;
 mod upgrades;
+mod votes;

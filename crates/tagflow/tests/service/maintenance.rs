@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use tagflow_api::{Code, Error, Flow, State, Submission, new_id};
@@ -66,6 +67,31 @@ fn a_dead_host_is_replaced_by_one_with_a_new_address_key_and_disk() {
     site.reload();
     site.start(2);
     load.finish(&site);
+}
+
+#[test]
+fn a_replacement_offers_itself_to_no_application_until_the_cluster_accepts_it() {
+    const TOKEN: &str = "a-token-for-an-application";
+    let mut site = Site::running(4, GBPS);
+    site.configure(|config| {
+        config.tenants = vec![Tenant {
+            name: "etl".into(),
+            token: Some(TOKEN.into()),
+            ..Tenant::default()
+        }];
+    });
+    site.stop(2, Signal::KILL);
+    fs::remove_dir_all(site.path("host-2/data")).unwrap();
+    site.init("--replace 2");
+    site.start(2);
+    let ask = || {
+        let client = site.client(2).with_token(TOKEN);
+        block_on(client.with_patience(Duration::ZERO).host())
+    };
+    let refusal = ask().unwrap_err().to_string();
+    assert!(refusal.contains("roll out the host list"), "{refusal}");
+    site.reload();
+    until("it is accepted", || ask().is_ok());
 }
 
 #[test]

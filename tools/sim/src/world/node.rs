@@ -196,7 +196,7 @@ impl World {
             host: id,
             hosts: node.list.clone(),
             transport,
-            control: with_racks(setup, &node.racks),
+            control: control_of(setup, id, &node.racks),
         };
         if setup.has_bug(Bug::LeasesCompleteCoflows) {
             config.control.complete_lease = Some(config.control.lease);
@@ -317,7 +317,7 @@ impl World {
             Input::Abandon(request_id) => host.abandon_request(request_id),
             Input::Source(token, result) => process.source_opened(now, token, *result),
             Input::Reload => {
-                let control = with_racks(&self.setup, &node.racks);
+                let control = control_of(&self.setup, id, &node.racks);
                 let changed = host.reconfigure(now, node.list.clone(), control);
                 changed.expect("one host or rack is removed at a time")
             }
@@ -498,9 +498,10 @@ impl World {
     }
 }
 
-fn with_racks(setup: &Setup, racks: &Option<Racks>) -> control::Config {
+fn control_of(setup: &Setup, host: HostId, racks: &Option<Racks>) -> control::Config {
     control::Config {
         racks: racks.as_ref().unwrap_or(&setup.control.racks).clone(),
+        joins: setup.listed.binary_search(&host).is_err(),
         ..setup.control.clone()
     }
 }
