@@ -57,6 +57,13 @@ fn an_id_from_the_future_does_not_pass_for_a_new_one() {
     forget_verdict(&mut cluster, id, false);
     assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
 
+    // Its time comes, but the keepers have a trace of it.
+    let mut cluster = Cluster::new(6);
+    cluster.sleep(4_000 * SECOND);
+    let id = dated(&mut cluster, 10_000);
+    forget_verdict(&mut cluster, id, true);
+    assert_eq!(cluster.refusal(0, id, Call::Cancel).code, Code::Unavailable);
+
     // Among three it could, in time, so all must vote on it until then.
     let mut cluster = Cluster::new(3);
     cluster.sleep(4_000 * SECOND);

@@ -203,6 +203,7 @@ fn resumes(history: &History) -> Breaches {
     let mut breaches = stored_twice(history, Since::EarlierBoot);
     let mut receivers = BTreeMap::new();
     let mut complete = BTreeSet::new();
+    let mut misreading = BTreeSet::new();
     let (mut vouched, mut dropped) = (BTreeSet::new(), BTreeSet::new());
     let mut excuses = Excuses::new(history);
     for (at, event) in history.events() {
@@ -214,6 +215,7 @@ fn resumes(history: &History) -> Breaches {
                 outcome: Outcome::Complete,
                 ..
             } => _ = complete.insert(*coflow),
+            Event::ReadsFail { host } => _ = misreading.insert(*host),
             Event::Discarded { flow } if vouched.remove(flow) => _ = dropped.insert(*flow),
             Event::Stored {
                 flow, acknowledged, ..
@@ -221,7 +223,7 @@ fn resumes(history: &History) -> Breaches {
                 vouched.extend(acknowledged.then_some(*flow));
                 let sound = receivers
                     .get(flow)
-                    .is_some_and(|hosts: &(Host, Host)| !excuses.forgetful.contains(&hosts.1));
+                    .is_some_and(|hosts: &(Host, Host)| !excuses.forgetful.contains(&hosts.1) && !misreading.contains(&hosts.1));
                 if dropped.remove(flow) && sound && !excuses.may_end(flow.coflow) {
                     breaches.push((at, format!("{flow:?} was thrown away and fetched again")));
                 }

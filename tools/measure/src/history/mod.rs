@@ -181,6 +181,10 @@ pub enum Event {
     Synced {
         flow: Flow,
     },
+    /// For a while no read of the host's disk succeeds, though its bytes are sound.
+    ReadsFail {
+ host: Host,
+ },
     /// The receiver's copy of a flow is gone.
     Discarded {
         flow: Flow,

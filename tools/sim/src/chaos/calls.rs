@@ -314,7 +314,18 @@ impl Chaos<'_> {
         length: u64,
     ) -> bool {
         let replica = world.node(call.host).disk.image.replica(key);
-        if replica.is_some_and(|replica| replica.damaged) {
+        if world.node(call.host).reads_fail {
+            world.input(call.host, Input::Damage(key));
+            // Without its source, this copy is the only one.
+            if self.rng.u32(..8) == 0 {
+                let sender = self
+                    .rng
+                    .choice(&self.jobs[call.job].stage.senders)
+                    .map(|sender| sender.host);
+                sender.inspect(|&host| self.change_source(world, host));
+            }
+            return false;
+        } else if replica.is_some_and(|replica| replica.damaged) {
             world.input(call.host, Input::Damage(key));
             return false;
         }
@@ -338,6 +349,14 @@ impl Chaos<'_> {
 
         let event = match (error.code, call.ask) {
             (Code::Unavailable, _) => return false,
+            (Code::DataLost | Code::HostLost, Ask::Read(_))
+                if self
+                    .misreading
+                    .get(&host)
+                    .is_some_and(|&end| call.made < end) =>
+            {
+                return false;
+            }
             (Code::Conflict, _) if job.rival.is_none() || job.admitted => {
                 return self.wrong(now, call, error.message);
             }

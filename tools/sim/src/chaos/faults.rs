@@ -5,9 +5,9 @@ use tagflow_fabric::model::Cut;
 use tagflow_measure::history::{Coflow, Disk, Event, Fault};
 use tagflow_protocol::{HostId, MILLISECOND};
 
-use super::job::Phase;
+use super::job::{Phase, spread};
 use super::{Alarm, Chaos};
-use crate::world::{Image, Input, Node, World};
+use crate::world::{Image, Input, NEVER, Node, World};
 
 impl Chaos<'_> {
     pub(super) fn inject(&mut self, world: &mut World, fault: Fault) {
@@ -86,6 +86,30 @@ impl Chaos<'_> {
             .record(world.now, Event::LinksCut { links, relays });
     }
 
+    /// In some runs one host's reads all fail for a while.
+    pub(super) fn plan_read_errors(&mut self, world: &mut World, rng: &mut Rng) {
+        if rng.u32(..4) == 0 {
+            let (host, start) = (
+                rng.u16(..self.operator.first_spare),
+                rng.u64(..=self.healed / 2),
+            );
+            let end = start + 1 + spread(rng, 4 * self.limits.host_timeout).max(self.short);
+            self.later(world, start, Alarm::FailReads(host, true));
+            self.later(world, end, Alarm::FailReads(host, false));
+            self.healed = self.healed.max(end);
+        }
+    }
+
+    pub(super) fn fail_reads(&mut self, world: &mut World, host: HostId, failing: bool) {
+        self.trace(world, host, format_args!("reads fail: {failing}"));
+        if failing {
+ self.recorder.record(world.now, Event::ReadsFail { host });
+ }
+        world.node_mut(host).reads_fail = failing;
+        self.misreading
+            .insert(host, if failing { NEVER } else { world.now });
+    }
+
     fn spoil_disk(&mut self, host: HostId, image: &mut Image, disk: Disk) {
         let snapshot = || self.snapshots.get(&host).cloned().unwrap_or_default();
         match disk {
@@ -114,7 +138,7 @@ impl Chaos<'_> {
     }
 
     /// Touches, rewrites or removes a file that a live job has on `host`.
-    fn change_source(&mut self, world: &mut World, host: HostId) {
+    pub(super) fn change_source(&mut self, world: &mut World, host: HostId) {
         let live = self.jobs.iter().enumerate();
         let live =
             live.filter(|(_, job)| (Phase::Submitting..Phase::Releasing).contains(&job.phase));

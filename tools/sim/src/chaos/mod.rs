@@ -58,6 +58,8 @@ enum Alarm {
     Source(HostId, Box<SourceRequest>),
     Fault(Fault),
     CutLinks(Vec<(HostId, HostId)>),
+    /// The host's reads begin to fail, or succeed again.
+    FailReads(HostId, bool),
     Operator(Task),
     Audit,
     Sweep,
@@ -70,6 +72,8 @@ struct Chaos<'a> {
     limits: control::Config,
     standing_loss: f64,
     cut_links: Vec<Cut>,
+    /// The hosts whose reads have failed, and until when.
+    misreading: BTreeMap<HostId, Nanos>,
     /// About as long as a stage takes, and when the last fault is mended.
     short: Nanos,
     healed: Nanos,
@@ -115,6 +119,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         limits: setup.control.clone(),
         standing_loss: options.loss,
         cut_links: Vec::new(),
+        misreading: BTreeMap::new(),
         short: nanos(10.0 + 2.0 * alone.sum::<f64>() / workload.stages.len().max(1) as f64),
         healed: settled.max(plan.healed_ms() * MILLISECOND),
         jobs: Vec::new(),
@@ -132,6 +137,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let mut world = options.world(setup, 0);
     chaos.plan_lags(&mut world, &mut habits);
     chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
+    chaos.plan_read_errors(&mut world, &mut habits);
     chaos.hire(&mut world, workload, second_act);
     chaos.start_operator(
         &mut world,
@@ -253,6 +259,7 @@ impl<'a> Chaos<'a> {
             Alarm::Source(host, request) => self.open_source(world, host, request),
             Alarm::Fault(fault) => self.inject(world, fault),
             Alarm::CutLinks(cuts) => self.cut_links(world, cuts),
+            Alarm::FailReads(host, failing) => self.fail_reads(world, host, failing),
             Alarm::Operator(task) => self.operate(world, task),
             Alarm::Audit => self.audit(world),
             Alarm::Sweep => self.sweep(world),

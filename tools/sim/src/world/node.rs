@@ -114,6 +114,8 @@ pub struct Node {
     pub rng: Rng,
     pub clock_offset: i64,
     pub fail_next_sync: bool,
+    /// For now, no read of its disk succeeds.
+    pub reads_fail: bool,
     pub boots: u32,
     /// What each process that has ended had counted.
     ended: Vec<Counted>,
@@ -138,6 +140,7 @@ impl Node {
             rng,
             clock_offset: 0,
             fail_next_sync: false,
+            reads_fail: false,
             boots: 0,
             ended: Vec::new(),
             scheduled: 0,
@@ -324,7 +327,8 @@ impl World {
             Input::Drain(draining) => host.set_draining(draining),
             Input::Damage(key) => host.handle_damage(now, key),
             Input::Reread(boot, key) if boot == node.boots => {
-                host.handle_reread(now, key, node.disk.image.reread(key))
+                let sums = node.disk.image.reread(key).filter(|_| !node.reads_fail);
+                host.handle_reread(now, key, sums)
             }
             Input::Reread(..) => {}
             Input::Space => {
