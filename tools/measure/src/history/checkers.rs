@@ -221,9 +221,9 @@ fn resumes(history: &History) -> Breaches {
                 flow, acknowledged, ..
             } => {
                 vouched.extend(acknowledged.then_some(*flow));
-                let sound = receivers
-                    .get(flow)
-                    .is_some_and(|hosts: &(Host, Host)| !excuses.forgetful.contains(&hosts.1) && !misreading.contains(&hosts.1));
+                let sound = receivers.get(flow).is_some_and(|hosts: &(Host, Host)| {
+                    !excuses.forgetful.contains(&hosts.1) && !misreading.contains(&hosts.1)
+                });
                 if dropped.remove(flow) && sound && !excuses.may_end(flow.coflow) {
                     breaches.push((at, format!("{flow:?} was thrown away and fetched again")));
                 }

@@ -183,8 +183,8 @@ pub enum Event {
     },
     /// For a while no read of the host's disk succeeds, though its bytes are sound.
     ReadsFail {
- host: Host,
- },
+        host: Host,
+    },
     /// The receiver's copy of a flow is gone.
     Discarded {
         flow: Flow,

@@ -103,8 +103,8 @@ impl Chaos<'_> {
     pub(super) fn fail_reads(&mut self, world: &mut World, host: HostId, failing: bool) {
         self.trace(world, host, format_args!("reads fail: {failing}"));
         if failing {
- self.recorder.record(world.now, Event::ReadsFail { host });
- }
+            self.recorder.record(world.now, Event::ReadsFail { host });
+        }
         world.node_mut(host).reads_fail = failing;
         self.misreading
             .insert(host, if failing { NEVER } else { world.now });

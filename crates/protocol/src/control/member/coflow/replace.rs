@@ -241,7 +241,9 @@ impl Member {
         } else if self.verdict.is_none() {
             self.blame(source_changed(flow, sender));
         } else if let Some(aside) = self.content.aside(flow) {
-            all.readers.refuse(cx, self.key_of(flow), &disproved(cx));
+            if !self.rereads_aside(flow) {
+                all.readers.refuse(cx, self.key_of(flow), &disproved(cx));
+            }
             let resting = true;
             (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
             if aside.unproven {
@@ -268,6 +270,15 @@ impl Member {
         Some(copy)
     }
 
+    /// Whether the copy that was set aside is being read again. Readers wait for that, and if it
+    /// fails the sender is asked again.
+    fn rereads_aside(&self, flow: FlowId) -> bool {
+        let copy = self.content.aside(flow).map(|aside| aside.copy.number);
+        let key = copy.map(|number| self.key_of(flow).with_copy(number));
+        (key.zip(self.content.doubts.as_deref()))
+            .is_some_and(|(key, doubts)| doubts.rereading.contains(&key))
+    }
+
     /// The sender cannot send a flow again. Before the verdict that fails the coflow, and readers
     /// hear of it that way.
     pub fn on_lost(
@@ -282,13 +293,7 @@ impl Member {
             return;
         }
         let (key, aside) = (self.key_of(flow), self.content.aside(flow));
-        let doubts = self.content.doubts.as_deref();
-        let is_read = |aside: Aside| {
-            doubts
-                .is_some_and(|doubts| doubts.rereading.contains(&key.with_copy(aside.copy.number)))
-        };
-        // If that read fails too, the sender is asked again.
-        if aside.is_some_and(is_read) {
+        if self.rereads_aside(flow) {
             return;
         }
         let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
