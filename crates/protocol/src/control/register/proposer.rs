@@ -304,20 +304,83 @@ impl<V> Proposer<V> {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
+
+    const UNSURE: Memory = Memory::Unsure { boot: 7 };
+
+    /// With six keepers from each of these hosts on, newest list first.
+    fn term(firsts: &[HostId]) -> Proposer<()> {
+        let set = |&first: &HostId| Keepers {
+            hosts: (first..first + 6).collect(),
+            size: 6,
+        };
+        let mut term = Proposer::new(Ballot::default());
+        term.require(firsts.iter().map(set).collect());
+        term
+    }
+
+    /// The keepers answer two polls, so that what they say in the first is no longer news.
+    fn promise(term: &mut Proposer<()>, groups: &[(Range<HostId>, Memory, bool)]) -> bool {
+        for (hosts, memory, blank) in groups.iter().chain(groups).cloned() {
+            for host in hosts {
+                term.on_promise(host, term.poll(), Slot::new(blank.then_some(0)), memory);
+            }
+        }
+        term.is_prepared()
+    }
 
     #[test]
     fn a_keeper_that_restarts_must_vote_again() {
-        let mut term = Proposer::<()>::new(Ballot::default());
-        term.require(vec![Keepers {
-            hosts: (0..6).collect(),
-            size: 6,
-        }]);
+        let mut term = term(&[0]);
         (0..3).for_each(|host| drop(term.on_accepted(host, 1, Memory::Sure)));
         term.on_restart(0);
         term.on_accepted(3, 1, Memory::Sure);
         assert!(!term.is_chosen(1));
         term.on_accepted(0, 1, Memory::Sure);
         assert!(term.is_chosen(1));
+    }
+
+    #[test]
+    fn five_of_six_need_three_witnesses() {
+        for sure in [2, 3] {
+            let groups = [(0..sure, Memory::Sure, false), (sure..5, UNSURE, false)];
+            let mut term = term(&[0]);
+            assert_eq!(promise(&mut term, &groups), sure == 3);
+            let write = term.next_write();
+            for (hosts, memory, _) in groups {
+                hosts.for_each(|host| drop(term.on_accepted(host, write, memory)));
+            }
+            assert_eq!(term.is_chosen(write), sure == 3);
+        }
+    }
+
+    #[test]
+    fn an_answer_to_a_poll_from_before_the_news_does_not_count() {
+        let mut term = term(&[0]);
+        let early = term.poll();
+        promise(&mut term, &[(3..4, UNSURE, false)]);
+        (0..3).for_each(|host| term.on_promise(host, early, Slot::new(None), Memory::Sure));
+        assert!(term.is_nearly_prepared() && !term.is_prepared());
+        assert!(promise(&mut term, &[(0..3, Memory::Sure, false)]));
+    }
+
+    #[test]
+    fn the_old_keepers_must_remember_unless_the_register_has_left_them() {
+        let (sure, unsure, blank) = ((Memory::Sure, false), (UNSURE, false), (UNSURE, true));
+        for (new, old, prepared) in [
+            (unsure, sure, true),
+            (blank, sure, true),
+            (sure, unsure, false),
+            (sure, blank, true),
+            (unsure, blank, false),
+            (blank, blank, false),
+        ] {
+            let mut term = term(&[10, 0]);
+            let groups = [(10..14, new.0, new.1), (0..4, old.0, old.1)];
+            assert_eq!(promise(&mut term, &groups), prepared, "{new:?} {old:?}");
+            assert_eq!(term.is_expired(), new.1 && old.1);
+        }
     }
 }
