@@ -56,4 +56,5 @@ the store's copy, so the default is the old ceiling of 400,000. That is 111 cofl
 
 It had missed all this because no coflow lived past the retention time while anything happened. A third of its seeds now have a second act.
 
-SOAK
+With that soak laid over 770b50c, 341 of seeds 0 to 2,999 break a promise, most through clocks. Seeds 232 and 258 are the first fault, with no wrong clock: a second after the
+host list changes, a complete coflow answers `expired`, and then cannot be read.

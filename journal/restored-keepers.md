@@ -49,7 +49,7 @@ One case remains that they did not have before: the restored keeper's own clock 
 
 ## The model check
 
-It now has boots, unsure votes, second polls and catching up, and no term hears of a restart except through a vote. It passed as designed.
+It now has boots, unsure votes, second polls and catching up, and no term hears of a restart except through a vote.
 
 | Keepers | Forget | Case | States | Safe |
 |---|---|---|---|---|
@@ -57,7 +57,7 @@ It now has boots, unsure votes, second polls and catching up, and no term hears 
 | 4 | 2 | After a power cut | 702,939 | Yes |
 | 4 | 2 | To any earlier state | 4,056,328 | Yes |
 | 4 | 2 | Two writes a term | 6,140,757 | Yes |
-| 6 | 2 | | SIXTWO | Yes |
+| 6 | 2 | | 9,232,552 | Yes |
 | 6 | 1 | And thinks itself sure | 343,133 | Yes |
 | 3 | 1 | Twice; three terms | 275,280; 775,926 | Yes |
 | 4 | 3 | A whole quorum | | No |
@@ -68,7 +68,3 @@ It now has boots, unsure votes, second polls and catching up, and no term hears 
 Three of six were not searched. The last row was safe before. A blank keeper used to count against a quorum, and now counts as unsure. So a keeper that
 missed a release can bring the coflow back, if another forgot it and the rest have dropped even their tombstones. The old rule makes a live coflow unreadable in the same state, and
 the two cannot be told apart. We chose the side that loses nothing.
-
-## What it costs
-
-COSTS

@@ -206,3 +206,19 @@ fn added_hosts_that_start_too_early_form_no_cluster_of_their_own() {
         }
     }
 }
+
+#[test]
+fn an_old_host_that_has_lost_its_disk_vouches_for_no_added_one() {
+    let mut cluster = Cluster::new(2);
+    let id = cluster.submit(0, shuffle(&[0], &[0]));
+    cluster.kill(0);
+    cluster.list = (0..11).collect();
+    cluster.replace(1);
+    cluster.sleep(5 * SECOND);
+    cluster.limits.joins = true;
+    (2..11).for_each(|host| cluster.boot(host));
+    assert_eq!(cluster.refusal(1, id, open()).code, Code::Unavailable);
+    cluster.boot(0);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.refusal(1, id, open()).code, Code::Conflict);
+}

@@ -32,6 +32,8 @@ pub struct CatchUp {
     restocked: bool,
     /// A host that is no newcomer has answered.
     accepted: bool,
+    /// It stopped waiting for silent guides, and took the cluster to be new.
+    gave_up: bool,
     /// Requests for a promise that came during the repair.
     postponed: Vec<Postponed>,
 }
@@ -179,11 +181,13 @@ impl Keeper {
             return;
         }
         let was_empty = self.is_empty_disk();
+        let asking = self.is_newcomer();
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link().is_suspect(host),
             // In a larger cluster some other keeper has all that this peer has to give.
             Want::Restock | Want::Receipt => cx.is_lost(host) && cx.placement().current().len() > 3,
         });
+        self.catch_up.gave_up |= asking && !self.is_newcomer();
         if was_empty && !self.is_empty_disk() {
             self.store_lists(cx);
         }
@@ -213,13 +217,15 @@ impl Keeper {
         } else {
             Some(cx.placement().roster())
         };
+        let in_use = self.kept() > 0 || self.archive.tombstones.to_pass_on(None).is_some();
+        let knows_cluster = self.catch_up.accepted || in_use || other.is_some();
         let welcome = Welcome {
             want,
             number,
             list: other.filter(|_| want == Want::Lists).cloned(),
             mark: self.archive.mark(),
-            in_use: self.kept() > 0 || self.archive.tombstones.to_pass_on(None).is_some(),
-            newcomer: self.is_newcomer(),
+            in_use,
+            newcomer: self.is_newcomer() || (self.catch_up.gave_up && !knows_cluster),
         };
         cx.send(from, Message::Welcome(welcome));
     }
