@@ -15,6 +15,9 @@ from .sources import digest
 ROUTES = {
     "submit": "PUT /v1/coflows/{id}",
     "add": "PUT /v1/coflows/{id}/batches/{batch}",
+    "reroute": "PUT /v1/coflows/{id}/reroutes/{batch}",
+    "watch": "GET /v1/coflows/{id}?wait_ms=300&until=trouble",
+    "flows": "GET /v1/coflows/{id}/flows",
     "seal": "POST /v1/coflows/{id}/seal",
     "status": "GET /v1/coflows/{id}",
     "wait": "GET /v1/coflows/{id}?wait_ms=2000",
@@ -98,7 +101,7 @@ class Client:
             headers["Authorization"] = f"Bearer {self.token}"
         body = (
             json.dumps(call.request)
-            if call.op in ("submit", "add", "read_many")
+            if call.op in ("submit", "add", "reroute", "read_many")
             else None
         )
         place = call.request if call.op == "read" else {}

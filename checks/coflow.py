@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from .record import RATIONED, Call, Fault, Json, Record
+from .reroutes import rerouted
 from .sources import BRIEF_S, SMALL_BYTES, flows_of
 
 NEVER = float("inf")
@@ -10,7 +11,17 @@ NEVER = float("inf")
 SKEW_S = 0.5
 # For the trial write that ends a disk's rest, and the recovery after it.
 TRIAL_S = 5
-STATUS_OPS = ("submit", "add", "seal", "status", "wait", "cancel", "release")
+STATUS_OPS = (
+    "submit",
+    "add",
+    "reroute",
+    "seal",
+    "status",
+    "wait",
+    "watch",
+    "cancel",
+    "release",
+)
 Finding = tuple[Call | None, str]
 Findings = Iterator[Finding]
 
@@ -33,6 +44,8 @@ class Coflow:
             c for c in self.statuses if c.answer["state"] in ("complete", "failed")
         ]
         reads = [c for c in self.calls if c.op in ("read", "read_many")]
+        self.strays = [c for c in reads if c.tag == "former receiver"]
+        reads = [c for c in reads if c.tag != "former receiver"]
         # These resume a version that never existed, and must be refused.
         self.misreads = [c for c in reads if c.tag == "other version"]
         self.reads = [
@@ -43,12 +56,33 @@ class Coflow:
         for call in self.accepted:
             for index, flow in enumerate(flows_of(call.request)):
                 self.flows.setdefault((call.batch, index), flow)
+        # Stories reroute only batch 0, and in order of number.
+        self.reroutes = {
+            c.batch: c for c in reversed(self.statuses) if c.op == "reroute"
+        }
+        self.routes = [
+            self.routed(n) for n in sorted({c.batch for c in self.tries("reroute")})
+        ]
+        if self.reroutes:
+            latest = self.routed(max(self.reroutes))
+            self.flows |= {(0, index): flow for index, flow in enumerate(latest)}
         self.admitted_at = self.statuses[0].end if self.statuses else NEVER
         self.completed_at = min(
             (c.end for c in self.verdicts if c.answer["state"] == "complete"),
             default=NEVER,
         )
         self.born = min(call.start for call in calls)
+
+    def routed(self, last: int) -> list[Json]:
+        """The flows of batch 0 after the reroutes up to this number."""
+        manifest = next(c.request for c in self.accepted if flows_of(c.request))
+        flows, requests = (
+            flows_of(manifest),
+            {c.batch: c.request for c in self.tries("reroute")},
+        )
+        for number in sorted(n for n in requests if n <= last):
+            flows = rerouted(manifest, flows, requests[number])
+        return flows
 
     def tries(self, *ops: str) -> list[Call]:
         return [call for call in self.calls if call.op in ops]
@@ -94,22 +128,21 @@ class Coflow:
         return False
 
     def source_may_be_gone(self, at: float, sender: int | None = None) -> bool:
-        for call in self.tries("submit", "add"):
-            for flow in flows_of(call.request):
-                if sender not in (None, flow["from"]):
-                    continue
-                if self.suffered(flow["from"], at, "machine"):
+        for flow in self.named():
+            if sender not in (None, flow["from"]):
+                continue
+            if self.suffered(flow["from"], at, "machine"):
+                return True
+            for extent in flow.get("extents", [flow]):
+                kind, _, second = (
+                    extent.get("path", "").rpartition("/")[2].partition("-")
+                )
+                if (
+                    kind == "changing"
+                    or kind == "brief"
+                    and at > int(second) + BRIEF_S - SKEW_S
+                ):
                     return True
-                for extent in flow.get("extents", [flow]):
-                    kind, _, second = (
-                        extent.get("path", "").rpartition("/")[2].partition("-")
-                    )
-                    if (
-                        kind == "changing"
-                        or kind == "brief"
-                        and at > int(second) + BRIEF_S - SKEW_S
-                    ):
-                        return True
         return False
 
     def impossible(self) -> bool:
@@ -120,7 +153,8 @@ class Coflow:
 
     def named(self) -> list[Json]:
         """The flows of every manifest that was sent, accepted or not."""
-        return [f for c in self.tries("submit", "add") for f in flows_of(c.request)]
+        sent = [flows_of(call.request) for call in self.tries("submit", "add")]
+        return [flow for flows in sent + self.routes for flow in flows]
 
     def rationed(self) -> bool:
         return any(c.request.get("label") == RATIONED for c in self.tries("submit"))

@@ -234,8 +234,35 @@ def bytes_left_behind(record: Record) -> None:
     tagged(record, "end")[-1].answer["stored_bytes"] = 1
 
 
+def rerouted(record: Record) -> Coflow:
+    """A complete coflow that was read after it was given another sender."""
+    return next(
+        coflow
+        for coflow in coflows_of(record)
+        if coflow.completed_at < NEVER and coflow.strays
+        if any(c.request["senders"] for c in coflow.reroutes.values())
+        if not coflow.tries("cancel") and any(c.got for c in coflow.reads)
+    )
+
+
+def reroute_ignored(record: Record) -> None:
+    for call in rerouted(record).tries("reroute"):
+        call.request["senders"] = []
+
+
+def former_receiver_serves(record: Record) -> None:
+    record.faults.clear()
+    stray = rerouted(record).strays[0]
+    stray.start, stray.got = stray.start + 10, [[0, 0, 0, ""]]
+
+
+def chosen_reroute_too_late(record: Record) -> None:
+    call = next(iter(rerouted(record).reroutes.values()))
+    record.calls.append(replace(call, http=409, answer={"code": "decided"}))
+
+
 FORGERIES: dict[str, list[Forgery]] = {
-    "right_bytes": [wrong_byte, short_flow],
+    "right_bytes": [wrong_byte, reroute_ignored, short_flow],
     "right_checksums": [wrong_checksum, versions_joined],
     "readers_are_served": [lease_ended_under_a_reader, read_needed_a_quorum],
     "each_flow_once": [flow_twice],
@@ -266,6 +293,7 @@ FORGERIES: dict[str, list[Forgery]] = {
     "copies_stay_sound": [bad_copy_hidden],
     "release_is_final": [release_undone, released_early, complete_coflow_expired],
     "quotas_hold": [quota_passed],
+    "reroutes_hold": [former_receiver_serves, chosen_reroute_too_late],
     "keys_keep_out": [stranger_let_in],
     "hosts_end_clean": [bytes_left_behind],
 }
@@ -274,6 +302,7 @@ FORGERIES: dict[str, list[Forgery]] = {
 def sample(record: Record) -> Record:
     """The few coflows that the forgeries touch, so that judging each copy is quick."""
     ids = {"", plain(record).calls[0].id, plain(record, opened=True).calls[0].id}
+    ids.add(rerouted(record).calls[0].id)
     ids.add(next(call.id for call in record.calls if call.stranger))
     ids.add(
         next(

@@ -128,6 +128,7 @@ COFLOW_RULES: list[Callable[[Coflow], Findings]] = [
     rules.never_forgotten,
     rules.failures_have_causes,
     rules.release_is_final,
+    rules.reroutes_hold,
     rules.keys_keep_out,
 ]
 RECORD_RULES: list[Callable[[Record], Findings]] = [

@@ -86,7 +86,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--bulk",
         type=float,
         default=0,
-        help="coflows of about 100 MB, for each 23 others",
+        help="coflows of about 100 MB, for each 26 others",
     )
     parser.add_argument(
         "--wide", type=float, default=0, help="the same, of up to 7,200 flows"

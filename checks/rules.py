@@ -10,6 +10,8 @@ from .sources import VERSIONS, digest, expected, flows_of
 SOURCE_CODES = ("source_missing", "source_changed")
 # The time for a release to reach every host that is up.
 SPREAD_S = 10
+# The same for a reroute, when nothing is in its way.
+FENCE_S = 2
 # The judge works out the checksums of flows up to this size. Longer ones must agree with each other.
 SUMMED_BYTES = 4 << 20
 # No disk of the check holds this much.
@@ -227,7 +229,11 @@ def one_admission(coflow: Coflow) -> Findings:
 
 def never_forgotten(coflow: Coflow) -> Findings:
     for call in coflow.calls:
-        if call.start < coflow.admitted_at or call.op == "ready":
+        if (
+            call.start < coflow.admitted_at
+            or call.op == "ready"
+            or call in coflow.strays
+        ):
             continue
         if call.code in (
             "not_found",
@@ -287,6 +293,39 @@ def release_is_final(coflow: Coflow) -> Findings:
         stale = call.start > released + SPREAD_S and not lagging
         if not call.answer["released"] and (stale or call.op == "release"):
             yield call, "not released, after a release"
+
+
+def reroutes_hold(coflow: Coflow) -> Findings:
+    for call in coflow.tries("reroute"):
+        chosen = call.batch in coflow.reroutes
+        if call.code == "decided" and (chosen or coflow.completed_at == NEVER):
+            yield call, "refused as too late, though it was chosen or nothing completed"
+        if call.code in ("conflict", "bad_manifest"):
+            yield call, f"a sound reroute gave {call.answer}"
+    for call in coflow.strays:
+        told_at = max(c.end for c in coflow.reroutes.values()) + FENCE_S
+        hindered = any(
+            fault.start < call.end and fault.end + SPREAD_S > told_at - FENCE_S
+            for fault in coflow.record.faults
+            if fault.kind in ("cut", "nuisance") or call.host in fault.hosts
+        )
+        if call.got and call.start > told_at and not hindered:
+            yield call, "a former receiver still serves the flow"
+    for call in coflow.tries("flows"):
+        for stock in call.answer.get("receivers", []):
+            listed = [
+                (run["batch"], run["index"] + n * run["stride"])
+                for run in stock["saved"] + stock["missing"]
+                for n in range(run["count"])
+            ]
+            own = [
+                at for at, flow in coflow.flows.items() if flow["to"] == stock["host"]
+            ]
+            if (
+                stock["flows"] != len(own)
+                or sorted(listed) != sorted(own) * stock["answered"]
+            ):
+                yield call, f"not the flows of host {stock['host']}: {stock}"
 
 
 def keys_keep_out(coflow: Coflow) -> Findings:

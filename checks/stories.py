@@ -5,7 +5,9 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
+from . import reroutes
 from .client import Client, new_id
 from .manifests import Manifests
 from .record import Call, Json
@@ -27,12 +29,14 @@ class Story:
         self.make = Manifests(root, client.hosts, self.rng)
         self.flows: dict[int, list[Json]] = {}
         self.admitted = self.abandoned = False
+        # Flows of batch 0 that a reroute took from these receivers.
+        self.taken: dict[int, int] = {}
         self.terms = {"label": f"étape <{seed}>"} | self.rng.choice(
             [LONG_LEASE] * 2 + [{}]
         )
 
     def run(self, bulk: float, wide: float) -> None:
-        """The weights are those of large and of wide coflows, against about 23 for the rest."""
+        """The weights are those of large and of wide coflows, against about 26 for the rest."""
         plots = {
             self.bulk: bulk,
             self.wide: wide,
@@ -41,6 +45,7 @@ class Story:
             self.brief: 6,
             self.in_batches: 4,
             self.twice: 2,
+            self.rerouted: 3,
             self.cancelled: 2,
             self.visited: 1,
             self.refused: 1,
@@ -60,6 +65,11 @@ class Story:
         if self.abandoned:
             return
         self.read()
+        for host, index in self.taken.items():
+            request, tag = {"index": index, "offset": 0}, "former receiver"
+            self.client.settle(
+                Call("read", host, self.id, 0, request, tag=tag), roam=False
+            )
         self.ask_around(1)
         together(lambda: self.client.ask("release", self.id), lambda: self.read(most=1))
         if self.admitted and self.rng.random() < 0.2:
@@ -116,6 +126,47 @@ class Story:
         if self.rng.random() < 0.3:
             self.add(9)
 
+    def rerouted(self) -> None:
+        """Goes on without hosts that are in trouble, and without some that are not."""
+        batch, is_open = self.make.batch(), self.rng.random() < 0.5
+        self.submit({"open": True} if is_open else batch)
+        if is_open and self.admitted:
+            added = self.client.ask("add", self.id, batch).http == 200
+            self.flows[0] = flows_of(batch) * added
+        flows, spares = self.flows.get(0, []), set(self.client.hosts)
+        for number in range(self.rng.randint(1, 3) if flows else 0):
+            status = self.client.ask(
+                self.rng.choice(["watch", "status"]), self.id
+            ).answer
+            troubled = [trouble["host"] for trouble in status.get("troubles", [])]
+            lost = self.rng.choice(
+                troubled or [self.rng.choice(flows)[self.rng.choice(["from", "to"])]]
+            )
+            spares -= {lost}
+            if not spares:
+                break
+            reroute = reroutes.draw(
+                batch, flows, lost, self.rng.choice(sorted(spares)), self.rng
+            )
+            ask = partial(self.client.ask, "reroute", self.id, reroute, number)
+            together(*[ask] * self.rng.choice([1, 1, 2]))
+            if (answer := ask()).http != 200:
+                # A failed coflow may have taken the reroute, or not.
+                flows = flows if answer.code == "decided" else []
+                break
+            before, flows = flows, reroutes.rerouted(batch, flows, reroute)
+            self.taken |= {
+                a["to"]: n
+                for n, (a, b) in enumerate(zip(before, flows))
+                if a["to"] != b["to"]
+            }
+        if self.admitted:
+            if flows:
+                self.client.ask("flows", self.id)
+            self.client.ask("seal", self.id)
+            # Until the verdict, a flow may still be the one that a former sender sent.
+            self.flows[0] = flows if self.wait() == "complete" else []
+
     def cancelled(self) -> None:
         self.whole()
         together(self.drop, self.wait, self.wait)
@@ -171,14 +222,15 @@ class Story:
         if self.client.ask("add", self.id, batch, number).http == 200:
             self.flows[number] = flows_of(batch)
 
-    def wait(self) -> None:
+    def wait(self) -> str:
         while time.time() < self.client.give_up:
             call = self.client.ask("wait", self.id)
-            if call.answer.get("state") not in ("open", "running"):
-                return
+            if (state := str(call.answer.get("state"))) not in ("open", "running"):
+                return state
             for holdup in call.answer.get("holdups", []):
                 if holdup["cause"] == "late_source":
                     self.client.once(Call("ready", holdup["host"], self.id), 1.0)
+        return "running"
 
     def ask_around(self, count: int) -> None:
         for host in self.rng.sample(
