@@ -145,6 +145,14 @@ class Coflow:
                     return True
         return False
 
+    def stand_in_may_clash(self, at: float) -> bool:
+        """Whether a receiver that has restarted was offered other bytes by a stand-in."""
+        moved = any(call.request["senders"] for call in self.tries("reroute"))
+        receivers = {flow["to"] for flow in self.named()}
+        return moved and any(
+            self.suffered(host, at, "down", "disk", "machine") for host in receivers
+        )
+
     def impossible(self) -> bool:
         paths = [
             f.get("path", "") for c in self.tries("submit") for f in flows_of(c.request)

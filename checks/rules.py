@@ -30,8 +30,6 @@ def right_bytes(coflow: Coflow) -> Findings:
             if flow is None:
                 yield call, f"flow {batch}/{index} was never admitted"
                 continue
-            if call.version and digests.setdefault(key, call.version) != call.version:
-                yield call, f"one version of flow {batch}/{index} had two digests"
             if key not in known:
                 count = VERSIONS if flow.get("path", "").endswith("/changing") else 1
                 versions = [
@@ -68,6 +66,8 @@ def right_checksums(coflow: Coflow) -> Findings:
                     continue
                 version = tails.index(hashed)
             key = batch, index, version
+            if call.version and digests.setdefault(key, call.version) != call.version:
+                yield call, f"one version of flow {batch}/{index} had two digests"
             if key not in known:
                 data = expected(flow, version)
                 known[key] = crc32c(data) if len(data) <= SUMMED_BYTES else crc
@@ -273,6 +273,7 @@ def failures_have_causes(coflow: Coflow) -> Findings:
             fair = coflow.rationed()
         elif code in SOURCE_CODES:
             short = code == "source_changed" and coflow.overstated()
+            short |= code == "source_changed" and coflow.stand_in_may_clash(at)
             fair = short or coflow.impossible() or coflow.source_may_be_gone(at)
         else:
             fair = code in ("no_space", "source_forbidden") and coflow.impossible()
