@@ -4,18 +4,27 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use tagflow_protocol::{Checksums, FlowKey};
+use tagflow_protocol::{Checksums, FlowKey, Nanos, SECOND};
 use tagflow_store::Reader;
 
-use super::{Mail, Mailer, tuning};
+use super::{Mail, Mailer, clock, tuning};
 
-/// Enough that a long flow holds up no short one for long.
-const MOST_THREADS: usize = 4;
+/// So many work at once, and more if the queue has not moved for a while, as behind a disk that hangs.
+const THREADS: usize = 4;
+const MOST_THREADS: usize = 32;
+const WHILE: Nanos = SECOND;
+
+#[derive(Default)]
+struct Queue {
+    /// The control plane asks for each copy once at a time.
+    waiting: VecDeque<FlowKey>,
+    threads: usize,
+    moved_at: Nanos,
+}
 
 #[derive(Clone)]
 pub struct Rereads {
-    /// The copies that wait, each at most once, and how many threads there are.
-    queue: Arc<Mutex<(VecDeque<FlowKey>, usize)>>,
+    queue: Arc<Mutex<Queue>>,
     reader: Reader,
     mailer: Mailer,
     boot: u64,
@@ -34,9 +43,10 @@ impl Rereads {
 
     /// A [`Mail::Reread`] follows.
     pub fn start(&self, key: FlowKey) {
-        let (waiting, threads) = &mut *self.queue.lock().unwrap();
+        let Queue { waiting, threads, moved_at } = &mut *self.queue.lock().unwrap();
         waiting.push_back(key);
-        if *threads < MOST_THREADS {
+        if *threads < THREADS || (*threads < MOST_THREADS && *moved_at + WHILE < clock::now()) {
+            *moved_at = clock::now();
             let (this, builder) = (self.clone(), thread::Builder::new().name("reread".into()));
             *threads += usize::from(builder.spawn(move || this.serve()).is_ok());
         }
@@ -58,9 +68,10 @@ impl Rereads {
     }
 
     fn next(&self) -> Option<FlowKey> {
-        let (waiting, threads) = &mut *self.queue.lock().unwrap();
-        *threads -= usize::from(waiting.is_empty());
-        waiting.pop_front()
+        let mut queue = self.queue.lock().unwrap();
+        queue.threads -= usize::from(queue.waiting.is_empty());
+        queue.moved_at = clock::now();
+        queue.waiting.pop_front()
     }
 
     fn report(&self, key: FlowKey, sums: Option<Checksums>) {
