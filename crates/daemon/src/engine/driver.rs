@@ -16,6 +16,7 @@ use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
 use super::hub::{Hub, Outside, State};
 use super::limits::Limits;
+use super::lines::Lines;
 use super::node::{Lasting, Node};
 use super::rereads::Rereads;
 use super::rota::{Rota, Timing};
@@ -180,8 +181,11 @@ impl Driver {
         let transport = Transport::new(outside.host, self.transport.clone(), random());
         let state = State::new(transport);
         let rota = Rota::new(workers, self.timing);
+        let burst = self.transport.time_of(self.transport.burst_bytes.into());
+        let (lines, realtime) = (Lines::new(lanes.max(2), burst), lasting.ration.is_some());
         let hub = Arc::new_cyclic(|hub| {
-            let waiters = Waiters::new(hub.clone(), lanes, sockets.clone(), roots.clone());
+            let waiters =
+                Waiters::new(hub.clone(), lines, realtime, sockets.clone(), roots.clone());
             Hub::new(outside.clone(), recovered.store, waiters, state, rota)
         });
         let rereads = Rereads::new(hub.store.reader(), outside.mailer.clone(), recovered.boot);

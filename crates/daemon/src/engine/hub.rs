@@ -143,7 +143,7 @@ impl Hub {
             }
         }
         let outlook = Outlook {
-            burst: (state.transport.next_burst()).filter(|_| self.waiters.has_room()),
+            burst: (state.transport.next_burst()).map(|at| at.max(self.waiters.full_until())),
             timer: state.transport.next_deadline(),
             control: state.control_due(),
         };

@@ -16,6 +16,7 @@ mod driver;
 mod hub;
 mod letters;
 mod limits;
+mod lines;
 mod mail;
 mod node;
 mod rereads;

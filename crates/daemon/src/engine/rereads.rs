@@ -43,7 +43,11 @@ impl Rereads {
 
     /// A [`Mail::Reread`] follows.
     pub fn start(&self, key: FlowKey) {
-        let Queue { waiting, threads, moved_at } = &mut *self.queue.lock().unwrap();
+        let Queue {
+            waiting,
+            threads,
+            moved_at,
+        } = &mut *self.queue.lock().unwrap();
         waiting.push_back(key);
         if *threads < THREADS || (*threads < MOST_THREADS && *moved_at + WHILE < clock::now()) {
             *moved_at = clock::now();

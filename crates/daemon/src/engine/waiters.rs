@@ -1,109 +1,122 @@
 //! The threads that send the bursts for which a worker would have to wait: on a source's disk, or
-//! on a full socket.
+//! on a full socket. [`super::lines`] says in which order.
 
-use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
 use tagflow_protocol::Nanos;
-use tagflow_protocol::transport::PATIENCE;
 
-use super::clock;
 use super::hub::Hub;
+use super::lines::Lines;
+use super::{clock, tuning};
 use crate::latch::Latch;
 use crate::net::{Job, Progress, Shipper, Sockets};
-use crate::source::{Roots, Wait};
+use crate::priority;
+use crate::source::{Obstacle, Roots, Wait};
 
 /// The most threads, those stuck in a read included.
 const MOST_THREADS: usize = 64;
+/// A thread with nothing to do ends after this long, unless it is the last.
+const LINGER: Duration = Duration::from_secs(2);
 
-/// The burst that a thread has in hand.
-struct Task {
-    thread: thread::ThreadId,
-    since: Nanos,
-    token: u64,
-    /// Its source has been set aside, and its thread replaced.
-    stuck: bool,
-}
-
-#[derive(Default)]
 struct Desk {
-    jobs: VecDeque<Job>,
-    tasks: Vec<Task>,
+    lines: Lines<Job>,
     idle: Vec<Thread>,
     threads: usize,
+    /// Threads that have a burst in hand.
+    busy: usize,
     closed: bool,
 }
 
 struct Shared {
     desk: Latch<Desk>,
-    queued: AtomicUsize,
+    full_until: AtomicU64,
     hub: Weak<Hub>,
+    realtime: bool,
 }
 
 pub struct Waiters {
     shared: Arc<Shared>,
-    wanted: usize,
     sockets: Arc<Sockets>,
     roots: Arc<Roots>,
 }
 
 impl Waiters {
-    pub fn new(hub: Weak<Hub>, wanted: usize, sockets: Arc<Sockets>, roots: Arc<Roots>) -> Self {
-        let (desk, queued) = Default::default();
+    pub fn new(
+        hub: Weak<Hub>,
+        lines: Lines<Job>,
+        realtime: bool,
+        sockets: Arc<Sockets>,
+        roots: Arc<Roots>,
+    ) -> Self {
+        let desk = Latch::new(Desk {
+            lines,
+            idle: Vec::new(),
+            threads: 0,
+            busy: 0,
+            closed: false,
+        });
+        let full_until = AtomicU64::new(0);
         Self {
-            shared: Arc::new(Shared { desk, queued, hub }),
-            wanted,
+            shared: Arc::new(Shared {
+                desk,
+                full_until,
+                hub,
+                realtime,
+            }),
             sockets,
             roots,
         }
     }
 
-    /// Starts one thread now, since a later start may be refused.
+    /// Starts a thread. Start one at once, since a later start may be refused.
     pub fn start(&self) -> io::Result<()> {
         let shared = self.shared.clone();
         let shipper = Shipper::new(&self.sockets, &self.roots, Wait::AsNeeded);
         let builder = thread::Builder::new().name("waiter".into());
-        builder.spawn(move || shared.serve(shipper))?;
         self.shared.desk.lock().threads += 1;
-        Ok(())
+        let spawned = builder.spawn(move || shared.serve(shipper)).map(drop);
+        spawned.inspect_err(|_| self.shared.desk.lock().threads -= 1)
     }
 
-    /// Without room, workers take no bursts: those would only queue here, out of order.
-    pub fn has_room(&self) -> bool {
-        self.shared.queued.load(Relaxed) < self.wanted
+    /// Until this time workers take no bursts: those would only queue here.
+    pub fn full_until(&self) -> Nanos {
+        self.shared.full_until.load(Relaxed)
     }
 
-    pub fn push(&self, job: Job) {
+    pub fn push(&self, hub: &Hub, job: Job) {
+        let (burst, now) = (job.burst, clock::now());
+        let obstacle = (job.source).obstacle(burst.source.part, burst.offset, burst.length);
         let mut desk = self.shared.desk.lock();
-        desk.jobs.push_back(job);
-        self.shared.queued.store(desk.jobs.len(), Relaxed);
-        let idle = desk.idle.pop();
+        (desk.lines).push(now, obstacle, (burst.rank, burst.source.token), job);
+        self.shared.publish(hub, &mut desk);
+        let idle = (desk.lines.openings(now) > 0).then(|| desk.idle.pop());
         drop(desk);
-        idle.inspect(|thread| thread.unpark());
+        idle.flatten().inspect(|thread| thread.unpark());
     }
 
-    /// Adds threads where too few are at work, and sets aside the sources of those that are stuck in
-    /// a read, so that a dead disk or mount stops only its own flows. Returns when to look again.
+    /// Adds threads where too few are at work, and pauses the sources of those that are stuck in a
+    /// read, so that a dead disk or mount stops only its own flows. Returns when to look again.
     pub fn look(&self, now: Nanos, hub: &Hub) -> Option<Nanos> {
         let mut desk = self.shared.desk.lock();
-        for task in desk.tasks.iter_mut() {
-            if !task.stuck && task.since + PATIENCE <= now {
-                task.stuck = true;
-                hub.lock().transport.set_stalled(now, task.token, true);
-            }
-        }
-        let stuck = desk.tasks.iter().filter(|task| task.stuck).count();
-        let short = desk.threads < (self.wanted + stuck).min(MOST_THREADS) && !desk.jobs.is_empty();
-        let busy = desk.tasks.len() > stuck || !desk.jobs.is_empty();
+        let next = desk.lines.look(now);
+        self.shared.publish(hub, &mut desk);
+        let openings = desk.lines.openings(now);
+        let short = (desk.busy + openings)
+            .min(MOST_THREADS)
+            .saturating_sub(desk.threads);
+        let still_idle = desk.idle.len().saturating_sub(openings);
+        let woken = desk.idle.split_off(still_idle);
         drop(desk);
-        if short && let Err(error) = self.start() {
+        woken.iter().for_each(Thread::unpark);
+        if let Err(error) = (0..short).try_for_each(|_| self.start()) {
             tracing::warn!(%error, "cannot start a thread to send");
         }
-        busy.then_some(now + PATIENCE / 2)
+        next
     }
 }
 
@@ -119,47 +132,72 @@ impl Drop for Waiters {
 }
 
 impl Shared {
-    fn serve(&self, mut shipper: Shipper) {
-        let me = thread::current();
-        loop {
-            let mut desk = self.desk.lock();
-            desk.idle.retain(|thread| thread.id() != me.id());
-            if desk.closed {
-                return;
+    /// Tells the workers and the transport what the lines now need. Returns whether that gives them
+    /// work.
+    fn publish(&self, hub: &Hub, desk: &mut Desk) -> bool {
+        let (now, until) = (clock::now(), desk.lines.full_until());
+        let before = self.full_until.swap(until, Relaxed);
+        let ordered = !desk.lines.orders.is_empty();
+        if ordered {
+            let mut state = hub.lock();
+            for (token, paused) in desk.lines.orders.drain(..) {
+                state.transport.set_stalled(now, token, paused);
             }
-            let Some(job) = desk.jobs.pop_front() else {
-                desk.idle.push(me.clone());
-                drop(desk);
-                shipper.cursor.close();
-                thread::park();
-                continue;
-            };
-            self.queued.store(desk.jobs.len(), Relaxed);
-            let token = job.burst.source.token;
-            desk.tasks.push(Task {
-                thread: me.id(),
-                since: clock::now(),
-                token,
-                stuck: false,
-            });
+            // The control plane's pass sets the time of the next look.
+            state.node_due = 0;
+        }
+        ordered || (until <= now && now < before)
+    }
+
+    fn serve(&self, mut shipper: Shipper) {
+        // The control plane may have been at an ordinary priority when it started this thread.
+        tuning::be_prompt(self.realtime);
+        let (me, mut done, mut lingered) = (thread::current(), None, false);
+        while let Some(hub) = self.hub.upgrade() {
+            let (mut desk, now) = (self.desk.lock(), clock::now());
+            desk.idle.retain(|thread| thread.id() != me.id());
+            if let Some(task) = done.take() {
+                desk.lines.finish(now, task);
+                desk.busy -= 1;
+            }
+            let next = (!desk.closed).then(|| desk.lines.take(now)).flatten();
+            let ends = next.is_none() && (desk.closed || (lingered && desk.threads > 1));
+            match next {
+                Some(_) => desk.busy += 1,
+                None if ends => desk.threads -= 1,
+                None => desk.idle.push(me.clone()),
+            }
+            let rings = self.publish(&hub, &mut desk);
             drop(desk);
-            // Workers may have stopped taking bursts for lack of room here.
-            self.hub
-                .upgrade()
-                .inspect(|hub| hub.outside.mailer.bell.ring());
-            let shipped = shipper.ship(&job, &Progress::default());
-            let mut desk = self.desk.lock();
-            let own = desk.tasks.iter().position(|task| task.thread == me.id());
-            let stuck = desk.tasks.swap_remove(own.expect("it was added")).stuck;
-            drop(desk);
-            let Some(hub) = self.hub.upgrade() else {
-                return;
-            };
-            hub.settle(&job, shipped, &shipper);
-            if stuck {
-                (hub.lock().transport).set_stalled(clock::now(), token, false);
+            if rings {
                 hub.outside.mailer.bell.ring();
             }
+            drop(hub);
+            let Some((task, job)) = next else {
+                shipper.cursor.close();
+                match (ends, lingered) {
+                    (true, _) => return,
+                    (_, true) => {
+                        shipper.rest();
+                        thread::park();
+                    }
+                    _ => thread::park_timeout(LINGER),
+                }
+                lingered = clock::now() >= now + LINGER.as_nanos() as Nanos;
+                continue;
+            };
+            let lowered = self.realtime && task.obstacle == Obstacle::Shreds;
+            if lowered {
+                let _ = priority::schedule(None, false);
+            }
+            let shipped = shipper.ship(&job, &Progress::default());
+            if lowered {
+                let _ = priority::schedule(Some(priority::DATA), false);
+            }
+            if let Some(hub) = self.hub.upgrade() {
+                hub.settle(&job, shipped, &shipper);
+            }
+            (done, lingered) = (Some(task), false);
         }
     }
 }

@@ -137,7 +137,7 @@ impl Worker {
         if !self.hub.settle(&job, shipped, &self.shipper)
             && let Some(burst) = errand.progress.take_over(job.burst)
         {
-            self.hub.waiters.push(Job { burst, ..job });
+            self.hub.waiters.push(&self.hub, Job { burst, ..job });
             let mut state = self.hub.lock();
             state.node_due = 0;
             self.hub.release(clock::now(), state);
@@ -183,7 +183,7 @@ fn take_errands(now: Nanos, hub: &Hub, state: &mut State) -> Vec<Errand> {
     }
     let (mut errands, mut taken) = (Vec::new(), 0);
     while taken < TAKE_BYTES
-        && hub.waiters.has_room()
+        && hub.waiters.full_until() <= now
         && let Some(burst) = state.transport.poll_burst(now)
     {
         taken += burst.length;

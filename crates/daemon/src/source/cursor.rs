@@ -5,12 +5,8 @@ use std::sync::Arc;
 
 use tagflow_protocol::request::Error;
 
-use super::opened::Run;
 use super::pinned::Pinned;
-use super::{Fault, Opened, Roots, Wait};
-
-/// A cursor that may not wait makes at most so many reads for one burst. Each may open a file.
-const MOST_PROMPT_RUNS: usize = 16;
+use super::{Fault, Obstacle, Opened, Roots, Wait};
 
 pub struct Cursor {
     roots: Arc<Roots>,
@@ -70,7 +66,8 @@ impl Cursor {
         guarded: bool,
     ) -> Result<(), Fault> {
         let mut runs = source.runs_from(at).iter();
-        if self.wait == Wait::Never && !is_prompt(runs.as_slice(), at + buffer.len() as u64) {
+        let bytes = at..at + buffer.len() as u64;
+        if self.wait == Wait::Never && source.obstacle_in(bytes) != Obstacle::Other {
             return Err(Fault::Busy);
         }
         while !buffer.is_empty() {
@@ -92,11 +89,4 @@ impl Cursor {
         }
         Ok(())
     }
-}
-
-/// Whether the runs up to `end` are few, and likely to be in memory.
-fn is_prompt(runs: &[Run], end: u64) -> bool {
-    let runs = runs.iter().take(MOST_PROMPT_RUNS);
-    runs.take_while(|run| run.file.seems_cached())
-        .any(|run| run.end >= end)
 }

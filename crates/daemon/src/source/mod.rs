@@ -19,7 +19,7 @@ use tagflow_protocol::request::{Code, Error};
 
 pub use confined::Confined;
 pub use cursor::Cursor;
-pub use opened::Opened;
+pub use opened::{Obstacle, Opened};
 pub use opener::{Opener, Wanted};
 pub use roots::Roots;
 

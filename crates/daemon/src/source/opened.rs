@@ -8,6 +8,25 @@ use tagflow_protocol::io::SourceInfo;
 
 use super::pinned::Pinned;
 
+/// The work that a thread which may not wait does for one burst, and the most that is not
+/// [`Obstacle::Shreds`]. A run counts for 1, or about 5 us, and for more if its path is long.
+const PROMPT_WORK: usize = 32;
+const MOST_WORK: usize = 2_048;
+const PATH_BYTES_PER_WORK: usize = 128;
+
+/// What a burst has to wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    /// The device with this number.
+    Disk(u64),
+    /// It has many runs, each of which may have a file to open.
+    Fragments,
+    /// It has so many that they take a long time.
+    Shreds,
+    /// Nothing that its source knows of.
+    Other,
+}
+
 /// A source's bytes: its runs, joined.
 #[derive(Debug, Default)]
 pub struct Opened {
@@ -46,6 +65,28 @@ impl Opened {
     /// The runs from the one that has the byte `at`.
     pub(super) fn runs_from(&self, at: u64) -> &[Run] {
         &self.runs[self.runs.partition_point(|run| run.end <= at)..]
+    }
+
+    pub fn obstacle(&self, part: u32, offset: u64, length: u32) -> Obstacle {
+        let at = self.part(part).start.saturating_add(offset);
+        self.obstacle_in(at..at.saturating_add(length.into()))
+    }
+
+    pub(super) fn obstacle_in(&self, bytes: Range<u64>) -> Obstacle {
+        let (mut work, mut disk) = (0, None);
+        for run in self.runs_from(bytes.start) {
+            work += 1 + run.file.path.len() / PATH_BYTES_PER_WORK;
+            disk = disk.or((!run.file.seems_cached()).then(|| run.file.device()));
+            if run.end >= bytes.end || work > MOST_WORK {
+                break;
+            }
+        }
+        match disk {
+            _ if work > MOST_WORK => Obstacle::Shreds,
+            Some(device) => Obstacle::Disk(device),
+            None if work > PROMPT_WORK => Obstacle::Fragments,
+            None => Obstacle::Other,
+        }
     }
 
     pub fn info(&self) -> SourceInfo {

@@ -122,6 +122,10 @@ impl Pinned {
         }
     }
 
+    pub fn device(&self) -> u64 {
+        self.identity.0
+    }
+
     pub fn is_quiet(&self) -> bool {
         self.guard.is_some()
     }

@@ -14,6 +14,8 @@ pub struct Burst {
     pub offset: u64,
     pub length: u32,
     pub shape: Shape,
+    /// Its coflow's place in the link's order. The lowest is read from its disk first.
+    pub rank: u64,
 }
 
 /// One receiver's part of an opened source.

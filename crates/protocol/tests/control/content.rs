@@ -352,3 +352,17 @@ fn a_copy_that_cannot_be_proved_is_kept_until_another_is_saved() {
     cluster.sleep(SECOND);
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
 }
+
+#[test]
+fn a_copy_that_lost_bytes_before_it_was_whole_does_not_count() {
+    let mut cluster = Cluster::new(6);
+    cluster.network.cuts.insert((1, 2));
+    let id = cluster.id();
+    let ticket = cluster.ok(0, id, whole(shuffle(&[1], &[2]))).ticket;
+    let flow = FlowId { batch: 0, index: 0 };
+    let key = FlowKey { ticket, flow };
+    cluster.unreadable.insert(key);
+    cluster.on(2, |host, now| host.handle_damage(now, key));
+    assert_eq!(outcome(&mut cluster, id), Ok(()));
+    assert_eq!(copies(&cluster), [1]);
+}

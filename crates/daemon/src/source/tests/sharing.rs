@@ -83,11 +83,16 @@ fn a_thread_that_may_not_wait_leaves_a_burst_of_many_extents_to_another() {
     let mut disk = Disk::under("/dev/shm".as_ref());
     disk.write("in/a", "x");
     let opened = disk
-        .open(disk.extents(&[("in/a", 0, None); 100], None), 1)
+        .open(disk.extents(&[("in/a", 0, None); 3_000], None), 1)
         .unwrap();
     let read = |wait, bytes| {
         Cursor::new(disk.roots.clone(), wait).read(&opened, 0, 0, &mut vec![0; bytes])
     };
+    let obstacles = [Obstacle::Other, Obstacle::Fragments, Obstacle::Shreds];
+    assert_eq!(
+        [10, 100, 3_000].map(|bytes| opened.obstacle(0, 0, bytes)),
+        obstacles
+    );
     assert!(!read(Wait::Never, 100).unwrap());
     assert!(read(Wait::AsNeeded, 100).unwrap());
 }

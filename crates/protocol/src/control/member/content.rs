@@ -35,6 +35,8 @@ pub struct Doubts {
     /// What senders now say of saved flows, until the flows' digests are known.
     pub claims: BTreeMap<FlowId, (FlowMeta, HostId)>,
     pub aside: BTreeMap<FlowId, Aside>,
+    /// Copies that lost bytes before they were whole, whatever the store says of their digests.
+    pub tainted: BTreeSet<FlowKey>,
     /// The copies that the driver is reading.
     pub rereading: BTreeSet<FlowKey>,
     /// When to try again to read the copies that are set aside, and the pause after that.
@@ -93,6 +95,7 @@ impl Content {
                 && doubts.unproven.is_empty()
                 && doubts.claims.is_empty()
                 && doubts.aside.is_empty()
+                && doubts.tainted.is_empty()
                 && doubts.rereading.is_empty()
         });
     }

@@ -4,7 +4,7 @@
 use super::Sender;
 use super::recent::Sent;
 use crate::transport::common::Common;
-use crate::transport::config::Config;
+use crate::transport::config::{Config, Policy};
 use crate::transport::pieces::Burst;
 use crate::transport::progress::Side;
 use crate::transport::queue::{Key, Pending};
@@ -178,6 +178,10 @@ impl Sender {
             offset: grant.offset,
             length: grant.length,
             shape: Shape::at(&common.config, 0),
+            rank: match common.config.policy {
+                Policy::FifoTiers if !grant.turn => common.coflows.uplink.rank_of(flow.place.slot),
+                _ => 0,
+            },
         }
     }
 

@@ -32,7 +32,17 @@ impl Member {
     }
 
     /// Takes a copy that has arrived, or was found on the disk. [`Member::settle`] must follow.
-    pub(super) fn receive(&mut self, flow: FlowId, copy: FlowCopy) {
+    pub(super) fn receive(&mut self, flow: FlowId, mut copy: FlowCopy) {
+        let (key, doubts) = (
+            self.key_of(flow).with_copy(copy.number),
+            &mut self.content.doubts,
+        );
+        if doubts
+            .as_mut()
+            .is_some_and(|doubts| doubts.tainted.remove(&key))
+        {
+            copy.sums = None;
+        }
         self.count(flow, Some(copy));
         let unproven = match copy.meta.stamp {
             Stamp::Doubted(_) => true,

@@ -42,12 +42,14 @@ impl Member {
         }
     }
 
-    /// A reader could not read this copy.
+    /// A reader could not read this copy, or its disk has failed.
     pub fn on_damage(&mut self, cx: &mut Context, key: FlowKey) {
         let flow = key.with_copy(0).flow;
         if let Some(copy) = self.copy_of(flow).filter(|copy| copy.number == key.copy()) {
             self.content.doubts().unjudged.insert(flow);
             self.reread(cx, flow, copy);
+        } else if self.copy_of(flow).is_none() {
+            self.content.doubts().tainted.insert(key);
         }
     }
 

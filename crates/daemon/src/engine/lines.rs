@@ -1,0 +1,313 @@
+//! The order in which bursts wait for whatever holds them up. See `journal/source-queues.md`.
+//!
+//! Each disk has a line of its own, in rank order, so a slow one delays no other. While a line that
+//! moves quickly is full, workers take no bursts, which would only queue there. Behind a slow one
+//! that would idle the link, so its sources are paused instead, and their credit goes to others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tagflow_protocol::transport::PATIENCE;
+use tagflow_protocol::{MILLISECOND, Nanos};
+
+use crate::source::Obstacle;
+
+/// The most bursts of one line that are in hand, those stuck in a read included.
+const MOST_IN_HAND: usize = 16;
+/// One choice in this many ignores rank, so that everything waits a bounded time.
+const CHOICES_PER_TURN: u32 = 16;
+/// A resumed source needs about this long to get credit. Then the next may have its chance.
+const RESUME_PAUSE: Nanos = MILLISECOND;
+
+/// A burst that a thread has taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Task {
+    pub obstacle: Obstacle,
+    token: u64,
+    serial: u64,
+    since: Nanos,
+}
+
+struct Line<J> {
+    /// By rank and then in order of arrival, each with its source's token.
+    jobs: BTreeMap<(u64, u64), (u64, J)>,
+    tasks: Vec<Task>,
+    /// When a burst last left the line, and how long those in hand have lately taken.
+    moved_at: Nanos,
+    service: Nanos,
+    /// By rank and token, and where among them the next turn falls.
+    paused: BTreeSet<(u64, u64)>,
+    next_turn: (u64, u64),
+    /// When to resume more of them, and how many. That doubles until the line fills again.
+    resume_at: Nanos,
+    resumes: usize,
+    choices: [u32; 2],
+}
+
+pub struct Lines<J> {
+    lines: BTreeMap<Obstacle, Line<J>>,
+    /// How many bursts of one line are read at once.
+    depth: usize,
+    /// A line that serves a burst in this time keeps the link at least half full.
+    quick: Nanos,
+    serial: u64,
+    /// Sources to pause (true) or resume, by token, in this order.
+    pub orders: Vec<(u64, bool)>,
+}
+
+impl<J> Line<J> {
+    fn new(now: Nanos) -> Self {
+        Self {
+            jobs: BTreeMap::new(),
+            tasks: Vec::new(),
+            moved_at: now,
+            service: 0,
+            paused: BTreeSet::new(),
+            next_turn: (0, 0),
+            resume_at: 0,
+            resumes: 1,
+            choices: [0; 2],
+        }
+    }
+
+    fn is_turn(&mut self, kind: usize) -> bool {
+        self.choices[kind] = (self.choices[kind] + 1) % CHOICES_PER_TURN;
+        self.choices[kind] == 0
+    }
+
+    /// How many bursts would be served before a new one of this rank.
+    fn ahead_of(&self, rank: u64) -> usize {
+        self.jobs.range(..=(rank, u64::MAX)).count()
+    }
+
+    fn stuck(&self, now: Nanos) -> impl Iterator<Item = &Task> {
+        self.tasks
+            .iter()
+            .filter(move |task| task.since + PATIENCE <= now)
+    }
+
+    /// How many more of its bursts may be taken. A read that hangs may be one file's fault, and is
+    /// not counted. Shreds are slow of their own accord.
+    fn openings(&self, now: Nanos, obstacle: Obstacle, depth: usize) -> usize {
+        let depth = match obstacle {
+            Obstacle::Shreds => 1,
+            _ => MOST_IN_HAND.min(depth + self.stuck(now).count()),
+        };
+        depth.saturating_sub(self.tasks.len()).min(self.jobs.len())
+    }
+}
+
+impl<J> Lines<J> {
+    /// `burst` is the time that one takes on the link.
+    pub fn new(depth: usize, burst: Nanos) -> Self {
+        Self {
+            lines: BTreeMap::new(),
+            depth,
+            quick: 2 * depth as Nanos * burst,
+            serial: 0,
+            orders: Vec::new(),
+        }
+    }
+
+    pub fn push(&mut self, now: Nanos, obstacle: Obstacle, (rank, token): (u64, u64), job: J) {
+        let line = self.lines.entry(obstacle).or_insert_with(|| Line::new(now));
+        if line.jobs.is_empty() && line.tasks.is_empty() {
+            line.moved_at = now;
+        }
+        self.serial += 1;
+        line.jobs.insert((rank, self.serial), (token, job));
+        if line.ahead_of(rank) >= self.depth && holds_until(obstacle, line, self.quick) <= now {
+            line.paused.insert((rank, token));
+            (line.resume_at, line.resumes) = (0, 1);
+            self.orders.push((token, true));
+        }
+    }
+
+    /// Until this time, workers should take no bursts.
+    pub fn full_until(&self) -> Nanos {
+        let full = (self.lines.iter()).filter(|(_, line)| line.jobs.len() >= self.depth);
+        let times = full.map(|(&obstacle, line)| holds_until(obstacle, line, self.quick));
+        times.max().unwrap_or(0)
+    }
+
+    /// How many bursts could be taken now.
+    pub fn openings(&self, now: Nanos) -> usize {
+        let lines = self.lines.iter();
+        lines
+            .map(|(&obstacle, line)| line.openings(now, obstacle, self.depth))
+            .sum()
+    }
+
+    pub fn take(&mut self, now: Nanos) -> Option<(Task, J)> {
+        let (depth, lines) = (self.depth, self.lines.iter_mut());
+        let open = lines.filter(|(obstacle, line)| line.openings(now, **obstacle, depth) > 0);
+        let (&obstacle, line) = open.min_by_key(|(_, line)| line.tasks.len())?;
+        let place = match line.is_turn(0) {
+            true => *line.jobs.keys().min_by_key(|place| place.1)?,
+            false => *line.jobs.keys().next()?,
+        };
+        let ((token, job), serial, since) = (line.jobs.remove(&place)?, place.1, now);
+        let task = Task {
+            obstacle,
+            token,
+            serial,
+            since,
+        };
+        line.tasks.push(task);
+        line.moved_at = now;
+        self.resume(now);
+        Some((task, job))
+    }
+
+    pub fn finish(&mut self, now: Nanos, task: Task) {
+        if let Some(line) = self.lines.get_mut(&task.obstacle) {
+            line.tasks.retain(|other| *other != task);
+            line.service = (3 * line.service + (now - task.since).min(PATIENCE)) / 4;
+        }
+        self.resume(now);
+    }
+
+    /// Pauses the sources whose reads hang. Returns when to look again.
+    pub fn look(&mut self, now: Nanos) -> Option<Nanos> {
+        for line in self.lines.values_mut() {
+            for token in line.stuck(now).map(|task| task.token).collect::<Vec<_>>() {
+                if line.paused.insert((0, token)) {
+                    self.orders.push((token, true));
+                }
+            }
+        }
+        self.resume(now);
+        let next = |line: &Line<J>| match line.resume_at > now && !line.paused.is_empty() {
+            true => Some(line.resume_at),
+            false => {
+                let moving = line.tasks.len() > line.stuck(now).count() || !line.jobs.is_empty();
+                moving.then_some(now + PATIENCE / 2)
+            }
+        };
+        self.lines.values().filter_map(next).min()
+    }
+
+    /// Resumes the best sources of each line that runs short of work.
+    fn resume(&mut self, now: Nanos) {
+        for line in self.lines.values_mut().filter(|line| line.resume_at <= now) {
+            let hung: Vec<_> = line.stuck(now).map(|task| task.token).collect();
+            let before = line.paused.len();
+            for _ in 0..line.resumes {
+                let ready = |source: &&(u64, u64)| !hung.contains(&source.1);
+                let Some(&best) = line.paused.iter().find(ready) else {
+                    break;
+                };
+                if line.ahead_of(best.0) > self.depth / 2 {
+                    break;
+                }
+                let mut chosen = best;
+                if line.is_turn(1) {
+                    chosen = *line
+                        .paused
+                        .range(line.next_turn..)
+                        .find(ready)
+                        .unwrap_or(&best);
+                    line.next_turn = (chosen.0, chosen.1 + 1);
+                }
+                line.paused.remove(&chosen);
+                self.orders.push((chosen.1, false));
+            }
+            if line.paused.len() < before {
+                (line.resume_at, line.resumes) =
+                    (now + RESUME_PAUSE, line.resumes.saturating_mul(2));
+            }
+        }
+        // A line that has been slow is remembered for as long as its work goes on.
+        self.lines.retain(|_, line| {
+            let idle = line.jobs.is_empty() && line.tasks.is_empty() && line.paused.is_empty();
+            !idle || now < line.moved_at + PATIENCE
+        });
+    }
+}
+
+/// For how long a line, if it is full, may keep workers from taking bursts.
+fn holds_until<J>(obstacle: Obstacle, line: &Line<J>, quick: Nanos) -> Nanos {
+    match obstacle {
+        // A full socket holds up every burst alike.
+        Obstacle::Other => line.moved_at + PATIENCE,
+        Obstacle::Shreds => 0,
+        _ if line.service <= quick => line.moved_at + quick,
+        _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagflow_protocol::{MICROSECOND, SECOND};
+
+    use super::*;
+
+    const BURST: Nanos = 100 * MICROSECOND;
+
+    /// Sources with ranks 1, 2 and so on, and each a disk's time for a burst. A link takes bursts of
+    /// the best that is not paused, 200 us after it resumes. Returns how many each gets in a second.
+    fn shares(disks: &[(u64, Nanos)]) -> Vec<u32> {
+        let mut lines = Lines::new(2, BURST);
+        let (mut ready_at, mut served) = (vec![0; disks.len()], vec![0; disks.len()]);
+        let mut running: Vec<(Nanos, Task, usize)> = Vec::new();
+        for now in (0..SECOND).step_by(BURST as usize) {
+            for (_, task, source) in running.extract_if(.., |task| task.0 <= now) {
+                lines.finish(now, task);
+                served[source] += 1;
+            }
+            let best = ready_at.iter().position(|&at| at <= now);
+            match best.filter(|_| lines.full_until() <= now) {
+                Some(source) if disks[source].1 == 0 => served[source] += 1,
+                Some(source) => {
+                    let disk = Obstacle::Disk(disks[source].0);
+                    lines.push(now, disk, (source as u64 + 1, source as u64), source);
+                }
+                None => {}
+            }
+            while let Some((task, source)) = lines.take(now) {
+                running.push((now + disks[source].1, task, source));
+            }
+            lines.look(now);
+            for (token, paused) in lines.orders.drain(..) {
+                ready_at[token as usize] = if paused { Nanos::MAX } else { now + 2 * BURST };
+            }
+        }
+        served
+    }
+
+    #[test]
+    fn a_slow_disk_is_kept_busy_in_rank_order_and_starves_nothing() {
+        let served = shares(&[(0, 10 * MILLISECOND); 5]);
+        assert!(served.iter().sum::<u32>() >= 195, "{served:?}");
+        assert!(
+            served[0] >= 150 && served.iter().all(|&bursts| bursts > 1),
+            "{served:?}"
+        );
+    }
+
+    #[test]
+    fn a_slow_or_dead_disk_leaves_the_link_to_the_others() {
+        let served = shares(&[
+            (0, 9 * SECOND),
+            (1, 10 * MILLISECOND),
+            (2, MILLISECOND),
+            (3, 0),
+        ]);
+        assert!(
+            served[1] >= 195 && served[2] >= 1_700 && served[3] >= 7_400,
+            "{served:?}"
+        );
+    }
+
+    #[test]
+    fn a_disk_that_nearly_keeps_up_keeps_the_link() {
+        let served = shares(&[(0, 3 * BURST), (1, 0)]);
+        assert!(served[0] >= 6_600 && served[1] == 0, "{served:?}");
+    }
+
+    #[test]
+    fn a_source_whose_read_hangs_stays_paused_and_its_disk_serves_the_others() {
+        let served = shares(&[(0, 9 * SECOND), (0, MILLISECOND)]);
+        // It takes a quarter of a second to tell.
+        assert!(served[1] >= 740, "{served:?}");
+    }
+}
