@@ -124,6 +124,10 @@ impl Classes {
     /// The coflows that have flows waiting, class by class.
     pub fn in_order(&self) -> impl Iterator<Item = Slot> {
         let next = |after: Option<Entry>| {
+            // This runs at every poll, and nearly always for one class.
+            if let [only] = &self.all[..] {
+                return after.is_none().then_some((Entry::default(), only));
+            }
             let heads = self.all.iter().filter_map(|lineup| {
                 let &(key, salt, slot) = lineup.order.first()?;
                 let band = self.band_at(lineup.class, lineup.bytes_led());
