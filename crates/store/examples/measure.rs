@@ -147,10 +147,13 @@ fn throughput(directory: &Path, name: &str, flows: u64, length: u64, senders: u6
     let rate =
         |(wall, cpu): (f64, f64)| format!("{:5.1} Gbps {:.2} s/GB", gb * 8.0 / wall, cpu / gb);
     let writing = rate(time(|| host.save(0, flows, length, senders)));
+    let kib_per_sync = flows * length / host.store.stats().syncs / 1024;
     let reading = rate(time(|| read(&host.store.reader(), flows, length)));
     drop(host);
     let recovery = time(|| drop(Host::open(directory))).0 * 1e3;
-    println!("{name:<14} write {writing}, read {reading}, recovery {recovery:.0} ms");
+    println!(
+        "{name:<14} write {writing} in {kib_per_sync} KiB a sync, read {reading}, recovery {recovery:.0} ms"
+    );
 }
 
 /// Each of `stores` stores syncs a record and then a small flow, over and over.
@@ -192,18 +195,16 @@ fn latency(directory: &Path, stores: usize) {
 fn hold_up(directory: &Path) {
     let mut host = Host::open(directory);
     host.save(0, 250_000, 100, 1);
-    let mut longest = |first: u64, beside: &dyn Fn(&Store)| {
+    let longest = |host: &mut Host, flows: std::ops::Range<u64>, discards: usize| {
         let wait = |flow| {
-            beside(&host.store);
+            (0..discards).for_each(|_| host.store.discard(Ticket { salt: 1, ..TICKET }));
             time(|| host.save(flow, 1, 1_000, 1)).0
         };
-        (first..first + 30_000).map(wait).fold(0.0, f64::max) * 1e3
+        flows.map(wait).fold(0.0, f64::max) * 1e3
     };
-    let unused = Ticket { salt: 1, ..TICKET };
-    let snapshots = longest(1 << 32, &|store| {
-        (0..200).for_each(|_| store.discard(unused))
-    });
-    let release = longest(2 << 32, &|store| store.discard(TICKET));
+    let snapshots = longest(&mut host, 1 << 32..(1 << 32) + 12_000, 400);
+    host.store.discard(TICKET);
+    let release = longest(&mut host, 2 << 32..(2 << 32) + 3_000, 0);
     println!("250,000 flows  hold up others for {snapshots:.1} ms, and {release:.1} when released");
 }
 

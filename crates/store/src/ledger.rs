@@ -8,8 +8,7 @@ use tagflow_protocol::FlowKey;
 
 use crate::Event;
 use crate::catalog::{Catalog, Change, Frame};
-use crate::changes::Unapplied;
-use crate::index::Target;
+use crate::index::{STEP_ITEMS, Target};
 use crate::space::Reclaim;
 use crate::volume::VolumeId;
 
@@ -23,6 +22,8 @@ pub struct Ledger {
     pub unjournaled: Vec<Option<Vec<u8>>>,
     /// The bytes of the frames that no copy has, which recovery would have to read.
     pub unjournaled_data_bytes: u64,
+    /// Records and discards that have left the queue and are not yet in the catalog, with their tokens.
+    pub unapplied: VecDeque<(Change<'static>, Option<u64>)>,
     /// How many records and discards are in the catalog, and how many are synced.
     pub changes_applied: u64,
     changes_synced: u64,
@@ -60,12 +61,19 @@ impl Ledger {
         }
     }
 
-    pub fn apply(&mut self, changes: Unapplied) {
-        for (change, token) in changes.list {
+    /// Gives the catalog a step's worth of the unapplied changes.
+    pub fn apply_some(&mut self) {
+        let (first, extents) = (self.changes_applied, self.catalog.index.extent_count);
+        while let Some((change, token)) = self.unapplied.pop_front() {
             self.record(change);
             self.changes_applied += 1;
             (self.tokens).extend(token.map(|token| (self.changes_applied, token)));
+            let removed = extents - self.catalog.index.extent_count;
+            if self.changes_applied - first + removed >= STEP_ITEMS as u64 {
+                return;
+            }
         }
+        self.unapplied = VecDeque::new();
     }
 
     /// Indexes a synced frame, and lists the flows that it makes whole.

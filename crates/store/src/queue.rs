@@ -68,6 +68,7 @@ pub struct Queue {
     tidy_due: Option<Instant>,
     pub tidying: bool,
     pub sweep_wanted: bool,
+    pub sweeping: bool,
     pub compaction_wanted: bool,
     pub compacting: bool,
     pub crew: Crew,
@@ -87,6 +88,7 @@ impl Queue {
             tidy_due: None,
             tidying: false,
             sweep_wanted: false,
+            sweeping: false,
             compaction_wanted: false,
             compacting: false,
             crew: Crew::default(),
@@ -201,7 +203,7 @@ impl Queue {
         let others = [
             self.next_write(now),
             compaction,
-            self.sweep_wanted.then_some(now),
+            (self.sweep_wanted && !self.sweeping).then_some(now),
             self.tidy_due.filter(|_| !self.tidying),
         ];
         (commits.into_iter().chain(upkeep).chain(others))
@@ -216,7 +218,7 @@ impl Queue {
     /// A commit or a write that is due, and moves only a few bytes.
     pub fn take_quick_job(&mut self, now: Instant, ledger: &Ledger) -> Option<Job> {
         let unapplied = &self.changes.unapplied;
-        if unapplied.has_discard || unapplied.bytes > QUICK_BYTES {
+        if !ledger.unapplied.is_empty() || unapplied.has_discard || unapplied.bytes > QUICK_BYTES {
             return None;
         }
         if let Some((_, volume)) = self.next_commit().filter(|(due, _)| *due <= now) {
@@ -261,7 +263,8 @@ impl Queue {
                 return Some(Job::Reclaim(volume, take(&mut seat.reclaims)));
             }
         }
-        if take(&mut self.sweep_wanted) {
+        if self.sweep_wanted && !self.sweeping {
+            (self.sweep_wanted, self.sweeping) = (false, true);
             return Some(Job::Sweep);
         }
         if let Some(volume) = self.next_compaction(now) {

@@ -3,13 +3,15 @@
 //! The latch is held only to tell the transport something, or to ask it. Reading, sealing, system
 //! calls, copies and all of control's work happen outside it.
 
+pub mod intake;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, MutexGuard, OnceLock};
 use std::thread::Thread;
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::io::{Burst, Fresh, kind};
-use tagflow_protocol::transport::{DataHeader, Transport};
+use tagflow_protocol::io::{Burst, kind};
+use tagflow_protocol::transport::Transport;
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
@@ -208,7 +210,10 @@ impl Hub {
                     from,
                     header,
                     bytes,
-                } => fills.extend(self.take_data(now, state, from, header, &batch.plain[bytes])),
+                } => {
+                    let (ends, bytes) = ((&self.store, &mut state.transport), &batch.plain[bytes]);
+                    fills.extend(intake::take_data(ends, now, from, header, bytes))
+                }
                 Item::Message { from, bytes } => match &batch.plain[bytes] {
                     bytes @ [kind::CONTROL, ..] => state.post(Post::Datagram(from, bytes.to_vec())),
                     bytes => {
@@ -224,21 +229,6 @@ impl Hub {
             }
         }
         fills
-    }
-
-    fn take_data<'a>(
-        &self,
-        now: Nanos,
-        state: &mut State,
-        from: HostId,
-        header: DataHeader,
-        bytes: &'a [u8],
-    ) -> Option<Fill<'a>> {
-        self.store.has_room().then_some(())?;
-        let length = bytes.len() as u32;
-        let Fresh { skip, piece } = state.transport.handle_data(now, from, header, length)?;
-        let new = &bytes[skip as usize..];
-        Some(self.store.append(piece, &new[..piece.length as usize]))
     }
 
     /// Passes on the disk's news, in its order. Returns whether there was any.
@@ -277,7 +267,8 @@ impl Hub {
             Shipped::Read => {
                 let (mut state, now) = (self.lock(), clock::now());
                 let (host, bytes) = (self.outside.host, shipper.last_read());
-                let fill = self.take_data(now, &mut state, host, job.burst.header, bytes);
+                let ends = (&self.store, &mut state.transport);
+                let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
                 self.release(now, state);
                 drop(fill);
             }

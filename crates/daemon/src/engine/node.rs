@@ -9,12 +9,12 @@ use tagflow_protocol::io::Output;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
 use tagflow_protocol::{FlowKey, MILLISECOND, Nanos};
-use tagflow_store::{Event, Fill};
+use tagflow_store::Event;
 use tokio::sync::oneshot;
 
 use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
-use super::hub::{Hub, Post, State};
+use super::hub::{Hub, Post, State, intake};
 use super::limits::Limits;
 use super::rereads::Rereads;
 use super::sources::Sources;
@@ -26,8 +26,6 @@ use crate::source::Wanted;
 
 /// The most mail in one pass, so that it starves nothing else.
 const MAIL_PER_PASS: usize = 256;
-/// The transport takes this many flows in one hold of the latch, which lasts about 30 us.
-const FLOWS_PER_HOLD: usize = 64;
 
 /// Why a boot ended.
 pub enum End {
@@ -196,41 +194,26 @@ impl Node {
             let discards = matches!(output, Output::Discard(_) | Output::DiscardFlow(_));
             match self.perform_at_once(hub, output) {
                 Some(work) if discards || !after_commands.is_empty() => after_commands.push(work),
-                Some(work) => drop(self.queue_for_disk(hub, work)),
+                Some(work) => drop(intake::queue(&hub.store, work)),
                 None => {}
             }
         }
         // A source that was opened at once has its member report.
         sizes.extend(self.speak(hub));
-        let (mut fills, reopens) = (Vec::new(), self.plane.port.reopens());
-        let most = if reopens { usize::MAX } else { FLOWS_PER_HOLD };
+        let mut fills = Vec::new();
         while self.plane.port.has_requests() || !sizes.is_empty() {
             let (mut state, now) = (hub.lock(), clock::now());
             (sizes.drain(..)).for_each(|bytes| state.transport.charge(now, bytes));
-            self.plane.port.exchange(now, &mut state.transport, most);
-            if reopens {
-                let work = after_commands.drain(..);
-                fills.extend(work.filter_map(|work| self.queue_for_disk(hub, work)));
-            }
+            let (ends, port) = ((&hub.store, &mut state.transport), &mut self.plane.port);
+            fills.extend(intake::exchange(ends, now, port, &mut after_commands));
             hub.release(now, state);
         }
         drop(fills);
         for work in after_commands {
-            self.queue_for_disk(hub, work);
+            intake::queue(&hub.store, work);
         }
         self.sources.flush();
         hub.store.commit();
-    }
-
-    fn queue_for_disk(&self, hub: &Hub, work: Output) -> Option<Fill<'static>> {
-        match work {
-            Output::Persist { key, value, token } => hub.store.persist(key, value, token),
-            Output::AppendEmpty(piece) => return Some(hub.store.append(piece, &[])),
-            Output::DiscardFlow(key) => hub.store.discard_flow(key),
-            Output::Discard(ticket) => hub.store.discard(ticket),
-            _ => unreachable!("it is not for the disk"),
-        }
-        None
     }
 
     /// Gives back the work that is for the disk.

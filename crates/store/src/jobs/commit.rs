@@ -1,6 +1,7 @@
 //! Brings one volume's copy of the journal up to date, and reports what waited for that.
 
 use std::mem::take;
+use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -18,10 +19,25 @@ use crate::{Error, segment, snapshot};
 const HOLE_SHARE: u64 = 32;
 
 /// Gives the catalog the records and discards that are queued.
-pub fn apply_queued(storage: &Storage, ledger: &mut Ledger) {
+pub fn apply_queued<'a>(
+    storage: &'a Storage,
+    mut ledger: MutexGuard<'a, Ledger>,
+) -> MutexGuard<'a, Ledger> {
     let changes = storage.queue.lock().changes.take();
     (storage.meters.buffered_bytes).fetch_sub(changes.bytes, Relaxed);
-    ledger.apply(changes);
+    match ledger.unapplied.is_empty() {
+        true => ledger.unapplied = changes.list.into(),
+        false => ledger.unapplied.extend(changes.list),
+    }
+    let count = ledger.changes_applied + ledger.unapplied.len() as u64;
+    loop {
+        ledger.apply_some();
+        if ledger.changes_applied >= count {
+            return ledger;
+        }
+        drop(ledger);
+        ledger = storage.ledger.lock_last();
+    }
 }
 
 /// Every piece with a number below `floor` is indexed.
@@ -29,7 +45,7 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     let (pool, free_bytes) = (&storage.pool, storage.free_bytes());
     let mut ledger = storage.ledger.lock();
     let was_awaited = ledger.changes_applied;
-    apply_queued(storage, &mut ledger);
+    ledger = apply_queued(storage, ledger);
     if floor > ledger.catalog.next_piece {
         let next_segment = ledger.catalog.next_segment;
         ledger.record(Change::Counters {

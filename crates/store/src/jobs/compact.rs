@@ -35,9 +35,14 @@ pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
     if let Some(Writer { id, end, .. }) = writer {
         ledger.catalog.space.place(id, Some(volume));
         ledger.record(Change::Segment { id, end });
-        moves.into_iter().for_each(|change| ledger.record(change));
+        let mut moves = moves.into_iter();
+        while moves.len() > 0 {
+            (moves.by_ref().take(STEP_ITEMS)).for_each(|change| ledger.record(change));
+            storage.meters.compactions.fetch_add(1, Relaxed);
+            drop(ledger);
+            ledger = storage.ledger.lock_last();
+        }
         ledger.catalog.space.close(id);
-        storage.meters.compactions.fetch_add(1, Relaxed);
     }
     let more = ledger.catalog.space.is_worth_compacting();
     let mut queue = storage.settle(ledger);

@@ -44,7 +44,7 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
 /// Frees what large discards have left in the index.
 pub fn sweep(storage: &Storage) {
     while storage.ledger.lock_last().catalog.sweep() && !storage.stopped.load(Relaxed) {}
-    drop(storage.settle(storage.ledger.lock()));
+    storage.settle(storage.ledger.lock()).sweeping = false;
 }
 
 pub fn tidy(storage: &Storage) {

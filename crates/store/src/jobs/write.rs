@@ -47,14 +47,14 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     let (contents, mut places) = (contents.flatten(), Vec::new());
     let ended = contents.is_some();
     let mut ledger = storage.ledger.lock();
+    if load.awaits > ledger.changes_applied {
+        ledger = super::commit::apply_queued(storage, ledger);
+    }
     if let Some(writer) = &writer {
         ledger.catalog.space.place(writer.id, Some(volume));
         ledger.catalog.extend_segment(writer.id, writer.end);
     }
     if let Some(Contents { tables, pieces }) = contents {
-        if load.awaits > ledger.changes_applied {
-            super::commit::apply_queued(storage, &mut ledger);
-        }
         let (segment, end) = writer.as_ref().map_or((0, 0), |w| (w.id, w.end));
         let (mut start, mut events) = (end - load.frame_bytes() as u32, Vec::new());
         for (image, table) in load.images.iter().zip(tables) {

@@ -1,5 +1,6 @@
 //! Faults that other shuffle services have had, on real processes.
 
+mod disks;
 mod room;
 mod storage;
 mod unwritable;

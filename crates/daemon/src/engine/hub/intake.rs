@@ -1,0 +1,172 @@
+//! Where the transport meets the store. The caller holds the transport's latch, and drops what it
+//! gets back once that is free.
+
+use tagflow_protocol::io::{Fresh, Output};
+use tagflow_protocol::transport::{DataHeader, Port, Transport};
+use tagflow_protocol::{HostId, Nanos};
+use tagflow_store::{Fill, Store};
+
+/// The transport takes this many flows in one hold of the latch, which lasts about 30 us.
+const FLOWS_PER_HOLD: usize = 64;
+
+/// Data that the store has no memory for is dropped unseen, and so is granted again.
+pub fn take_data<'a>(
+    (store, transport): (&Store, &mut Transport),
+    now: Nanos,
+    from: HostId,
+    header: DataHeader,
+    bytes: &'a [u8],
+) -> Option<Fill<'a>> {
+    store.has_room().then_some(())?;
+    let Fresh { skip, piece } = transport.handle_data(now, from, header, bytes.len() as u32)?;
+    let new = &bytes[skip as usize..];
+    Some(store.append(piece, &new[..piece.length as usize]))
+}
+
+/// Gives the transport some of control's commands. If flows that they drop may come again, the
+/// `work` with their discards is queued before the transport can take a new byte of them.
+pub fn exchange(
+    (store, transport): (&Store, &mut Transport),
+    now: Nanos,
+    port: &mut Port,
+    work: &mut Vec<Output>,
+) -> Vec<Fill<'static>> {
+    if !port.reopens() {
+        port.exchange(now, transport, FLOWS_PER_HOLD);
+        return Vec::new();
+    }
+    port.exchange(now, transport, usize::MAX);
+    (work.drain(..).filter_map(|work| queue(store, work))).collect()
+}
+
+pub fn queue(store: &Store, work: Output) -> Option<Fill<'static>> {
+    match work {
+        Output::Persist { key, value, token } => store.persist(key, value, token),
+        Output::AppendEmpty(piece) => return Some(store.append(piece, &[])),
+        Output::DiscardFlow(key) => store.discard_flow(key),
+        Output::Discard(ticket) => store.discard(ticket),
+        _ => unreachable!("it is not for the disk"),
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::{Receiver, channel};
+    use std::time::Duration;
+
+    use tagflow_protocol::io::SourceRef;
+    use tagflow_protocol::transport::{Config, Outgoing, Policy, Profile};
+    use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
+    use tagflow_store::{Event, Options, Span};
+
+    use super::*;
+
+    const LENGTH: u64 = 1_000;
+    const KEY: FlowKey = FlowKey {
+        ticket: Ticket {
+            micros: 1,
+            host: 0,
+            salt: 0,
+        },
+        flow: FlowId { batch: 0, index: 0 },
+    };
+
+    /// A host that sends a flow to itself.
+    struct Host {
+        store: Store,
+        transport: Transport,
+        wakes: Receiver<()>,
+        _dir: tempfile::TempDir,
+    }
+
+    impl Host {
+        fn new(options: Options) -> Self {
+            let (dir, (wake, wakes)) = (tempfile::tempdir().unwrap(), channel());
+            let notify = move || wake.send(()).unwrap_or_default();
+            let (store, _) = Store::open(&[dir.path()], options, notify).unwrap();
+            let config = Config::new(Policy::FifoTiers, 125_000_000, 8_972);
+            let mut transport = Transport::new(0, config, 1);
+            let profile = Profile {
+                ticket: KEY.ticket,
+                basis: Default::default(),
+                tenant: 0,
+                size: None,
+                senders: 1,
+                receivers: 1,
+                mesh: false,
+            };
+            transport.open(0, profile);
+            transport.allow(0, KEY.ticket, u64::MAX);
+            Self {
+                store,
+                transport,
+                wakes,
+                _dir: dir,
+            }
+        }
+
+        /// Offers the flow, and takes its data. Returns whether that went to the store.
+        fn send(&mut self, byte: u8) -> bool {
+            let (length, stamp) = (LENGTH, Stamp::Quiet(7));
+            let flow = Outgoing {
+                key: KEY,
+                to: 0,
+                meta: FlowMeta { length, stamp },
+                source: SourceRef { token: 0, part: 0 },
+                receiver_load: None,
+            };
+            self.transport.cancel(KEY);
+            self.transport.send(0, flow);
+            while let Some((_, bytes)) = self.transport.poll_datagram(0) {
+                self.transport.handle_datagram(0, 0, &bytes);
+            }
+            let header = self.transport.poll_burst(0).unwrap().header;
+            let bytes = [byte; LENGTH as usize];
+            take_data((&self.store, &mut self.transport), 0, 0, header, &bytes).is_some()
+        }
+
+        fn wait_for(&self, wanted: impl Fn(&Event) -> bool) {
+            while !self.store.poll().iter().any(&wanted) {
+                self.wakes.recv_timeout(Duration::from_secs(60)).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn a_discard_takes_no_byte_that_comes_after_its_flow_was_forgotten() {
+        let (mut host, mut port) = (Host::new(Options::default()), Port::default());
+        let is_saved = |event: &Event| matches!(event, Event::Saved(_));
+        assert!(host.send(1));
+        host.wait_for(is_saved);
+        port.forget(KEY);
+        let mut work = vec![Output::DiscardFlow(KEY)];
+        exchange((&host.store, &mut host.transport), 0, &mut port, &mut work);
+        // Another worker takes the new bytes before control can go on.
+        assert!(host.send(2));
+        host.wait_for(is_saved);
+        work.into_iter()
+            .for_each(|work| drop(queue(&host.store, work)));
+        host.store.persist(Vec::new(), None, Some(0));
+        host.store.commit();
+        host.wait_for(|event| matches!(event, Event::Persisted(_)));
+
+        let (key, offset, length) = (KEY, 0, LENGTH);
+        let read = host.store.reader().read(&[Span {
+            key,
+            offset,
+            length,
+        }]);
+        assert_eq!(read.unwrap().concat(), [2; LENGTH as usize]);
+    }
+
+    #[test]
+    fn data_that_the_store_has_no_memory_for_is_not_counted_as_received() {
+        let mut host = Host::new(Options {
+            buffer_bytes: 0,
+            ..Options::default()
+        });
+        assert!(!host.send(1));
+        assert_eq!(host.transport.counters().bytes_received, 0);
+    }
+}
