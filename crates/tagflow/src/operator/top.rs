@@ -142,13 +142,16 @@ fn table(queue: &[Queued]) -> String {
     for entry in queue {
         let id = entry.coflow.map_or("?".into(), |id| id.to_string());
         let (flows, idle) = (entry.flows.to_string(), format!("{:.0} ms", entry.idle_ms));
+        let priority = (entry.priority != 0).then(|| format!("[priority {}]", entry.priority));
+        let overdue = entry.overdue.then(|| "[overdue]".into());
+        let notes = [priority, overdue, entry.label.clone()];
         text += &row([
             &id,
             &flows,
             &bytes(entry.bytes_left),
             &bytes(entry.bytes_moved),
             &idle,
-            entry.label.as_deref().unwrap_or(""),
+            &Vec::from_iter(notes.into_iter().flatten()).join(" "),
         ]);
         text.push('\n');
     }

@@ -1,6 +1,6 @@
 //! Small scenes, each of which one mechanism of the order decides.
 
-use std::num::NonZeroU16;
+use std::num::{NonZeroU16, NonZeroUsize};
 
 use tagflow_fabric::model::Racks;
 use tagflow_measure::report::{Conditions, Report};
@@ -8,7 +8,7 @@ use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload}
 use tagflow_protocol::transport::Policy;
 
 use super::simulate;
-use crate::{Grain, Options};
+use crate::{Grain, Mix, Options};
 
 const LINK_BYTES_PER_MS: u64 = 12_500;
 
@@ -129,6 +129,44 @@ fn stale_views_hide_that_a_stage_nears_its_end() {
 fn width_counts_against_a_stage_but_less_than_its_bottleneck() {
     assert!(!first_ends_first([mesh(8, 0.0, 500), mesh(1, 0.0, 800)]));
     assert!(first_ends_first([mesh(8, 0.0, 500), mesh(1, 0.0, 1800)]));
+}
+
+#[test]
+fn a_slow_hosts_bytes_count_for_more() {
+    let mix = Mix {
+        slow_hosts: NonZeroU16::new(9).map(|every| (every, 0.25)),
+        ..Mix::default()
+    };
+    // Both go to host 8. The first is smaller, but from the slow host 0.
+    let (slow, mut fast) = (mesh(1, 0.0, 300), mesh(1, 0.0, 600));
+    fast.senders[0].host = 1;
+    let options = Options {
+        mix,
+        ..Options::default()
+    };
+    // Behind the slow one, it would have three quarters of the link, and take 800 ms.
+    let [_, fast] = ends_ms([slow, fast], &options);
+    assert!(fast < 700.0, "{fast} ms");
+}
+
+#[test]
+fn a_tenant_or_a_priority_lets_a_large_stage_keep_half_of_its_links_or_all() {
+    let (tenants, urgent_every) = (NonZeroUsize::new(2), NonZeroUsize::new(2));
+    for (tenants, urgent_every, expected) in [(tenants, None, 1800.0), (None, urgent_every, 1000.0)]
+    {
+        let mix = Mix {
+            tenants,
+            urgent_every,
+            ..Mix::default()
+        };
+        let options = Options {
+            mix,
+            ..Options::default()
+        };
+        // By rank alone, the smaller would end at 800 ms.
+        let [large, small] = ends_ms([mesh(8, 0.0, 1000), mesh(8, 0.0, 800)], &options);
+        assert!(large < 1.1 * expected && small > 1400.0, "{large}, {small}");
+    }
 }
 
 #[test]
