@@ -1,13 +1,13 @@
 //! Makes the jobs' calls, repeats them at other hosts, and records the answers.
 
-use tagflow_measure::history::{Cause, Coflow, Content, Event, Outcome};
+use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
     Caller, Code, Error, Request, RequestId, Response, Status, Verdict,
 };
 use tagflow_protocol::{FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
 
 use super::job::{Ask, Pauses, Phase, spread};
-use super::recorder::flow;
+use super::recorder::{content, flow};
 use super::{Alarm, Chaos};
 use crate::world::{Input, World};
 
@@ -118,7 +118,8 @@ impl Chaos<'_> {
     /// The client drops all that it was doing. It may release the coflow, or just vanish. If no
     /// lease would free a complete coflow, it comes back for it.
     pub(super) fn quit(&mut self, world: &mut World, number: usize) {
-        if self.jobs[number].phase >= Phase::Away {
+        // One that left in the middle of a reroute could not tell where to read.
+        if self.jobs[number].phase >= Phase::Away || self.jobs[number].phase == Phase::Rerouting {
             return;
         }
         for (id, call) in self.calls.extract_if(.., |_, call| call.job == number) {
@@ -149,6 +150,10 @@ impl Chaos<'_> {
     }
 
     pub(super) fn ask(&mut self, world: &mut World, number: usize, ask: Ask) {
+        if ask == Ask::Reroute && !self.draw_reroute(world, number) {
+            self.jobs[number].unanswered -= 1;
+            return self.advance(world, number);
+        }
         let host = match ask {
             Ask::Read(flow) => self.jobs[number].receiver_of(flow),
             _ => self.any_host(),
@@ -213,6 +218,11 @@ impl Chaos<'_> {
         let Some(call) = self.calls.remove(&id) else {
             return;
         };
+        if call.ask == Ask::Reroute
+            && let Err(answer) = self.note_reroute(world.now, call.job, &response)
+        {
+            self.wrong(world.now, &call, answer);
+        }
         let answered = match (response, call.ask) {
             (response, Ask::Sweep) => self.swept(world.now, &call, response),
             (Response::Status(status), _) => self.status(world.now, &call, status),
@@ -329,9 +339,22 @@ impl Chaos<'_> {
             world.input(call.host, Input::Damage(key));
             return false;
         }
+        let job = &self.jobs[call.job];
+        if replica.is_none() && (job.may_be_rerouted() || call.host != job.receiver_of(id)) {
+            // A former receiver has just deleted it.
+            return false;
+        }
         let whole = replica
             .filter(|replica| replica.held.prefix() == length && key.with_copy(0).flow == id);
         let version = whole.and_then(|replica| replica.version);
+        let is_stale = |version| version < job.oldest_versions[job.entry_of(id)];
+        if job.is_complete()
+            && job.phase > Phase::Waiting
+            && length > 0
+            && version.is_some_and(is_stale)
+        {
+            return self.wrong(world.now, call, "a former sender's bytes".into());
+        }
         let result = Ok(content(length, version));
         self.recorder.record(
             world.now,
@@ -357,6 +380,9 @@ impl Chaos<'_> {
             {
                 return false;
             }
+            (Code::Decided, Ask::Reroute) => return true,
+            (Code::WrongHost, Ask::Read(id)) if call.host != job.receiver_of(id) => return false,
+            (Code::WrongHost, Ask::Read(_)) if job.may_be_rerouted() => return true,
             (Code::Conflict, _) if job.rival.is_none() || job.admitted => {
                 return self.wrong(now, call, error.message);
             }
@@ -386,7 +412,7 @@ impl Chaos<'_> {
                 return true;
             }
             // A coflow that failed for overload gives the same error to every later batch.
-            (Code::Overloaded, Ask::Add(_)) if job.verdict.is_some() => return true,
+            (Code::Overloaded, Ask::Add(_) | Ask::Reroute) if job.verdict.is_some() => return true,
             (Code::Overloaded, Ask::Read(_))
                 if matches!(job.verdict, Some((_, Verdict::Failed(_)))) =>
             {
@@ -403,7 +429,7 @@ impl Chaos<'_> {
             }
             // The batch came too late, or the coflow has failed.
             (Code::Sealed, Ask::Add(part)) if !job.batches[part].added => return true,
-            (code, Ask::Add(_) | Ask::Seal)
+            (code, Ask::Add(_) | Ask::Reroute | Ask::Seal)
                 if !matches!(cause(&error), Cause::Other(_)) && code != Code::Expired =>
             {
                 return true;
@@ -474,15 +500,6 @@ impl Chaos<'_> {
                 );
             }
         }
-    }
-}
-
-/// Stands for a flow's bytes, which are those of one version of its source or else garbage.
-pub fn content(length: u64, version: Option<u32>) -> Content {
-    let digest = |version| if length == 0 { 0 } else { u64::from(version) };
-    Content {
-        length,
-        digest: version.map_or(u64::MAX, digest),
     }
 }
 

@@ -144,11 +144,10 @@ impl Chaos<'_> {
             live.filter(|(_, job)| (Phase::Submitting..Phase::Releasing).contains(&job.phase));
         let files = live.flat_map(|(number, job)| {
             let here = job
-                .stage
                 .senders
                 .iter()
                 .enumerate()
-                .filter(|sender| sender.1.host == host);
+                .filter(|sender| *sender.1 == host);
             here.map(move |(entry, _)| (number, entry))
         });
         let Some((number, entry)) = self.rng.choose_multiple(files, 1).pop() else {

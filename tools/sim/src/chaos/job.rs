@@ -1,12 +1,16 @@
 //! One client: its habits, its files, and what it asks for next.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use fastrand::Rng;
+use tagflow_measure::history::Event;
 use tagflow_measure::workload::Stage;
 use tagflow_protocol::request::{Call, Estimate, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos};
 
+use super::recorder::{content, flow};
+use super::reroutes::Attempt;
 use super::waits::Waits;
 use crate::shuffle;
 use crate::world::nanos;
@@ -20,6 +24,7 @@ pub enum Ask {
     Submit,
     /// By position in [`Job::batches`].
     Add(usize),
+    Reroute,
     Seal,
     Status,
     /// A status call that renews the lease, and is not repeated.
@@ -38,6 +43,7 @@ pub enum Phase {
     Unborn,
     Submitting,
     Adding,
+    Rerouting,
     Waiting,
     Reading,
     /// Reads again once the faults have done their worst.
@@ -74,7 +80,17 @@ pub struct Job<'a> {
     pub id: CoflowId,
     pub whole: bool,
     pub batches: Vec<Part>,
+    /// Who has each sender entry and each receiver entry, and the hosts that any were taken from.
+    pub senders: Vec<HostId>,
+    pub receivers: Vec<HostId>,
+    pub formers: BTreeSet<HostId>,
     pub files: Vec<File>,
+    /// By host and entry, the files of former senders and of one that may stand in.
+    pub other_files: BTreeMap<(HostId, usize), File>,
+    /// For each entry, the first version on its present sender.
+    pub oldest_versions: Vec<u32>,
+    pub reroutes: bool,
+    pub attempt: Option<Attempt>,
     pub phase: Phase,
     /// Tells the calls of this phase from those of earlier ones.
     pub phases_entered: u32,
@@ -129,7 +145,14 @@ impl<'a> Job<'a> {
             id: CoflowId([0; 16]),
             whole,
             batches: (0..entries).step_by(size).map(part).collect(),
+            senders: stage.senders.iter().map(|sender| sender.host).collect(),
+            receivers: stage.receivers.iter().map(|it| it.host).collect(),
+            formers: BTreeSet::new(),
             files: vec![File::default(); entries],
+            other_files: BTreeMap::new(),
+            oldest_versions: vec![0; entries],
+            reroutes: false,
+            attempt: None,
             phase: Phase::Unborn,
             phases_entered: 0,
             unanswered: 0,
@@ -161,13 +184,37 @@ impl<'a> Job<'a> {
         }
     }
 
-    pub fn lengths(&self, entry: usize) -> impl Iterator<Item = u64> {
-        let growth = self.files[entry].growth;
+    pub fn entry_of(&self, flow: FlowId) -> usize {
+        let part = self.batches.iter().find(|part| part.number == flow.batch);
+        part.expect("it is the job's").entries.start + flow.index as usize / self.receivers.len()
+    }
+
+    /// What an entry's flows hold, as the job that is `number` in its run has them on host `from`.
+    pub fn written(
+        &self,
+        number: usize,
+        entry: usize,
+        from: HostId,
+        receivers: &[HostId],
+    ) -> impl Iterator<Item = Event> {
+        let (first, file) = (self.first_flow(entry), self.file_on(from, entry));
+        let flows = (first.index..)
+            .zip(self.lengths(entry, file))
+            .zip(receivers);
+        flows.map(move |((index, length), &to)| Event::Written {
+            flow: flow(number, FlowId { index, ..first }),
+            from,
+            to,
+            content: content(length, Some(file.version)),
+        })
+    }
+
+    pub fn lengths(&self, entry: usize, File { growth, .. }: File) -> impl Iterator<Item = u64> {
         self.stage.sent_by(entry).map(move |length| length + growth)
     }
 
     pub fn receiver_of(&self, flow: FlowId) -> HostId {
-        self.stage.receivers[flow.index as usize % self.stage.receivers.len()].host
+        self.receivers[flow.index as usize % self.receivers.len()]
     }
 
     /// The call for `ask`, from the job that is `number` in its run.
@@ -191,6 +238,7 @@ impl<'a> Job<'a> {
                 number: self.batches[part].number,
                 batch: batch(part),
             },
+            Ask::Reroute => self.attempt.as_ref().expect("it was drawn").call.clone(),
             Ask::Seal => Call::Seal,
             Ask::Status | Ask::Renew => Call::Status,
             Ask::Wait => Call::Wait,
@@ -209,7 +257,12 @@ impl<'a> Job<'a> {
             Phase::Unborn => Phase::Submitting,
             Phase::Submitting if !self.admitted => Phase::Gone,
             Phase::Submitting if !self.whole => Phase::Adding,
-            Phase::Submitting | Phase::Adding => Phase::Waiting,
+            Phase::Submitting | Phase::Adding | Phase::Rerouting => {
+                match self.reroutes && rng.bool() && !self.may_be_rerouted() {
+                    true => Phase::Rerouting,
+                    false => Phase::Waiting,
+                }
+            }
             Phase::Waiting | Phase::Away if self.is_complete() => Phase::Reading,
             Phase::Reading if rng.bool() => Phase::Rereading,
             Phase::Reading if pauses.away.is_some() && !self.lapsed && rng.bool() => Phase::Away,
@@ -238,6 +291,17 @@ impl<'a> Job<'a> {
                 maybe(rng, 4, pauses.short, Ask::Add(0));
                 maybe(rng, 20, pauses.short, Ask::Cancel);
                 asks.extend((0..self.batches.len()).map(|part| (soon(rng), Ask::Add(part))));
+            }
+            Phase::Rerouting => {
+                self.attempt = None;
+                maybe(rng, 3, pauses.short, Ask::Reroute);
+                maybe(rng, 20, pauses.short, Ask::Cancel);
+                asks.extend(
+                    self.reads(rng, 1)
+                        .filter(|_| rng.u32(..4) == 0)
+                        .map(|read| (0, read)),
+                );
+                asks.push((soon(rng), Ask::Reroute));
             }
             Phase::Waiting => {
                 maybe(rng, 10, pauses.short, Ask::Cancel);

@@ -9,6 +9,7 @@ mod faults;
 mod job;
 mod operator;
 mod recorder;
+mod reroutes;
 mod soak;
 mod waits;
 
@@ -28,7 +29,7 @@ use crate::world::{
     Bug, Image, NEVER, Notice, Opened, Scenario, Shard, SourceRequest, World, millis, nanos,
 };
 use crate::{Options, shuffle};
-use calls::{Pending, content};
+use calls::Pending;
 use job::{Ask, Job, Phase};
 use operator::{Operator, Task};
 use recorder::Recorder;
@@ -139,6 +140,9 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     chaos.plan_link_cuts(&mut world, &mut Rng::with_seed(!options.seed));
     chaos.plan_read_errors(&mut world, &mut habits);
     chaos.hire(&mut world, workload, second_act);
+    // Reroutes fail or finish many coflows that would otherwise wait for a fault to end.
+    let reroutes = Rng::with_seed(options.seed.rotate_left(24)).bool();
+    (chaos.jobs.iter_mut()).for_each(|job| job.reroutes = reroutes);
     chaos.start_operator(
         &mut world,
         second_act,
@@ -321,16 +325,8 @@ impl<'a> Chaos<'a> {
 
     fn record_file(&mut self, now: Nanos, number: usize, entry: usize) {
         let job = &self.jobs[number];
-        let mut id = job.first_flow(entry);
-        for length in job.lengths(entry) {
-            let event = Event::Written {
-                flow: recorder::flow(number, id),
-                from: job.stage.senders[entry].host,
-                to: job.receiver_of(id),
-                content: content(length, Some(job.files[entry].version)),
-            };
+        for event in job.written(number, entry, job.senders[entry], &job.receivers) {
             self.recorder.record(now, event);
-            id.index += 1;
         }
     }
 
@@ -342,7 +338,7 @@ impl<'a> Chaos<'a> {
             self.latest_progress = self.latest_progress.max(ready);
             return self.later(world, ready - world.now, Alarm::Source(host, request));
         }
-        let file = job.files[entry];
+        let file = job.file_on(host, entry);
         // A host would wait for a late file for ever, so those are only ever rewritten.
         let result = if file.removed && !request.late {
             let message = "the source is gone".into();
@@ -357,7 +353,7 @@ impl<'a> Chaos<'a> {
                 coflow: number as u32,
                 first: job.first_flow(entry),
                 version: file.version,
-                lengths: job.lengths(entry).collect(),
+                lengths: job.lengths(entry, file).collect(),
             })
         };
         world.open_source(host, &request, result);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tagflow_measure::history::{Coflow, Event, Flow, History, Outages};
+use tagflow_measure::history::{Coflow, Content, Event, Flow, History, Outages};
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
@@ -14,14 +14,15 @@ use crate::world::{Origin, Written, millis};
 enum Note {
     Client(Event),
     Stored {
+        host: HostId,
         key: FlowKey,
         offset: u64,
         length: u64,
         origin: Option<Origin>,
         acknowledged: bool,
     },
-    Synced(FlowKey),
-    Discarded(FlowKey),
+    Synced(HostId, FlowKey),
+    Discarded(HostId, FlowKey),
     Booted(HostId, Vec<StoredFlow>),
 }
 
@@ -36,6 +37,8 @@ pub struct Recorder {
     /// The flows on each disk, with their latest copies.
     stored: BTreeMap<(HostId, Ticket), BTreeMap<FlowId, Latest>>,
     admitted: BTreeSet<(Coflow, Ticket)>,
+    /// The last receivers of rerouted coflows' flows, where that is certain. Only their disks count.
+    pub receivers: BTreeMap<Flow, Option<HostId>>,
 }
 
 pub fn flow(coflow: usize, FlowId { batch, index }: FlowId) -> Flow {
@@ -43,6 +46,15 @@ pub fn flow(coflow: usize, FlowId { batch, index }: FlowId) -> Flow {
         coflow: coflow as Coflow,
         batch,
         index,
+    }
+}
+
+/// Stands for a flow's bytes, which are those of one version of its source or else garbage.
+pub fn content(length: u64, version: Option<u32>) -> Content {
+    let digest = |version| if length == 0 { 0 } else { u64::from(version) };
+    Content {
+        length,
+        digest: version.map_or(u64::MAX, digest),
     }
 }
 
@@ -75,7 +87,7 @@ impl Recorder {
         if std::mem::replace(current, copy) != copy {
             // A replacement starts afresh.
             *latest = None;
-            self.notes.push((now, Note::Discarded(key)));
+            self.notes.push((now, Note::Discarded(host, key)));
         }
         let source = |origin: Option<Origin>| origin.map(|o| (o.coflow, o.salt, o.flow));
         match latest.map(|note| &mut self.notes[note].1) {
@@ -98,6 +110,7 @@ impl Recorder {
                 self.notes.push((
                     now,
                     Note::Stored {
+                        host,
                         key,
                         offset,
                         length,
@@ -108,7 +121,7 @@ impl Recorder {
             }
         }
         if written.whole {
-            self.notes.push((now, Note::Synced(key)));
+            self.notes.push((now, Note::Synced(host, key)));
         }
     }
 
@@ -119,7 +132,7 @@ impl Recorder {
         };
         for (flow, _) in flows.extract_if(.., is_gone) {
             self.notes
-                .push((now, Note::Discarded(FlowKey { ticket, flow })));
+                .push((now, Note::Discarded(host, FlowKey { ticket, flow })));
         }
     }
 
@@ -138,16 +151,20 @@ impl Recorder {
 
     pub fn finish(self, patience: Nanos) -> History {
         let name = |key: FlowKey| Some(flow(*self.winners.get(&key.ticket)? as usize, key.flow));
+        let last = |flow: &Flow| self.receivers.get(flow).copied();
+        let counted =
+            |host, key| name(key).filter(|flow| last(flow).is_none_or(|it| it == Some(host)));
         let event = |note| match note {
             Note::Client(event) => Some(event),
             Note::Stored {
+                host,
                 key,
                 offset,
                 length,
                 origin,
                 acknowledged,
             } => {
-                let stored = name(key)?;
+                let stored = counted(host, key)?;
                 let source = origin.map_or(stored, |origin| {
                     let same_ticket = origin.salt == key.ticket.salt;
                     flow(
@@ -169,12 +186,19 @@ impl Recorder {
                     acknowledged,
                 })
             }
-            Note::Synced(key) => Some(Event::Synced { flow: name(key)? }),
-            Note::Discarded(key) => Some(Event::Discarded { flow: name(key)? }),
+            Note::Synced(host, key) => {
+                let unsure = name(key).filter(|flow| last(flow) == Some(None));
+                Some(Event::Synced {
+                    flow: counted(host, key).or(unsure)?,
+                })
+            }
+            Note::Discarded(host, key) => Some(Event::Discarded {
+                flow: counted(host, key)?,
+            }),
             Note::Booted(host, found) => {
                 let held = found
                     .iter()
-                    .filter_map(|stored| Some((name(stored.key)?, stored.durable)));
+                    .filter_map(|stored| Some((counted(host, stored.key)?, stored.durable)));
                 Some(Event::Booted {
                     host,
                     held: held.collect(),
@@ -187,9 +211,19 @@ impl Recorder {
             entries: Vec::new(),
         };
         for (at, note) in self.notes {
-            if let Some(event) = event(note) {
-                history.record(millis(at), event);
+            let Some(mut event) = event(note) else {
+                continue;
+            };
+            // The checkers follow a flow to the receiver that was named last.
+            if let Event::Written { flow, to, .. } = event
+                && let Some(receiver) = last(&flow).flatten().filter(|&host| host != to)
+            {
+                history.record(millis(at), event.clone());
+                if let Event::Written { to, .. } = &mut event {
+                    *to = receiver;
+                }
             }
+            history.record(millis(at), event);
         }
         history
     }
