@@ -216,7 +216,7 @@ impl Member {
         self.replayed = self.unsure && brief.replayed && !brief.again;
         if (self.unsure && (brief.again || brief.replayed)) || self.fetching {
             self.unsure = false;
-            self.fetch_missing(cx);
+            self.fetch_missing(cx, net);
         }
         self.check_room(cx, all, net);
     }
@@ -461,7 +461,7 @@ impl Member {
         self.sources.on_timer(cx, (net, &mut all.tokens));
         self.retry_if_due(cx, all);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
-            self.fetch_missing(cx);
+            self.fetch_missing(cx, net);
         }
         if self.check_at <= cx.now() {
             self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);

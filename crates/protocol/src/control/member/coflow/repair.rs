@@ -8,7 +8,7 @@ use crate::control::steward::host_lost;
 use crate::io::Output;
 use crate::request::Error;
 use crate::transport::Port;
-use crate::{FlowId, FlowKey, HostId, Nanos};
+use crate::{FlowId, FlowKey, HostId, MILLISECOND, Nanos};
 
 /// In a backlog most coflows are stalled, and asking makes every sender offer its flows afresh. So
 /// this does not shrink with the host timeout.
@@ -32,8 +32,11 @@ impl Member {
         self.fetch_at = Some(cx.now());
     }
 
-    pub(super) fn fetch_missing(&mut self, cx: &mut Context) {
-        if self.lacks_flows() {
+    pub(super) fn fetch_missing(&mut self, cx: &mut Context, net: &Port) {
+        if net.reopens() {
+            // Until the transport has dropped a flow, it would tell the sender that it is saved.
+            self.fetch_at = Some(cx.now() + MILLISECOND);
+        } else if self.lacks_flows() {
             let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
             let rests = |flow| self.content.aside(flow).is_some_and(|aside| aside.resting);
             let flows = missing.map(|(flow, _)| *flow).filter(|&flow| !rests(flow));
@@ -85,7 +88,7 @@ impl Member {
         let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
         if stalled && !net.is_queued_behind(self.ticket) && self.stall_excused_until <= cx.now() {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
-            self.fetch_missing(cx);
+            self.fetch_missing(cx, net);
         }
         if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
             for receiver in self.sources.awaited() {
