@@ -236,6 +236,7 @@ impl Control {
                 }
             }
             Timer::Supply => self.keeper.continue_supply(cx),
+            Timer::Joining => self.keeper.ask_to_join(cx),
             Timer::Expiry => self.keeper.expire(cx),
             Timer::PreviousList => self.keeper.forget_previous_list(cx),
             Timer::Inquiry => self.members.inquire(cx),

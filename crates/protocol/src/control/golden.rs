@@ -240,7 +240,7 @@ fn others() -> [(&'static str, String); 2] {
             list: Some(roster(&[0, 1, 300])),
             mark: MARK,
             in_use: true,
-            newcomer: false,
+            accepts: false,
         }),
         Message::Packed(Packed::new(b"short")),
         Message::Unknown(vec![0x7f]),

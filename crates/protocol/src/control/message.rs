@@ -90,8 +90,8 @@ pub struct Welcome {
     pub mark: Mark,
     /// The answering host keeps some coflow.
     pub in_use: bool,
-    /// It has an empty disk too, and is still asking.
-    pub newcomer: bool,
+    /// It knows the cluster's past, which one that has only an empty disk cannot.
+    pub accepts: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

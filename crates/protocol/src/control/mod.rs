@@ -266,7 +266,7 @@ impl Control {
             coflows_kept: self.keeper.kept() as u64,
             coflows_stewarded: self.stewards.len() as u64,
             handovers_left: self.keeper.handovers() as u64,
-            joining: self.keeper.is_joining(&self.cx),
+            joining: self.keeper.is_joining(),
             bytes_reserved: self.members.reserved(),
             settings_synced: self.keeper.settings_synced(),
             ..stats

@@ -40,6 +40,8 @@ pub enum Timer {
     Expiry,
     /// Sends peers more of the registers that they should keep.
     Supply,
+    /// Asks more hosts to accept this one.
+    Joining,
     /// Forgets the previous host list.
     PreviousList,
     /// Asks every host about the bytes that no steward claims.

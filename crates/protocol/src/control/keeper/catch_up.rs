@@ -3,10 +3,10 @@
 //! Stewards write again to a keeper that restarted, whatever its disk holds. This is for what they
 //! do not cover: released coflows, the previous host list, and knowing when the repair is done.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Keeper;
-use crate::control::context::{Context, Settings};
+use crate::control::context::{Context, Settings, Timer};
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, Prepare, ToKeeper, Want, Welcome};
 use crate::control::register::Ballot;
@@ -30,10 +30,10 @@ pub struct CatchUp {
     asked: BTreeMap<(Want, HostId), u32>,
     /// Whether it started with its registers, or has asked for them.
     restocked: bool,
-    /// A host that is no newcomer has answered.
+    /// A host that knows the cluster's past has answered, or else every host has.
     accepted: bool,
-    /// It stopped waiting for silent guides, and took the cluster to be new.
-    gave_up: bool,
+    /// While this host waits to join: those that have answered, and know no more than it does.
+    ignorant: Option<BTreeSet<HostId>>,
     /// Requests for a promise that came during the repair.
     postponed: Vec<Postponed>,
 }
@@ -56,13 +56,7 @@ impl CatchUp {
     /// counted long after, together with that of the next host to be replaced.
     pub fn is_under_way(&self, cx: &Context) -> bool {
         let mut asked = self.asked.range(..(Want::Receipt, 0));
-        self.is_joining(cx) || asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
-    }
-
-    /// Hosts that are added together could be a quorum among themselves, and would find every ID
-    /// unused. So they wait for the cluster, however long it is silent.
-    fn is_joining(&self, cx: &Context) -> bool {
-        cx.config().joins && !self.accepted && self.awaits(Want::Lists)
+        self.ignorant.is_some() || asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
     }
 
     pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: Prepare) {
@@ -115,6 +109,10 @@ impl Keeper {
     pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
         let hosts = cx.placement().current().clone();
         self.catch_up.restocked = !empty_disk;
+        if empty_disk && cx.config().joins && hosts.len() > 1 {
+            self.catch_up.ignorant = Some([cx.host()].into());
+            cx.set_timer(Timer::Joining, cx.now() + cx.link().patience());
+        }
         if empty_disk && hosts.len() <= FEW_HOSTS {
             self.catch_up.ask(cx, Want::Lists, &hosts);
             self.catch_up.ask(cx, Want::Restock, &hosts);
@@ -144,11 +142,26 @@ impl Keeper {
     /// A host with an empty disk may have been added to a cluster whose registers are still with
     /// their old keepers. It must not be a steward until it has had the chance to learn of those.
     pub fn is_newcomer(&self) -> bool {
-        self.catch_up.awaits(Want::Lists)
+        self.is_joining() || self.catch_up.awaits(Want::Lists)
     }
 
-    pub fn is_joining(&self, cx: &Context) -> bool {
-        self.catch_up.is_joining(cx)
+    /// Hosts that are added together could be a quorum among themselves, and would find every ID
+    /// unused. So they wait for the cluster, however long it is silent.
+    pub fn is_joining(&self) -> bool {
+        self.catch_up.ignorant.is_some()
+    }
+
+    /// Its guides may all be dead, or as new as it is. So it asks others, and those again.
+    pub fn ask_to_join(&mut self, cx: &mut Context) {
+        let Some(ignorant) = &self.catch_up.ignorant else {
+            return;
+        };
+        let hosts = cx.placement().current().clone();
+        let unheard = hosts.iter().filter(|host| !ignorant.contains(host));
+        let mut asked = cx.rng().choose_multiple(unheard.copied(), FEW_HOSTS);
+        asked.extend(cx.rng().choose_multiple(ignorant.iter().copied(), 2));
+        self.catch_up.ask(cx, Want::Lists, &asked);
+        cx.set_timer(Timer::Joining, cx.now() + cx.link().patience());
     }
 
     /// Whether a restart now should start the repair again.
@@ -171,23 +184,12 @@ impl Keeper {
 
     /// Stops waiting for silent peers, where that is safe. A late answer is still used.
     pub(super) fn give_up_on_silent(&mut self, cx: &mut Context) {
-        if self.is_joining(cx) {
-            // Its guides may all be dead.
-            let hosts = cx.placement().current().clone();
-            let host = hosts[cx.rng().usize(..hosts.len())];
-            if !self.catch_up.owes(Want::Lists, host) {
-                self.catch_up.ask(cx, Want::Lists, &[host]);
-            }
-            return;
-        }
         let was_empty = self.is_empty_disk();
-        let asking = self.is_newcomer();
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link().is_suspect(host),
             // In a larger cluster some other keeper has all that this peer has to give.
             Want::Restock | Want::Receipt => cx.is_lost(host) && cx.placement().current().len() > 3,
         });
-        self.catch_up.gave_up |= asking && !self.is_newcomer();
         if was_empty && !self.is_empty_disk() {
             self.store_lists(cx);
         }
@@ -217,22 +219,32 @@ impl Keeper {
         } else {
             Some(cx.placement().roster())
         };
-        let in_use = self.kept() > 0 || self.archive.tombstones.to_pass_on(None).is_some();
-        let knows_cluster = self.catch_up.accepted || in_use || other.is_some();
+        let has_tombstones = self.archive.tombstones.to_pass_on(None).is_some();
+        let has_past =
+            self.usage.total.live + self.archive.len() > 0 || has_tombstones || other.is_some();
         let welcome = Welcome {
             want,
             number,
             list: other.filter(|_| want == Want::Lists).cloned(),
             mark: self.archive.mark(),
-            in_use,
-            newcomer: self.is_newcomer() || (self.catch_up.gave_up && !knows_cluster),
+            in_use: self.kept() > 0 || has_tombstones,
+            accepts: self.catch_up.accepted || (has_past && !self.is_newcomer()),
         };
         cx.send(from, Message::Welcome(welcome));
     }
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
         self.archive.raise_mark(cx, welcome.mark);
-        self.catch_up.accepted |= !welcome.newcomer;
+        self.catch_up.accepted |= welcome.accepts;
+        if let Some(ignorant) = &mut self.catch_up.ignorant {
+            ignorant.insert(from);
+            self.catch_up.accepted |= cx
+                .placement()
+                .current()
+                .iter()
+                .all(|h| ignorant.contains(h));
+        }
+        self.catch_up.ignorant.take_if(|_| self.catch_up.accepted);
         let question = (welcome.want, from);
         if self.catch_up.asked.get(&question) == Some(&welcome.number) {
             self.catch_up.asked.remove(&question);

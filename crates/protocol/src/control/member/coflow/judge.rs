@@ -252,6 +252,17 @@ impl Member {
                 self.set_aside(cx, all, net, flow, true);
             }
         }
+        if self
+            .content
+            .doubts
+            .as_ref()
+            .is_some_and(|doubts| doubts.unproven.contains(&flow))
+        {
+            // Its proof takes all the others.
+            for other in Vec::from_iter(self.content.doubts().aside.keys().copied()) {
+                self.retry_aside(cx, other);
+            }
+        }
         let on_disk = self.copy_of(flow).is_some() || self.retry_aside(cx, flow);
         match self.failure().filter(|_| !on_disk) {
             Some(error) => cx.reply(request, Response::Error(error.clone())),

@@ -244,7 +244,9 @@ impl Member {
             self.blame(source_changed(flow, sender));
         } else if let Some(aside) = self.content.aside(flow) {
             if !self.rereads_aside(flow) {
-                all.readers.refuse(cx, self.key_of(flow), &disproved(cx));
+                let error = disproved(cx);
+                all.readers.refuse(cx, self.key_of(flow), &error);
+                self.refuse_unproven(cx, all, &error);
             }
             let resting = true;
             (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
