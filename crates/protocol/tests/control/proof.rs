@@ -90,7 +90,7 @@ fn a_register_that_had_no_quorum_while_the_previous_list_counted_is_not_lost() {
     (6..60).for_each(|host| cluster.boot(host));
     cluster.sleep(150 * SECOND);
     for &id in &ids {
-        match cluster.call(1, id, Call::Status) {
+        match cluster.call(59, id, Call::Status) {
             Response::Status(status) => assert_eq!(status.verdict, Some(Verdict::Complete)),
             Response::Error(error) => assert_eq!(error.code, Code::Unavailable),
             other => panic!("{other:?}"),
@@ -113,6 +113,12 @@ fn a_host_that_missed_a_release_frees_its_bytes_long_after_the_record_expired() 
         ids[1..]
             .iter()
             .for_each(|&id| drop(cluster.ok(0, id, Call::Release)));
+        // Enough for several pages of tombstones.
+        for _ in 0..if restored { 800 } else { 0 } {
+            cluster.sleep(SECOND / 100);
+            let id = cluster.id();
+            cluster.call(0, id, Call::Release);
+        }
         raise_marks(&mut cluster);
         (2..8).for_each(|host| cluster.boot(host));
         cluster.disks.insert(1, backup);
@@ -171,6 +177,32 @@ fn bytes_whose_own_record_is_lost_wait_for_their_steward_however_long() {
 }
 
 #[test]
+fn unclaimed_bytes_stay_while_any_host_has_their_ticket_on_record() {
+    let mut cluster = brisk(6);
+    let ids = complete(&mut cluster, 1);
+    let flows = cluster.disks[&1].flows.clone();
+    cluster.disks.get_mut(&2).unwrap().flows = flows;
+    cluster.boot(2);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+    cluster.ok(0, ids[0], Call::Release);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(cluster.stored_bytes(2), 0);
+}
+
+#[test]
+fn an_old_id_is_refused_though_most_keepers_have_lost_their_marks() {
+    let mut cluster = brisk(6);
+    let (id, backups) = (cluster.id(), cluster.disks.clone());
+    raise_marks(&mut cluster);
+    for host in 0..3 {
+        cluster.disks.insert(host, backups[&host].clone());
+        cluster.boot(host);
+    }
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+}
+
+#[test]
 fn a_lease_does_not_run_while_its_owner_cannot_be_heard() {
     let outages: [fn(&mut Cluster); 2] = [
         |cluster| cluster.now += 100 * SECOND,
@@ -180,7 +212,7 @@ fn a_lease_does_not_run_while_its_owner_cannot_be_heard() {
             cluster.network.loss = 0.0;
         },
     ];
-    for (outage, size) in [(outages[0], 1), (outages[0], 6), (outages[1], 6)] {
+    for (outage, size) in [(outages[0], 1), (outages[0], 6), (outages[1], 2)] {
         let mut cluster = Cluster::new(size);
         let id = cluster.id();
         let submit = Call::Submit {

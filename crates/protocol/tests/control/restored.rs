@@ -117,6 +117,18 @@ fn every_keeper_can_restart_in_turn_while_others_are_down() {
 }
 
 #[test]
+fn a_restarted_steward_takes_over_at_once_with_the_fewest_witnesses() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    (4..6).for_each(|host| cluster.kill(host));
+    cluster.boot(0);
+    let start = cluster.now;
+    cluster.ok(0, id, Call::Cancel);
+    assert!(cluster.now - start < SECOND / 4, "{}", cluster.now - start);
+}
+
+#[test]
 fn word_that_an_earlier_boot_has_caught_up_makes_no_keeper_sure() {
     let mut cluster = Cluster::new(4);
     let id = cluster.id();

@@ -183,7 +183,9 @@ impl Member {
         if let Some((_, pause)) = due.filter(|_| awaited) {
             let pause = refetch_interval(cx).min(2 * pause);
             doubts.retry = Some((cx.now() + pause, pause));
-            let wanted = doubts.aside.iter().filter(|(_, aside)| !aside.resting);
+            // An unproven flow needs all the others.
+            let needed = |aside: &Aside| !aside.resting || !doubts.unproven.is_empty();
+            let wanted = doubts.aside.iter().filter(|(_, aside)| needed(aside));
             for flow in wanted.map(|(&flow, _)| flow).collect::<Vec<_>>() {
                 self.retry_aside(cx, flow);
             }
@@ -249,6 +251,7 @@ impl Member {
                 self.refuse_unproven(cx, all, &error);
             }
             let resting = true;
+            (self.content.doubts().retry).get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
             (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
             if aside.unproven {
                 self.put_back(cx, all, net, flow, aside);
