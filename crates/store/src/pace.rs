@@ -10,7 +10,7 @@ use crate::buffer::BUFFER_BYTES;
 
 const WRITE_TIME: Duration = Duration::from_millis(1);
 /// A write may take this many times as long as a quick sync.
-const SYNC_SHARE: u32 = 8;
+const SYNC_SHARE: u32 = 12;
 /// With less, headers, padding and wake-ups would take a large share.
 const LEAST_LOAD_BYTES: usize = 128 << 10;
 const MOST_LOAD_BYTES: usize = 4 * BUFFER_BYTES;
@@ -52,8 +52,9 @@ impl Pace {
 
     pub fn learn(&mut self, now: Instant, timing: Timing) {
         self.quick_sync = match timing.sync.checked_sub(self.quick_sync) {
-            Some(more) if self.timed.is_some() => self.quick_sync + more / 32,
-            _ => timing.sync,
+            _ if self.timed.is_none() => timing.sync,
+            Some(more) => self.quick_sync + more / 32,
+            None => (self.quick_sync * 3 + timing.sync) / 4,
         };
         let shown = timing.bytes as f64 / timing.write.as_secs_f64().max(1e-6);
         // The time of a short write is mostly the device's delay.
@@ -81,7 +82,7 @@ impl Pace {
     /// A batch is worth a write of its own from this size. The bytes that come after it then find
     /// a short write ahead of them.
     pub fn least_batch_bytes(&self) -> usize {
-        (self.load_bytes() / 4).max(LEAST_LOAD_BYTES)
+        (self.load_bytes() / 2).max(LEAST_LOAD_BYTES)
     }
 
     /// What all its writers move in a second, once that has been timed.
@@ -111,7 +112,7 @@ mod tests {
     #[test]
     fn a_slow_disk_gets_short_loads_unless_its_syncs_are_slow_too() {
         assert_eq!(settled_load(30e6, 20), LEAST_LOAD_BYTES);
-        assert_eq!(settled_load(100e6, 8_000) / 1_000_000, 6);
+        assert_eq!(settled_load(100e6, 4_000) / 1_000_000, 4);
         assert_eq!(settled_load(1.55e9, 20) / 100_000, 15);
     }
 }
