@@ -21,7 +21,7 @@ maximum can only raise a guess, and a slow host may submit for fast ones. So the
 ## The bound of a mesh
 
 A mesh's rank is an upper bound that merges by minimum, and it rests on the declared bytes of hosts not yet heard, whose rates are unknown.
-The first version (dd3e4b4) kept that bound in plain bytes, and scaled it by the whole time over the whole bytes. We took that for close enough. It was worse than ignoring the speeds:
+The first version (dd3e4b4, until ec6fd4c) kept that bound in plain bytes, and scaled it by the whole time over the whole bytes. We took that for close enough. It was worse than ignoring the speeds:
 the factor stays when the slow host has finished its part, or has only a small one left.
 
 Now bounds are in scaled bytes. Each report says what slowness they allow for, and a host that learns of a slower one stretches all that it holds. That
@@ -43,6 +43,8 @@ Slow hosts have 0.4 of the rate. Mean in ms, on the seeds that we chose by: ten 
 | Exact time | 733 | 470 |
 | Exact time, with the width in time too | 731 | 471 |
 | Sincronia | 726 | 468 |
+
+On fresh seeds the four figures went from 810, 543, 533 and 369 to 807, 538, 536 and 367.
 
 **The gain is small, and we had expected more.** With a lateness of 128, age seldom decides, so the old disagreement was rare. And where one host in four is slow, nearly every stage that matters has one, so all are
 scaled alike. The fluid model says that there is no more to get: exact time is within 1% of Sincronia.

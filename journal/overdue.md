@@ -57,7 +57,7 @@ when it proves to be a giant. Understating a size would do the same on purpose. 
 
 ## What is left
 
-The goal was that no stage takes over twice its time under fair sharing. On rack 16 stages of 11,916 do, and 13 without this rule. All but three take under 60 ms,
+The goal was that no stage takes over twice its time under fair sharing. On the trace none does, and on fleet one of 5,009 (2.45 times). On rack 16 stages of 11,916 do, and 13 without this rule. All but three take under 60 ms,
 at 100 Mbit/s, where one full queue is 21 ms. We take them to be waits in queues, which no rank passes, and did not trace them.
 Shares are counted for each coflow, and `fair` gives them to each flow. So a stage with many flows on a link can lose more than the
 factor suggests. Counting flows cost 13% of the mean.
