@@ -117,6 +117,8 @@ impl Options {
         let window = (u64::from(self.round_trip_us) * MICROSECOND / 2).max(1);
         let threads = self.threads.min(useful_threads(workload, &wire, window));
         let hosts: Arc<[HostId]> = (0..workload.hosts).map(|host| host as HostId).collect();
+        let named = |&host: &HostId| Some((host, (host / self.racks?.hosts_per_rack).to_string()));
+        let racks = hosts.iter().filter_map(named).collect();
         Setup {
             seed: self.seed,
             listed: hosts.clone(),
@@ -130,7 +132,10 @@ impl Options {
                 sync: nanos(self.sync_ms),
             },
             transport,
-            control: control::Config::default(),
+            control: control::Config {
+                racks: Arc::new(racks),
+                ..control::Config::default()
+            },
             mix: self.mix,
             bug: None,
             most_stale: nanos(self.stale_ms),

@@ -21,6 +21,7 @@ pub struct Plane {
 impl Plane {
     pub fn new(config: crate::Config, boot: Boot) -> Self {
         let (mut control, mut port) = (Control::new(config, boot), Port::default());
+        port.set_rack(rack_mates(&control));
         control.settle(&mut port);
         Self { control, port }
     }
@@ -92,7 +93,7 @@ impl Plane {
     /// Takes up a new host list, in ascending order. Change it on every host, and wait until
     /// `handovers_left` is 0 on all of them before the next change.
     pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) -> Result<(), Error> {
-        self.control(now, |control, _| control.set_hosts(hosts))
+        self.reconfigure(now, hosts, self.control.cx.config().clone())
     }
 
     /// Takes up a host list, racks and limits together. An error changes nothing.
@@ -102,7 +103,11 @@ impl Plane {
         hosts: Arc<[HostId]>,
         config: control::Config,
     ) -> Result<(), Error> {
-        self.control(now, |control, _| control.reconfigure(hosts, config))
+        self.control(now, |control, net| {
+            control.reconfigure(hosts, config)?;
+            net.set_rack(rack_mates(control));
+            Ok(())
+        })
     }
 
     /// Takes up new limits, deadlines and quotas. New racks wait for the next host list.
@@ -171,4 +176,12 @@ impl Plane {
         self.control.settle(&mut self.port);
         result
     }
+}
+
+/// The other hosts of this one's rack.
+fn rack_mates(control: &Control) -> Vec<HostId> {
+    let (own, roster) = (control.cx.host(), control.cx.placement().roster());
+    let rack = roster.rack_of(own);
+    let is_mate = |&host: &HostId| host != own && roster.rack_of(host) == rack;
+    roster.hosts.iter().copied().filter(is_mate).collect()
 }

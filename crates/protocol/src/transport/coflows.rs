@@ -184,6 +184,13 @@ impl Coflows {
         }
     }
 
+    pub fn queue(&self, side: Side) -> &Queue {
+        match side {
+            Side::Sends => &self.uplink,
+            Side::Receives => &self.downlink,
+        }
+    }
+
     pub fn report(&self, slot: Slot, side: Side) -> Report {
         self.all[slot].progress.report(side)
     }

@@ -9,8 +9,10 @@ mod coflows;
 mod common;
 mod config;
 mod early;
+mod gate;
 mod hand;
 mod handles;
+mod knob;
 mod level;
 mod limits;
 mod loss;
@@ -56,9 +58,11 @@ use self::bars::Bars;
 use self::coflows::Coflows;
 use self::common::Common;
 use self::early::EarlyOffers;
+use self::gate::Rack;
 use self::handles::Handles;
 use self::loss::RecentLoss;
 use self::paths::Paths;
+use self::progress::Side;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
@@ -93,6 +97,8 @@ impl Transport {
                 coflows: Coflows::new(host, config.clone()),
                 silence: Silence::new(&config),
                 paths: Paths::default(),
+                narrow: [false, true].map(|all| gate::Narrow::new(&config, all)),
+                rack: Rack::new(&config, Vec::new()),
                 read_up_to: Nanos::MAX,
                 outbox: Outbox::new(
                     config.datagram_bytes as usize - ENVELOPE_BYTES,
@@ -263,6 +269,17 @@ impl Transport {
             .set_stalled(now, &mut self.common, token, stalled);
     }
 
+    /// Names the other hosts of this one's rack, in ascending order.
+    pub fn set_rack(&mut self, mates: Vec<HostId>) {
+        let Common { config, rack, .. } = &mut self.common;
+        if config.policy == Policy::FifoTiers
+            && rack.mates() != mates
+            && crate::knob!("RACK", 1) > 0.0
+        {
+            *rack = Rack::new(config, mates);
+        }
+    }
+
     /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
     pub fn set_quantum(&mut self, bytes: u32) {
         self.common.config.quantum_bytes = bytes;
@@ -319,7 +336,9 @@ impl Transport {
                 epoch,
                 report,
             } => sending.handle_queued(now, common, from, sender, epoch, report),
-            Frame::Later { sender, epoch } => sending.handle_later(now, from, sender, epoch),
+            Frame::Later { sender, epoch } => {
+                sending.handle_later(now, common, from, sender, epoch)
+            }
             Frame::Return(back) => receiving.handle_return(now, common, from, back),
             Frame::Saved {
                 sender,
@@ -327,6 +346,21 @@ impl Transport {
                 report,
             } => sending.handle_saved(now, common, from, sender, digest, report),
             Frame::Heard { rung } => common.paths.heard(now, from, rung),
+            Frame::Crowded {
+                bytes,
+                delay_micros: 0,
+            } => common.lost(now, Side::Sends, from, bytes.into()),
+            Frame::Crowded {
+                bytes,
+                delay_micros,
+            } => {
+                common.narrow[0].late(now, from, bytes, Nanos::from(delay_micros) * 1000);
+                sending.stirred = true;
+            }
+            Frame::Usage(side, usage) => {
+                common.rack.hear(now, from, side, usage);
+                sending.stirred = true;
+            }
             Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
                 let Some(silent) = common.silence.clear(from) else {
@@ -338,7 +372,12 @@ impl Transport {
                     receiving.timeout.back_off();
                 }
                 if let Some((issue, bytes)) = silent.lapsed.filter(|_| silent.pings <= 2) {
-                    receiving.window.lost(now, from, issue, bytes);
+                    if crate::knob!("LAPSE", 1) > 0.0 {
+                        common.lost(now, Side::Receives, from, bytes);
+                    }
+                    if crate::knob!("NOLIM", 0) == 0.0 || !common.rack.is_crossed_to(from) {
+                        receiving.window.lost(now, from, issue, bytes);
+                    }
                 }
                 silent
                     .outgoing
@@ -371,7 +410,8 @@ impl Transport {
 
     /// Flow bytes came with a switch's ECN mark, which counts as a loss that needs no repair.
     pub fn handle_marked(&mut self, now: Nanos, from: HostId, bytes: u32) {
-        self.receiver.handle_marked(now, from, bytes.into());
+        self.receiver
+            .handle_marked(now, &mut self.common, from, bytes.into());
     }
 
     /// All that arrived before `time` has been handed in. What is due later than that may be waiting
@@ -456,6 +496,7 @@ impl Transport {
             ..
         } = self;
         common.coflows.catch_up(now);
+        sender.stirred |= common.rack.poll(now, &mut common.outbox);
         receiver.make_grants(now, common);
         sender.make_offers(now, common);
         let (to, bytes) = common.outbox.pop()?;
@@ -488,6 +529,7 @@ impl Transport {
                 .filter(|_| self.receiver.window.has_room_for_turn()),
             coflows.uplink.turn_deadline(),
             silence.deadline(),
+            self.common.rack.deadline(),
         ];
         self.sender
             .deadlines()

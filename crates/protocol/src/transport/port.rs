@@ -28,6 +28,7 @@ enum Command {
     Allow(Ticket, u64),
     Close(Ticket),
     StrainedTimeout(Nanos),
+    Rack(Vec<HostId>),
 }
 
 /// What a command can make old news.
@@ -200,6 +201,10 @@ impl Port {
         self.command(Command::StrainedTimeout(timeout));
     }
 
+    pub fn set_rack(&mut self, mates: Vec<HostId>) {
+        self.command(Command::Rack(mates));
+    }
+
     /// Has a [`Notice::Answer`] follow.
     pub fn ask(&mut self, ticket: Ticket, question: Question) {
         self.questions.push((ticket, question));
@@ -338,6 +343,7 @@ impl Port {
             Command::Allow(ticket, bytes) => net.allow(now, ticket, bytes),
             Command::Close(ticket) => net.close(ticket),
             Command::StrainedTimeout(timeout) => net.set_strained_timeout(timeout),
+            Command::Rack(mates) => net.set_rack(mates),
         }
     }
 

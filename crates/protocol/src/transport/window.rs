@@ -62,8 +62,10 @@ impl Sizes {
         Self {
             quantum,
             lead: config.quanta(margins.grant_lead),
-            least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
-            growth: margins.growth_bytes,
+            least: ((LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes))
+                as f64
+                * crate::knob!("LEAST", 1)) as u64,
+            growth: (margins.growth_bytes as f64 * crate::knob!("GROW", 1)) as u64,
             spare: spare.max(quantum),
             nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
                 / f64::from(config.payload_bytes()),

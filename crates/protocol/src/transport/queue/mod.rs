@@ -442,6 +442,11 @@ impl Queue {
         backlogs.into_iter().take(limit).map(describe).collect()
     }
 
+    /// What the coflow's unfinished flows on this link have left.
+    pub fn bytes_left(&self, slot: Slot) -> u64 {
+        self.backlog(slot).bytes_left()
+    }
+
     pub fn is_waiting(&self, slot: Slot) -> bool {
         self.backlog(slot).listed().is_some()
     }

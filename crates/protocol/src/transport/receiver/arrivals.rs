@@ -44,6 +44,23 @@ impl Receiver {
                 let took = now.saturating_sub(sighting.issued_at + waited);
                 self.window.round_trip.sample(now, took);
                 self.timeout.sample(took.max(sighting.quiet));
+                self.empty_trip.sample(now, took);
+                let empty = self.empty_trip.get();
+                self.swift.sample(
+                    now,
+                    common,
+                    from,
+                    flow.place.slot,
+                    sighting.issued_at,
+                    took,
+                    empty,
+                    self.window.granted,
+                );
+                let most = common
+                    .config
+                    .time_of(common.config.quanta(crate::knob!("LATEQ", 24)))
+                    .max(crate::knob!("LATEMS", 10) as u64 * crate::MILLISECOND);
+                flow.delay = Some(took - empty).filter(|&delay| delay > empty + most);
             }
         } else {
             self.window.limits.came_late(from, length.into());
@@ -59,6 +76,7 @@ impl Receiver {
         let awaited = self.window.store(now, new_bytes);
         if from != common.host {
             self.window.arrived(now, from, new_bytes);
+            common.arrived(now, from, length, flow.delay);
         }
         common.counters.bytes_received += new_bytes;
         common.counters.bytes_duplicate += u64::from(length) - new_bytes;

@@ -7,14 +7,12 @@ use super::Receiver;
 
 use crate::transport::common::Common;
 use crate::transport::outstanding::{Cause, Credit};
+use crate::transport::progress::Side;
 use crate::transport::queue::Pending;
 use crate::transport::reserve::{MOST_AT_ONCE, RESUME};
 use crate::transport::timing::catch_up;
 use crate::transport::wire::{Frame, Grant, Handle, More, Return};
 use crate::{HostId, Nanos};
-
-/// The search for a flow to grant to passes at most this many whose paths are full.
-const MOST_PASSED: usize = 128;
 
 impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
@@ -22,7 +20,9 @@ impl Receiver {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
         for count in 0.. {
             self.call_up(now, common);
-            let Some(handle) = self.next_flow(common) else {
+            let handle;
+            (handle, self.gate_opens) = self.next_flow(now, common);
+            let Some(handle) = handle else {
                 break;
             };
             let Some(most) = self.room_for(now, common, handle) else {
@@ -58,17 +58,25 @@ impl Receiver {
     }
 
     /// The best waiting flow whose path can take more.
-    fn next_flow(&self, common: &Common) -> Option<Handle> {
-        let has_room = |handle: &Handle| {
-            let sender = self.flows[handle].offerer();
-            self.window.limits.of_path(sender).is_none_or(|limit| {
+    fn next_flow(&self, now: Nanos, common: &mut Common) -> (Option<Handle>, Option<Nanos>) {
+        common.next_flow(now, Side::Receives, |common, handle| {
+            let sender = self.flows[&handle].offerer();
+            let has_room = self.window.limits.of_path(sender).is_none_or(|limit| {
                 let on_path = |credit: &Credit| credit.sender == sender;
                 let cost = self.outstanding.cost(&common.config, on_path);
                 let narrow = self.window.narrow_grant(&common.config, sender);
                 cost <= limit.saturating_sub(narrow.unwrap_or(common.config.quantum()))
-            })
-        };
-        (common.coflows.downlink.in_order().take(MOST_PASSED)).find(has_room)
+            });
+            let has_room = has_room
+                && self.swift.has_room(
+                    now,
+                    common,
+                    sender,
+                    self.flows[&handle].place.slot,
+                    &self.outstanding,
+                );
+            has_room.then_some(sender)
+        })
     }
 
     /// How much credit the flow whose turn it is may have now, if any.
@@ -88,6 +96,7 @@ impl Receiver {
         // A flow's last bytes go with those before them, which saves short flows a round trip.
         let usual = if left <= 2 * quantum { left } else { quantum };
         let narrow = self.window.narrow_grant(&common.config, flow.offerer());
+        let narrow = narrow.or(self.swift.grant(common, flow.offerer()));
         (opens_at <= now).then_some(narrow.unwrap_or(usual))
     }
 
@@ -137,6 +146,7 @@ impl Receiver {
         common.counters.turns += u64::from(turn);
         let downlink = &mut common.coflows.downlink;
         downlink.charge(&mut flow.place, length.into());
+        common.pass(now, Side::Receives, flow.place.slot, to, length.into());
         self.outstanding
             .add(to, &grant, self.window.issue(now, length.into()));
         self.settle(now, common, handle);
@@ -158,13 +168,15 @@ impl Receiver {
             common.counters.grants_returned += 1;
             let end = back.offset.saturating_add(back.length.into());
             let voided = self.outstanding.void(back.receiver, back.offset..end);
-            self.window
-                .refund(voided.into_iter().map(|range| flow.unclaim(range)).sum());
+            let bytes = voided.into_iter().map(|range| flow.unclaim(range)).sum();
+            self.window.refund(bytes);
+            common.pass(now, Side::Receives, flow.place.slot, from, -(bytes as i64));
             self.settle(now, common, back.receiver);
         }
     }
 
-    pub fn handle_marked(&mut self, now: Nanos, from: HostId, bytes: u64) {
+    pub fn handle_marked(&mut self, now: Nanos, common: &mut Common, from: HostId, bytes: u64) {
+        common.lost(now, Side::Receives, from, bytes);
         let granted_at = now.saturating_sub(self.window.round_trip.get());
         let issue = self.window.issue(granted_at, 0);
         self.window.lost(now, from, issue, bytes);
@@ -183,7 +195,13 @@ impl Receiver {
             common.counters.bytes_lost += bytes;
             match cause {
                 Cause::Overtaken if bytes == 0 => {}
-                Cause::Overtaken => self.window.lost(now, credit.sender, credit.issue, bytes),
+                Cause::Overtaken => {
+                    common.lost(now, Side::Receives, credit.sender, bytes);
+                    if crate::knob!("NOLIM", 0) == 0.0 || !common.rack.is_crossed_to(credit.sender)
+                    {
+                        self.window.lost(now, credit.sender, credit.issue, bytes)
+                    }
+                }
                 Cause::Silence => {
                     flow.lapsed = true;
                     common.counters.grants_lapsed += 1;

@@ -61,6 +61,8 @@ struct Flow {
     held: bool,
     /// Why credit was last given up on, until its data shows that to be hasty.
     given_up: Option<Cause>,
+    /// How long its latest burst waited in queues, if that was far too long.
+    delay: Option<Nanos>,
 }
 
 pub(super) struct Receiver {
@@ -70,12 +72,17 @@ pub(super) struct Receiver {
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
+    /// When a gate will let a flow pass that it holds back.
+    gate_opens: Option<Nanos>,
     answers: Vec<Handle>,
     /// The flows whose next bytes go to another copy than their first.
     copies: BTreeMap<FlowKey, u8>,
     reserve: Reserve,
     pub window: Window,
     pub timeout: Timeout,
+    /// The least round trip of the last second or two.
+    empty_trip: super::timing::RoundTrip,
+    swift: super::gate::swift::Swift,
     pub last_served: Slot,
 }
 
@@ -86,11 +93,14 @@ impl Receiver {
             handles,
             outstanding: Outstanding::default(),
             next_grant: None,
+            gate_opens: None,
             answers: Vec::new(),
             copies: BTreeMap::new(),
             reserve: Reserve::default(),
             window: Window::new(config),
             timeout: Timeout::new(config),
+            empty_trip: super::timing::RoundTrip::new(crate::SECOND),
+            swift: super::gate::swift::Swift::new(config),
             last_served: 0,
         }
     }
@@ -132,6 +142,7 @@ impl Receiver {
             asleep: false,
             held: false,
             given_up: None,
+            delay: None,
         };
         self.flows.insert(handle, Box::new(flow));
         handle
@@ -158,6 +169,7 @@ impl Receiver {
             .coflows
             .downlink
             .leave(&mut flow.place, flow.bytes_left);
+        common.left(Side::Receives, flow.place.slot);
         unlist(
             &mut common.coflows.all[flow.place.slot].incoming,
             flow.key.flow,
@@ -303,7 +315,10 @@ impl Receiver {
 
     pub fn deadline(&self) -> Option<Nanos> {
         let overdue = self.outstanding.deadline(self.timeout.get());
-        overdue.into_iter().chain(self.next_grant).min()
+        [overdue, self.next_grant, self.gate_opens]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }
 

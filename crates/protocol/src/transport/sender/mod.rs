@@ -117,7 +117,7 @@ pub(super) struct Sender {
     recent: Recent,
     pacer: Pacer,
     /// Something has changed that may call for another offer.
-    stirred: bool,
+    pub stirred: bool,
     /// When to look for offers again, though nothing has changed.
     resume_at: Option<Nanos>,
     pub last_served: Slot,
@@ -200,6 +200,7 @@ impl Sender {
             .coflows
             .uplink
             .leave(&mut flow.place, flow.spec.meta.length - flow.sent);
+        common.left(Side::Sends, flow.place.slot);
         self.hand.discard(handle, 0..u64::MAX);
         self.unanswered.retain(|offer| offer.handle != handle);
         if self.flows.is_empty() {
@@ -258,11 +259,19 @@ impl Sender {
         common.outbox.push(flow.spec.to, frame);
         common.counters.offers += 1;
         let left = common.config.cost_of(flow.spec.meta.length - flow.sent);
+        let hope = left.min(common.config.quantum()) * 3 / 4;
+        common.pass(
+            now,
+            Side::Sends,
+            party.1,
+            party.0,
+            (hope as f64 * crate::knob!("HOPE", 1)) as i64,
+        );
         self.unanswered.push(Unanswered {
             key,
             handle,
             due: now + self.timeout.get(),
-            hope: left.min(common.config.quantum()) * 3 / 4,
+            hope,
         });
     }
 
@@ -299,8 +308,13 @@ impl Sender {
         }
         for _ in 0..MOST_AT_ONCE {
             self.call_up(now, common);
-            let has_room = self.unanswered.len() < MOST_UNANSWERED;
-            let Some(handle) = common.coflows.uplink.peek().filter(|_| has_room) else {
+            if self.unanswered.len() >= MOST_UNANSWERED {
+                return;
+            }
+            let peer_of = |_: &Common, handle| Some(self.flows[&handle].spec.to);
+            let handle;
+            (handle, self.resume_at) = common.next_flow(now, Side::Sends, peer_of);
+            let Some(handle) = handle else {
                 return;
             };
             let flow = &self.flows[&handle];
@@ -335,6 +349,7 @@ impl Sender {
     fn answered(
         &mut self,
         now: Nanos,
+        common: &mut Common,
         from: HostId,
         handle: Handle,
         epoch: u16,
@@ -345,7 +360,18 @@ impl Sender {
             .filter(|flow| flow.spec.to == from)?;
         // An answer that comes after the timeout is the only way to learn of a long round trip.
         if let Some(offered_at) = flow.offered_at.take_if(|_| flow.demand.epoch == epoch) {
-            self.unanswered.retain(|offer| offer.handle != handle);
+            for offer in self
+                .unanswered
+                .extract_if(.., |offer| offer.handle == handle)
+            {
+                common.pass(
+                    now,
+                    Side::Sends,
+                    flow.place.slot,
+                    from,
+                    -((offer.hope as f64 * crate::knob!("HOPE", 1)) as i64),
+                );
+            }
             self.stirred = true;
             let took = now.saturating_sub(offered_at);
             self.timeout.sample(took.min(2 * self.timeout.get()));
@@ -365,7 +391,7 @@ impl Sender {
         epoch: u16,
         report: Option<Report>,
     ) {
-        if let Some(flow) = self.answered(now, from, handle, epoch) {
+        if let Some(flow) = self.answered(now, common, from, handle, epoch) {
             flow.refusals = 0;
             if flow.turn {
                 // The receiver now watches the coflow for starvation.
@@ -375,9 +401,16 @@ impl Sender {
         }
     }
 
-    pub fn handle_later(&mut self, now: Nanos, from: HostId, handle: Handle, epoch: u16) {
+    pub fn handle_later(
+        &mut self,
+        now: Nanos,
+        common: &mut Common,
+        from: HostId,
+        handle: Handle,
+        epoch: u16,
+    ) {
         let timeout = self.timeout.get();
-        let Some(flow) = self.answered(now, from, handle, epoch) else {
+        let Some(flow) = self.answered(now, common, from, handle, epoch) else {
             return;
         };
         if flow.demand.epoch == epoch && flow.demand.quanta > 0 {

@@ -39,7 +39,7 @@ impl Sender {
         from: HostId,
         mut grant: Grant,
     ) {
-        let flow = self.answered(now, from, grant.sender, grant.epoch);
+        let flow = self.answered(now, common, from, grant.sender, grant.epoch);
         let Some(flow) = flow.filter(|flow| grant.end() <= flow.spec.meta.length) else {
             let demand = Demand {
                 epoch: grant.epoch,
@@ -70,7 +70,11 @@ impl Sender {
             self.hand
                 .insert(now, Key::default(), slot, Grant { turn: true, ..turn });
         }
-        if grant.length > 0 {
+        let debt = common.config.quanta(crate::knob!("DEBT", 2));
+        if grant.length > 0 && !common.may_pass(now, Side::Sends, slot, from, debt) {
+            self.give_back(now, common, grant, 0);
+        } else if grant.length > 0 {
+            common.pass(now, Side::Sends, slot, from, grant.length.into());
             self.hand.insert(
                 now,
                 self.key_for(common, grant.sender, grant.offset),
@@ -84,6 +88,14 @@ impl Sender {
     /// Returns stranded credit, so that its receiver can give it to a sender that is free.
     fn hand_back(&mut self, now: Nanos, common: &mut Common) {
         while let Some((grant, kept)) = self.hand.take_stranded(&common.config) {
+            let flow = &self.flows[&grant.sender];
+            common.pass(
+                now,
+                Side::Sends,
+                flow.place.slot,
+                flow.spec.to,
+                -i64::from(grant.length),
+            );
             self.give_back(now, common, grant, kept);
         }
     }
@@ -192,6 +204,8 @@ impl Sender {
             .get_mut(&spent.sender)
             .expect("a flow with credit exists");
         (self.last_served, self.stirred) = (flow.place.slot, true);
+        let debt = common.config.quanta(crate::knob!("SHRINK", 0));
+        let is_shut = !common.may_pass(now, Side::Sends, flow.place.slot, flow.spec.to, debt);
         let (uplink, length) = (&mut common.coflows.uplink, flow.spec.meta.length);
         uplink.charge(&mut flow.place, spent.length.into());
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
@@ -213,7 +227,7 @@ impl Sender {
         flow.demand.quanta = match before {
             quanta if quanta == 0 || !settles => quanta,
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if ahead >= SHRINK_FROM * config.quantum() => {
+            quanta if is_shut || ahead >= SHRINK_FROM * config.quantum() => {
                 (quanta - 1).max((flow.sent == length).into())
             }
             quanta if soon < GROW_BELOW * config.quantum() => quanta.saturating_add(1),

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{Report, Six};
 use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
+use super::usage::Usage;
+use crate::transport::progress::Side;
 use crate::{FlowKey, Ticket};
 
 // No type is 0, which marks a datagram of the control plane.
@@ -22,6 +24,9 @@ const SAVED: u8 = 8;
 const PING: u8 = 9;
 const PONG: u8 = 10;
 const HEARD: u8 = 11;
+const CROWDED: u8 = 12;
+const USAGE_OUT: u8 = 13;
+const USAGE_IN: u8 = 14;
 /// Has no fields. The kinds of later versions are in its additions, where this one can skip them.
 const NEW_KIND: u8 = 15;
 
@@ -104,6 +109,12 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
         Frame::Heard { rung } => out.put(HEARD, false, rung, None),
+        Frame::Crowded {
+            bytes,
+            delay_micros,
+        } => out.put(CROWDED, false, (bytes, delay_micros), None),
+        Frame::Usage(Side::Sends, usage) => out.put(USAGE_OUT, false, usage.fields(), None),
+        Frame::Usage(Side::Receives, usage) => out.put(USAGE_IN, false, usage.fields(), None),
     }
 }
 
@@ -208,6 +219,12 @@ impl<'a> Reader<'a> {
             },
             PING => Frame::Ping,
             PONG => Frame::Pong,
+            CROWDED => Frame::Crowded {
+                bytes: self.take()?,
+                delay_micros: self.take()?,
+            },
+            USAGE_OUT => Frame::Usage(Side::Sends, Usage::of(self.take()?)),
+            USAGE_IN => Frame::Usage(Side::Receives, Usage::of(self.take()?)),
             HEARD => Frame::Heard { rung: self.take()? },
             _ => return None,
         })

@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use super::fields::{Demand, Handle, Report, Tail};
+use super::usage::Usage;
+use crate::transport::progress::Side;
 use crate::{Digest, FlowKey, FlowMeta};
 
 /// Sender to receiver: this flow is ready, and I have room for it.
@@ -124,7 +126,7 @@ pub struct Return {
 }
 
 /// A credit datagram is a run of these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Frame {
     Offer(Offer),
     Reoffer(Reoffer),
@@ -154,4 +156,11 @@ pub enum Frame {
     Heard {
         rung: u8,
     },
+    /// Receiver to sender: so many bytes waited this long in a queue, or with 0 were lost or marked.
+    Crowded {
+        bytes: u32,
+        delay_micros: u32,
+    },
+    /// To a rack-mate.
+    Usage(Side, Usage),
 }

@@ -5,6 +5,7 @@ mod fields;
 mod frames;
 mod header;
 mod outbox;
+mod usage;
 
 pub(super) use codec::frames;
 pub(super) use fields::{Demand, FIELD_MASK, Handle, Report, Tail};
@@ -12,3 +13,4 @@ pub(super) use frames::{Frame, Grant, More, Offer, Reoffer, Return};
 pub use header::{DataHeader, News};
 pub use outbox::ENVELOPE_BYTES;
 pub(super) use outbox::Outbox;
+pub(super) use usage::Usage;
