@@ -75,6 +75,9 @@ pub struct Link {
     pub lanes: usize,
     /// Whether to hand the kernel many datagrams in one call (GSO).
     pub offload: bool,
+    /// The class of service that every datagram asks of the network.
+    #[serde(deserialize_with = "within::<_, _, 0, 63>")]
+    pub dscp: u8,
     /// The socket buffer to ask for in each direction.
     #[serde(deserialize_with = "within::<_, _, 65_536, { 1 << 30 }>")]
     pub socket_buffer_bytes: usize,
@@ -95,6 +98,7 @@ impl Default for Link {
             relay: None,
             lanes: 0,
             offload: true,
+            dscp: 0,
             socket_buffer_bytes: 16 << 20,
             realtime: true,
             as_next_version: false,

@@ -39,6 +39,8 @@ pub enum Post {
 }
 
 pub struct Hub {
+    /// The most data that may wait in this machine for the link.
+    pub most_unsent: u64,
     state: Latch<State>,
     /// It may be taken while the state is held.
     pub rota: Latch<Rota<Errand>>,
@@ -110,6 +112,7 @@ impl Hub {
         rota: Rota<Errand>,
     ) -> Self {
         Self {
+            most_unsent: state.transport.most_unsent(),
             state: Latch::new(state),
             rota: Latch::new(rota),
             sources: Latch::default(),
@@ -204,6 +207,9 @@ impl Hub {
         batch: &'a mut Inbound,
     ) -> Vec<Fill<'a>> {
         let mut fills = Vec::new();
+        for (from, bytes) in batch.marked.drain(..) {
+            state.transport.handle_marked(now, from, bytes);
+        }
         for item in batch.items.drain(..) {
             match item {
                 Item::Data {

@@ -83,12 +83,16 @@ impl Worker {
         let (hub, batch) = (&*self.hub, &mut self.reader.batch);
         let (received, any_received) = (batch.bytes(), !batch.items.is_empty());
         hub.outside.mailer.bell.answer();
+        let is_backed_up = hub.outside.sockets.is_backed_up(hub.most_unsent);
         let (mut state, now) = (hub.lock(), clock::now());
         if state.end.is_some() {
             return None;
         }
         let fills = hub.deliver(now, &mut state, batch);
         let synced = hub.poll_store(now, &mut state);
+        if is_backed_up {
+            state.transport.hold_uplink(now);
+        }
         read_up_to.inspect(|&time| state.transport.set_read_up_to(time));
         let timed_out = (state.transport.next_deadline()).is_some_and(|due| due <= now);
         if timed_out {

@@ -4,7 +4,7 @@ use std::io::IoSliceMut;
 use std::ops::Range;
 use std::sync::Arc;
 
-use quinn_udp::RecvMeta;
+use quinn_udp::{EcnCodepoint, RecvMeta};
 use tagflow_protocol::io::kind;
 
 use super::Sockets;
@@ -86,6 +86,11 @@ impl Reader {
             _ => counted.data(1, bytes, flow_bytes),
         };
         self.keyring.open(datagrams, &mut self.batch, count);
+        for (all, meta) in buffers.iter().zip(&meta[..filled]) {
+            if meta.ecn == Some(EcnCodepoint::Ce) {
+                self.batch.mark(&all[..meta.len]);
+            }
+        }
         self.sockets.count_received(counted);
         filled
     }

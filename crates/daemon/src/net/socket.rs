@@ -1,13 +1,17 @@
 //! The UDP sockets, with segmentation offload where the kernel has it.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
-use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+use quinn_udp::{EcnCodepoint, RecvMeta, UdpSocketState};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
+use rustix::net::sockopt;
 use tagflow_protocol::{MILLISECOND, Nanos};
 
 use super::count::{Count, Totals};
@@ -50,15 +54,36 @@ impl Socket {
         Ok(Self { io, state })
     }
 
-    fn send(&self, to: SocketAddr, contents: &[u8], segment_size: Option<usize>) -> io::Result<()> {
-        let transmit = Transmit {
-            destination: to,
-            ecn: None,
-            contents,
-            segment_size,
-            src_ip: None,
-        };
-        self.state.try_send((&self.io).into(), &transmit)
+    /// Sets the DSCP and ECN bits of all that it sends.
+    fn set_class(&self, class: u8) -> io::Result<()> {
+        match self.io.local_addr()? {
+            SocketAddr::V4(_) => Ok(sockopt::set_ip_tos(&self.io, class)?),
+            SocketAddr::V6(_) => Ok(sockopt::set_ipv6_tclass(&self.io, class.into())?),
+        }
+    }
+
+    /// Sends datagrams of `size` that lie end to end. quinn's own call would clear the DSCP.
+    fn send(&self, to: SocketAddr, contents: &[u8], size: usize) -> io::Result<()> {
+        let segment = size as u16;
+        let batch = (contents.len() > size).then_some(ControlMessage::UdpGsoSegments(&segment));
+        let (fd, to) = (self.io.as_raw_fd(), SockaddrStorage::from(to));
+        let contents = [IoSlice::new(contents)];
+        sendmsg(
+            fd,
+            &contents,
+            batch.as_slice(),
+            MsgFlags::empty(),
+            Some(&to),
+        )?;
+        Ok(())
+    }
+
+    /// The memory of what it has sent that has yet to leave this machine.
+    fn unsent_bytes(&self) -> u64 {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the kernel writes one integer, which outlives the call.
+        unsafe { libc::ioctl(self.io.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        bytes as u64
     }
 
     fn wait_for_room(&self) -> bool {
@@ -95,6 +120,8 @@ pub struct Sockets {
     /// The most datagrams in one send.
     segments: usize,
     receive_buffer_bytes: usize,
+    /// The data that had not left the machine when that was last asked, and all that was sent since.
+    unsent: AtomicU64,
     sent: Latch<Totals>,
     received: Latch<Totals>,
 }
@@ -126,6 +153,14 @@ impl Sockets {
             Some(_) => (open(1)?, Vec::new()),
             None => (open(STRIPES.into())?, open(MESSAGE_PORTS - 1)?),
         };
+        // Only data asks for ECN marks, since only data can slow down.
+        let class = link.dscp << 2;
+        for socket in messaging.iter().chain(&listening) {
+            socket.set_class(class)?;
+        }
+        for socket in &sending {
+            socket.set_class(class | EcnCodepoint::Ect0 as u8)?;
+        }
         let segments = if link.offload {
             sending[0].state.max_gso_segments()
         } else {
@@ -139,6 +174,7 @@ impl Sockets {
             sending,
             messaging,
             segments,
+            unsent: AtomicU64::new(0),
             sent: Latch::new(Totals::new(link.bytes_per_s())),
             received: Latch::new(Totals::new(link.bytes_per_s())),
         })
@@ -169,6 +205,16 @@ impl Sockets {
         self.segments.min(SEND_BYTES / size)
     }
 
+    /// Whether more than `most` bytes of data wait in this machine for the link. It asks the kernel
+    /// only once so many may.
+    pub fn is_backed_up(&self, most: u64) -> bool {
+        self.unsent.load(Relaxed) > most && {
+            let unsent = self.sending.iter().map(Socket::unsent_bytes).sum();
+            self.unsent.store(unsent, Relaxed);
+            unsent > most
+        }
+    }
+
     /// What was sent, and what was received.
     pub fn traffic(&self) -> (Traffic, Traffic) {
         let read = |tallies: &Latch<Totals>| tallies.lock().read();
@@ -181,7 +227,7 @@ impl Sockets {
         let spell = (now / MESSAGE_PORT_SPELL).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
         let turn = spell as usize % (self.messaging.len() + 1);
         let socket = self.messaging.get(turn).unwrap_or(&self.listening[0]);
-        match socket.send(to, datagram, None) {
+        match socket.send(to, datagram, datagram.len()) {
             Ok(()) => {
                 let mut counted = Count::default();
                 counted.message(datagram.len());
@@ -202,7 +248,8 @@ impl Sockets {
         let to = route.address;
         let socket = &self.sending[usize::from(route.stripe) % self.sending.len()];
         loop {
-            let Err(error) = socket.send(to, batch, Some(size)) else {
+            let Err(error) = socket.send(to, batch, size) else {
+                self.unsent.fetch_add(batch.len() as u64, Relaxed);
                 return Ok(());
             };
             match Errno::from_io_error(&error) {
@@ -250,8 +297,41 @@ impl Sockets {
 
 #[cfg(test)]
 mod tests {
+    use nix::sys::socket::{ControlMessageOwned, recvmsg};
+
     use super::*;
     use crate::config::PrivateKey;
+
+    #[test]
+    fn all_that_is_sent_has_the_dscp_and_data_asks_for_marks() {
+        let link = Link {
+            dscp: 46,
+            ..Link::default()
+        };
+        let hosts = format!("0 127.0.0.1:1 {}", PrivateKey::generate().public());
+        let any = "127.0.0.1:0".parse().unwrap();
+        let sockets = Sockets::bind(any, &link, 0, &hosts.parse().unwrap()).unwrap();
+        let peer = UdpSocket::bind(any).unwrap();
+        sockopt::set_ip_recvtos(&peer, true).unwrap();
+        let class_from = |socket: &Socket| {
+            socket.send(peer.local_addr().unwrap(), &[0; 8], 8).unwrap();
+            let (mut datagram, mut control) = ([0; 8], nix::cmsg_space!(libc::c_int));
+            let mut buffers = [IoSliceMut::new(&mut datagram)];
+            let (fd, flags) = (peer.as_raw_fd(), MsgFlags::empty());
+            let got = recvmsg::<()>(fd, &mut buffers, Some(&mut control), flags).unwrap();
+            got.cmsgs().unwrap().next()
+        };
+        for (kind, class) in [
+            (&sockets.listening, 184),
+            (&sockets.messaging, 184),
+            (&sockets.sending, 186),
+        ] {
+            assert_eq!(
+                class_from(&kind[0]),
+                Some(ControlMessageOwned::Ipv4Tos(class))
+            );
+        }
+    }
 
     #[test]
     fn data_leaves_from_no_port_of_a_listed_host() {

@@ -16,6 +16,8 @@ use super::session::Session;
 /// A batch of opened datagrams, in the order of arrival.
 pub struct Inbound {
     pub items: Vec<Item>,
+    /// The senders and sizes of data that a switch has marked.
+    pub marked: Vec<(HostId, u32)>,
     pub plain: Box<[u8]>,
     used: usize,
     /// Decrypted datagrams of one session, not yet checked against replays. One hold of its window
@@ -76,14 +78,29 @@ impl Inbound {
     pub fn new(capacity: usize) -> Self {
         Self {
             items: Vec::new(),
+            marked: Vec::new(),
             plain: vec![0; capacity].into(),
             used: 0,
             run: Vec::new(),
         }
     }
 
+    /// Notes that datagrams which have been opened came with an ECN mark. Nothing seals the mark, so
+    /// it counts only beside authentic data of the same host.
+    pub fn mark(&mut self, datagrams: &[u8]) {
+        let has_data = |host: &HostId| {
+            (self.items.iter()).any(|item| matches!(item, Item::Data { from, .. } if from == host))
+        };
+        let from = Header::decode(datagrams).ok().map(|header| header.from);
+        let marked = from
+            .filter(has_data)
+            .map(|from| (from, datagrams.len() as u32));
+        self.marked.extend(marked);
+    }
+
     pub fn clear(&mut self) {
         self.items.clear();
+        self.marked.clear();
         self.used = 0;
     }
 

@@ -93,7 +93,11 @@ impl Plane {
     /// Takes up a new host list, in ascending order. Change it on every host, and wait until
     /// `handovers_left` is 0 on all of them before the next change.
     pub fn set_hosts(&mut self, now: Nanos, hosts: Arc<[HostId]>) -> Result<(), Error> {
-        self.reconfigure(now, hosts, self.control.cx.config().clone())
+        self.control(now, |control, net| {
+            control.set_hosts(hosts)?;
+            net.set_rack(rack_mates(control));
+            Ok(())
+        })
     }
 
     /// Takes up a host list, racks and limits together. An error changes nothing.

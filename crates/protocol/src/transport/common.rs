@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use super::coflows::Coflows;
 use super::config::Config;
-use super::gate::Rack;
 use super::paths::Paths;
+use super::rack::Rack;
 use super::silence::Silence;
 use super::types::{Counters, Event};
 use super::wire::Outbox;
@@ -18,7 +18,6 @@ pub(super) struct Common {
     pub silence: Silence,
     pub paths: Paths,
     pub rack: Rack,
-    pub narrow: [super::gate::Narrow; 2],
     /// See [`Transport::set_read_up_to`](super::Transport::set_read_up_to).
     pub read_up_to: Nanos,
     pub outbox: Outbox,

@@ -9,12 +9,10 @@ mod coflows;
 mod common;
 mod config;
 mod early;
-mod gate;
 mod hand;
 mod handles;
-mod knob;
 mod level;
-mod limits;
+mod limit;
 mod loss;
 mod margins;
 mod marks;
@@ -25,6 +23,7 @@ mod pieces;
 mod port;
 mod progress;
 mod queue;
+mod rack;
 mod ranges;
 mod rank;
 mod receiver;
@@ -58,16 +57,20 @@ use self::bars::Bars;
 use self::coflows::Coflows;
 use self::common::Common;
 use self::early::EarlyOffers;
-use self::gate::Rack;
 use self::handles::Handles;
 use self::loss::RecentLoss;
 use self::paths::Paths;
 use self::progress::Side;
+use self::rack::Rack;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use self::silence::Silence;
 use self::wire::{Frame, Outbox};
 use crate::{Checksums, FlowKey, HostId, Nanos, Ticket};
+
+/// With less waiting for it, an uplink's share would fall under a third beside traffic that keeps 5 ms
+/// in its queue: `journal/gray-links.md`.
+const MOST_UNSENT_QUANTA: f64 = 8.0;
 
 /// One host's sending and receiving. After any call that changes it, drain
 /// [`Transport::poll_datagram`] and then [`Transport::poll_event`].
@@ -97,7 +100,6 @@ impl Transport {
                 coflows: Coflows::new(host, config.clone()),
                 silence: Silence::new(&config),
                 paths: Paths::default(),
-                narrow: [false, true].map(|all| gate::Narrow::new(&config, all)),
                 rack: Rack::new(&config, Vec::new()),
                 read_up_to: Nanos::MAX,
                 outbox: Outbox::new(
@@ -240,7 +242,8 @@ impl Transport {
 
     /// Whether much is being lost, or loss has cut the credit to under half of the window.
     pub fn loss_bound(&self) -> bool {
-        self.receiver.window.is_loss_bound() || self.loss.is_much(&self.common.counters)
+        self.receiver.window.is_loss_bound(&self.common.paths)
+            || self.loss.is_much(&self.common.counters)
     }
 
     /// The best-ranked `limit` coflows that have flows to send, in order.
@@ -269,15 +272,25 @@ impl Transport {
             .set_stalled(now, &mut self.common, token, stalled);
     }
 
-    /// Names the other hosts of this one's rack, in ascending order.
+    /// Names the other hosts of this one's rack, in ascending order. Only `fifo-tiers` keeps its order
+    /// on the rack's links: under the policies that share, loss shares those too.
     pub fn set_rack(&mut self, mates: Vec<HostId>) {
         let Common { config, rack, .. } = &mut self.common;
-        if config.policy == Policy::FifoTiers
-            && rack.mates() != mates
-            && crate::knob!("RACK", 1) > 0.0
-        {
+        if config.policy == Policy::FifoTiers && rack.mates() != mates {
             *rack = Rack::new(config, mates);
+            self.sender.stirred = true;
         }
+    }
+
+    /// The most that the driver should have waiting in its own machine for the uplink.
+    pub fn most_unsent(&self) -> u64 {
+        self.common.config.quanta(MOST_UNSENT_QUANTA)
+    }
+
+    /// More than [`Transport::most_unsent`] is waiting, so the uplink is slower than it should be.
+    /// Credit then waits here instead, in rank order. Say so before each poll for as long as it lasts.
+    pub fn hold_uplink(&mut self, now: Nanos) {
+        self.sender.hold(now, &self.common.config);
     }
 
     /// Changes the unit of credit, as the simulator does to look more closely at a short stage.
@@ -336,9 +349,7 @@ impl Transport {
                 epoch,
                 report,
             } => sending.handle_queued(now, common, from, sender, epoch, report),
-            Frame::Later { sender, epoch } => {
-                sending.handle_later(now, common, from, sender, epoch)
-            }
+            Frame::Later { sender, epoch } => sending.handle_later(now, from, sender, epoch),
             Frame::Return(back) => receiving.handle_return(now, common, from, back),
             Frame::Saved {
                 sender,
@@ -346,20 +357,10 @@ impl Transport {
                 report,
             } => sending.handle_saved(now, common, from, sender, digest, report),
             Frame::Heard { rung } => common.paths.heard(now, from, rung),
-            Frame::Crowded {
-                bytes,
-                delay_micros: 0,
-            } => common.lost(now, Side::Sends, from, bytes.into()),
-            Frame::Crowded {
-                bytes,
-                delay_micros,
-            } => {
-                common.narrow[0].late(now, from, bytes, Nanos::from(delay_micros) * 1000);
-                sending.stirred = true;
-            }
+            Frame::Lost { bytes } => common.lose(now, Side::Sends, from, bytes),
             Frame::Usage(side, usage) => {
                 common.rack.hear(now, from, side, usage);
-                sending.stirred = true;
+                sending.stirred |= side == Side::Sends;
             }
             Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
@@ -372,12 +373,7 @@ impl Transport {
                     receiving.timeout.back_off();
                 }
                 if let Some((issue, bytes)) = silent.lapsed.filter(|_| silent.pings <= 2) {
-                    if crate::knob!("LAPSE", 1) > 0.0 {
-                        common.lost(now, Side::Receives, from, bytes);
-                    }
-                    if crate::knob!("NOLIM", 0) == 0.0 || !common.rack.is_crossed_to(from) {
-                        receiving.window.lost(now, from, issue, bytes);
-                    }
+                    receiving.lost(now, common, from, issue, bytes);
                 }
                 silent
                     .outgoing

@@ -26,6 +26,14 @@ pub(super) struct Credit {
     turn: bool,
     /// When it was issued, or overtaken, or its flow was last heard.
     since: Nanos,
+    /// The least timeout of its path.
+    patience: Nanos,
+}
+
+impl Credit {
+    fn lapses_at(&self, timeout: Nanos) -> Nanos {
+        self.since + timeout.max(self.patience)
+    }
 }
 
 /// Why credit was given up on.
@@ -84,7 +92,7 @@ fn remove(
 }
 
 impl Outstanding {
-    pub fn add(&mut self, sender: HostId, grant: &Grant, issue: Issue) {
+    pub fn add(&mut self, sender: HostId, grant: &Grant, issue: Issue, patience: Nanos) {
         self.awaited.push_back(Credit {
             handle: grant.receiver,
             sender,
@@ -92,6 +100,7 @@ impl Outstanding {
             issue,
             turn: grant.turn,
             since: issue.at,
+            patience,
         });
     }
 
@@ -181,14 +190,14 @@ impl Outstanding {
             self.extra_reordering -= self.extra_reordering / 16;
             return Some((credit, Cause::Overtaken));
         }
-        let silent = |credit: &Credit| credit.since + timeout <= now;
+        let silent = |credit: &Credit| credit.lapses_at(timeout) <= now;
         let credit = self.awaited.remove(self.awaited.iter().position(silent)?)?;
         Some((credit, Cause::Silence))
     }
 
     pub fn deadline(&self, timeout: Nanos) -> Option<Nanos> {
         let overtaken = self.overtaken.front();
-        let silent = self.awaited.iter().map(|credit| credit.since + timeout);
+        let silent = self.awaited.iter().map(|credit| credit.lapses_at(timeout));
         silent
             .chain(overtaken.map(|credit| credit.since + self.reordering()))
             .min()

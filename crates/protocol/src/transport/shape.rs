@@ -141,6 +141,11 @@ impl Search {
         rung
     }
 
+    /// Whether it knows no more than a new search does.
+    pub fn is_at_rest(&self, now: Nanos) -> bool {
+        self.rung == 0 && now > self.struck_at + SPELL
+    }
+
     /// For how long nothing has been heard, if other shapes are failing too.
     pub fn unheard(&self, now: Nanos) -> Option<Nanos> {
         (self.strikes > STRIKES && now <= self.struck_at + SPELL).then_some(self.unheard)

@@ -108,6 +108,11 @@ impl Pacer {
         self.idle_at = self.idle_at.max(now) + time;
     }
 
+    /// Keeps it shut for `time`.
+    pub fn hold(&mut self, now: Nanos, time: Nanos) {
+        self.idle_at = self.idle_at.max(now + self.lead + time);
+    }
+
     pub fn is_open(&self, now: Nanos) -> bool {
         self.idle_at <= now + self.lead
     }

@@ -2,7 +2,8 @@
 //! and its disk can take.
 
 use super::config::Config;
-use super::limits::{Bounds, Limits, Loss};
+use super::limit::{Bounds, Loss};
+use super::paths::Paths;
 use super::timing::RoundTrip;
 use super::unsynced::Unsynced;
 use crate::{HostId, MICROSECOND, Nanos};
@@ -34,7 +35,6 @@ pub(super) struct Window {
     sizes: Sizes,
     /// What all outstanding credit counts for.
     pub granted: u64,
-    pub limits: Limits,
     /// From a grant to its data, less what the credit waited at the sender.
     pub round_trip: RoundTrip,
     pub unsynced: Unsynced,
@@ -62,10 +62,8 @@ impl Sizes {
         Self {
             quantum,
             lead: config.quanta(margins.grant_lead),
-            least: ((LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes))
-                as f64
-                * crate::knob!("LEAST", 1)) as u64,
-            growth: (margins.growth_bytes as f64 * crate::knob!("GROW", 1)) as u64,
+            least: (LEAST_QUANTA * quantum).max(LEAST_BURSTS * u64::from(config.burst_bytes)),
+            growth: margins.growth_bytes,
             spare: spare.max(quantum),
             nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
                 / f64::from(config.payload_bytes()),
@@ -78,7 +76,6 @@ impl Window {
         Self {
             sizes: Sizes::new(config),
             granted: 0,
-            limits: Limits::default(),
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
             unsynced: Unsynced::new(config),
             brought: 0,
@@ -104,19 +101,18 @@ impl Window {
 
     /// When a flow that holds `own` of the credit and needs `need` more may have its next grant,
     /// unless it has to wait for data.
-    pub fn opens_at(&self, own: u64, need: u64) -> Option<Nanos> {
+    pub fn opens_at(&self, paths: &Paths, own: u64, need: u64) -> Option<Nanos> {
         let Sizes { quantum, lead, .. } = self.sizes;
         let surplus = own.saturating_sub(self.granted - own);
         let lead = self.time_of(lead) + self.time_of(surplus).min(SURPLUS);
-        let has_room =
-            self.granted + quantum.min(need) <= self.most().min(self.limits.of_downlink());
+        let has_room = self.granted + quantum.min(need) <= self.most().min(paths.downlink_limit());
         has_room.then(|| self.idle_at.saturating_sub(lead))
     }
 
     /// The most in one grant to a sender whose limit is too low for whole quanta.
-    pub fn narrow_grant(&self, config: &Config, sender: HostId) -> Option<u64> {
+    pub fn narrow_grant(&self, config: &Config, limit: Option<u64>) -> Option<u64> {
         let is_narrow = |limit: &u64| *limit < self.sizes.least;
-        let part = self.limits.of_path(sender).filter(is_narrow)? / LEAST_BURSTS;
+        let part = limit.filter(is_narrow)? / LEAST_BURSTS;
         let bytes = config.bytes_of(part as u32 / config.payload_bytes());
         Some(config.quantum().min(bytes.into()))
     }
@@ -141,8 +137,8 @@ impl Window {
         self.granted + self.unsynced.bytes >= self.disk_room()
     }
 
-    pub fn is_loss_bound(&self) -> bool {
-        self.limits.lowest() < self.most() / 2
+    pub fn is_loss_bound(&self, paths: &Paths) -> bool {
+        paths.lowest_limit() < self.most() / 2
     }
 
     pub fn issue(&self, now: Nanos, bytes: u64) -> Issue {
@@ -164,25 +160,26 @@ impl Window {
     }
 
     /// Raises the limits for bytes that came over the link.
-    pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64) {
+    pub fn arrived(&mut self, now: Nanos, paths: &mut Paths, sender: HostId, bytes: u64) {
         self.brought += bytes;
-        self.limits.arrived(now, sender, bytes, self.bounds());
+        paths.arrived(now, sender, bytes, self.bounds());
     }
 
-    pub fn lost(&mut self, now: Nanos, sender: HostId, issue: Issue, bytes: u64) {
+    /// What is known of bytes that did not come, and may yet do so within `timeout`.
+    pub fn loss(&self, now: Nanos, issue: Issue, bytes: u64, timeout: Nanos) -> Loss {
         let full = self.bytes_in(now.saturating_sub(issue.at)) * OWN_PERCENT / 100;
-        let loss = Loss {
+        Loss {
+            timeout,
             bytes,
             granted_at: issue.at,
             round_trip: self.round_trip.get(),
             used: issue.granted.max(self.granted),
             link_was_full: self.brought - issue.brought > full,
             took_long: self.in_flight() > 2 * self.sizes.least,
-        };
-        self.limits.lost(now, sender, loss, self.bounds());
+        }
     }
 
-    fn bounds(&self) -> Bounds {
+    pub fn bounds(&self) -> Bounds {
         Bounds {
             least: self.sizes.least,
             most: self.most(),

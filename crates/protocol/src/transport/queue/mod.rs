@@ -302,11 +302,6 @@ impl Queue {
         }
     }
 
-    /// The flow to serve next.
-    pub fn peek(&self) -> Option<Handle> {
-        self.in_order().next()
-    }
-
     /// The flows that wait, coflow by coflow.
     pub fn in_order(&self) -> impl Iterator<Item = Handle> {
         self.coflows_in_order().flat_map(|slot| self.waiting(slot))

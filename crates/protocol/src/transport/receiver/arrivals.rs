@@ -43,31 +43,20 @@ impl Receiver {
                 let waited = Nanos::from(news.waited) * News::TICK;
                 let took = now.saturating_sub(sighting.issued_at + waited);
                 self.window.round_trip.sample(now, took);
+                if 2 * sighting.quiet > self.timeout.get() {
+                    common.paths.kept_waiting(now, from, sighting.quiet);
+                }
                 self.timeout.sample(took.max(sighting.quiet));
-                self.empty_trip.sample(now, took);
-                let empty = self.empty_trip.get();
-                self.swift.sample(
-                    now,
-                    common,
-                    from,
-                    flow.place.slot,
-                    sighting.issued_at,
-                    took,
-                    empty,
-                    self.window.granted,
-                );
-                let most = common
-                    .config
-                    .time_of(common.config.quanta(crate::knob!("LATEQ", 24)))
-                    .max(crate::knob!("LATEMS", 10) as u64 * crate::MILLISECOND);
-                flow.delay = Some(took - empty).filter(|&delay| delay > empty + most);
             }
         } else {
-            self.window.limits.came_late(from, length.into());
+            common.paths.came_late(from, length.into());
+            common.lose(now, Side::Receives, from, -i64::from(length));
             match flow.given_up.take() {
                 None => {}
                 Some(Cause::Overtaken) => self.outstanding.allow_more_reordering(),
                 Some(Cause::Silence) => {
+                    let allowed = self.timeout.get().max(common.paths.patience(from));
+                    common.paths.kept_waiting(now, from, allowed);
                     self.timeout.back_off();
                     common.silence.get(from).map(|silent| silent.lapsed.take());
                 }
@@ -75,8 +64,7 @@ impl Receiver {
         }
         let awaited = self.window.store(now, new_bytes);
         if from != common.host {
-            self.window.arrived(now, from, new_bytes);
-            common.arrived(now, from, length, flow.delay);
+            self.window.arrived(now, &mut common.paths, from, new_bytes);
         }
         common.counters.bytes_received += new_bytes;
         common.counters.bytes_duplicate += u64::from(length) - new_bytes;

@@ -11,8 +11,12 @@ use crate::transport::progress::Side;
 use crate::transport::queue::Pending;
 use crate::transport::reserve::{MOST_AT_ONCE, RESUME};
 use crate::transport::timing::catch_up;
+use crate::transport::window::Issue;
 use crate::transport::wire::{Frame, Grant, Handle, More, Return};
 use crate::{HostId, Nanos};
+
+/// A switch marks far more than a full queue drops, and marked bytes do arrive.
+const MARKS_PER_LOSS: u64 = 16;
 
 impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
@@ -21,7 +25,7 @@ impl Receiver {
         for count in 0.. {
             self.call_up(now, common);
             let handle;
-            (handle, self.gate_opens) = self.next_flow(now, common);
+            (handle, self.rack_opens) = self.next_flow(now, common);
             let Some(handle) = handle else {
                 break;
             };
@@ -57,24 +61,16 @@ impl Receiver {
         }
     }
 
-    /// The best waiting flow whose path can take more.
+    /// The best waiting flow whose path can take more, and when the rack's link will take a better one.
     fn next_flow(&self, now: Nanos, common: &mut Common) -> (Option<Handle>, Option<Nanos>) {
         common.next_flow(now, Side::Receives, |common, handle| {
             let sender = self.flows[&handle].offerer();
-            let has_room = self.window.limits.of_path(sender).is_none_or(|limit| {
+            let has_room = common.paths.limit_of(sender).is_none_or(|limit| {
                 let on_path = |credit: &Credit| credit.sender == sender;
                 let cost = self.outstanding.cost(&common.config, on_path);
-                let narrow = self.window.narrow_grant(&common.config, sender);
+                let narrow = self.window.narrow_grant(&common.config, Some(limit));
                 cost <= limit.saturating_sub(narrow.unwrap_or(common.config.quantum()))
             });
-            let has_room = has_room
-                && self.swift.has_room(
-                    now,
-                    common,
-                    sender,
-                    self.flows[&handle].place.slot,
-                    &self.outstanding,
-                );
             has_room.then_some(sender)
         })
     }
@@ -91,12 +87,12 @@ impl Receiver {
             common.config.quantum(),
             flow.meta.length - flow.claimed.prefix(),
         );
-        let opens_at = self.window.opens_at(flow.granted, left)?;
+        let opens_at = self.window.opens_at(&common.paths, flow.granted, left)?;
         self.next_grant = Some(opens_at).filter(|&at| at > now);
         // A flow's last bytes go with those before them, which saves short flows a round trip.
         let usual = if left <= 2 * quantum { left } else { quantum };
-        let narrow = self.window.narrow_grant(&common.config, flow.offerer());
-        let narrow = narrow.or(self.swift.grant(common, flow.offerer()));
+        let limit = common.paths.limit_of(flow.offerer());
+        let narrow = self.window.narrow_grant(&common.config, limit);
         (opens_at <= now).then_some(narrow.unwrap_or(usual))
     }
 
@@ -147,8 +143,9 @@ impl Receiver {
         let downlink = &mut common.coflows.downlink;
         downlink.charge(&mut flow.place, length.into());
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
+        let issue = self.window.issue(now, length.into());
         self.outstanding
-            .add(to, &grant, self.window.issue(now, length.into()));
+            .add(to, &grant, issue, common.paths.patience(to));
         self.settle(now, common, handle);
         if to != common.host {
             self.window.book(since, common.config.cost_of(length));
@@ -176,10 +173,16 @@ impl Receiver {
     }
 
     pub fn handle_marked(&mut self, now: Nanos, common: &mut Common, from: HostId, bytes: u64) {
-        common.lost(now, Side::Receives, from, bytes);
         let granted_at = now.saturating_sub(self.window.round_trip.get());
         let issue = self.window.issue(granted_at, 0);
-        self.window.lost(now, from, issue, bytes);
+        self.lost(now, common, from, issue, bytes.div_ceil(MARKS_PER_LOSS));
+    }
+
+    /// Tells every limit on the way that bytes were lost or marked.
+    pub fn lost(&self, now: Nanos, common: &mut Common, from: HostId, issue: Issue, bytes: u64) {
+        let loss = self.window.loss(now, issue, bytes, self.timeout.get());
+        common.paths.lost(now, from, loss, self.window.bounds());
+        common.lose(now, Side::Receives, from, bytes as i64);
     }
 
     /// Lets overdue credit lapse, so that a dead or paused sender holds none of the window.
@@ -195,13 +198,7 @@ impl Receiver {
             common.counters.bytes_lost += bytes;
             match cause {
                 Cause::Overtaken if bytes == 0 => {}
-                Cause::Overtaken => {
-                    common.lost(now, Side::Receives, credit.sender, bytes);
-                    if crate::knob!("NOLIM", 0) == 0.0 || !common.rack.is_crossed_to(credit.sender)
-                    {
-                        self.window.lost(now, credit.sender, credit.issue, bytes)
-                    }
-                }
+                Cause::Overtaken => self.lost(now, common, credit.sender, credit.issue, bytes),
                 Cause::Silence => {
                     flow.lapsed = true;
                     common.counters.grants_lapsed += 1;

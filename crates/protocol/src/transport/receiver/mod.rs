@@ -61,8 +61,6 @@ struct Flow {
     held: bool,
     /// Why credit was last given up on, until its data shows that to be hasty.
     given_up: Option<Cause>,
-    /// How long its latest burst waited in queues, if that was far too long.
-    delay: Option<Nanos>,
 }
 
 pub(super) struct Receiver {
@@ -72,17 +70,14 @@ pub(super) struct Receiver {
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
     next_grant: Option<Nanos>,
-    /// When a gate will let a flow pass that it holds back.
-    gate_opens: Option<Nanos>,
+    /// When the rack's link will take a flow that it holds back.
+    rack_opens: Option<Nanos>,
     answers: Vec<Handle>,
     /// The flows whose next bytes go to another copy than their first.
     copies: BTreeMap<FlowKey, u8>,
     reserve: Reserve,
     pub window: Window,
     pub timeout: Timeout,
-    /// The least round trip of the last second or two.
-    empty_trip: super::timing::RoundTrip,
-    swift: super::gate::swift::Swift,
     pub last_served: Slot,
 }
 
@@ -93,14 +88,12 @@ impl Receiver {
             handles,
             outstanding: Outstanding::default(),
             next_grant: None,
-            gate_opens: None,
+            rack_opens: None,
             answers: Vec::new(),
             copies: BTreeMap::new(),
             reserve: Reserve::default(),
             window: Window::new(config),
             timeout: Timeout::new(config),
-            empty_trip: super::timing::RoundTrip::new(crate::SECOND),
-            swift: super::gate::swift::Swift::new(config),
             last_served: 0,
         }
     }
@@ -142,7 +135,6 @@ impl Receiver {
             asleep: false,
             held: false,
             given_up: None,
-            delay: None,
         };
         self.flows.insert(handle, Box::new(flow));
         handle
@@ -315,10 +307,8 @@ impl Receiver {
 
     pub fn deadline(&self) -> Option<Nanos> {
         let overdue = self.outstanding.deadline(self.timeout.get());
-        [overdue, self.next_grant, self.gate_opens]
-            .into_iter()
-            .flatten()
-            .min()
+        let all = [overdue, self.next_grant, self.rack_opens];
+        all.into_iter().flatten().min()
     }
 }
 

@@ -259,19 +259,11 @@ impl Sender {
         common.outbox.push(flow.spec.to, frame);
         common.counters.offers += 1;
         let left = common.config.cost_of(flow.spec.meta.length - flow.sent);
-        let hope = left.min(common.config.quantum()) * 3 / 4;
-        common.pass(
-            now,
-            Side::Sends,
-            party.1,
-            party.0,
-            (hope as f64 * crate::knob!("HOPE", 1)) as i64,
-        );
         self.unanswered.push(Unanswered {
             key,
             handle,
             due: now + self.timeout.get(),
-            hope,
+            hope: left.min(common.config.quantum()) * 3 / 4,
         });
     }
 
@@ -349,7 +341,6 @@ impl Sender {
     fn answered(
         &mut self,
         now: Nanos,
-        common: &mut Common,
         from: HostId,
         handle: Handle,
         epoch: u16,
@@ -360,18 +351,7 @@ impl Sender {
             .filter(|flow| flow.spec.to == from)?;
         // An answer that comes after the timeout is the only way to learn of a long round trip.
         if let Some(offered_at) = flow.offered_at.take_if(|_| flow.demand.epoch == epoch) {
-            for offer in self
-                .unanswered
-                .extract_if(.., |offer| offer.handle == handle)
-            {
-                common.pass(
-                    now,
-                    Side::Sends,
-                    flow.place.slot,
-                    from,
-                    -((offer.hope as f64 * crate::knob!("HOPE", 1)) as i64),
-                );
-            }
+            self.unanswered.retain(|offer| offer.handle != handle);
             self.stirred = true;
             let took = now.saturating_sub(offered_at);
             self.timeout.sample(took.min(2 * self.timeout.get()));
@@ -391,7 +371,7 @@ impl Sender {
         epoch: u16,
         report: Option<Report>,
     ) {
-        if let Some(flow) = self.answered(now, common, from, handle, epoch) {
+        if let Some(flow) = self.answered(now, from, handle, epoch) {
             flow.refusals = 0;
             if flow.turn {
                 // The receiver now watches the coflow for starvation.
@@ -401,16 +381,9 @@ impl Sender {
         }
     }
 
-    pub fn handle_later(
-        &mut self,
-        now: Nanos,
-        common: &mut Common,
-        from: HostId,
-        handle: Handle,
-        epoch: u16,
-    ) {
+    pub fn handle_later(&mut self, now: Nanos, from: HostId, handle: Handle, epoch: u16) {
         let timeout = self.timeout.get();
-        let Some(flow) = self.answered(now, common, from, handle, epoch) else {
+        let Some(flow) = self.answered(now, from, handle, epoch) else {
             return;
         };
         if flow.demand.epoch == epoch && flow.demand.quanta > 0 {

@@ -1,8 +1,8 @@
 //! What a sender does with credit: holds it in rank order, spends it at the link's pace, hands back
 //! what would wait, and says how much more each flow wants.
 
-use super::Sender;
 use super::recent::Sent;
+use super::{Flow, Sender};
 use crate::transport::common::Common;
 use crate::transport::config::{Config, Policy};
 use crate::transport::pieces::Burst;
@@ -19,6 +19,10 @@ use crate::{HostId, Nanos};
 /// for one less.
 const GROW_BELOW: u64 = 1;
 const SHRINK_FROM: u64 = 3;
+/// A coflow that owes its rack's link this many quanta asks for one less, and at the second figure it
+/// hands credit back: `journal/shared-core.md`.
+const SHRINK_OWING: f64 = 1.0;
+const RETURN_OWING: f64 = 4.0;
 
 impl Sender {
     /// Credit for a flow that cannot be found lapses, and is then granted in full.
@@ -39,7 +43,7 @@ impl Sender {
         from: HostId,
         mut grant: Grant,
     ) {
-        let flow = self.answered(now, common, from, grant.sender, grant.epoch);
+        let flow = self.answered(now, from, grant.sender, grant.epoch);
         let Some(flow) = flow.filter(|flow| grant.end() <= flow.spec.meta.length) else {
             let demand = Demand {
                 epoch: grant.epoch,
@@ -70,8 +74,8 @@ impl Sender {
             self.hand
                 .insert(now, Key::default(), slot, Grant { turn: true, ..turn });
         }
-        let debt = common.config.quanta(crate::knob!("DEBT", 2));
-        if grant.length > 0 && !common.may_pass(now, Side::Sends, slot, from, debt) {
+        // Credit never waits for the rack's link, or it would lapse.
+        if grant.length > 0 && common.owes(now, slot, from, RETURN_OWING) {
             self.give_back(now, common, grant, 0);
         } else if grant.length > 0 {
             common.pass(now, Side::Sends, slot, from, grant.length.into());
@@ -88,12 +92,12 @@ impl Sender {
     /// Returns stranded credit, so that its receiver can give it to a sender that is free.
     fn hand_back(&mut self, now: Nanos, common: &mut Common) {
         while let Some((grant, kept)) = self.hand.take_stranded(&common.config) {
-            let flow = &self.flows[&grant.sender];
+            let Flow { place, spec, .. } = &self.flows[&grant.sender];
             common.pass(
                 now,
                 Side::Sends,
-                flow.place.slot,
-                flow.spec.to,
+                place.slot,
+                spec.to,
                 -i64::from(grant.length),
             );
             self.give_back(now, common, grant, kept);
@@ -204,8 +208,7 @@ impl Sender {
             .get_mut(&spent.sender)
             .expect("a flow with credit exists");
         (self.last_served, self.stirred) = (flow.place.slot, true);
-        let debt = common.config.quanta(crate::knob!("SHRINK", 0));
-        let is_shut = !common.may_pass(now, Side::Sends, flow.place.slot, flow.spec.to, debt);
+        let owes = common.owes(now, flow.place.slot, flow.spec.to, SHRINK_OWING);
         let (uplink, length) = (&mut common.coflows.uplink, flow.spec.meta.length);
         uplink.charge(&mut flow.place, spent.length.into());
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
@@ -227,7 +230,7 @@ impl Sender {
         flow.demand.quanta = match before {
             quanta if quanta == 0 || !settles => quanta,
             // After its last byte a flow stays on offer, in case some were lost.
-            quanta if is_shut || ahead >= SHRINK_FROM * config.quantum() => {
+            quanta if owes || ahead >= SHRINK_FROM * config.quantum() => {
                 (quanta - 1).max((flow.sent == length).into())
             }
             quanta if soon < GROW_BELOW * config.quantum() => quanta.saturating_add(1),
@@ -244,6 +247,10 @@ impl Sender {
             self.withdraw(now, common, spent.sender);
         }
         demand
+    }
+
+    pub fn hold(&mut self, now: Nanos, config: &Config) {
+        self.pacer.hold(now, config.time_of(config.quantum()));
     }
 
     /// Charges the uplink for `bytes` of unsealed datagrams.

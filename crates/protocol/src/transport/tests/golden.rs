@@ -1,5 +1,6 @@
 //! The bytes of wire format 3. A change to them needs a new `WIRE_VERSION`.
 
+use super::super::rack::{Capacity, Usage, Want};
 use super::super::wire::{Demand, Grant, More, Offer, Reoffer, Report};
 use super::*;
 
@@ -98,6 +99,23 @@ fn frames_keep_their_bytes() {
         report: None,
         ..More::of(grant)
     };
+    let want = Want {
+        key: 0x31,
+        name: 0x0506,
+        rate: 0.5,
+    };
+    let usage = Usage {
+        capacity: Capacity {
+            cuts: 0x0102,
+            proven: 4.0,
+            rounds: 3,
+            trust: 4,
+        },
+        moved: 2.0,
+        lost: 1.0,
+        held_back: true,
+        wants: [Some(want), None, None, None],
+    };
     for (frame, expected) in [
         (
             Frame::Offer(offer),
@@ -129,6 +147,11 @@ fn frames_keep_their_bytes() {
         (Frame::Ping, "90"),
         (Frame::Pong, "a0"),
         (Frame::Heard { rung: 3 }, "b003"),
+        (Frame::Lost { bytes: -300 }, "c0d704"),
+        (
+            Frame::Usage(Side::Receives, usage),
+            "d0010201804003040040803f0101310605003f000000",
+        ),
     ] {
         let mut outbox = Outbox::new(1_000, false);
         outbox.push(1, frame);

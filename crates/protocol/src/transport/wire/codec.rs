@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{Report, Six};
 use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
-use super::usage::Usage;
+use super::usage::Fields;
 use crate::transport::progress::Side;
 use crate::{FlowKey, Ticket};
 
@@ -24,9 +24,8 @@ const SAVED: u8 = 8;
 const PING: u8 = 9;
 const PONG: u8 = 10;
 const HEARD: u8 = 11;
-const CROWDED: u8 = 12;
-const USAGE_OUT: u8 = 13;
-const USAGE_IN: u8 = 14;
+const LOST: u8 = 12;
+const USAGE: u8 = 13;
 /// Has no fields. The kinds of later versions are in its additions, where this one can skip them.
 const NEW_KIND: u8 = 15;
 
@@ -109,12 +108,13 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
         Frame::Heard { rung } => out.put(HEARD, false, rung, None),
-        Frame::Crowded {
-            bytes,
-            delay_micros,
-        } => out.put(CROWDED, false, (bytes, delay_micros), None),
-        Frame::Usage(Side::Sends, usage) => out.put(USAGE_OUT, false, usage.fields(), None),
-        Frame::Usage(Side::Receives, usage) => out.put(USAGE_IN, false, usage.fields(), None),
+        Frame::Lost { bytes } => out.put(LOST, false, bytes, None),
+        Frame::Usage(side, usage) => out.put(
+            USAGE,
+            false,
+            (side == Side::Receives, Fields::from(usage)),
+            None,
+        ),
     }
 }
 
@@ -219,12 +219,16 @@ impl<'a> Reader<'a> {
             },
             PING => Frame::Ping,
             PONG => Frame::Pong,
-            CROWDED => Frame::Crowded {
+            LOST => Frame::Lost {
                 bytes: self.take()?,
-                delay_micros: self.take()?,
             },
-            USAGE_OUT => Frame::Usage(Side::Sends, Usage::of(self.take()?)),
-            USAGE_IN => Frame::Usage(Side::Receives, Usage::of(self.take()?)),
+            USAGE => {
+                let (inward, fields): (bool, Fields) = self.take()?;
+                Frame::Usage(
+                    if inward { Side::Receives } else { Side::Sends },
+                    fields.into(),
+                )
+            }
             HEARD => Frame::Heard { rung: self.take()? },
             _ => return None,
         })

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::fields::{Demand, Handle, Report, Tail};
-use super::usage::Usage;
 use crate::transport::progress::Side;
+use crate::transport::rack::Usage;
 use crate::{Digest, FlowKey, FlowMeta};
 
 /// Sender to receiver: this flow is ready, and I have room for it.
@@ -156,11 +156,11 @@ pub enum Frame {
     Heard {
         rung: u8,
     },
-    /// Receiver to sender: so many bytes waited this long in a queue, or with 0 were lost or marked.
-    Crowded {
-        bytes: u32,
-        delay_micros: u32,
+    /// To a sender in another rack: so many of its bytes were lost or marked, or with a negative
+    /// number came after all.
+    Lost {
+        bytes: i64,
     },
-    /// To a rack-mate.
+    /// To a rack-mate, about the link to the core or the one from it.
     Usage(Side, Usage),
 }

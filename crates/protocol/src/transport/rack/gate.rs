@@ -1,0 +1,105 @@
+//! Where a sender or a receiver meets its rack's link: which flow may go, and what it then owes.
+
+use super::shares::Claim;
+use crate::transport::common::Common;
+use crate::transport::progress::Side;
+use crate::transport::queue::Slot;
+use crate::transport::wire::{Frame, Handle};
+use crate::{HostId, Nanos};
+
+/// The search for a flow passes at most this many that cannot go. Behind a limit it passes only so many
+/// of one coflow, to find those that stay in the rack.
+const MOST_PASSED: usize = 128;
+const MOST_PASSED_IN_COFLOW: usize = 16;
+
+impl Common {
+    fn crosses(&self, peer: HostId) -> bool {
+        let mates = &self.rack.mates;
+        !mates.is_empty() && peer != self.host && mates.binary_search(&peer).is_err()
+    }
+
+    fn is_limited(&self, now: Nanos, side: Side, peer: HostId) -> bool {
+        self.rack.links[side as usize].is_engaged(now) && self.crosses(peer)
+    }
+
+    fn claim(&self, side: Side, slot: Slot) -> Claim {
+        let coflow = &self.coflows.all[slot];
+        Claim {
+            slot,
+            key: coflow.rank.key(),
+            name: coflow.progress.profile().ticket.salt as u16,
+            bytes_left: self.coflows.queue(side).bytes_left(slot),
+        }
+    }
+
+    /// Whether a coflow's bytes to `peer` must wait, because it owes more than so many quanta.
+    pub fn owes(&mut self, now: Nanos, slot: Slot, peer: HostId, quanta: f64) -> bool {
+        self.is_limited(now, Side::Sends, peer) && {
+            let (claim, debt) = (self.claim(Side::Sends, slot), self.config.quanta(quanta));
+            let link = self.rack.wake(now, Side::Sends);
+            link.opens_at(now, claim, debt as f32) != Some(now)
+        }
+    }
+
+    /// Counts bytes that a coflow will move with `peer`, or with a negative number will not after all.
+    pub fn pass(&mut self, now: Nanos, side: Side, slot: Slot, peer: HostId, bytes: i64) {
+        if self.is_limited(now, side, peer) {
+            self.rack.wake(now, side).charge(now, slot, bytes as f32);
+        }
+    }
+
+    /// Bytes to or from `peer` were lost or marked, or with a negative number came after all. A
+    /// receiver also tells the sender.
+    pub fn lose(&mut self, now: Nanos, side: Side, peer: HostId, bytes: i64) {
+        if self.crosses(peer) {
+            self.rack.wake(now, side).lose(now, bytes as f32);
+            if side == Side::Receives {
+                self.outbox.push(peer, Frame::Lost { bytes });
+            }
+        }
+    }
+
+    /// A flow has left its link's queue.
+    pub fn left(&mut self, side: Side, slot: Slot) {
+        if self.coflows.queue(side).bytes_left(slot) == 0 {
+            self.rack.links[side as usize].remove(slot);
+        }
+    }
+
+    /// The best waiting flow that may go, of those that `peer_of` gives a peer for. Also when a better
+    /// one may.
+    pub fn next_flow(
+        &mut self,
+        now: Nanos,
+        side: Side,
+        peer_of: impl Fn(&Self, Handle) -> Option<HostId>,
+    ) -> (Option<Handle>, Option<Nanos>) {
+        let (queue, mut opens_at, mut passed) = (self.coflows.queue(side), None, 0);
+        if !self.rack.links[side as usize].is_engaged(now) {
+            let mut waiting = queue.in_order().take(MOST_PASSED);
+            return (waiting.find(|&flow| peer_of(self, flow).is_some()), None);
+        }
+        for slot in queue.coflows_in_order() {
+            let mut is_shut = false;
+            for flow in queue.waiting(slot).take(MOST_PASSED_IN_COFLOW) {
+                passed += 1;
+                let Some(peer) = peer_of(self, flow) else {
+                    continue;
+                };
+                if !self.crosses(peer) {
+                    return (Some(flow), opens_at);
+                } else if !std::mem::replace(&mut is_shut, true) {
+                    let claim = self.claim(side, slot);
+                    match self.rack.wake(now, side).opens_at(now, claim, 0.0) {
+                        Some(at) if at == now => return (Some(flow), opens_at),
+                        at => opens_at = opens_at.into_iter().chain(at).min(),
+                    }
+                }
+            }
+            if passed >= MOST_PASSED {
+                break;
+            }
+        }
+        (None, opens_at)
+    }
+}
