@@ -75,7 +75,7 @@ async fn tend(mut hangup: Signal, server: &mut Server) -> Infallible {
             never = server.keep_socket() => match never {},
             _ = hangup.recv() => {}
         }
-        // A signal has no caller to repeat it, so it waits here while the disk is recovered.
+        // A signal has no caller to repeat it, so it waits here while the host is unavailable.
         while let Err(error) = server.reload().await {
             let code = error.downcast_ref::<Error>().map(|error| error.code);
             if code != Some(Code::Unavailable) {

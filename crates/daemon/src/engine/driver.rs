@@ -1,4 +1,4 @@
-//! The engine's thread. It boots the host, starts the workers, and sleeps until that boot ends.
+//! The engine's thread. It boots the host, starts the workers, and sleeps until it stops.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use super::disk_health::DiskHealth;
 use super::hub::{Hub, Outside, State};
 use super::limits::Limits;
 use super::lines::Lines;
-use super::node::{Lasting, Node};
+use super::node::Node;
 use super::rereads::Rereads;
 use super::rota::{Rota, Timing};
 use super::sizing::{Sizing, transport_for};
@@ -41,11 +41,12 @@ pub struct Driver {
     transport: transport::Config,
     sizing: Sizing,
     timing: Timing,
+    /// Real-time priority was asked for, and granted.
+    realtime: bool,
 }
 
-/// What a boot has found on the disk, and made of it.
+/// What a start has found on the disk, and made of it.
 struct Recovered {
-    boot: u64,
     store: Store,
     plane: Plane,
     opener: Opener,
@@ -75,29 +76,24 @@ impl Driver {
         if link.as_next_version {
             settings.versions = Versions::NEXT;
         }
-        let mut lasting = Lasting {
-            environment: environment.clone(),
-            peers: Peers::new(settings, keys, hosts, random() as u32),
-            limits: Limits::new(&config, realtime),
-            disk: DiskHealth::default(),
-            wall: WallClock::new(&config.storage.dir[0], environment.fault_switches),
-            ration: realtime.then(|| Ration::new(CONTROL_RATION.0, CONTROL_RATION.1)),
-        };
+        let peers = Peers::new(settings, keys, hosts, random() as u32);
+        let mut wall = WallClock::new(&config.storage.dir[0], environment.fault_switches);
         let driver = Self {
             outside: Outside {
                 host: config.host,
                 relay: link.relay,
                 sockets,
-                keyring: lasting.peers.keyring().clone(),
+                keyring: peers.keyring().clone(),
                 mailer: environment.mailer.clone(),
             },
             timing: sizing.timing(link, &transport),
             environment,
             transport,
             sizing,
+            realtime,
         };
         let recovered = loop {
-            match driver.recover(&mut lasting) {
+            match driver.recover(&mut wall) {
                 Err(error)
                     if error
                         .downcast_ref()
@@ -109,7 +105,7 @@ impl Driver {
                 recovered => break recovered?,
             }
         };
-        let running = driver.serve(recovered, lasting)?;
+        let running = driver.serve(recovered, peers, wall)?;
         tracing::info!(host = config.host, %address, policy = %link.policy, gbps = link.gbps, lanes = sizing.lanes, "started");
         Ok(move || {
             running.wait();
@@ -118,7 +114,7 @@ impl Driver {
     }
 
     /// Recovers the disk, and starts the control plane from what it holds.
-    fn recover(&self, lasting: &mut Lasting) -> Result<Recovered> {
+    fn recover(&self, wall: &mut WallClock) -> Result<Recovered> {
         let (config, hosts) = self.environment.settings.read().unwrap().clone();
         let options = tagflow_store::Options {
             // 16 ms of the link.
@@ -128,6 +124,10 @@ impl Driver {
             direct_io: config.storage.direct_io,
             host: config.host,
             fault_switches: self.environment.fault_switches,
+            on_thread_start: match self.realtime {
+                true => || _ = tuning::be_prompt(true),
+                false => || _ = tuning::be_prompt(false),
+            },
             ..Default::default()
         };
         let bell = self.outside.mailer.bell.clone();
@@ -138,13 +138,9 @@ impl Driver {
         let (records, flows) = (found.records.len(), found.flows.len());
         tracing::info!(records, flows, "recovered the disk");
 
-        let (boot, mailer) = (random(), self.outside.mailer.clone());
+        let mailer = self.outside.mailer.clone();
         let opener = Opener::start(config.link.realtime, move |token, result| {
-            mailer.send(Mail::Source {
-                boot,
-                token,
-                result,
-            })
+            mailer.send(Mail::Source { token, result })
         })?;
         control::check_boot(&found.records, &hosts.ids())?;
         let now = clock::now();
@@ -157,7 +153,7 @@ impl Driver {
             },
             Boot {
                 now,
-                unix_nanos: lasting.wall.unix_nanos(now),
+                unix_nanos: wall.unix_nanos(now),
                 seed: random(),
                 records: found.records,
                 flows: found.flows,
@@ -167,35 +163,39 @@ impl Driver {
         plane.handle_free_space(now, store.free_bytes());
         *self.environment.reader.write().unwrap() = Some(store.reader());
         Ok(Recovered {
-            boot,
             store,
             plane,
             opener,
         })
     }
 
-    /// Starts the threads of a boot.
-    fn serve(&self, recovered: Recovered, lasting: Lasting) -> Result<Running> {
+    /// Starts the host's threads.
+    fn serve(&self, recovered: Recovered, peers: Peers, wall: WallClock) -> Result<Running> {
+        let config = self.environment.settings.read().unwrap().0.clone();
         let (Sizing { lanes, workers, .. }, outside) = (self.sizing, &self.outside);
         let (sockets, roots) = (&outside.sockets, &self.environment.roots);
         let transport = Transport::new(outside.host, self.transport.clone(), random());
         let state = State::new(transport);
         let rota = Rota::new(workers, self.timing);
         let burst = self.transport.time_of(self.transport.burst_bytes.into());
-        let (lines, realtime) = (Lines::new(lanes.max(2), burst), lasting.ration.is_some());
+        let (lines, realtime) = (Lines::new(lanes.max(2), burst), self.realtime);
         let hub = Arc::new_cyclic(|hub| {
             let waiters =
                 Waiters::new(hub.clone(), lines, realtime, sockets.clone(), roots.clone());
             Hub::new(outside.clone(), recovered.store, waiters, state, rota)
         });
-        let rereads = Rereads::new(hub.store.reader(), outside.mailer.clone(), recovered.boot);
+        let rereads = Rereads::new(hub.store.reader(), outside.mailer.clone());
         let mut node = Box::new(Node {
-            boot: recovered.boot,
+            environment: self.environment.clone(),
+            peers,
+            limits: Limits::new(&config, realtime),
+            disk: DiskHealth::default(),
+            wall,
+            ration: realtime.then(|| Ration::new(CONTROL_RATION.0, CONTROL_RATION.1)),
             plane: recovered.plane,
             sources: Sources::new(recovered.opener),
             rereads,
             calls: Default::default(),
-            lasting,
             trimmer: Default::default(),
             posted: Vec::new(),
         });
@@ -237,7 +237,7 @@ struct Running {
 impl Running {
     /// Waits for the host to stop, and closes its store.
     fn wait(mut self) {
-        while self.hub.lock().end.is_none() {
+        while !self.hub.lock().stopped {
             thread::park();
         }
         // A waiter holds the hub only for a moment.

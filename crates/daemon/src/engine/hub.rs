@@ -15,7 +15,7 @@ use tagflow_protocol::transport::Transport;
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
-use super::node::{End, Node};
+use super::node::Node;
 use super::rota::{Outlook, Rota};
 use super::waiters::Waiters;
 use super::worker::Errand;
@@ -52,7 +52,7 @@ pub struct Hub {
     pub outside: Outside,
 }
 
-/// What outlasts a boot.
+/// How the host reaches its peers and its callers.
 #[derive(Clone)]
 pub struct Outside {
     pub host: HostId,
@@ -69,7 +69,7 @@ pub struct State {
     pub posted: Vec<Post>,
     /// When the control plane next has something to do of its own accord.
     pub node_due: Nanos,
-    pub end: Option<End>,
+    pub stopped: bool,
     stripe: u8,
 }
 
@@ -80,7 +80,7 @@ impl State {
             node: None,
             posted: Vec::new(),
             node_due: 0,
-            end: None,
+            stopped: false,
             stripe: 0,
         }
     }

@@ -38,11 +38,7 @@ impl Node {
                 drop(caller.send(self.reload(now, config, hosts, keys, confined)))
             }
             Mail::Drain(draining) => self.plane.set_draining(draining),
-            Mail::Source {
-                boot,
-                token,
-                result,
-            } if boot == self.boot => {
+            Mail::Source { token, result } => {
                 let settled = self.sources.settle(hub, token, result);
                 self.report_source(now, hub, token, settled);
             }
@@ -54,10 +50,8 @@ impl Node {
                 let failed = self.sources.fail(hub, token, &source);
                 self.report_source(now, hub, token, failed.then_some(Err(error)));
             }
-            Mail::Reread { boot, key, sums } if boot == self.boot => {
-                self.plane.handle_reread(now, key, sums)
-            }
-            Mail::Source { .. } | Mail::Reread { .. } | Mail::Stop => {}
+            Mail::Reread { key, sums } => self.plane.handle_reread(now, key, sums),
+            Mail::Stop => {}
         }
     }
 
@@ -86,10 +80,10 @@ impl Node {
         confined: Confined,
     ) -> Result<(), Error> {
         (self.plane).reconfigure(now, hosts.ids(), config.control(&hosts))?;
-        self.lasting.peers.reload(keys, hosts.clone());
+        self.peers.reload(keys, hosts.clone());
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
         // A new tenant is confined before its token is accepted.
-        let environment = &self.lasting.environment;
+        let environment = &self.environment;
         *environment.confined.write().unwrap() = confined;
         *environment.settings.write().unwrap() = (config, hosts);
         Ok(())
@@ -98,16 +92,16 @@ impl Node {
     pub fn limits_met(&self, hub: &Hub) -> Vec<String> {
         let path = hub.lock().transport.narrowest_path(clock::now());
         let store = hub.store.stats();
-        let mut met = (self.lasting.limits).met(&hub.outside.sockets, &store, path);
+        let mut met = (self.limits).met(&hub.outside.sockets, &store, path);
         met.extend(store.disks.iter().filter_map(|disk| {
             let (path, cause) = (&disk.path, disk.fault.as_ref()?);
             Some(format!("the disk of {path} is out of use: {cause}"))
         }));
-        met.extend(self.lasting.disk.fault().map(|cause| {
+        met.extend(self.disk.fault().map(|cause| {
             format!("the disk cannot be written, so this host receives nothing: {cause}")
         }));
-        met.extend(self.lasting.peers.complaint(clock::now()));
-        met.extend(self.lasting.environment.fault_switches.then(|| {
+        met.extend(self.peers.complaint(clock::now()));
+        met.extend(self.environment.fault_switches.then(|| {
             "--fault-switches is on: files in the data directory can now destroy saved bytes".into()
         }));
         met
@@ -127,9 +121,9 @@ impl Node {
             queued,
         };
         let (sent, received) = hub.outside.sockets.traffic();
-        let mut sealing = self.lasting.peers.counters();
-        sealing.unknown_messages = self.lasting.limits.unknown_messages;
-        sealing.wrong_version = self.lasting.limits.wrong_versions;
+        let mut sealing = self.peers.counters();
+        sealing.unknown_messages = self.limits.unknown_messages;
+        sealing.wrong_version = self.limits.wrong_versions;
         let store = hub.store.stats();
         Snapshot {
             uptime: Duration::from_nanos(now),
@@ -140,7 +134,7 @@ impl Node {
             uplink: uplink.into_iter().map(entry).collect(),
             downlink: downlink.into_iter().map(entry).collect(),
             disk_bound,
-            disk_fault: self.lasting.disk.fault().cloned(),
+            disk_fault: self.disk.fault().cloned(),
             sent,
             received,
             sealing,

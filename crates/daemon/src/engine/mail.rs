@@ -44,13 +44,11 @@ pub enum Mail {
     Stop,
     /// A source was opened, or failed to open.
     Source {
-        boot: u64,
         token: u64,
         result: Result<Opened, Error>,
     },
     /// A saved copy was read again, or could not be.
     Reread {
-        boot: u64,
         key: FlowKey,
         sums: Option<Checksums>,
     },
@@ -143,7 +141,7 @@ mod tests {
         };
         (0..100_000).for_each(look);
         assert_eq!((take(), take()), (Some(MAX_LOOKS), None));
-        // A letter that was thrown away, as during a recovery, does not swallow later looks.
+        // A letter that was thrown away does not swallow later looks.
         look(1);
         drop(mailer.take());
         look(1);

@@ -55,7 +55,7 @@ pub struct Engine {
     environment: Arc<Environment>,
 }
 
-/// What outlasts a boot: the settings, and the ways in which handles reach the engine.
+/// The settings, and the ways in which handles reach the engine.
 struct Environment {
     config_path: PathBuf,
     fault_switches: bool,
@@ -63,7 +63,7 @@ struct Environment {
     roots: Arc<Roots>,
     confined: Arc<RwLock<Confined>>,
     mailer: Mailer,
-    /// `None` while the disk is being recovered.
+    /// `None` once the host has stopped.
     reader: RwLock<Option<Reader>>,
     next_request: AtomicU64,
     thread: Mutex<Option<JoinHandle<()>>>,
@@ -124,8 +124,7 @@ impl Engine {
         self.environment.settings.read().unwrap().1.clone()
     }
 
-    /// Starts a call at once. Dropping the future abandons it. While the host is stopping or
-    /// recovering its disk, the answer is `Unavailable`.
+    /// Starts a call at once. Dropping the future abandons it. While the host is stopping, the answer is `Unavailable`.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Send + use<> {
         let id = self
             .environment
@@ -170,7 +169,7 @@ impl Engine {
         self.environment.mailer.look_for_sources(coflow);
     }
 
-    /// Counters, and up to `limit` coflows of each queue. Fails while the disk is being recovered.
+    /// Counters, and up to `limit` coflows of each queue.
     pub async fn snapshot(&self, limit: usize) -> Result<Snapshot, Error> {
         let (caller, answer) = oneshot::channel();
         self.environment.mailer.send(Mail::Snapshot(limit, caller));
@@ -220,7 +219,7 @@ impl Engine {
     }
 
     fn resting(&self) -> Error {
-        self.unavailable("the host is stopping, or recovering its disk".into())
+        self.unavailable("the host is stopping".into())
     }
 
     fn unavailable(&self, message: String) -> Error {

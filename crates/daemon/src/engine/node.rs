@@ -1,4 +1,4 @@
-//! The control plane of one boot, with all that only it uses. One worker at a time runs it, and the
+//! The control plane, with all that only it uses. One worker at a time runs it, and the
 //! others move bytes meanwhile.
 
 use std::sync::Arc;
@@ -27,13 +27,7 @@ use crate::source::Wanted;
 /// The most mail in one pass, so that it starves nothing else.
 const MAIL_PER_PASS: usize = 256;
 
-/// Why a boot ended.
-pub enum End {
-    Stopped,
-}
-
-/// What outlasts a boot.
-pub struct Lasting {
+pub struct Node {
     pub environment: Arc<Environment>,
     pub peers: Peers,
     pub limits: Limits,
@@ -41,16 +35,10 @@ pub struct Lasting {
     pub wall: WallClock,
     /// Beyond this, control work runs at ordinary priority. `None` if all work does.
     pub ration: Option<Ration>,
-}
-
-pub struct Node {
-    /// Tells this boot's mail from that of earlier ones.
-    pub boot: u64,
     pub plane: Plane,
     pub sources: Sources,
     pub rereads: Rereads,
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
-    pub lasting: Lasting,
     pub trimmer: Trimmer,
     pub posted: Vec<Post>,
 }
@@ -66,12 +54,12 @@ impl Node {
     /// Does one pass of control work, and puts itself back.
     pub fn run(mut self: Box<Self>, hub: &Hub) {
         let (began, posted) = (clock::now(), std::mem::take(&mut self.posted));
-        let ration = self.lasting.ration.clone();
+        let ration = self.ration.clone();
         let lowered = ration.as_ref().is_some_and(|ration| ration.is_spent(began));
         if lowered {
             let _ = priority::schedule(None, false);
         }
-        let end = self.take_news(hub, posted).err();
+        let stops = self.take_news(hub, posted);
         if lowered {
             let _ = priority::schedule(Some(priority::DATA), false);
         } else if let Some(ration) = ration {
@@ -85,8 +73,8 @@ impl Node {
         let deadlines = [
             has_news.then_some(0),
             self.plane.next_deadline(),
-            self.lasting.peers.next_deadline(),
-            self.lasting.disk.deadline(),
+            self.peers.next_deadline(),
+            self.disk.deadline(),
             self.trimmer.pass(now),
             hub.waiters.look(now, hub),
         ];
@@ -96,8 +84,8 @@ impl Node {
             .flatten()
             .fold(state.node_due, Nanos::min);
         state.node = Some(self);
-        let ends = end.is_some();
-        state.end = end;
+        let ends = stops;
+        state.stopped = stops;
         hub.release(now, state);
         if ends {
             hub.outside
@@ -108,19 +96,18 @@ impl Node {
         }
     }
 
-    /// Tells the control plane of the transport, the disk, its peers, the mail and the time.
-    fn take_news(&mut self, hub: &Hub, posted: Vec<Post>) -> Result<(), End> {
+    /// Tells the control plane of the transport, the disk, its peers, the mail and the time. Returns
+    /// whether the host is to stop.
+    fn take_news(&mut self, hub: &Hub, posted: Vec<Post>) -> bool {
         let now = clock::now();
-        (self.plane).handle_wall_clock(now, self.lasting.wall.unix_nanos(now));
+        (self.plane).handle_wall_clock(now, self.wall.unix_nanos(now));
         let mut datagrams = Vec::new();
         for post in posted {
             match post {
                 Post::Datagram(from, bytes) => datagrams.push((from, bytes)),
-                Post::Signal(signal) => self.lasting.peers.handle(now, signal),
-                Post::Unknown(peer) => self.lasting.limits.unknown(now, peer, false),
-                Post::WrongVersion(from, version) => {
-                    self.lasting.limits.wrong_version(now, from, version)
-                }
+                Post::Signal(signal) => self.peers.handle(now, signal),
+                Post::Unknown(peer) => self.limits.unknown(now, peer, false),
+                Post::WrongVersion(from, version) => self.limits.wrong_version(now, from, version),
                 Post::Disk(event) => self.handle_disk(now, event),
             }
         }
@@ -128,19 +115,19 @@ impl Node {
         for (from, bytes) in datagrams {
             self.plane.handle_datagram(now, from, &bytes);
         }
-        let (timeout, disk) = (self.host_timeout(), &mut self.lasting.disk);
+        let (timeout, disk) = (self.host_timeout(), &mut self.disk);
         if disk.is_due(now) {
             disk.look(now, &mut self.plane, &hub.store, timeout);
         }
         for mail in std::iter::from_fn(|| hub.outside.mailer.take()).take(MAIL_PER_PASS) {
             if let Mail::Stop = mail {
-                return Err(End::Stopped);
+                return true;
             }
             self.handle_mail(now, hub, mail);
         }
-        self.lasting.peers.handle_timeout(now);
+        self.peers.handle_timeout(now);
         self.plane.handle_timeout(now);
-        Ok(())
+        false
     }
 
     fn handle_disk(&mut self, now: Nanos, event: Event) {
@@ -151,13 +138,13 @@ impl Node {
             Event::Lost(keys) => self.handle_damage(now, &keys, "their disk has failed"),
             Event::Notice(notice) => {
                 tracing::warn!("{notice}");
-                self.lasting.disk.watch();
+                self.disk.watch();
             }
         }
     }
 
     pub fn host_timeout(&self) -> Nanos {
-        let settings = self.lasting.environment.settings.read().unwrap();
+        let settings = self.environment.settings.read().unwrap();
         settings.0.limits.host_timeout_ms * MILLISECOND
     }
 
@@ -175,9 +162,9 @@ impl Node {
         let messages = Vec::from_iter(std::iter::from_fn(|| self.plane.poll_datagram(now)));
         let sizes = Vec::from_iter(messages.iter().map(|(_, bytes)| bytes.len()));
         for (to, bytes) in messages {
-            self.lasting.peers.send(now, to, bytes);
+            self.peers.send(now, to, bytes);
         }
-        while let Some((address, bytes)) = self.lasting.peers.poll() {
+        while let Some((address, bytes)) = self.peers.poll() {
             let address = hub.outside.relay.unwrap_or(address);
             hub.outside.sockets.send_message(now, address, &bytes);
         }
@@ -233,7 +220,7 @@ impl Node {
                     Source::AsUser { user, source } => (Some(user), *source),
                     source => (None, source),
                 };
-                let confined = self.lasting.environment.confined.read().unwrap();
+                let confined = self.environment.confined.read().unwrap();
                 let wanted = Wanted {
                     roots: confined.get(tenant, user),
                     check,
@@ -253,7 +240,7 @@ impl Node {
                 let coflow = tagflow_api::CoflowId::from_bytes(coflow.0);
                 tracing::warn!(%coflow, silent = host, "giving up on a host");
             }
-            Output::Unknown { peer, sent } => self.lasting.limits.unknown(clock::now(), peer, sent),
+            Output::Unknown { peer, sent } => self.limits.unknown(clock::now(), peer, sent),
             Output::Reply { id, response } => {
                 if let Some(caller) = self.calls.remove(&id) {
                     let _ = caller.send(response);

@@ -27,17 +27,15 @@ pub struct Rereads {
     queue: Arc<Mutex<Queue>>,
     reader: Reader,
     mailer: Mailer,
-    boot: u64,
 }
 
 impl Rereads {
-    pub fn new(reader: Reader, mailer: Mailer, boot: u64) -> Self {
+    pub fn new(reader: Reader, mailer: Mailer) -> Self {
         let queue = Arc::default();
         Self {
             queue,
             reader,
             mailer,
-            boot,
         }
     }
 
@@ -79,7 +77,6 @@ impl Rereads {
     }
 
     fn report(&self, key: FlowKey, sums: Option<Checksums>) {
-        let boot = self.boot;
-        self.mailer.send(Mail::Reread { boot, key, sums });
+        self.mailer.send(Mail::Reread { key, sums });
     }
 }

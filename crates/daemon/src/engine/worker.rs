@@ -85,7 +85,7 @@ impl Worker {
         hub.outside.mailer.bell.answer();
         let is_backed_up = hub.outside.sockets.is_backed_up(hub.most_unsent);
         let (mut state, now) = (hub.lock(), clock::now());
-        if state.end.is_some() {
+        if state.stopped {
             return None;
         }
         let fills = hub.deliver(now, &mut state, batch);

@@ -237,7 +237,7 @@ mod tests {
         let hosts = [(0, "127.0.0.1:0".parse().unwrap())];
         let paths = provision(dir.path(), &hosts, |config| config.link.realtime = false).unwrap();
         let engine = Engine::start(&paths[0]).unwrap();
-        // A stopped engine drops its mail, as one that is recovering its disk does.
+        // A stopped engine drops its mail.
         engine.shutdown();
         let refusal = reload(State(Service::new(engine).unwrap()), Operator).await;
         assert_eq!(refusal.unwrap_err().0.code, Code::Unavailable);

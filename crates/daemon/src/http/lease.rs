@@ -11,7 +11,7 @@ use super::threads::rationed;
 
 /// Most reads end sooner than this, and cost the engine nothing. It is a fifth of the least lease.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-/// A hold ends if the host recovers its disk, and is then asked for again.
+/// A hold that ends is asked for again.
 const PAUSE: Duration = Duration::from_millis(50);
 
 /// The coflow counts as being read until this is dropped.

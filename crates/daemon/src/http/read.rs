@@ -39,7 +39,7 @@ const LOADS_AHEAD: usize = 4;
 const JOIN_BYTES: usize = 16 << 10;
 /// How often a load is read, with its flows fetched again in between, before the read fails.
 const ATTEMPTS: u32 = 8;
-/// How long a read that is being repaired waits for its host to recover the disk.
+/// How long a read that is being repaired goes on asking while its flow is unavailable.
 const RECOVERY: Duration = Duration::from_secs(3);
 const OCTETS: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/octet-stream");
 
@@ -306,7 +306,7 @@ struct Reading {
     id: CoflowId,
     caller: Caller,
     framing: Framing,
-    /// It has found damage. Repairing that can make the host recover its disk.
+    /// It has found damage.
     repairing: AtomicBool,
     /// The copies that have taken the place of those that it located first.
     replacements: Mutex<FxHashMap<FlowKey, FlowKey>>,

@@ -19,7 +19,7 @@ use crate::http::{App, Refusal, list, metrics};
 /// The time over which rates are measured.
 pub const SAMPLE: Duration = Duration::from_millis(200);
 const ANSWERS_AT_ONCE: usize = 16;
-/// How often it asks for questions while the host recovers its disk.
+/// How often it asks for questions while the host gives none.
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Runs for the life of the server.
