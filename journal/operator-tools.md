@@ -46,6 +46,17 @@ have no steward. The test showed it in three runs of five. Members now name a co
 
 A first look at 3,994 dead hosts put them all in `peers_silent` for two minutes. The gauge now counts only peers that some role waits for.
 
+At 9953380, 3,959 real daemons of 4,000 listed ran on six machines of 8 cores, idle, with `link.gbps = 1` and memory for disks:
+
+| Command | Seconds | |
+|---|---|---|
+| `fleet`, twice | 3.2, 3.1 | It named exactly the 41 dead hosts and the draining one. The asking daemon spent 1.8 s of CPU, then 1.0, and grew by 14 MiB |
+| `list --fleet --label` | 3.1 | |
+| `check`, on 600 hosts, 48 at a time | 1.0 to 1.5 at each machine's median, 3.8 at worst | All passed. A dead host among the 32 costs 2 s |
+| `check --peers` | 16.6 | The link alone needs 8.3 s for the data |
+
+With 3,994 of 4,000 dead, `fleet` took 4 to 5 s, `check` 3.9 and `check --peers` 9.5.
+
 ## Do vanished clients leak?
 
 The test abandons coflows at eight points of their life, some in the middle of a call, and then asks

@@ -37,6 +37,21 @@ asks `GET /v1/host` every 10 ms for 4 s. The machine was busy with other work. T
 
 What is left is about the 50 ms in each second for which the kernel stops all real-time threads on a full core. I did not confirm that.
 
+## Greedy clients
+
+Processes that pipeline calls without pause, for 3 s, beside another tenant's call every 2 ms. Two runs of each:
+
+| Greedy | Real-time CPU of the thread, of a core | The other's p99, at first | With a look at the sockets every 4 steps |
+|---|---|---|---|
+| One process | 22% | 7.1, 6.3 ms | 1.8, 0.9 ms |
+| Four of one tenant | 32% | 10.5, 11.0 | 1.3, 2.2 |
+| Four tenants | 48 to 50% | 8.6, 8.0 | 2.1, 1.4 |
+| Four that only connect | 49 to 51% | 2.5, 2.1 | 1.3, 1.2 |
+
+The CPU includes the other tenant's calls. The first p99 was Tokio's default: a task that wakes itself runs 61 times before any socket is polled.
+In the last two rows the thread itself is lowered for a quarter to a half of the time, for everyone. Accepting has no client to charge until it is done,
+and a ration of its own would hurt honest clients that connect for each call. All of this ran as root: the fall-back to priority 1 under `RLIMIT_RTPRIO` was not tried.
+
 ## A submission that waits
 
 `PUT ?wait_ms=` could have been two calls inside the HTTP handler. It is one call of the protocol, so the wait follows the admission

@@ -31,6 +31,8 @@ const TENANT_PERCENT: u64 = 25;
 const PROCESS_PERCENT: u64 = 15;
 /// Each may save up its share of this long.
 const SAVED: Nanos = 100 * MILLISECOND;
+/// A connection that is always ready takes this many steps before other sockets are looked at.
+const STEPS_PER_LOOK: u32 = 4;
 
 thread_local! {
     /// Only the `api` thread has one, and when it is next to be raised again.
@@ -57,7 +59,10 @@ pub struct Threads {
 impl Threads {
     /// Starts the `api` thread, for the life of the process. The caller's runtime is the ordinary one.
     pub fn start(realtime: bool) -> io::Result<Arc<Self>> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .event_interval(STEPS_PER_LOOK)
+            .build()?;
         let threads = Self {
             pool: Pool::new(Handle::current()),
             raised: runtime.handle().clone(),

@@ -15,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tagflow_api::{Code, FleetHost, Found, Held, HostId, Search, Vitals, limits};
 use tagflow_protocol::request::{self, Interview};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 use utoipa::IntoParams;
 
@@ -32,6 +33,9 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// which costs the engine 0.2 ms.
 const TIME_PER_QUESTION: Duration = Duration::from_micros(500);
 const LINK_BYTES_PER_QUESTION: u32 = 8 << 10;
+
+/// Each round of questions costs every host something, so further calls wait their turn.
+static ROUNDS: Semaphore = Semaphore::const_new(4);
 
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -68,7 +72,7 @@ pub async fn fleet(
     };
     hosts.sort_unstable();
     hosts.dedup();
-    let mut heard = BTreeMap::new();
+    let (_turn, mut heard) = (ROUNDS.acquire().await, BTreeMap::new());
     let mut answers = pin!(ask_all::<Vitals>(&app, &hosts, &Question::Vitals));
     while let Some((host, answer)) = answers.next().await {
         heard.insert(host, answer?.map(|(vitals, took)| Heard::new(vitals, took)));
@@ -86,6 +90,7 @@ pub async fn search(
     Query(search): Query<Search>,
 ) -> Result<Response, Refusal> {
     let (_long, hosts) = (connection.begin_long(), app.engine.hosts().ids());
+    let _turn = ROUNDS.acquire().await;
     let (mut all, mut coflows) = (Found::default(), BTreeMap::new());
     let mut answers = pin!(ask_all::<Found>(&app, &hosts, &Question::Search(search)));
     while let Some((host, answer)) = answers.next().await {
