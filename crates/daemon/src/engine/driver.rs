@@ -212,6 +212,7 @@ impl Driver {
             let worker = Worker {
                 hub: hub.clone(),
                 number,
+                yields: self.sizing.realtime && super::sizing::knob("YIELD", 1) == 1,
                 reader: Reader::new(sockets, &outside.keyring),
                 shipper: Shipper::new(sockets, roots, Wait::Never),
                 close_at: None,

@@ -37,6 +37,9 @@ pub struct Timing {
     pub patience: Nanos,
     /// Under bulk data, a resting worker is called while fewer than this wait for their turns.
     pub lined_up: usize,
+    /// The most that take turns under bulk data. More would take the cores of the threads that they
+    /// wait for. The rest replace those that have lost theirs.
+    pub most_active: usize,
     /// Whether a stand-in is kept while no flow moves.
     pub always_covered: bool,
 }
@@ -130,6 +133,17 @@ impl<T> Rota<T> {
         })
     }
 
+    /// Whether enough take turns, apart from those that seem to have lost their cores.
+    fn is_fully_staffed(&self, now: Nanos) -> bool {
+        let Timing { patience, .. } = self.timing;
+        let is_active = |seat: &&Seat| match **seat {
+            Seat::Working { since } => now < since + 3 * patience,
+            Seat::Asleep(Sleep::Nap(until)) => now < until + patience,
+            Seat::Asleep(Sleep::Watch(_) | Sleep::Rest) => false,
+        };
+        self.seats.iter().filter(is_active).count() >= self.timing.most_active
+    }
+
     /// How many watch, and will wake by `due` at the latest.
     fn watchers(&self, due: Nanos) -> usize {
         let in_time = |seat: &&Seat| matches!(seat, Seat::Asleep(Sleep::Watch(at)) if *at <= due);
@@ -139,7 +153,7 @@ impl<T> Rota<T> {
     /// A resting worker that the caller must wake, if too few would look in its place.
     pub fn call(&mut self, now: Nanos) -> Option<usize> {
         let lacking = match self.is_polling(now) {
-            true => self.alarms(now).count() < self.timing.lined_up,
+            true => self.alarms(now).count() < self.timing.lined_up && !self.is_fully_staffed(now),
             false => {
                 self.wants_stand_in()
                     && self.alarms(now).next().is_none()
@@ -163,7 +177,9 @@ impl<T> Rota<T> {
         let is_recent = |since: Nanos| now < since + patience;
         let about_to_look = (self.seats.iter())
             .any(|seat| matches!(*seat, Seat::Working { since } if is_recent(since)));
-        let sleep = if self.is_polling(now) {
+        let sleep = if self.is_polling(now) && self.is_fully_staffed(now) {
+            Sleep::Rest
+        } else if self.is_polling(now) {
             Sleep::Nap(self.alarms(now).fold(now, Nanos::max) + tick)
         } else if worked || (self.watchers(due) == 0 && !about_to_look) {
             Sleep::Watch(due)

@@ -27,7 +27,7 @@ pub struct Sizing {
     pub lanes: usize,
     pub workers: usize,
     pub data_sockets: usize,
-    realtime: bool,
+    pub realtime: bool,
 }
 
 pub fn knob(name: &str, default: u64) -> u64 {
@@ -52,7 +52,7 @@ impl Sizing {
         Self {
             lanes,
             // Each way and as stand-ins, and one for the control plane.
-            workers: knob("WORKERS", if apart { 3 * lanes as u64 + 1 } else { 2 }) as usize,
+            workers: knob("WORKERS", if apart { 2 * lanes as u64 + 2 } else { 2 }) as usize,
             data_sockets: if apart { needed.min(lanes) } else { 0 },
             realtime,
         }
@@ -70,6 +70,14 @@ impl Sizing {
                 } else {
                     self.workers as u64
                 },
+            ) as usize,
+            most_active: knob(
+                "ACTIVE",
+                if self.realtime {
+                    (2 * self.lanes).max(3)
+                } else {
+                    self.workers
+                } as u64,
             ) as usize,
             always_covered: link.gbps > ONE_THREAD_GBPS,
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tagflow_protocol::io::Burst;
-use tagflow_protocol::{Nanos, SECOND};
+use tagflow_protocol::{MICROSECOND, Nanos, SECOND};
 
 use super::clock;
 use super::hub::{Hub, State};
@@ -16,6 +16,8 @@ use crate::net::{Job, Progress, Reader, Shipper};
 const BULK_BYTES: usize = 96 << 10;
 /// A worker takes small bursts until it has this much, so that they share one hold of the latch.
 const TAKE_BYTES: u32 = 32 << 10;
+/// After a turn that has taken this long, a worker offers its core to others.
+const LONG_TURN: Nanos = 100 * MICROSECOND;
 /// A worker gives up its buffers when it has not used them for this long.
 const QUIET: Nanos = 2 * SECOND;
 /// It keeps a source open for this long at most. That holds the file's disk space.
@@ -24,6 +26,7 @@ const KEEP_OPEN: Nanos = SECOND / 10;
 pub struct Worker {
     pub hub: Arc<Hub>,
     pub number: usize,
+    pub yields: bool,
     pub reader: Reader,
     pub shipper: Shipper,
     /// When it will close its source, and give up its buffers.
@@ -66,6 +69,11 @@ impl Worker {
             let (mut rota, now) = (self.hub.rota.lock(), clock::now());
             rota.put_down(self.number);
             if more || rota.is_overdue(now) {
+                drop(rota);
+                // A real-time thread would otherwise keep its core from others of its priority.
+                if self.yields && now > began + LONG_TURN {
+                    std::thread::yield_now();
+                }
                 continue;
             }
             let (sleep, called) = (rota.sleep(self.number, now, worked), rota.call(now));

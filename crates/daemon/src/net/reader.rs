@@ -14,15 +14,16 @@ use crate::seal::{Inbound, Item, Keyring};
 
 /// Room for the datagrams that the kernel joins into one.
 const BUFFER_BYTES: usize = 1 << 16;
-/// Buffers filled by one system call. They are used again at once, and so stay in the core's cache.
+/// Buffers filled by one system call.
 const BUFFERS: usize = 4;
-/// The most calls for one batch.
-const CALLS: usize = 2;
+/// A batch with this much takes no more, so that it stays in the core's cache.
+const BATCH_BYTES: usize = 5 * BUFFER_BYTES;
+/// The most calls on one socket for a batch.
+const MOST_CALLS: usize = 8;
 
 pub struct Reader {
     sockets: Arc<Sockets>,
     keyring: Keyring,
-    buffers: Box<[u8]>,
     /// The socket for data that is read first.
     next: usize,
     /// What was received last.
@@ -34,9 +35,8 @@ impl Reader {
         Self {
             sockets: sockets.clone(),
             keyring: keyring.clone(),
-            buffers: vec![0; BUFFERS * BUFFER_BYTES].into(),
             next: 0,
-            batch: Inbound::new((CALLS + 1) * BUFFERS * BUFFER_BYTES),
+            batch: Inbound::new(BATCH_BYTES + BUFFERS * BUFFER_BYTES),
         }
     }
 
@@ -44,7 +44,7 @@ impl Reader {
     /// Returns whether more may have.
     pub fn receive_messages(&mut self) -> bool {
         self.batch.clear();
-        self.drain(0, 4 * CALLS)
+        self.drain(0)
     }
 
     /// Whether the batch has a datagram for the control plane.
@@ -58,39 +58,42 @@ impl Reader {
     pub fn receive_data(&mut self) -> bool {
         let count = self.sockets.listening().count() - 1;
         self.next += 1;
-        (0..count).any(|at| self.drain(1 + (self.next + at) % count, 2 * CALLS))
+        (0..count).any(|at| self.drain(1 + (self.next + at) % count))
     }
 
     /// Reads a socket until it is empty or the batch is full. Returns whether more may be there.
-    fn drain(&mut self, socket: usize, calls: usize) -> bool {
-        (0..calls).all(|_| {
-            self.batch.bytes() >= CALLS * BUFFERS * BUFFER_BYTES || self.receive(socket) == BUFFERS
-        })
+    fn drain(&mut self, socket: usize) -> bool {
+        (0..MOST_CALLS)
+            .all(|_| self.batch.bytes() >= BATCH_BYTES || self.receive(socket) == BUFFERS)
     }
 
     fn receive(&mut self, socket: usize) -> usize {
-        let mut meta = [RecvMeta::default(); BUFFERS];
-        let mut chunks = self.buffers.chunks_mut(BUFFER_BYTES);
+        let (start, mut meta) = (self.batch.bytes(), [RecvMeta::default(); BUFFERS]);
+        let mut chunks = self.batch.plain[start..].chunks_mut(BUFFER_BYTES);
         let mut buffers: [_; BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let filled = self.sockets.receive(socket, &mut buffers, &mut meta);
         if filled == 0 {
             return 0;
         }
-        let datagrams = buffers.iter().zip(&meta[..filled]);
-        let datagrams =
-            datagrams.flat_map(|(all, meta)| all[..meta.len].chunks(meta.stride.max(1)));
+        let arrivals = (start..).step_by(BUFFER_BYTES).zip(&meta[..filled]);
+        let marked = (arrivals.clone())
+            .filter(|(_, meta)| meta.ecn == Some(EcnCodepoint::Ce))
+            .filter_map(|(at, meta)| Some((self.batch.sender_at(at..at + meta.len)?, meta.len)));
+        let marked = Vec::from_iter(marked);
+        let datagrams = arrivals.flat_map(|(at, meta)| {
+            let (stride, end) = (meta.stride.max(1), at + meta.len);
+            (at..end)
+                .step_by(stride)
+                .map(move |at| at..end.min(at + stride))
+        });
         let mut counted = Count::default();
         let count = |bytes, flow_bytes| match flow_bytes {
             0 => counted.message(bytes),
             _ => counted.data(1, bytes, flow_bytes),
         };
         self.keyring.open(datagrams, &mut self.batch, count);
-        for (all, meta) in buffers.iter().zip(&meta[..filled]) {
-            if meta.ecn == Some(EcnCodepoint::Ce) {
-                self.batch.mark(&all[..meta.len]);
-            }
-        }
+        (marked.into_iter()).for_each(|(from, bytes)| self.batch.mark(from, bytes));
         self.sockets.count_received(counted);
         filled
     }
@@ -98,7 +101,6 @@ impl Reader {
     /// Gives up its buffers' memory until more arrives.
     pub fn rest(&mut self) {
         self.batch.clear();
-        tuning::release(&mut self.buffers);
         tuning::release(&mut self.batch.plain);
     }
 }

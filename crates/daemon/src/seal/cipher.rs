@@ -58,21 +58,17 @@ impl Cipher {
         assert!(sealed, "the buffers have matching lengths");
     }
 
-    /// Decrypts `sealed`, which ends in its tag, into `plain`. Returns whether it is authentic.
-    pub fn open(&self, counter: u64, head: &[u8], sealed: &[u8], plain: &mut [u8]) -> bool {
-        let Some((text, tag)) = sealed.split_last_chunk::<TAG_BYTES>() else {
-            return false;
-        };
+    /// Decrypts `bytes[from..]`, which end in their tag, to the start of `bytes`. Returns whether
+    /// they are authentic.
+    pub fn open(&self, counter: u64, head: &[u8], bytes: &mut [u8], from: usize) -> bool {
         match self {
             Self::Aws(key) => {
                 let nonce = aws::Nonce::assume_unique_for_key(nonce(counter));
-                (key.open_separate_gather(nonce, aws::Aad::from(head), text, tag, plain)).is_ok()
+                (key.open_within(nonce, aws::Aad::from(head), bytes, from..)).is_ok()
             }
             Self::Ring(key) => {
-                plain.copy_from_slice(text);
                 let nonce = ring::Nonce::assume_unique_for_key(nonce(counter));
-                let (head, tag) = (ring::Aad::from(head), ring::Tag::from(*tag));
-                (key.open_in_place_separate_tag(nonce, head, tag, plain, 0..)).is_ok()
+                (key.open_within(nonce, ring::Aad::from(head), bytes, from..)).is_ok()
             }
         }
     }
@@ -93,14 +89,19 @@ mod tests {
         let body = Vec::from_iter((0..1_000).map(|n| n as u8));
         for use_ring in [false, true] {
             let [sealer, opener] = [use_ring, !use_ring].map(|ring| Cipher::with(&[7; 16], ring));
-            let (mut sealed, mut plain) = (vec![0; 1_003 + TAG_BYTES], vec![0; 1_003]);
-            sealer.seal(9, b"head", &body, b"end", &mut sealed);
-            assert!(opener.open(9, b"head", &sealed, &mut plain));
-            assert_eq!(plain, [&body[..], b"end"].concat());
-            assert!(!opener.open(8, b"head", &sealed, &mut plain));
-            assert!(!opener.open(9, b"heap", &sealed, &mut plain));
+            let mut sealed = vec![0; 5 + 1_003 + TAG_BYTES];
+            sealer.seal(9, b"head", &body, b"end", &mut sealed[5..]);
+            let open = |counter, head: &[u8], mut bytes: Vec<u8>| {
+                (opener.open(counter, head, &mut bytes, 5)).then(|| bytes[..1_003].to_vec())
+            };
+            assert_eq!(
+                open(9, b"head", sealed.clone()),
+                Some([&body[..], b"end"].concat())
+            );
+            assert_eq!(open(8, b"head", sealed.clone()), None);
+            assert_eq!(open(9, b"heap", sealed.clone()), None);
             sealed[500] ^= 1;
-            assert!(!opener.open(9, b"head", &sealed, &mut plain));
+            assert_eq!(open(9, b"head", sealed), None);
         }
     }
 }

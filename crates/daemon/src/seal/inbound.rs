@@ -18,6 +18,8 @@ pub struct Inbound {
     pub items: Vec<Item>,
     /// The senders and sizes of data that a switch has marked.
     pub marked: Vec<(HostId, u32)>,
+    /// Datagrams are put after the plaintext so far, and move down to it as they are decrypted. One
+    /// buffer stays in a core's cache where two would not.
     pub plain: Box<[u8]>,
     used: usize,
     /// Decrypted datagrams of one session, not yet checked against replays. One hold of its window
@@ -87,15 +89,16 @@ impl Inbound {
 
     /// Notes that datagrams which have been opened came with an ECN mark. Nothing seals the mark, so
     /// it counts only beside authentic data of the same host.
-    pub fn mark(&mut self, datagrams: &[u8]) {
-        let has_data = |host: &HostId| {
-            (self.items.iter()).any(|item| matches!(item, Item::Data { from, .. } if from == host))
-        };
-        let from = Header::decode(datagrams).ok().map(|header| header.from);
-        let marked = from
-            .filter(has_data)
-            .map(|from| (from, datagrams.len() as u32));
-        self.marked.extend(marked);
+    pub fn mark(&mut self, from: HostId, bytes: usize) {
+        let is_data = |item: &Item| matches!(item, Item::Data { from: host, .. } if *host == from);
+        if self.items.iter().any(is_data) {
+            self.marked.push((from, bytes as u32));
+        }
+    }
+
+    /// The host that the datagram at this place names as its sender, before it is opened.
+    pub fn sender_at(&self, datagram: Range<usize>) -> Option<HostId> {
+        Some(Header::decode(&self.plain[datagram]).ok()?.from)
     }
 
     pub fn clear(&mut self) {
@@ -110,12 +113,13 @@ impl Inbound {
     }
 
     /// Decrypts a datagram of `session`. Returns whether it is authentic.
-    fn decrypt(&mut self, session: &Session, header: Header, datagram: &[u8]) -> bool {
+    fn decrypt(&mut self, session: &Session, header: Header, datagram: Range<usize>) -> bool {
         let start = self.used;
-        let plain = &mut self.plain[start..][..datagram.len() - ENVELOPE_BYTES];
-        if !session.open(header.counter, datagram, plain) {
+        let bytes = &mut self.plain[start..datagram.end];
+        if !session.open(header.counter, bytes, datagram.start - start) {
             return false;
         }
+        let plain = &bytes[..datagram.len() - ENVELOPE_BYTES];
         let body = match header.kind {
             Kind::Data => DataHeader::decode(plain).map_or(Body::Malformed, |(header, body)| {
                 Body::Data(header, start..start + body.len())
@@ -185,16 +189,17 @@ fn add_data(items: &mut Vec<Item>, from: HostId, header: DataHeader, bytes: Rang
 }
 
 impl Keyring {
-    /// Adds datagrams to `batch`, and tells `count` each one's size and its flow bytes.
-    pub fn open<'a>(
+    /// Opens the datagrams at these rising places of `batch`, and tells `count` each one's size and
+    /// its flow bytes.
+    pub fn open(
         &self,
-        datagrams: impl Iterator<Item = &'a [u8]>,
+        datagrams: impl Iterator<Item = Range<usize>>,
         batch: &mut Inbound,
         mut count: impl FnMut(usize, usize),
     ) {
         let mut current: Option<Arc<Session>> = None;
         for datagram in datagrams {
-            let item = match self.sealed_header(datagram) {
+            let item = match self.sealed_header(&batch.plain[datagram.clone()]) {
                 Ok(header) => {
                     if (current.as_ref()).is_none_or(|session| session.id != header.session) {
                         batch.end_run(current, &mut count);
@@ -204,7 +209,9 @@ impl Keyring {
                         .as_ref()
                         .filter(|session| session.peer == header.from)
                     {
-                        Some(session) if batch.decrypt(session, header, datagram) => continue,
+                        Some(session) if batch.decrypt(session, header, datagram.clone()) => {
+                            continue;
+                        }
                         Some(_) => refused(false),
                         None => Item::Signal(Signal::UnknownSession(header.from)),
                     }

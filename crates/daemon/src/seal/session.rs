@@ -144,10 +144,11 @@ impl Session {
         Some((&out[..filled], bytes.len() - rest.len()))
     }
 
-    /// Decrypts a datagram into `plain`, which is shorter than it by the envelope. Returns whether it
-    /// is authentic. It may still be a replay.
-    pub(super) fn open(&self, counter: u64, datagram: &[u8], plain: &mut [u8]) -> bool {
-        let (head, sealed) = datagram.split_at(HEADER_BYTES);
-        self.opening.open(counter, head, sealed, plain)
+    /// Decrypts the datagram in `bytes[from..]` to the start of `bytes`. Returns whether it is
+    /// authentic. It may still be a replay.
+    pub(super) fn open(&self, counter: u64, bytes: &mut [u8], from: usize) -> bool {
+        let head: [u8; HEADER_BYTES] = *bytes[from..].first_chunk().expect("it has a header");
+        self.opening
+            .open(counter, &head, bytes, from + HEADER_BYTES)
     }
 }

@@ -113,9 +113,13 @@ impl Pair {
     fn deliver(&mut self, to: usize, datagrams: &[Vec<u8>]) {
         let mut batch = Inbound::new(1 << 16);
         let carried = datagrams.iter().filter(|d| d.len() <= self.mtu);
-        self.hosts[to]
-            .keyring()
-            .open(carried.map(Vec::as_slice), &mut batch, |_, _| {});
+        let mut places = Vec::<std::ops::Range<usize>>::new();
+        for datagram in carried {
+            let start = places.last().map_or(0, |last| last.end);
+            batch.plain[start..][..datagram.len()].copy_from_slice(datagram);
+            places.push(start..start + datagram.len());
+        }
+        (self.hosts[to].keyring()).open(places.into_iter(), &mut batch, |_, _| {});
         for item in batch.items {
             match item {
                 Item::Message { bytes, .. } => self.messages[to].push(batch.plain[bytes].to_vec()),
