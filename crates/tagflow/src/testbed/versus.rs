@@ -50,7 +50,7 @@ struct ConditionArgs {
     real_share: Option<f64>,
     #[command(flatten)]
     racks: RackArgs,
-    /// Send packets one by one, as on a wire, and not in batches (needs ethtool)
+    /// Deliver packets one by one, as a wire does, and not in batches (needs ethtool)
     #[arg(long)]
     one_by_one: bool,
     /// The share of each link that other TCP traffic offers

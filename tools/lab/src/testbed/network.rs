@@ -227,12 +227,13 @@ impl Network {
         })
     }
 
-    /// Has each host's device cut batches into packets, and join those that arrive, as a card does.
+    /// Has the switch cut batches into packets, and each host join those that arrive, as a card
+    /// does. Cut at their sender, they slow TCP as no card would: see `measuring-against-tcp.md` in
+    /// the journal.
     pub fn send_one_by_one(&self) -> Result<()> {
         let no_batches = "tso off tx-udp-segmentation off tx-gso-list off";
         let set = |(number, host): (usize, &Namespace)| {
-            host.run(&format!("ethtool -K eth0 {no_batches} gro on"))?;
-            // A virtual device joins packets only if its peer could not have sent them joined.
+            host.run("ethtool -K eth0 gro on")?;
             (self.switches[0].run(&format!("ethtool -K port{number} {no_batches}"))).map(drop)
         };
         let all = self.hosts.iter().enumerate().try_for_each(set);

@@ -15,7 +15,7 @@ pub struct Conditions {
     /// The links' real rate, over the rate that Tagflow is told.
     pub real_share: f64,
     pub racks: Option<Racks>,
-    /// Links carry single packets, and not batches of them.
+    /// Hosts receive single packets, and not batches of them.
     pub one_by_one: bool,
     /// The share of each link that other TCP traffic offers.
     pub beside: f64,
