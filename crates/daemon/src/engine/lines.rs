@@ -275,6 +275,16 @@ mod tests {
     }
 
     #[test]
+    fn bursts_leave_a_line_by_rank_and_then_by_age() {
+        let mut lines = Lines::new(4, BURST);
+        for (job, rank) in [5, 1, 9, 1].into_iter().enumerate() {
+            lines.push(0, Obstacle::Disk(0), (rank, job as u64), job);
+        }
+        let taken = std::iter::from_fn(|| lines.take(0)).map(|(_, job)| job);
+        assert!(taken.eq([1, 3, 0, 2]));
+    }
+
+    #[test]
     fn a_slow_disk_is_kept_busy_in_rank_order_and_starves_nothing() {
         let served = shares(&[(0, 10 * MILLISECOND); 5]);
         assert!(served.iter().sum::<u32>() >= 195, "{served:?}");

@@ -54,6 +54,8 @@ pub struct Cluster {
     openings: BTreeMap<(HostId, u64), (String, u64, bool)>,
     /// How often sources were read for their digests.
     pub checks: u32,
+    /// The check of a source with so many parts never ends.
+    pub hung_check: Option<u32>,
     /// Copies that cannot be read.
     pub unreadable: BTreeSet<FlowKey>,
     /// Hosts whose sources never open.
@@ -102,6 +104,7 @@ impl Cluster {
             touched: BTreeSet::new(),
             openings: BTreeMap::new(),
             checks: 0,
+            hung_check: None,
             unreadable: BTreeSet::new(),
             hung: BTreeSet::new(),
             flow_bytes: FLOW_BYTES,
@@ -415,6 +418,9 @@ impl Cluster {
             }
             Output::Reply { id, response } => assert!(self.replies.insert(id, response).is_none()),
             Output::OpenSource { .. } if self.hung.contains(&host) => {}
+            Output::OpenSource {
+                parts, check: true, ..
+            } if self.hung_check == Some(parts) => {}
             Output::OpenSource {
                 token,
                 source: Source::Partitioned { path, .. },

@@ -2,6 +2,7 @@
 
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::*;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::cluster::*;
 
@@ -62,7 +63,11 @@ fn read(cluster: &mut Cluster, id: CoflowId, index: u32) -> Result<u128, Code> {
 
 /// A reader finds that host 2's first flow cannot be read.
 fn damage(cluster: &mut Cluster, id: CoflowId) -> FlowKey {
-    let key = find(cluster, id, 0).unwrap();
+    damage_flow(cluster, id, 0)
+}
+
+fn damage_flow(cluster: &mut Cluster, id: CoflowId, index: u32) -> FlowKey {
+    let key = find(cluster, id, index).unwrap();
     cluster.unreadable.insert(key);
     cluster.on(2, |host, now| host.handle_damage(now, key));
     key
@@ -365,4 +370,172 @@ fn a_copy_that_lost_bytes_before_it_was_whole_does_not_count() {
     cluster.on(2, |host, now| host.handle_damage(now, key));
     assert_eq!(outcome(&mut cluster, id), Ok(()));
     assert_eq!(copies(&cluster), [1]);
+}
+
+#[test]
+fn no_verdict_comes_while_a_source_that_shares_a_doubted_file_is_checked() {
+    let mut cluster = Cluster::new(6);
+    cluster.network.cuts.insert((1, 3));
+    let mut batch = shuffle(&[1], &[2, 4]);
+    batch.groups.extend(shuffle(&[1], &[3]).groups);
+    let id = cluster.submit(0, batch);
+    cluster.sleep(SECOND);
+    rewrite(&mut cluster, 1, 1);
+    cluster.hung_check = Some(2);
+    cluster.network.cuts.clear();
+    cluster.sleep(20 * SECOND);
+    assert_eq!(cluster.stored_bytes(3), FLOW_BYTES);
+    assert_eq!(cluster.ok(0, id, Call::Status).verdict, None);
+}
+
+#[test]
+fn a_source_that_changes_its_length_fails_the_coflow_though_none_of_it_was_sent() {
+    let mut cluster = Cluster::new(6);
+    cluster.network.cuts.insert((2, 1));
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.sleep(SECOND);
+    cluster.flow_bytes += 1;
+    cluster.boot(1);
+    assert_eq!(outcome(&mut cluster, id), Err(Code::SourceChanged));
+}
+
+#[test]
+fn a_sender_that_remembers_other_bytes_fails_the_coflow_though_the_receiver_forgot_them() {
+    let mut cluster = Cluster::new(6);
+    let (id, batch) = (cluster.id(), shuffle(&[1], &[2]));
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    rewrite(&mut cluster, 1, 1);
+    cluster.replace(2);
+    assert_eq!(read(&mut cluster, id, 0), Err(Code::SourceChanged));
+}
+
+#[test]
+fn a_receiver_that_has_been_there_all_along_knows_its_copy_to_be_the_first() {
+    let mut cluster = Cluster::new(6);
+    // A host that has just started cannot tell whether it has had a share before.
+    cluster.sleep(100 * SECOND);
+    cluster.network.cuts.insert((1, 2));
+    let id = cluster.submit(0, shuffle(&[1], &[2]));
+    cluster.boot(1);
+    assert_eq!(outcome(&mut cluster, id), Ok(()));
+    let found = cluster.call(2, id, locate(0, 0));
+    assert!(matches!(found, Response::Located { original: true, .. }));
+}
+
+#[test]
+fn a_flow_that_was_acknowledged_twice_is_remembered_once() {
+    let mut cluster = Cluster::new(8);
+    cluster.network.cuts.insert((1, 3));
+    let id = cluster.submit(0, shuffle(&[1, 4], &[2, 3]));
+    cluster.sleep(SECOND);
+    cluster.replace(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(outcome(&mut cluster, id), Ok(()));
+    cluster.sleep(SECOND);
+    cluster.kill(4);
+    cluster.replace(2);
+    assert_eq!(read(&mut cluster, id, 0), Ok(0));
+}
+
+#[test]
+fn a_replacement_with_the_digest_of_the_copy_before_it_needs_no_other_proof() {
+    let (mut cluster, id) = complete(&[1, 3]);
+    cluster.replace(1);
+    cluster.sleep(10 * SECOND);
+    cluster.kill(3);
+    damage_flow(&mut cluster, id, 1);
+    damage(&mut cluster, id);
+    assert_eq!(read(&mut cluster, id, 0), Ok(0));
+}
+
+#[test]
+fn a_wrong_copy_is_no_more_trusted_for_having_been_fetched_twice_or_put_back() {
+    for source in [Some(1), None] {
+        let (mut cluster, id) = complete(&[1, 3]);
+        rewrite(&mut cluster, 1, 1);
+        cluster.replace(2);
+        assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
+        cluster.sleep(2 * SECOND);
+        cluster.files.insert("data-1".into(), source);
+        cluster.files.insert("data-3".into(), None);
+        cluster.start(2, id, locate(0, 0));
+        // With this flow missing, the verdict's sum cannot catch the other.
+        damage_flow(&mut cluster, id, 1);
+        cluster.sleep(SECOND);
+        assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
+    }
+}
+
+#[test]
+fn a_replacement_that_is_no_longer_needed_leaves_nothing_behind() {
+    let (mut cluster, id) = complete(&[1]);
+    cluster.network.cuts.insert((1, 2));
+    let key = damage(&mut cluster, id);
+    cluster.sleep(SECOND);
+    cluster.unreadable.clear();
+    assert_eq!(read(&mut cluster, id, 0), Ok(0));
+    cluster.network.cuts.clear();
+    cluster.sleep(20 * SECOND);
+    assert_eq!(copies(&cluster), [0]);
+
+    let flows = &mut cluster.disks.get_mut(&2).unwrap().flows;
+    let mut begun = flows[&key];
+    (begun.key, begun.durable, begun.sums) = (key.with_copy(1), 1, None);
+    flows.insert(begun.key, begun);
+    cluster.boot(2);
+    assert_eq!(
+        (read(&mut cluster, id, 0), copies(&cluster)),
+        (Ok(0), vec![0])
+    );
+}
+
+/// Gives a complete coflow of one flow the disks that format 2 would leave, with this CRC.
+fn make_old(cluster: &mut Cluster, crc32c: u32) {
+    let term = [u128::from(FLOW_BYTES), 0].map(u128::to_be_bytes);
+    let new = [&[0][..], &xxh3_128(term.as_flattened()).to_be_bytes()].concat();
+    let sum = xxh3_64(
+        [0, 0, u64::from(crc32c)]
+            .map(u64::to_le_bytes)
+            .as_flattened(),
+    );
+    let old = postcard::to_stdvec(&(1u8, sum as u32)).unwrap();
+    let mut rewritten = 0;
+    for (host, disk) in &mut cluster.disks {
+        for value in disk.records.values_mut() {
+            if let Some(at) = value.windows(new.len()).position(|bytes| bytes == new) {
+                value.splice(at..at + new.len(), old.clone());
+                rewritten += 1;
+            }
+        }
+        let sums = Some(Checksums {
+            crc32c,
+            digest: None,
+        });
+        disk.flows.values_mut().for_each(|flow| flow.sums = sums);
+        if *host == 1 {
+            *disk = Disk::default();
+        }
+    }
+    assert!(rewritten > 0);
+    (0..6).for_each(|host| cluster.boot(host));
+    cluster.sleep(10 * SECOND);
+}
+
+#[test]
+fn a_coflow_of_an_earlier_format_is_fetched_again_by_its_crcs() {
+    let right = sums_of(0).crc32c;
+    for (crc32c, expected) in [(right, Ok(0)), (right + 1, Err(Code::DataLost))] {
+        for loses_disk in [false, true] {
+            let (mut cluster, id) = complete(&[1]);
+            make_old(&mut cluster, crc32c);
+            match loses_disk {
+                true => cluster.replace(2),
+                false => _ = damage(&mut cluster, id),
+            }
+            assert_eq!(read(&mut cluster, id, 0), expected);
+            assert!(loses_disk || expected.is_ok() || copies(&cluster) == [0]);
+        }
+    }
 }

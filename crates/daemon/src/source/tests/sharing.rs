@@ -3,6 +3,7 @@
 use tagflow_protocol::SECOND;
 
 use super::*;
+use crate::config::{DEFAULT_TENANT, Tenant};
 
 fn sparse(disk: &Disk, name: &str, length: u64) {
     let file = fs::File::create(disk.path(name)).unwrap();
@@ -66,14 +67,19 @@ fn many_late_sources_are_tried_only_when_their_directory_changes() {
 
 #[test]
 fn one_tenants_late_sources_do_not_slow_the_looks_for_anothers() {
-    let pause_with = |directories: u64| {
+    let tenant = Tenant {
+        name: "a".into(),
+        ..Tenant::default()
+    };
+    let confined = Confined::new(&Roots::default(), &[tenant]).unwrap();
+    let pause_with = |tenant, directories: u64| {
         let mut late = late::Late::default();
-        late.charge_to(&Roots::default().apart().looks);
+        late.charge_to(&confined.get(tenant, None).looks);
         (0..directories).for_each(|token| late.park(token, &format!("/{token}/late"), 0));
         late.start_round(0);
         late
     };
-    let (greedy, modest) = (pause_with(50_000), pause_with(1));
+    let (greedy, modest) = (pause_with("a", 50_000), pause_with(DEFAULT_TENANT, 1));
     assert!(greedy.next_round() >= 10 * SECOND);
     assert!(modest.next_round() <= SECOND / 25);
 }
