@@ -21,7 +21,7 @@ use super::stewarded::Stewarded;
 use super::timers::Timers;
 use super::{Config, Stats};
 use crate::io::{Boot, Output};
-use crate::request::RequestId;
+use crate::request::{Code, Error, RequestId};
 use crate::{CoflowId, HostId, Nanos, Ticket};
 
 /// A share that fits one datagram is not worth compressing.
@@ -224,5 +224,14 @@ impl Context {
     /// Whether the peer has been silent for long enough to fail the coflows that need it.
     pub fn is_lost(&self, host: HostId) -> bool {
         self.link.silence(host) >= self.config.host_timeout
+    }
+
+    pub fn host_lost(&self, host: HostId) -> Error {
+        let seconds = self.config.host_timeout as f64 / crate::SECOND as f64;
+        let message = format!(
+            "host {host} has not answered host {} for {seconds} s",
+            self.host()
+        );
+        Error::new(Code::HostLost, message).at(host)
     }
 }

@@ -2,10 +2,10 @@
 
 use super::Members;
 use super::coflow::Member;
-use crate::control::context::{Clients, Context, Timer};
+use crate::control::context::{Clients, Context};
 use crate::control::record;
 use crate::request::{Caller, RequestId, Response};
-use crate::{CoflowId, FlowId, FlowKey, MILLISECOND, Nanos, Ticket};
+use crate::{CoflowId, FlowId, FlowKey, Ticket};
 
 /// A hold waits as a reader of this flow, which no coflow has.
 const NO_FLOW: FlowId = FlowId {
@@ -13,36 +13,12 @@ const NO_FLOW: FlowId = FlowId {
     index: u32::MAX,
 };
 
-#[derive(Default)]
-pub struct Lease {
-    period: Nanos,
-    /// The earliest time for the next renewal, unless one is under way.
-    due: Option<Nanos>,
-}
-
-impl Lease {
-    /// A first share follows a call by the owner. Of a share sent `again`, nothing is known.
-    pub fn new(cx: &Context, lease_ms: u64, again: bool) -> Self {
-        let period = lease_ms.saturating_mul(MILLISECOND) / 8;
-        let due = Some(cx.now() + if again { 0 } else { period });
-        Self { period, due }
-    }
-}
-
-impl Member {
-    pub fn note_reader(&self, cx: &mut Context) {
-        if let Some(due) = self.lease.due {
-            cx.hasten_timer(Timer::Renewal(self.ticket), due);
-        }
-    }
-}
-
 impl Members {
     /// Counts a request as a reader until it is abandoned, or the coflow fails or is released.
     pub fn hold(&mut self, cx: &mut Context, request: RequestId, caller: &Caller, id: CoflowId) {
         let permits = |member: &&Member| {
             let permit = |key| record::permit_owner(caller, &member.tenant, &key).is_ok();
-            member.key.is_some_and(permit)
+            member.admission.key().is_some_and(permit)
         };
         let Some(member) = self.of(id).find(permits) else {
             return cx.reply(request, Response::Error(record::not_found()));
@@ -55,14 +31,12 @@ impl Members {
     /// Returns the coflow whose lease to renew.
     pub fn start_renewal(&mut self, ticket: Ticket) -> Option<CoflowId> {
         let member = self.members.get_mut(&ticket)?;
-        member.lease.due.take().and(Some(member.id))
+        member.lease.start_renewal().then_some(member.id)
     }
 
     pub fn end_renewal(&mut self, cx: &mut Context, ticket: Ticket, renewed: bool) {
         if let Some(member) = self.members.get_mut(&ticket) {
-            let lease = &mut member.lease;
-            let retry = lease.period.min(cx.link().patience());
-            lease.due = Some(cx.now() + if renewed { lease.period } else { retry });
+            member.lease.end_renewal(cx, renewed);
             if self.all.readers.any_of(ticket) {
                 member.note_reader(cx);
             }

@@ -3,6 +3,10 @@
 //! A member stores only which coflows it is in, their room, and what its sources looked like. After
 //! a restart it asks each steward for its share again, so an old disk and a current one take the
 //! same path.
+//!
+//! There are three layers, and each uses only those below it. [`Members`] is all of a host's
+//! coflows, and `lease`, `restart`, `shortfall` and `unclaimed` extend it. `coflow` is one of them.
+//! The other modules are its parts, and know of neither.
 
 mod coflow;
 mod content;
@@ -10,24 +14,26 @@ mod intake;
 mod lease;
 mod ledger;
 mod readers;
+mod resources;
 mod restart;
 mod room;
+mod shortfall;
 mod source;
 mod sources;
+mod state;
 mod unclaimed;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
 use smallvec::SmallVec;
 
 use self::coflow::Member;
-use self::ledger::Ledger;
-use self::readers::Readers;
-pub use self::restart::Promise;
+use self::resources::Resources;
+pub use self::room::Promise;
 use self::room::Room;
 pub use self::source::Fingerprint;
-use self::source::Tokens;
+use self::state::{Admission, Tie};
 use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key};
@@ -40,30 +46,15 @@ use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
 use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
 
-/// What all of a host's coflows draw on.
-#[derive(Default)]
-struct Resources {
-    ledger: Ledger,
-    tokens: Tokens,
-    readers: Readers,
-    /// Flows found on disk, until their coflow's share comes.
-    stored: BTreeMap<Ticket, Vec<StoredFlow>>,
-    /// The coflows found on disk at `booted_at` whose share has not come.
-    rejoining: BTreeSet<Ticket>,
-    /// The lengths of the flows in `stored` whose tenant is not known.
-    unowned: BTreeMap<Ticket, u64>,
-    unclaimed: Unclaimed,
-    booted_at: Nanos,
-    /// Since when the disk has had less free than is promised.
-    short_since: Option<Nanos>,
-}
-
 #[derive(Default)]
 pub struct Members {
     members: BTreeMap<Ticket, Box<Member>>,
     /// An ID has several tickets while admissions race.
     tickets: BTreeMap<CoflowId, SmallVec<[Ticket; 1]>>,
     all: Resources,
+    unclaimed: Unclaimed,
+    /// Since when the disk has had less free than is promised.
+    short_since: Option<Nanos>,
 }
 
 impl Members {
@@ -74,9 +65,10 @@ impl Members {
             if let Key::Member(ticket) | Key::Admitted(ticket) = *key
                 && let Some(id) = disk::decode(bytes)
             {
-                let member = this.enrol(id, ticket);
-                member.rejoin_at = Some(cx.now());
-                member.admitted |= *key == Key::Admitted(ticket);
+                let member = this.enrol(cx, id, ticket);
+                if *key == Key::Admitted(ticket) {
+                    member.admission = Admission::Restored;
+                }
                 this.all.rejoining.insert(ticket);
                 cx.set_timer(Timer::Member(ticket), cx.now());
             }
@@ -116,10 +108,10 @@ impl Members {
         this
     }
 
-    fn enrol(&mut self, id: CoflowId, ticket: Ticket) -> &mut Member {
+    fn enrol(&mut self, cx: &Context, id: CoflowId, ticket: Ticket) -> &mut Member {
         self.members.entry(ticket).or_insert_with(|| {
             self.tickets.entry(id).or_default().push(ticket);
-            Box::new(Member::new(id, ticket))
+            Box::new(Member::new(id, ticket, cx.now()))
         })
     }
 
@@ -164,12 +156,14 @@ impl Members {
     }
 
     pub fn describe(&self, id: CoflowId) -> Option<Listed> {
-        let member = self.of(id).max_by_key(|member| member.key.is_some())?;
+        let member = self
+            .of(id)
+            .max_by_key(|member| member.admission.key().is_some())?;
         let unclaimed = self.all.stored.get(&member.ticket).into_iter().flatten();
         Some(Listed {
             id,
             ticket: member.ticket,
-            tenant: member.term.map(|_| member.tenant.clone()),
+            tenant: member.term().map(|_| member.tenant.clone()),
             label: member.label.to_string(),
             all_bytes: None,
             stray: self.steward_of(id).is_none(),
@@ -184,10 +178,7 @@ impl Members {
 
     /// The term that this host last took orders from, unless it is known to be over.
     pub fn steward_of(&self, id: CoflowId) -> Option<Ballot> {
-        self.of(id)
-            .filter(|m| m.rejoin_at.is_none())
-            .filter_map(|m| m.term)
-            .max()
+        self.of(id).filter_map(|member| member.tie.leader()).max()
     }
 
     /// Runs an event on one coflow, then sends the report and sets the timer that it calls for.
@@ -228,7 +219,7 @@ impl Members {
             ToMember::Leave => self.leave(cx, net, ticket),
             ToMember::Order(serial, order) => {
                 self.with(cx, net, ticket, |member, cx, all, net| {
-                    if member.term.is_some_and(|term| term.host == from) {
+                    if member.term().is_some_and(|term| term.host == from) {
                         member.obey(cx, all, net, serial, order);
                     }
                 });
@@ -250,7 +241,7 @@ impl Members {
         share: Share,
     ) {
         match self.members.get(&ticket) {
-            Some(member) if member.rejoin_at.is_none() && member.term > Some(brief.ballot) => {
+            Some(member) if member.tie.leader() > Some(brief.ballot) => {
                 return;
             }
             Some(_) => {}
@@ -273,7 +264,7 @@ impl Members {
                     return cx.tell_steward(brief.ballot.host, brief.id, refusal);
                 }
                 cx.store(Key::Member(ticket), &brief.id);
-                self.enrol(brief.id, ticket);
+                self.enrol(cx, brief.id, ticket);
             }
         }
         self.with(cx, net, ticket, |member, cx, all, net| {
@@ -378,12 +369,13 @@ impl Members {
         net: &mut Port,
         over: impl Fn(&Context, Ballot) -> bool,
     ) {
-        let adrift = |cx: &Context, member: &Member| member.term.is_some_and(|term| over(cx, term));
+        let adrift =
+            |cx: &Context, member: &Member| member.term().is_some_and(|term| over(cx, term));
         self.each(cx, net, adrift, |member, cx| member.lose_steward(cx));
     }
 
     pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, term: Ballot) {
-        let served = self.of(id).filter(|member| member.term == Some(term));
+        let served = self.of(id).filter(|member| member.term() == Some(term));
         for ticket in served.map(|member| member.ticket).collect::<Vec<_>>() {
             self.with(cx, net, ticket, |member, cx, _, _| member.lose_steward(cx));
         }
@@ -427,12 +419,12 @@ impl Members {
         let ready = self
             .of(id)
             .filter(receives)
-            .find_map(|m| Some((m.ticket, m.key?)));
+            .find_map(|m| Some((m.ticket, m.admission.key()?)));
         let Some((ticket, owner_key)) = ready else {
-            let standing = |member: &Member| match member.term {
-                None => Standing::Outside,
-                Some(_) if receives(&member) => Standing::Receives,
-                Some(_) => Standing::Joined,
+            let standing = |member: &Member| match member.tie {
+                Tie::Unbriefed { .. } => Standing::Outside,
+                _ if receives(&member) => Standing::Receives,
+                _ => Standing::Joined,
             };
             return Some(self.of(id).map(standing).max().unwrap_or(Standing::Outside));
         };

@@ -1,28 +1,21 @@
-//! Room on a receiver. No flow gets credit before its whole length has room, so a coflow never
-//! stores more than it was given, and never takes what another was promised.
-//!
-//! Declared bytes get theirs at admission, and the rest when their flows are offered.
+//! What one coflow holds of this host's room, and what it would need with more parts.
 
-use super::coflow::Member;
-use super::ledger::{Charge, Demand, Disk};
-use super::restart::Promise;
-use super::{Members, Resources};
-use crate::control::context::Context;
-use crate::control::message::Share;
+use serde::{Deserialize, Serialize};
+
+use super::ledger::{Charge, Demand};
+use crate::Nanos;
 use crate::control::shares::Part;
-use crate::request::Error;
-use crate::transport::Port;
-use crate::{MILLISECOND, Nanos, SECOND, Ticket};
-
-/// How long offered flows wait for room before their coflow fails, and how often they ask.
-const LONGEST_WAIT: Nanos = 10 * SECOND;
-const RETRY: Nanos = 100 * MILLISECOND;
 
 /// Bytes that are being written have left the free space, and are not yet known to be durable.
-const MOST_IN_FLIGHT: u64 = 32 << 20;
+pub const MOST_IN_FLIGHT: u64 = 32 << 20;
 
-/// How long the disk may be short of what is promised, since deleted bytes take time to show.
-const SHORTFALL_GRACE: Nanos = 2 * SECOND;
+/// The part of a charge that the flows on disk do not show.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub declared: u64,
+    pub flows: u64,
+    pub source_bytes: u64,
+}
 
 /// One coflow's room on this host.
 #[derive(Default)]
@@ -31,8 +24,8 @@ pub struct Room {
     /// The lengths of the flows that are wholly saved.
     pub saved: u64,
     /// Some flows that it receives have no declared size.
-    partly_undeclared: bool,
-    waiting_since: Nanos,
+    pub partly_undeclared: bool,
+    pub waiting_since: Nanos,
     /// When flows that wait for room will ask again.
     pub retry_at: Option<Nanos>,
     /// What is stored of the charge.
@@ -67,213 +60,5 @@ impl Room {
             receives |= !part.receives.is_empty();
         }
         Demand { charge, receives }
-    }
-}
-
-impl Member {
-    /// Charges for a part that this host has taken on.
-    pub(super) fn reserve(&mut self, all: &mut Resources, part: &Part) {
-        self.set_charge(all, self.room.with([part].into_iter()).charge);
-        self.room.partly_undeclared |= part.reserve == 0 && !part.receives.is_empty();
-    }
-
-    /// Vets a share that could not be refused, if it needs more than was `restored`. Returns why
-    /// it does not fit the disk, and leaves the quota in doubt.
-    pub(super) fn vet(
-        &mut self,
-        cx: &Context,
-        all: &Resources,
-        share: &Share,
-        restored: Option<Charge>,
-    ) -> Option<Error> {
-        let new = share.parts.iter().filter(|part| !self.has(part));
-        let (had, needs) = (self.room.charge.bytes(), self.room.with(new).charge.bytes());
-        if needs <= had.max(restored.map_or(0, Charge::bytes)) {
-            return None;
-        }
-        self.room.in_doubt = true;
-        all.ledger.check_room(cx, None, needs - had, None).err()
-    }
-
-    /// Charges for the flows that were found on disk, which have had their room before.
-    pub(super) fn keep_room(&mut self, all: &mut Resources, net: &Port) {
-        self.room.charge.allowed = net.offered(self.ticket).1;
-        self.room.charge.written = net.saved_bytes(self.ticket);
-        let charge = Some(self.room.charge);
-        let restored = self.room.restored.take().map(|restored| *restored);
-        all.ledger
-            .update(self.ticket, &self.tenant, restored, charge);
-        all.unowned.remove(&self.ticket);
-    }
-
-    /// Brings the charge up to date, and finds room for the flows that are offered past it.
-    pub(super) fn recharge(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        let mut charge = self.room.charge;
-        let (flows, offered) = net.offered(self.ticket);
-        if self.failure().is_some() {
-            // Whatever it wrote stays until it is released, and nothing more will come.
-            (charge.declared, charge.allowed, charge.forecast) = (0, charge.written, 0);
-            self.room.retry_at = None;
-            self.set_charge(all, charge);
-            return self.store_promise(cx);
-        }
-        charge.written = net.saved_bytes(self.ticket);
-        charge.allowed = charge.allowed.max(offered.min(charge.bytes()));
-        if self.has_given_up_flows() {
-            charge.allowed = charge.allowed.min(offered);
-        }
-        let doomed = self.is_doomed();
-        if doomed || !self.lacks_flows() {
-            // A declared size is only a bound.
-            (charge.declared, charge.forecast) = (self.room.saved, 0);
-        }
-        let wants_more = offered > charge.bytes();
-        if wants_more && !doomed {
-            let to_come = (self.incoming.len() as u64).saturating_sub(flows);
-            charge.forecast =
-                offered.saturating_add(to_come.saturating_mul(offered / flows.max(1)));
-        }
-        self.set_charge(all, charge);
-
-        let unwritable = all.ledger.free() == 0 && offered > charge.written;
-        if doomed || !(wants_more || unwritable) {
-            self.room.retry_at = None;
-        } else if let Err(error) = self.find_room(cx, all, offered) {
-            self.wait_for_room(cx, all, error);
-        }
-        self.store_promise(cx);
-        if self.room.in_doubt {
-            self.settle_doubt(cx, all);
-        }
-        if self.room.in_doubt && !self.is_doomed() {
-            (self.room.waiting_since, self.room.retry_at) = (cx.now(), Some(cx.now() + RETRY));
-        }
-        let allowance = match all.ledger.free() == 0 || self.room.in_doubt {
-            true => 0,
-            false => self.room.charge.bytes(),
-        };
-        net.allow(self.ticket, allowance);
-    }
-
-    fn find_room(&mut self, cx: &Context, all: &mut Resources, offered: u64) -> Result<(), Error> {
-        let charge = self.room.charge;
-        // A complete coflow that is fetched again has been within its quota already.
-        let tenant = Some(&*self.tenant).filter(|_| !self.is_complete());
-        let more = offered.saturating_sub(charge.bytes());
-        all.ledger.check_size(cx, tenant, offered)?;
-        all.ledger.check_room(cx, tenant, more, Some(self.ticket))?;
-        if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
-            // The last reservations may not have been synced, and come back with their shares.
-            return Err(all.ledger.no_space(cx, more));
-        }
-        let allowed = charge.allowed.max(offered);
-        self.set_charge(all, Charge { allowed, ..charge });
-        self.room.in_doubt |= more > 0 && !all.unowned.is_empty();
-        self.room.retry_at = None;
-        Ok(())
-    }
-
-    fn wait_for_room(&mut self, cx: &mut Context, all: &mut Resources, error: Error) {
-        if self.room.retry_at.is_none() {
-            self.room.waiting_since = cx.now();
-        }
-        let in_time = cx.now() < self.room.waiting_since + LONGEST_WAIT;
-        if in_time && error.retry_after_ms.is_some() {
-            self.room.retry_at = self.room.retry_at.filter(|&at| at > cx.now());
-            self.room.retry_at.get_or_insert(cx.now() + RETRY);
-        } else if self.is_complete() {
-            // The verdict stands, so the flows go on waiting, and their readers are told why.
-            all.readers.refuse_all(cx, self.ticket, &error);
-            self.room.retry_at = Some(cx.now() + SECOND);
-        } else {
-            self.fail(error);
-            self.room.retry_at = None;
-        }
-    }
-
-    /// Fails the coflow if the disk could not finish it even with no other. That can be so of a
-    /// share that may not be refused, or after another program has taken the space.
-    pub(super) fn check_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        self.recharge(cx, all, net);
-        let (needed, free) = (self.room.charge.reserved(), all.ledger.free());
-        if free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT) {
-            self.give_up_room(cx, all, net);
-        }
-    }
-
-    fn give_up_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        if self.verdict.is_none() && self.lacks_flows() {
-            self.fail(all.ledger.no_space(cx, self.room.charge.reserved()));
-            self.recharge(cx, all, net);
-        }
-    }
-
-    fn set_charge(&mut self, all: &mut Resources, charge: Charge) {
-        let old = std::mem::replace(&mut self.room.charge, charge);
-        if old != charge {
-            all.ledger
-                .update(self.ticket, &self.tenant, Some(old), Some(charge));
-        }
-    }
-}
-
-impl Members {
-    /// Takes in news of the disk.
-    pub fn on_disk(&mut self, cx: &mut Context, net: &mut Port, news: impl FnOnce(&mut Disk)) {
-        let was_full = self.all.ledger.free() == 0;
-        news(&mut self.all.ledger.disk);
-        let free = self.all.ledger.free();
-        // The news comes often, and most coflows in a backlog have written nothing since the last.
-        let concerned = |ticket: &&Ticket| {
-            self.members.get(ticket).is_some_and(|member| {
-                let charge = member.room.charge;
-                charge.reserved() > free || charge.written != net.saved_bytes(**ticket)
-            })
-        };
-        let tickets: Vec<_> = match was_full == (free == 0) {
-            true => (self.all.ledger.reserving.iter().filter(concerned).copied()).collect(),
-            false => self.members.keys().copied().collect(),
-        };
-        for ticket in tickets {
-            self.with(cx, net, ticket, |member, cx, all, net| {
-                if member.term.is_some() {
-                    member.check_room(cx, all, net);
-                }
-            });
-        }
-        let ledger = &self.all.ledger;
-        let shortfall =
-            (ledger.reserved()).saturating_sub(ledger.free().saturating_add(MOST_IN_FLIGHT));
-        if shortfall == 0 {
-            self.all.short_since = None;
-        } else if *self.all.short_since.get_or_insert(cx.now()) + SHORTFALL_GRACE <= cx.now() {
-            self.shed(cx, net, shortfall);
-        }
-    }
-
-    /// Fails coflows until the rest can finish: the undeclared before the declared, and the young
-    /// before the old. Left alone, all would write until the disk was full, and all would fail.
-    fn shed(&mut self, cx: &mut Context, net: &mut Port, mut shortfall: u64) {
-        let reserving = self.all.ledger.reserving.iter();
-        let mut order: Vec<_> = (reserving.filter_map(|ticket| self.members.get(ticket)))
-            .filter(|member| member.verdict.is_none())
-            .map(|member| {
-                let charge = member.room.charge;
-                let undeclared = charge.allowed > charge.declared;
-                (
-                    member.is_doomed(),
-                    undeclared,
-                    member.ticket,
-                    charge.reserved(),
-                )
-            })
-            .collect();
-        order.sort_unstable();
-        while shortfall > 0
-            && let Some((_, _, ticket, reserved)) = order.pop()
-        {
-            shortfall = shortfall.saturating_sub(reserved);
-            self.with(cx, net, ticket, Member::give_up_room);
-        }
     }
 }

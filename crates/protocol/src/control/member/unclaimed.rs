@@ -5,9 +5,7 @@
 use std::collections::BTreeSet;
 
 use super::Members;
-use super::coflow::Member;
-use crate::control::context::{Context, Flows, Records, Timer};
-use crate::control::disk::Key;
+use crate::control::context::{Context, Flows, Timer};
 use crate::control::message::{Findings, Message};
 use crate::io::Output;
 use crate::request::Code;
@@ -35,17 +33,6 @@ struct Inquiry {
     awaited: BTreeSet<HostId>,
 }
 
-impl Member {
-    /// Stores that the ticket is admitted, once that is known to a host that may save its bytes.
-    pub fn note_admission(&mut self, cx: &mut Context) {
-        if !self.admitted && self.key.is_some() && self.incoming.len() > 0 {
-            self.admitted = true;
-            cx.store(Key::Admitted(self.ticket), &self.id);
-            cx.erase(Key::Member(self.ticket));
-        }
-    }
-}
-
 impl Members {
     /// The member asked for its share again, and got this error.
     pub fn on_rejected(&mut self, cx: &mut Context, net: &mut Port, ticket: Ticket, code: Code) {
@@ -56,14 +43,14 @@ impl Members {
         match code {
             Code::Released => self.leave(cx, net, ticket),
             // The keepers have chosen another ticket, or none.
-            Code::NotFound if !member.admitted => self.leave(cx, net, ticket),
+            Code::NotFound if !member.admission.is_stored() => self.leave(cx, net, ticket),
             Code::NotFound | Code::Expired if !has_bytes => self.leave(cx, net, ticket),
             Code::NotFound | Code::Expired => {
                 let pause = LONGEST_PAUSE_TIMEOUTS * cx.config().host_timeout;
-                member.rejoin_at = member.rejoin_at.and(Some(cx.now() + pause));
-                if self.all.unclaimed.members.insert(ticket) {
+                member.tie.postpone(cx.now() + pause);
+                if self.unclaimed.members.insert(ticket) {
                     // Others are likely to follow, and one inquiry serves them all.
-                    self.all.unclaimed.pause = 0;
+                    self.unclaimed.pause = 0;
                     cx.hasten_timer(Timer::Inquiry, cx.now() + cx.link().patience());
                 }
             }
@@ -73,7 +60,7 @@ impl Members {
 
     /// An operator has released an ID that its keepers do not know.
     pub fn release_unknown(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId) {
-        let adrift = self.of(id).filter(|member| member.rejoin_at.is_some());
+        let adrift = self.of(id).filter(|member| member.tie.is_seeking());
         for ticket in Vec::from_iter(adrift.map(|member| member.ticket)) {
             self.leave(cx, net, ticket);
         }
@@ -82,17 +69,22 @@ impl Members {
     /// Asks the hosts that have yet to answer, or all of them if there is a new question.
     pub fn inquire(&mut self, cx: &mut Context) {
         self.all.unowned.clear();
-        let Self { members, all, .. } = self;
+        let Self {
+            members,
+            all,
+            unclaimed,
+            ..
+        } = self;
         let Unclaimed {
             inquiry,
             pause,
             members: rejected,
-        } = &mut all.unclaimed;
-        rejected.retain(|ticket| members.get(ticket).is_some_and(|m| m.rejoin_at.is_some()));
+        } = unclaimed;
+        rejected.retain(|ticket| members.get(ticket).is_some_and(|m| m.tie.is_seeking()));
         let orphans = all.stored.keys().filter(|t| !members.contains_key(t));
         let tickets = BTreeSet::from_iter(orphans.chain(&*rejected).copied());
         if tickets.is_empty() {
-            return all.unclaimed = Unclaimed::default();
+            return *unclaimed = Unclaimed::default();
         }
         inquiry
             .awaited
@@ -117,13 +109,15 @@ impl Members {
     }
 
     pub fn on_findings(&mut self, cx: &mut Context, net: &mut Port, from: HostId, found: Findings) {
-        let (inquiry, mut dead) = (&mut self.all.unclaimed.inquiry, found.released);
+        let (inquiry, mut dead) = (&mut self.unclaimed.inquiry, found.released);
         if found.number == inquiry.number && inquiry.awaited.remove(&from) {
             inquiry.live.extend(found.live);
             if inquiry.awaited.is_empty() {
                 let never_admitted = |ticket: &&Ticket| {
                     let member = self.members.get(ticket);
-                    member.is_none_or(|member| !member.admitted && member.rejoin_at.is_some())
+                    member.is_none_or(|member| {
+                        !member.admission.is_stored() && member.tie.is_seeking()
+                    })
                 };
                 dead.extend(
                     inquiry

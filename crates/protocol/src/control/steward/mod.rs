@@ -16,7 +16,6 @@ use std::collections::VecDeque;
 
 use self::admission::Draft;
 use self::calls::{Held, Hold};
-pub use self::crew::host_lost;
 use self::crew::{Crew, Farewell, Phase};
 use self::lease::Lease;
 use self::term::{Outcome, Term};

@@ -6,7 +6,7 @@
 
 use super::Member;
 use crate::control::context::{Clients, Context};
-use crate::control::member::Resources;
+use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::control::tally::{ContentSum, Tally};
 use crate::io::FlowCopy;
@@ -92,7 +92,7 @@ impl Member {
         if copy.digest().is_none() {
             let must_fit = copy.meta.stamp.digest().is_some() || self.content.aside(flow).is_some();
             let claimed = self.content.doubts().claims.contains_key(&flow);
-            if must_fit || claimed || self.verdict.is_none() {
+            if must_fit || claimed || !self.is_decided() {
                 self.reread(cx, flow, copy);
             }
             if must_fit {
@@ -119,7 +119,7 @@ impl Member {
         let fits = meta.length == copy.meta.length && meta.stamp.digest() == copy.digest();
         if fits && matches!(meta.stamp, Stamp::Proven(_)) {
             self.content.doubts().unproven.remove(&flow);
-        } else if fits && self.verdict.is_none() {
+        } else if fits && !self.is_decided() {
             // The steward compares stamps. Claims come in crowds, and share a report.
             self.count(
                 flow,
@@ -132,10 +132,10 @@ impl Member {
             if !self.lacks_flows() {
                 self.report_at.get_or_insert(cx.now() + MILLISECOND);
             }
-        } else if self.verdict.is_none() && self.may_supersede(copy, sender) {
+        } else if !self.is_decided() && self.may_supersede(copy, sender) {
             self.drop_copy(cx, all, net, flow);
             (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
-        } else if self.verdict.is_none() {
+        } else if !self.is_decided() {
             self.blame(source_changed(flow, Some(sender)));
         }
     }

@@ -1,20 +1,23 @@
 //! This host's part in one coflow.
 
 mod judge;
+mod lease;
 mod repair;
 mod replace;
 mod report;
 mod reroute;
+mod room;
 
+use self::lease::Lease;
 use self::repair::refetch_interval;
 use self::reroute::Rerouted;
-use super::Resources;
 use super::content::Content;
-use super::lease::Lease;
 use super::ledger::Charge;
+use super::resources::Resources;
 use super::room::Room;
 use super::source::too_short;
 use super::sources::Sources;
+use super::state::{Admission, Outcome, Past, Tie};
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
@@ -28,29 +31,16 @@ use crate::small_map::SmallMap;
 use crate::transport::{Port, Question};
 use crate::{CoflowId, Digest, FlowId, FlowKey, Nanos, Ticket};
 
-/// Why the coflow cannot complete.
-struct Fault {
-    error: Error,
-    /// It is found again if it still holds after a reroute.
-    of_peer: bool,
-}
-
 pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
-    /// The steward's term. After a restart there is none, and the member does nothing until a
-    /// steward sends its share again.
-    pub term: Option<Ballot>,
-    /// When to look for another steward.
-    pub rejoin_at: Option<Nanos>,
+    pub tie: Tie,
+    pub admission: Admission,
+    outcome: Outcome,
+    past: Past,
     pub tenant: String,
-    /// The owner's key, once the ticket is known to be admitted.
-    pub key: Option<[u8; 16]>,
-    /// Whether the disk says so too.
-    pub admitted: bool,
     pub label: Box<str>,
     pub lease: Lease,
-    pub verdict: Option<Box<Verdict>>,
     /// The flows that this host receives, with what it has saved of each.
     pub incoming: SmallMap<FlowId, Option<FlowCopy>>,
     saved: Tally,
@@ -59,7 +49,6 @@ pub struct Member {
     pub content: Content,
     pub sources: Sources,
     pub room: Room,
-    fault: Option<Box<Fault>>,
     rerouted: Option<Box<Rerouted>>,
     serial: u32,
     upto: u32,
@@ -71,10 +60,6 @@ pub struct Member {
     fetch_at: Option<Nanos>,
     /// It has asked for flows again, and does not have them all yet.
     fetching: bool,
-    /// An earlier boot may have acknowledged flows that this one lacks.
-    unsure: bool,
-    /// An earlier boot may have had this share, and so also the batches that follow it.
-    replayed: bool,
     check_at: Nanos,
     /// Whether a flow was delivered since the last check, and the bytes stored by then.
     delivered: bool,
@@ -84,25 +69,23 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn new(id: CoflowId, ticket: Ticket) -> Self {
+    pub fn new(id: CoflowId, ticket: Ticket, now: Nanos) -> Self {
         Self {
             id,
             ticket,
-            term: None,
-            rejoin_at: None,
+            tie: Tie::Unbriefed { ask_at: now },
+            admission: Admission::Unheard,
+            outcome: Outcome::Open,
+            past: Past::Settled,
             tenant: String::new(),
-            key: None,
-            admitted: false,
             label: Box::default(),
             lease: Lease::default(),
-            verdict: None,
             incoming: SmallMap::default(),
             saved: Tally::default(),
             declared: Vec::new(),
             content: Content::default(),
             sources: Sources::new(ticket),
             room: Room::default(),
-            fault: None,
             rerouted: None,
             serial: 0,
             upto: 0,
@@ -111,8 +94,6 @@ impl Member {
             polled: false,
             fetch_at: None,
             fetching: false,
-            unsure: false,
-            replayed: false,
             check_at: Nanos::MAX,
             delivered: false,
             stored_bytes: 0,
@@ -122,7 +103,9 @@ impl Member {
 
     /// What the ledger holds for it, if anything.
     pub fn charge(&self) -> Option<Charge> {
-        self.term.map(|_| self.room.charge).or(self.room.restored())
+        self.term()
+            .map(|_| self.room.charge)
+            .or(self.room.restored())
     }
 
     /// Returns how many things it looked at.
@@ -144,15 +127,23 @@ impl Member {
     }
 
     pub fn failure(&self) -> Option<&Error> {
-        match self.verdict.as_deref() {
-            Some(Verdict::Failed(error)) => Some(error),
+        match &self.outcome {
+            Outcome::Failed(error) => Some(error),
             _ => None,
         }
     }
 
     /// Whether it has found why the coflow cannot complete, and awaits the verdict.
     pub fn is_doomed(&self) -> bool {
-        self.fault.is_some() && self.verdict.is_none()
+        self.outcome.fault().is_some()
+    }
+
+    pub fn is_decided(&self) -> bool {
+        self.outcome.is_decided()
+    }
+
+    pub fn term(&self) -> Option<Ballot> {
+        self.tie.term()
     }
 
     pub fn lacks_flows(&self) -> bool {
@@ -160,7 +151,7 @@ impl Member {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.verdict.as_deref() == Some(&Verdict::Complete)
+        matches!(self.outcome, Outcome::Complete)
     }
 
     pub fn join(
@@ -171,7 +162,7 @@ impl Member {
         brief: Brief,
         share: Share,
     ) {
-        let (fresh, restored) = (self.term.is_none(), self.room.restored());
+        let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
             self.tenant = brief.tenant;
             net.open(brief.profile);
@@ -180,17 +171,19 @@ impl Member {
             self.label = brief.label.into();
             self.lease = Lease::new(cx, brief.lease_ms, brief.again);
         }
-        let old = self.term.replace(brief.ballot);
+        let old = std::mem::replace(&mut self.tie, Tie::Led(brief.ballot)).term();
         cx.rewatch(
             old.map(|term| term.host),
             Some(brief.ballot.host),
             Watch::Loose,
         );
-        (self.rejoin_at, self.reported, self.upto) = (None, None, 0);
+        (self.reported, self.upto) = (None, 0);
         self.serial = brief.serial;
-        self.key = self.key.or(brief.key);
+        if let Some(key) = self.admission.key().or(brief.key) {
+            self.admission.hear(key);
+        }
         self.check_at = cx.now() + check_interval(cx);
-        let undecided = brief.decision.is_none() && self.verdict.is_none();
+        let undecided = brief.decision.is_none() && !self.is_decided();
         let restarted = all.rejoining.remove(&self.ticket);
         // Any other share has just been admitted, though against the known tenants' bytes only.
         let unproven = brief.again || restarted || !all.unowned.is_empty();
@@ -212,10 +205,15 @@ impl Member {
         }
         self.settle(cx, all, net);
         // A new steward changes nothing between members, unless a request died with the old one.
-        self.unsure |= fresh && (brief.again || cx.link().is_young(cx.now()));
-        self.replayed = self.unsure && brief.replayed && !brief.again;
-        if (self.unsure && (brief.again || brief.replayed)) || self.fetching {
-            self.unsure = false;
+        let unsure =
+            self.past == Past::Unsure || (fresh && (brief.again || cx.link().is_young(cx.now())));
+        let asks = (unsure && (brief.again || brief.replayed)) || self.fetching;
+        self.past = match unsure {
+            true if brief.replayed && !brief.again => Past::Replayed,
+            true if !asks => Past::Unsure,
+            _ => Past::Settled,
+        };
+        if asks {
             self.fetch_missing(cx, net);
         }
         self.check_room(cx, all, net);
@@ -245,8 +243,8 @@ impl Member {
                         let grows = demand.charge.bytes() > had.bytes();
                         self.room.in_doubt |= grows && !all.unowned.is_empty();
                         let doubted = self.perhaps_acknowledged(cx, &share);
-                        let again = self.replayed && cx.link().is_young(cx.now());
-                        self.take_on(cx, all, net, share, self.verdict.is_none().then_some(again));
+                        let again = self.past == Past::Replayed && cx.link().is_young(cx.now());
+                        self.take_on(cx, all, net, share, (!self.is_decided()).then_some(again));
                         self.settle(cx, all, net);
                         self.fetch_unsaved(cx, doubted);
                     }
@@ -256,11 +254,11 @@ impl Member {
             Order::Resend(flows) if self.failure().is_none() => {
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
-            Order::Recheck if self.verdict.is_none() => {
+            Order::Recheck if !self.is_decided() => {
                 (self.sources).check_again(cx, (net, &mut all.tokens), |_| true);
             }
             Order::Resend(_) | Order::Recheck => {}
-            Order::Confirm(key) => self.key = Some(key),
+            Order::Confirm(key) => self.admission.hear(key),
             Order::Decided(decision) => self.learn(cx, all, net, decision),
             Order::TakeStock => self.report_stock(cx),
             Order::Poll => net.ask(self.ticket, Question::Report),
@@ -352,29 +350,33 @@ impl Member {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }
         }
-        self.verdict = Some(Box::new(verdict));
+        self.outcome = verdict.into();
         self.settle(cx, all, net);
         self.recharge(cx, all, net);
     }
 
     /// Tells the steward that the coflow cannot complete.
     pub fn fail(&mut self, error: Error) {
-        self.set_fault(error, false);
+        if matches!(self.outcome, Outcome::Open | Outcome::Blaming(_)) {
+            (self.outcome, self.report_at) = (Outcome::Doomed(Box::new(error)), Some(0));
+        }
     }
 
     /// The same, for what a peer has sent or failed to answer.
     fn blame(&mut self, error: Error) {
-        self.set_fault(error, true);
+        if matches!(self.outcome, Outcome::Open) {
+            (self.outcome, self.report_at) = (Outcome::Blaming(Box::new(error)), Some(0));
+        }
     }
 
-    fn set_fault(&mut self, error: Error, of_peer: bool) {
-        if self
-            .fault
-            .as_ref()
-            .is_none_or(|old| old.of_peer && !of_peer)
+    /// Stores that the ticket is admitted, once that is known to a host that may save its bytes.
+    pub fn note_admission(&mut self, cx: &mut Context) {
+        if let Admission::Heard(key) = self.admission
+            && self.incoming.len() > 0
         {
-            self.fault = Some(Box::new(Fault { error, of_peer }));
-            self.report_at = Some(0);
+            self.admission = Admission::Stored(key);
+            cx.store(Key::Admitted(self.ticket), &self.id);
+            cx.erase(Key::Member(self.ticket));
         }
     }
 
@@ -449,8 +451,7 @@ impl Member {
 
     /// The steward seems to be gone. A keeper that takes over will call; if none does, ask.
     pub fn lose_steward(&mut self, cx: &Context) {
-        self.rejoin_at
-            .get_or_insert(cx.now() + 3 * cx.link().patience());
+        self.tie.loosen(cx.now() + 3 * cx.link().patience());
     }
 
     /// Returns whether it is time to ask for a steward.
@@ -467,24 +468,25 @@ impl Member {
             self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);
             net.ask(self.ticket, Question::Check);
         }
-        let rejoin = self.rejoin_at.is_some_and(|at| at <= cx.now());
+        let rejoin = self.tie.ask_at().is_some_and(|at| at <= cx.now());
         if rejoin {
-            self.rejoin_at = Some(cx.now() + cx.config().call_timeout + cx.link().patience());
+            self.tie
+                .postpone(cx.now() + cx.config().call_timeout + cx.link().patience());
         }
         rejoin
     }
 
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
         // With nothing to move and its steward on this host, a member has nothing to check.
-        let at_rest = self.is_idle() && self.term.is_some_and(|term| term.host == cx.host());
-        let check_at = self.term.filter(|_| !at_rest).and(Some(self.check_at));
+        let at_rest = self.is_idle() && self.term().is_some_and(|term| term.host == cx.host());
+        let check_at = self.term().filter(|_| !at_rest).and(Some(self.check_at));
         let times = [
-            self.term.and(self.report_at),
+            self.term().and(self.report_at),
             self.fetch_at,
             self.sources.deadline(),
             self.content.deadline(),
             self.room.retry_at,
-            self.rejoin_at,
+            self.tie.ask_at(),
             check_at,
         ];
         times.into_iter().flatten().min()
@@ -503,7 +505,7 @@ impl Member {
         all.rejoining.remove(&self.ticket);
         cx.output(Output::Discard(self.ticket));
         cx.erase(Key::Member(self.ticket));
-        if self.admitted {
+        if self.admission.is_stored() {
             cx.erase(Key::Admitted(self.ticket));
         }
         cx.erase(Key::Charge(self.ticket));
@@ -511,7 +513,7 @@ impl Member {
         if let charge @ Some(_) = self.charge() {
             all.ledger.update(self.ticket, &self.tenant, charge, None);
         }
-        if let Some(term) = self.term {
+        if let Some(term) = self.term() {
             cx.rewatch(Some(term.host), None, Watch::Loose);
         }
         cx.set_timer(Timer::Member(self.ticket), None);

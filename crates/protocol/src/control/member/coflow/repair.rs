@@ -3,8 +3,8 @@
 use super::Member;
 use crate::control::context::{Context, Flows};
 use crate::control::member::source::source_changed;
+use crate::control::member::state::Past;
 use crate::control::message::{Message, Share, ToSteward};
-use crate::control::steward::host_lost;
 use crate::io::Output;
 use crate::request::Error;
 use crate::transport::Port;
@@ -24,7 +24,7 @@ impl Member {
         resized: Option<HostId>,
     ) {
         let flow = key.with_copy(0).flow;
-        if resized.is_some() && self.verdict.is_none() && !self.disinherit(flow) {
+        if resized.is_some() && !self.is_decided() && !self.disinherit(flow) {
             return self.blame(source_changed(flow, resized));
         }
         net.forget(key);
@@ -46,7 +46,7 @@ impl Member {
 
     /// The flows of an added batch that an earlier boot may have saved.
     pub(super) fn perhaps_acknowledged(&self, cx: &Context, share: &Share) -> Vec<FlowId> {
-        let doubt = self.replayed && cx.link().is_young(cx.now());
+        let doubt = self.past == Past::Replayed && cx.link().is_young(cx.now());
         let parts = share.parts.iter().filter(|_| doubt);
         let flows = parts.flat_map(|part| {
             let batch = part.batch;
@@ -62,7 +62,7 @@ impl Member {
 
     fn fetch(&mut self, cx: &mut Context, flows: Vec<FlowId>) {
         if let Some(term) = self
-            .term
+            .term()
             .filter(|_| self.failure().is_none() && !flows.is_empty())
         {
             cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
@@ -81,7 +81,7 @@ impl Member {
 
     /// Catches what no watch on one peer can: a lost offer, or a cut between two live members.
     pub(super) fn check(&mut self, cx: &mut Context, net: &Port) {
-        if let Some(term) = self.term {
+        if let Some(term) = self.term() {
             cx.send(term.host, Message::Check(self.id, term));
         }
         let stored = net.saved_bytes(self.ticket);
@@ -90,10 +90,10 @@ impl Member {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
             self.fetch_missing(cx, net);
         }
-        if !std::mem::take(&mut self.delivered) && self.verdict.is_none() {
+        if !std::mem::take(&mut self.delivered) && !self.is_decided() {
             for receiver in self.sources.awaited() {
                 if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
-                    self.blame(host_lost(cx, receiver));
+                    self.blame(cx.host_lost(receiver));
                 } else if net.unheard(receiver) >= cx.config().host_timeout {
                     let message = format!(
                         "host {receiver} answers host {} and gets none of its data: look for a \
@@ -102,7 +102,7 @@ impl Member {
                     );
                     self.blame(Error {
                         message,
-                        ..host_lost(cx, receiver)
+                        ..cx.host_lost(receiver)
                     });
                 } else if receiver != cx.host() && net.suspects(receiver) {
                     // Probing every receiver of every waiting coflow would grow with the backlog.

@@ -8,8 +8,8 @@ use super::Member;
 use super::judge::disproved;
 use super::repair::refetch_interval;
 use crate::control::context::{Context, Flows};
-use crate::control::member::Resources;
 use crate::control::member::content::Aside;
+use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::control::tally::ContentSum;
 use crate::io::{FlowCopy, Output, StoredFlow};
@@ -175,11 +175,11 @@ impl Member {
 
     /// While someone waits for copies that were set aside, tries them again from time to time.
     pub(super) fn retry_if_due(&mut self, cx: &mut Context, all: &Resources) {
+        let awaited = !self.is_decided() || all.readers.any_of(self.ticket);
         let Some(doubts) = &mut self.content.doubts else {
             return;
         };
         let due = doubts.retry.take_if(|retry| retry.0 <= cx.now());
-        let awaited = self.verdict.is_none() || all.readers.any_of(self.ticket);
         if let Some((_, pause)) = due.filter(|_| awaited) {
             let pause = refetch_interval(cx).min(2 * pause);
             doubts.retry = Some((cx.now() + pause, pause));
@@ -240,9 +240,9 @@ impl Member {
             .and_then(|copy| copy.sender);
         if let Some(error) = self.failure() {
             all.readers.refuse(cx, self.key_of(flow), error);
-        } else if self.verdict.is_none() && self.disinherit(flow) {
+        } else if !self.is_decided() && self.disinherit(flow) {
             self.fetch_at = Some(cx.now());
-        } else if self.verdict.is_none() {
+        } else if !self.is_decided() {
             self.blame(source_changed(flow, sender));
         } else if let Some(aside) = self.content.aside(flow) {
             if !self.rereads_aside(flow) {

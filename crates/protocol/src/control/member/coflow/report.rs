@@ -13,7 +13,7 @@ impl Member {
         let news = self
             .reported
             .map_or(checked == self.upto, |before| checked > before);
-        self.term.is_some() && (news || self.report_at.is_some_and(|at| at <= now))
+        self.term().is_some() && (news || self.report_at.is_some_and(|at| at <= now))
     }
 
     pub fn report(&mut self, cx: &mut Context, net: &Port, ahead: Option<CoflowId>) {
@@ -28,13 +28,13 @@ impl Member {
             bytes_saved: self.room.saved.max(net.saved_bytes(self.ticket)),
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),
-            fault: (self.fault.as_ref()).map(|fault| fault.error.clone().into()),
+            fault: self.outcome.fault().cloned().map(Box::new),
             silent: cx.link().rumours(),
             pulse: self.polled.then(|| self.pulse(cx, net)),
         };
         (self.reported, self.report_at) = (Some(report.checked), None);
         self.polled = false;
-        if let Some(term) = self.term {
+        if let Some(term) = self.term() {
             cx.tell_steward(term.host, self.id, ToSteward::Report(self.ticket, report));
         }
     }
@@ -58,7 +58,7 @@ impl Member {
             Run::cover(flows)
         };
         let (saved, missing) = (runs(true), runs(false));
-        if let Some(term) = self.term {
+        if let Some(term) = self.term() {
             let stock = ToSteward::Stock(self.serial, Stock { saved, missing });
             cx.tell_steward(term.host, self.id, stock);
         }

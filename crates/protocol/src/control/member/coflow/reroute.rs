@@ -6,7 +6,8 @@ use rustc_hash::FxHashSet;
 
 use super::Member;
 use crate::control::context::{Context, Flows};
-use crate::control::member::Resources;
+use crate::control::member::resources::Resources;
+use crate::control::member::state::Outcome;
 use crate::control::message::Share;
 use crate::control::shares::routes::wrong_host;
 use crate::control::shares::{self, Change, Part};
@@ -67,8 +68,8 @@ impl Member {
             return None;
         }
         // The steward has ignored its blame of a peer, which the reroute may explain.
-        if self.fault.take_if(|fault| fault.of_peer).is_some() {
-            self.fetch_at = Some(cx.now());
+        if matches!(self.outcome, Outcome::Blaming(_)) {
+            (self.outcome, self.fetch_at) = (Outcome::Open, Some(cx.now()));
         }
         let new = share.parts.iter().filter(|part| !self.has(part));
         let (had, mut demand) = (self.room.charge, self.room.with(new));

@@ -21,7 +21,7 @@ use crate::control::shares::{self, Part};
 use crate::control::survey::Survey;
 use crate::control::tally::Tally;
 use crate::manifest::Batch;
-use crate::request::{Code, Error, Holdup};
+use crate::request::{Error, Holdup};
 use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Ticket};
 
 /// How far the ticket has come. Members serve no reader of a draft.
@@ -447,7 +447,7 @@ impl Crew {
             };
             member.sending = true;
             if cx.is_lost(sender) {
-                let lost = ToMember::Lost(flows.clone(), host_lost(cx, sender));
+                let lost = ToMember::Lost(flows.clone(), cx.host_lost(sender));
                 cx.tell_member(receiver, ticket, lost);
                 // Before the verdict the receiver does not soon ask again, and the sender may return.
                 if chosen.is_some_and(|record| record.verdict.is_some()) {
@@ -479,7 +479,7 @@ impl Crew {
             .find(|m| !m.is_done() && cx.is_lost(m.host))
         {
             self.fault
-                .get_or_insert_with(|| Box::new(host_lost(cx, member.host)));
+                .get_or_insert_with(|| Box::new(cx.host_lost(member.host)));
         }
     }
 
@@ -505,13 +505,4 @@ impl Crew {
             cx.rewatch(Some(member.host), None, Watch::Loose);
         }
     }
-}
-
-pub fn host_lost(cx: &Context, host: HostId) -> Error {
-    let seconds = cx.config().host_timeout as f64 / crate::SECOND as f64;
-    let message = format!(
-        "host {host} has not answered host {} for {seconds} s",
-        cx.host()
-    );
-    Error::new(Code::HostLost, message).at(host)
 }

@@ -1,0 +1,23 @@
+//! What all of a host's coflows draw on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::ledger::Ledger;
+use super::readers::Readers;
+use super::source::Tokens;
+use crate::io::StoredFlow;
+use crate::{Nanos, Ticket};
+
+#[derive(Default)]
+pub struct Resources {
+    pub ledger: Ledger,
+    pub tokens: Tokens,
+    pub readers: Readers,
+    /// Flows found on disk, until their coflow's share comes.
+    pub stored: BTreeMap<Ticket, Vec<StoredFlow>>,
+    /// The coflows found on disk at `booted_at` whose share has not come.
+    pub rejoining: BTreeSet<Ticket>,
+    /// The lengths of the flows in `stored` whose tenant is not known.
+    pub unowned: BTreeMap<Ticket, u64>,
+    pub booted_at: Nanos,
+}

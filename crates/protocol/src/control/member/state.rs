@@ -1,0 +1,137 @@
+//! The states of a member. It is in one of each kind, and they change independently.
+
+use crate::Nanos;
+use crate::control::register::Ballot;
+use crate::request::{Error, Verdict};
+
+/// Whose orders it takes. Any share leads to `Led`, and nothing leads back to `Unbriefed`.
+#[derive(Clone, Copy)]
+pub enum Tie {
+    /// It has had no share in this boot, and does nothing but ask for one.
+    Unbriefed {
+        ask_at: Nanos,
+    },
+    Led(Ballot),
+    /// That term seems to be over. It works on, and asks for a steward unless one calls first.
+    Adrift {
+        term: Ballot,
+        ask_at: Nanos,
+    },
+}
+
+impl Tie {
+    /// The term of its last share.
+    pub fn term(self) -> Option<Ballot> {
+        match self {
+            Self::Unbriefed { .. } => None,
+            Self::Led(term) | Self::Adrift { term, .. } => Some(term),
+        }
+    }
+
+    /// The same, unless it seems to be over.
+    pub fn leader(self) -> Option<Ballot> {
+        self.term().filter(|_| !self.is_seeking())
+    }
+
+    pub fn ask_at(self) -> Option<Nanos> {
+        match self {
+            Self::Led(_) => None,
+            Self::Unbriefed { ask_at } | Self::Adrift { ask_at, .. } => Some(ask_at),
+        }
+    }
+
+    pub fn is_seeking(self) -> bool {
+        self.ask_at().is_some()
+    }
+
+    pub fn loosen(&mut self, ask_at: Nanos) {
+        if let Self::Led(term) = *self {
+            *self = Self::Adrift { term, ask_at };
+        }
+    }
+
+    pub fn postpone(&mut self, until: Nanos) {
+        if let Self::Unbriefed { ask_at } | Self::Adrift { ask_at, .. } = self {
+            *ask_at = until;
+        }
+    }
+}
+
+/// Whether its ticket is known to be admitted. It serves readers only with the owner's key, and
+/// once its disk says so, it deletes nothing without proof of release.
+#[derive(Clone, Copy)]
+pub enum Admission {
+    Unheard,
+    /// A steward has said so, and given the owner's key.
+    Heard([u8; 16]),
+    /// It has stored that too, as a host does that may save the coflow's bytes.
+    Stored([u8; 16]),
+    /// An earlier boot stored it, and no steward has given the key since.
+    Restored,
+}
+
+impl Admission {
+    pub fn key(self) -> Option<[u8; 16]> {
+        match self {
+            Self::Heard(key) | Self::Stored(key) => Some(key),
+            Self::Unheard | Self::Restored => None,
+        }
+    }
+
+    pub fn is_stored(self) -> bool {
+        matches!(self, Self::Stored(_) | Self::Restored)
+    }
+
+    pub fn hear(&mut self, key: [u8; 16]) {
+        *self = match self.is_stored() {
+            true => Self::Stored(key),
+            false => Self::Heard(key),
+        };
+    }
+}
+
+/// How the coflow ends, as far as this host knows. Only a reroute leads back to `Open`, and only
+/// from `Blaming`.
+pub enum Outcome {
+    Open,
+    /// It cannot complete, for what a peer has sent or failed to answer.
+    Blaming(Box<Error>),
+    /// It cannot complete, for a cause on this host.
+    Doomed(Box<Error>),
+    Complete,
+    Failed(Box<Error>),
+}
+
+impl Outcome {
+    pub fn is_decided(&self) -> bool {
+        matches!(self, Self::Complete | Self::Failed(_))
+    }
+
+    /// Why the coflow cannot complete, while the verdict is awaited.
+    pub fn fault(&self) -> Option<&Error> {
+        match self {
+            Self::Blaming(error) | Self::Doomed(error) => Some(error),
+            Self::Open | Self::Complete | Self::Failed(_) => None,
+        }
+    }
+}
+
+impl From<Verdict> for Outcome {
+    fn from(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Complete => Self::Complete,
+            Verdict::Failed(error) => Self::Failed(Box::new(error)),
+        }
+    }
+}
+
+/// Whether an earlier boot may have acknowledged flows that this one lacks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Past {
+    /// It has not, or they have been asked for.
+    Settled,
+    /// It may have, so they are asked for once a share is known not to be the first.
+    Unsure,
+    /// It may have had this share, and so also the batches that follow it.
+    Replayed,
+}
