@@ -35,6 +35,62 @@ The slow runs used *less* CPU, which suggested first touches of memory: we warme
 and it 6 GB more. With that margin, four pairs gave 59 to 64 ms against 58 to 67, and 1.18 to 1.26 CPU-s/GB against
 1.20 to 1.26. Other load on the machine varied too, so the cause is likely and not proved.
 
+## Why `versus fast` gave 1.5 where another harness gave 2.2
+
+We suspected the TCP side, which was untuned here and tuned there. That would have moved the ratio the other way. The cause was the workload. The fluid model shows it
+with no machine: this is ideal fair sharing over Sincronia, on five seeds of each generator, and six of the new one.
+
+| Workload | The other generator | Ours, now `--mix varied` | Ours, `--mix exchanges` |
+|---|---|---|---|
+| `fast` | 1.65 to 1.99 | 1.31 to 1.50 | 1.55 to 2.23 |
+| `pod` | 1.88 to 2.32 | 1.49 to 1.90 | 2.08 to 3.02 |
+| `shelf` | 2.46 to 4.13 | 1.61 to 1.82 | 2.24 to 3.69 |
+
+The second guess was the tail of the sizes, and that was wrong too: the largest 1% of stages hold a fifth of the bytes in both. But the average byte of `shelf` was in a
+stage 3.1 links wide under ours and 5.0 under the other, and the busiest link had 64% load against 77%. Fair sharing is by flow, so wide stages hurt small ones more. In the
+Facebook trace the average byte is in a stage 45 links wide, of 150, and the busiest link has 1.8 times the mean load.
+
+So the named workloads got a mix of all-to-all exchanges. We took its spreads from what we knew of the other generator, knowing that they favour any order, and did not tune them.
+To keep that in view the old mix stays, and every run prints what the ideal gains on its workload.
+
+## Do the harnesses agree?
+
+Both ran the same files in turns, on machines of 8 cores, with eight hosts at 1 Gbps (twelve for racks). Each cell has mean stage times in ms for three workloads, the other harness's first.
+
+| Conditions | Commit | Cubic | Tagflow |
+|---|---|---|---|
+| None | `2df6238` | 290, 411, 224 / 259, 391, 220 | 112, 154, 109 / 110, 154, 109 |
+| None, on a second machine | `2df6238` | 290, 376, 301 / 297, 493, 220 | 115, 151, 108 / 120, 159, 110 |
+| None | `770b50c` | 261, 457, 257 / 257, 389, 220 | 126, 159, 120 / 119, 163, 119 |
+| None | `7aac5ff` | 253, 396, 228 / 281, 394, 238 | 167, 203, 159 / 119, 173, 130 |
+| 10% load | `7aac5ff` | 17, 18, 17 / 18, 18, 15 | 19, 21, 18 / 19, 20, 18 |
+| Racks | `7aac5ff` | 203, 193, 263 / 197, 171, 266 | 126, 134, 146 / 128, 133, 145 |
+| Disks at half the link | `7aac5ff` | 170, 279, 161 / 173, 277, 161 | 150, 155, 104 / 172, 148, 114 |
+| Stolen cores | `7aac5ff` | 297, 428, 233 / 281, 451, 287 | 160, 239, 151 / 203, 177, 150 |
+| Busy cores, no priority | `7aac5ff` | 284, 456, 255 / 270, 427, 247 | 313, 285, 256 / 217, 401, 276 |
+| Other traffic | `7aac5ff` | 492, 724, 395 / 568, 861, 549 | 512, 507, 608 / 394, 556, 393 |
+
+The two ideals are within 2% on every file. Cubic agrees to within its own noise, which reaches 30%. Beside other traffic ours was slower on all three, but each harness drew that
+traffic once for all three files: four draws on the last file gave 417 to 567. At `7aac5ff` small stages sometimes took half a second, more often under the other harness. That commit had the machine
+nearly full in the burst. The gap was gone at `2df6238`, and we did not find which change closed it. Four hosts at 5 Gbps do not fit in 8 cores, and varied threefold under both. The cases at 25 Gbps were not compared.
+
+## Single packets
+
+The first version had each host's own device cut its batches. Cubic then took 3 to 18 times as long as with batches, and Tagflow looked splendid. Packets were overtaking each other
+between the virtual devices, and most of TCP's repeats were needless, but it stayed slow with that mended. We did not find why. A real card cuts batches at no cost to TCP, so the switch's
+port does it now, and cubic takes 103 ms where it takes 99 with batches.
+
+## The fluid model
+
+It was written from the rules in its page, and checked against an earlier model that is not in the repository. Mean seconds, the earlier one's in brackets:
+
+| | Fair | Baraat | Aalo | Sincronia |
+|---|---|---|---|---|
+| The trace | 55.6 (55.7) | 37.2 (37.3) | 35.8 (36.2) | 21.5 (21.6) |
+| One rack | 1.58 (1.58) | 0.985 (0.988) | 0.927 (0.932) | 0.557 (0.560) |
+
+With a step at the end of every flow, the trace had not finished in ten minutes. With none sooner than 1% of the stage's time alone, it takes under one.
+
 ## Leaving nothing behind
 
 Named namespaces and signal handlers would leak on SIGKILL and on a panic. A namespace here is only a descriptor,
