@@ -86,7 +86,10 @@ impl FlowCopy {
             meta,
             sums,
             number: key.copy(),
-            original: matches!(meta.stamp, Stamp::Quiet(_) | Stamp::First(_)),
+            original: matches!(
+                meta.stamp,
+                Stamp::Quiet(_) | Stamp::First(_) | Stamp::Kept(_)
+            ),
             sender: None,
         }
     }

@@ -539,3 +539,18 @@ fn a_coflow_of_an_earlier_format_is_fetched_again_by_its_crcs() {
         }
     }
 }
+
+#[test]
+fn a_sender_that_never_heard_a_digest_vouches_while_its_source_is_quiet() {
+    for (version, expected) in [(0, Ok(0)), (1, Err(Code::HostLost))] {
+        let mut cluster = Cluster::new(6);
+        cluster.digests_need_a_read = true;
+        let id = cluster.submit(0, shuffle(&[1, 3], &[2]));
+        assert_eq!(outcome(&mut cluster, id), Ok(()));
+        cluster.sleep(SECOND);
+        rewrite(&mut cluster, 1, version);
+        cluster.kill(3);
+        cluster.replace(2);
+        assert_eq!(read(&mut cluster, id, 0), expected);
+    }
+}

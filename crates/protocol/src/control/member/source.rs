@@ -59,6 +59,7 @@ enum Kind {
     First,
     Again,
     Proven,
+    Kept,
     Doubted,
 }
 
@@ -74,6 +75,7 @@ impl Opening {
     fn meta(&self, part: usize) -> FlowMeta {
         let stamp = match (self.kind, self.info.digests.get(part).copied()) {
             (Kind::Doubted, _) => Stamp::Doubted(self.info.opening),
+            (Kind::Kept, _) => Stamp::Kept(self.info.opening),
             (_, None) => Stamp::Quiet(self.info.opening),
             (Kind::First, Some(digest)) => Stamp::First(digest),
             (Kind::Again, Some(digest)) => Stamp::Again(digest),
@@ -83,8 +85,12 @@ impl Opening {
         FlowMeta { length, stamp }
     }
 
+    fn is_quiet(&self) -> bool {
+        self.precedes_verdict() && self.info.digests.is_empty()
+    }
+
     fn precedes_verdict(&self) -> bool {
-        matches!(self.kind, Kind::First | Kind::Again)
+        matches!(self.kind, Kind::First | Kind::Again | Kind::Kept)
     }
 }
 
@@ -211,9 +217,24 @@ impl Source {
     }
 
     /// Whether its flows can be offered as it is open now.
-    pub fn is_ready(&self, phase: Phase) -> bool {
-        let fits = |opening: &Opening| opening.precedes_verdict() == (phase == Phase::Undecided);
-        self.opening.as_deref().is_some_and(fits)
+    pub fn carry_on(&mut self, phase: Phase) -> bool {
+        let Some(opening) = &mut self.opening else {
+            return false;
+        };
+        match phase {
+            Phase::Undecided => true,
+            Phase::Complete { known: true } if opening.is_quiet() => {
+                opening.kind = Kind::Kept;
+                true
+            }
+            Phase::Complete { .. } => !opening.precedes_verdict(),
+        }
+    }
+
+    /// Whether it should stay open with nothing to send. If some receiver did not know its flow's
+    /// digest, only this opening can vouch for the source.
+    pub fn is_worth_keeping(&self) -> bool {
+        self.content().is_none() && self.opening.as_deref().is_some_and(Opening::is_quiet)
     }
 
     /// Asks the driver for the source afresh, unless it is being opened. Before the verdict every

@@ -35,7 +35,7 @@ pub struct Sources {
     intake: Intake,
     flows: u32,
     opened: Tally,
-    /// How many the driver has, and how many of those it is opening for a second time.
+    /// How many have flows to send, and how many the driver is opening for a second time.
     busy: u32,
     reopening: u32,
     complete: bool,
@@ -119,7 +119,10 @@ impl Sources {
     }
 
     pub fn open_count(&self) -> usize {
-        self.busy as usize
+        self.sources
+            .values()
+            .filter(|source| source.is_open())
+            .count()
     }
 
     /// Returns how many things it looked at.
@@ -354,7 +357,7 @@ impl Sources {
             };
             self.with(first, |source| {
                 source.want_again(part);
-                match source.is_ready(phase) {
+                match source.carry_on(phase) {
                     true => source.offer(net, part),
                     false => source.open(cx, tokens, net, phase),
                 }
@@ -372,7 +375,7 @@ impl Sources {
         if let Some((first, part)) = self.find(flow) {
             self.with(first, |source| {
                 source.on_delivered(cx, part, digest);
-                if !source.is_wanted() && !source.is_opening() {
+                if !source.is_wanted() && !source.is_opening() && !source.is_worth_keeping() {
                     source.close(cx, tokens, net);
                 }
             });
@@ -411,7 +414,7 @@ fn shares(source: &Source) -> (u32, u32, Tally) {
     let reopening = source.is_opening() && source.fingerprint.is_some();
     let tally = source.fingerprint.map(|fingerprint| fingerprint.tally);
     (
-        source.is_open().into(),
+        (source.is_open() && source.is_wanted()).into(),
         reopening.into(),
         tally.unwrap_or_default(),
     )

@@ -46,8 +46,7 @@ impl Member {
         self.count(flow, Some(copy));
         let unproven = match copy.meta.stamp {
             Stamp::Doubted(_) => true,
-            Stamp::Proven(_) => false,
-            _ => self.is_complete(),
+            stamp => self.is_complete() && !stamp.is_vouched_for(),
         };
         if unproven {
             self.content.doubts().unproven.insert(flow);
@@ -117,9 +116,7 @@ impl Member {
     ) {
         let ((meta, sender), copy) = (claim, self.incoming[&flow].expect("it is being judged"));
         let fits = meta.length == copy.meta.length && meta.stamp.digest() == copy.digest();
-        if fits && matches!(meta.stamp, Stamp::Proven(_)) {
-            self.content.doubts().unproven.remove(&flow);
-        } else if fits && !self.is_decided() {
+        if fits && !self.is_decided() {
             // The steward compares stamps. Claims come in crowds, and share a report.
             self.count(
                 flow,
@@ -177,7 +174,7 @@ impl Member {
         } else if found.is_some() && found != self.content.recorded {
             if !in_doubt {
                 // As on a disk from before this host lost a flow, and was sent another version.
-                let open = |(_, copy): &(_, FlowCopy)| !matches!(copy.meta.stamp, Stamp::Proven(_));
+                let open = |(_, copy): &(_, FlowCopy)| !copy.meta.stamp.is_vouched_for();
                 let flows: Vec<_> = copies(self).filter(open).map(|copy| copy.0).collect();
                 in_doubt = !flows.is_empty();
                 self.content.doubts().unproven.extend(flows);

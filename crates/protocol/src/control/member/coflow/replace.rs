@@ -206,7 +206,7 @@ impl Member {
         let differs = old.meta.length != new.meta.length
             || (old.sums.is_some() && crc(old) != crc(new))
             || (old.digest().is_some() && old.digest() != new.digest());
-        let proven = matches!(new.meta.stamp, Stamp::Proven(_));
+        let proven = new.meta.stamp.is_vouched_for();
         if differs && !(unproven && (proven || matches!(old.meta.stamp, Stamp::Doubted(_)))) {
             return false;
         }
