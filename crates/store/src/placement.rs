@@ -78,21 +78,24 @@ impl<'a> Placement<'a> {
         if batch.is_small() && seat.writing_part.is_some_and(|at| self.now < at + GROUPING) {
             return None;
         }
-        if let Some(rate) = self.slow(seat) {
-            // It takes what has waited as long as its write would last, and a sample now and then.
-            let samples = seat.pace.is_stale(self.now) && seat.writing == 0 && !batch.is_small();
-            let write = (seat.writing + 1) as f64 * batch.bytes() as f64 / rate;
-            let wait = Duration::from_secs_f64(if samples { 0.0 } else { write });
-            return Some(batch.due + wait);
+        let slow = self.slow(seat);
+        // A slow volume takes a sample now and then, to show whether it still is.
+        if slow.is_some() && seat.pace.is_stale(self.now) && seat.writing == 0 && !batch.is_small()
+        {
+            return Some(batch.due);
         }
-        if volume == batch.home || !self.is_home(home) {
-            Some(batch.due)
-        } else if home.has_free_writer() {
-            None
-        } else if batch.is_open() {
-            Some(batch.due + HOME_PATIENCE)
-        } else {
-            Some(batch.due)
+        let has_other_home = volume != batch.home && self.is_home(home);
+        if has_other_home && home.has_free_writer() {
+            return None;
         }
+        let wait = match slow {
+            // It takes only what has waited as long as its write would last.
+            Some(rate) => {
+                Duration::from_secs_f64(((seat.writing + 1) * batch.bytes()) as f64 / rate)
+            }
+            None if has_other_home && batch.is_open() => HOME_PATIENCE,
+            None => Duration::ZERO,
+        };
+        Some(batch.due + wait)
     }
 }

@@ -44,10 +44,15 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     let (now, seat) = (Instant::now(), &mut queue.seats[volume]);
     (seat.mending, seat.mend_at, seat.faults) = (false, None, [None, None]);
     seat.in_memory = in_memory;
-    let segment_error = trial
-        .as_ref()
-        .map_or(journal.as_ref().err(), |t| t.as_ref().err());
-    segment_error.map(|error| seat.fail(now, Part::Segments, error));
+    if !works {
+        // The journal is tried first, and so meets what is wrong with the directory itself.
+        let errors = [
+            journal.as_ref().err(),
+            trial.as_ref().and_then(|t| t.as_ref().err()),
+        ];
+        let cause = errors.into_iter().flatten().next().expect("one failed");
+        seat.fail(now, Part::Segments, cause);
+    }
     match journal {
         Ok(journal) => seat.journal = Some(journal),
         Err(error) => drop(seat.fail(now, Part::Journal, &error)),

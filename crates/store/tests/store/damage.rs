@@ -261,3 +261,12 @@ fn a_disk_that_turns_read_only_serves_reads_and_says_so_even_after_a_restart() {
     host.save(Flow::new(1, 1, 10));
     host.assert_holds(flow);
 }
+
+#[test]
+fn a_frame_that_was_written_twice_takes_space_once() {
+    let flow = Flow::new(1, 0, 5_000);
+    let disk = unindexed(&[flow, flow]);
+    let host = Host::on(&disk, Options::default());
+    eventually("one copy is removed", || disk.list().unwrap().len() == 3);
+    host.assert_holds(flow);
+}

@@ -1,6 +1,7 @@
 //! The store on the real file system.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use tagflow_store::faults::Switches;
 use tagflow_store::{Error, FORMAT_VERSION, Options};
@@ -199,4 +200,29 @@ fn interleaved_flows_read_right_while_their_segment_grows() {
         assert!(host.read(flows[5], 0..end).unwrap() == flows[5].bytes(0..end));
     }
     flows.iter().for_each(|flow| host.assert_holds(*flow));
+}
+
+/// A link that is pointed at a file system on the way to its old target stands for an unmounted disk.
+#[test]
+fn a_failed_disk_is_not_replaced_by_the_file_system_beneath_it() {
+    let (root, disk) = (
+        tempfile::tempdir().unwrap(),
+        tempfile::tempdir_in("/dev/shm").unwrap(),
+    );
+    let device = |path: &std::path::Path| path.metadata().unwrap().dev();
+    if device(root.path()) != device("/".as_ref()) || device(root.path()) == device(disk.path()) {
+        return;
+    }
+    let path = root.path().join("data");
+    std::os::unix::fs::symlink(disk.path(), &path).unwrap();
+    let mut host = Host::in_directory(&path, Options::default()).unwrap();
+    drop(disk);
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    host.append(Flow::new(1, 0, 9_000), 0..9_000);
+    eventually("it says why", || {
+        let fault = host.store.stats().fault;
+        fault.is_some_and(|fault| fault.contains("not mounted"))
+    });
+    assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
 }

@@ -45,6 +45,8 @@ pub struct State {
     /// If set, only this many more syncs are held, and how many are.
     pub holds_left: Option<u32>,
     pub holding: u32,
+    /// This thread can open no file until syncs are next held or let go.
+    pub held_reader: Option<std::thread::ThreadId>,
     /// How long each write takes.
     pub write_time: std::time::Duration,
 }
@@ -112,7 +114,8 @@ impl MemoryDisk {
     }
 
     pub fn hold_syncs(&self, prefix: Option<&'static str>) {
-        self.state().held = prefix;
+        let mut state = self.state();
+        (state.held, state.held_reader) = (prefix, None);
         self.0.1.notify_all();
     }
 
@@ -169,7 +172,12 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
-        let state = &mut *self.state();
+        let mut state = self.state();
+        while state.held_reader == Some(std::thread::current().id()) {
+            state.holding = 1;
+            self.0.1.wait(&mut state);
+        }
+        let state = &mut *state;
         state.answer()?;
         if state.read_only && matches!(access, Access::Write | Access::Create) {
             return Err(Errno::ROFS.into());

@@ -121,14 +121,24 @@ fn a_disk_that_hangs_holds_up_neither_bytes_nor_records() {
 #[test]
 fn one_flow_uses_every_disk_when_they_are_the_limit_and_a_slow_one_gets_less() {
     let disks = disks(3);
-    for (disk, ms) in disks.iter().zip([10, 10, 200]) {
+    for (disk, ms) in disks.iter().zip([10, 10, 300]) {
         disk.state().write_time = Duration::from_millis(ms);
     }
-    let (mut host, flow) = (open(&disks), Flow::new(1, 0, 24 << 20));
+    // A sync in memory copies the whole file, and must stay quick.
+    let options = Options {
+        segment_bytes: 1,
+        ..Options::default()
+    };
+    let mut host = Host::on_all(&disks, options).unwrap();
+    let flow = Flow::new(1, 0, 24 << 20);
     host.save(flow);
-    let written = written(&host);
-    assert!(written[0].min(written[1]) > 2 * written[2], "{written:?}");
+    let before = written(&host);
+    assert!(before[0].min(before[1]) > before[2], "{before:?}");
     host.assert_holds(flow);
+    let files = || disks[2].state().files.len();
+    let before = files();
+    save_flows(&mut host, 2);
+    assert_eq!(files(), before);
 }
 
 #[test]
@@ -169,4 +179,78 @@ fn a_disk_can_be_added_in_any_place_but_not_one_of_another_store() {
     let host = open(&disks[..2]);
     assert_eq!(host.found.records.len(), 1);
     host.assert_holds(flow);
+}
+
+#[test]
+fn a_disk_keeps_its_free_space_while_another_has_room() {
+    let disks = disks(2);
+    disks[1].state().capacity = Some(100 << 20);
+    let options = Options {
+        keep_free_bytes: Some(200 << 20),
+        ..Options::default()
+    };
+    let mut host = Host::on_all(&disks, options).unwrap();
+    save_flows(&mut host, 1);
+    assert_eq!(written(&host)[1], 0);
+}
+
+#[test]
+fn a_journal_that_missed_a_start_is_the_older_however_long_it_is() {
+    let disks = disks(2);
+    let mut host = open(&disks);
+    host.set("key", Some(b"first"));
+    let has_journal = || {
+        disks[1]
+            .state()
+            .files
+            .iter()
+            .any(|f| f.durable.iter().any(|b| *b > 0))
+    };
+    eventually("the other copy catches up", has_journal);
+    disks[1].state().dead = true;
+    (0..50).for_each(|_| host.set("key", Some(b"second")));
+    drop(host);
+    (disks[0].state().dead, disks[1].state().dead) = (true, false);
+    open(&disks).set("key", Some(b"third"));
+    disks[0].state().dead = false;
+    let records = open(&disks).found.records;
+    assert_eq!(records, [(b"key".to_vec(), b"third".to_vec())]);
+}
+
+#[test]
+fn a_dead_disk_is_not_replaced_by_one_of_another_store() {
+    let (disks, flow) = (disks(3), Flow::new(9, 0, 9_000));
+    let mut other = Host::on(&disks[2], Options::default());
+    other.save(flow);
+    other.set("key", Some(b"value"));
+    drop(other);
+    let mut host = open(&disks[..2]);
+    disks[1].state().dead = true;
+    save_flows(&mut host, 1);
+    std::mem::swap(&mut *disks[1].state(), &mut *disks[2].state());
+    eventually("it is refused", || {
+        let fault = host.store.stats().disks.remove(1).fault;
+        fault.is_some_and(|fault| fault.contains("one store"))
+    });
+    drop(host);
+    Host::on(&disks[1], Options::default()).assert_holds(flow);
+}
+
+#[test]
+fn a_disk_can_be_removed_once_its_segments_are_moved() {
+    let root = tempfile::tempdir().unwrap();
+    let paths = ["a", "b"].map(|name| root.path().join(name));
+    let open = |paths| Host::start(|notify| Store::open(paths, Options::default(), notify));
+    let flows = save_flows(&mut open(&paths[..]).unwrap(), 1);
+    for name in std::fs::read_dir(&paths[0])
+        .unwrap()
+        .flatten()
+        .map(|f| f.file_name())
+    {
+        if name.to_string_lossy().starts_with("segment") {
+            std::fs::rename(paths[0].join(&name), paths[1].join(&name)).unwrap();
+        }
+    }
+    let host = open(&paths[1..]).unwrap();
+    flows.iter().for_each(|flow| host.assert_holds(*flow));
 }

@@ -1,7 +1,7 @@
 //! Getting space back, and running out of it.
 
-use tagflow_store::Options;
 use tagflow_store::disk::Disk;
+use tagflow_store::{Options, Span};
 
 use crate::memory::MemoryDisk;
 use crate::{Flow, Host, eventually};
@@ -196,4 +196,32 @@ fn a_flow_that_resumes_at_a_gap_is_stored_once() {
     });
     drop(host);
     Host::on(&disk, capped()).assert_holds(flow);
+}
+
+#[test]
+fn a_read_follows_bytes_that_are_moved_after_it_has_looked_them_up() {
+    let disk = MemoryDisk::default();
+    disk.state().cannot_punch = true;
+    let mut host = Host::on(&disk, capped());
+    let (kept, released) = (Flow::new(1, 0, 10), Flow::new(2, 0, 400_000));
+    host.append(kept, 0..10);
+    host.save(released);
+    let (reader, held) = (host.store.reader(), disk.clone());
+    let read = std::thread::spawn(move || {
+        held.state().held_reader = Some(std::thread::current().id());
+        let (key, offset, length) = (kept.key, 0, 10);
+        reader.read(&[Span {
+            key,
+            offset,
+            length,
+        }])
+    });
+    eventually("it has looked", || disk.state().holding == 1);
+    host.store.discard(released.key.ticket);
+    host.store.commit();
+    eventually("they are moved", || {
+        disk.state().used() < IDLE_BYTES + 50_000
+    });
+    disk.hold_syncs(None);
+    assert_eq!(read.join().unwrap().unwrap().concat(), kept.bytes(0..10));
 }
