@@ -35,7 +35,7 @@ pub struct Config {
     /// The most unreleased coflows that a host takes part in, keeps, or is steward of.
     pub max_coflows: usize,
     /// The most registers that a host keeps, those that wait to expire included. Each of those takes
-    /// about 400 bytes: see `journal/deleting-on-proof.md`.
+    /// about 500 bytes: see `journal/deleting-on-proof.md`.
     pub max_records: usize,
     /// The most flows of unreleased coflows that a host sends or receives.
     pub max_host_flows: u64,

@@ -16,7 +16,7 @@ fn set_clocks(cluster: &mut Cluster, hosts: Range<HostId>, error_ms: i64) {
     cluster.clock_jumps = jumps.collect();
 }
 
-/// Takes a coflow to host 0 through its life, with no round trip or sync to spare.
+/// Takes a coflow to host 0 through its life, in a few round trips.
 #[track_caller]
 fn serve(cluster: &mut Cluster, front: HostId, id: CoflowId) {
     let start = cluster.now;
@@ -26,11 +26,7 @@ fn serve(cluster: &mut Cluster, front: HostId, id: CoflowId) {
     let read = cluster.call(0, id, locate(0, 0));
     assert!(matches!(read, Response::Located { .. }), "{read:?}");
     assert!(cluster.ok(0, id, Call::Release).released);
-    assert!(
-        cluster.now - start < 4 * SYNC + 20 * HOP,
-        "{}",
-        cluster.now - start
-    );
+    assert!(cluster.now - start < SECOND / 10, "{}", cluster.now - start);
 }
 
 #[track_caller]
@@ -38,6 +34,16 @@ fn assert_well(cluster: &mut Cluster) {
     for front in 0..6 {
         let id = cluster.id();
         serve(cluster, front, id);
+        // One round of promises and one of votes.
+        cluster.sleep(SECOND / 10);
+        let (id, start) = (cluster.id(), cluster.now);
+        cluster.ok(front, id, open());
+        assert!(
+            cluster.now - start <= 4 * HOP + 2 * SYNC,
+            "{}",
+            cluster.now - start
+        );
+        cluster.ok(front, id, Call::Release);
     }
 }
 

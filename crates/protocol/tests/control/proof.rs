@@ -47,8 +47,10 @@ fn assert_readable(cluster: &mut Cluster, ids: &[CoflowId]) {
     }
 }
 
+/// One large rack and two of two hosts, which then keep every coflow.
 fn name_racks(cluster: &mut Cluster) {
-    let names = (0..).zip("aaaaaaaabbcc".chars().map(String::from));
+    let racks = "ccbb".chars().chain(std::iter::repeat('a'));
+    let names = (cluster.list.iter().copied().rev()).zip(racks.map(String::from));
     cluster.limits.racks = Arc::new(names.collect());
     for host in Vec::from_iter(cluster.hosts.keys().copied()) {
         let (list, limits) = (cluster.list.clone(), cluster.limits.clone());
@@ -78,25 +80,20 @@ fn coflows_older_than_the_retention_outlast_changes_of_the_host_list() {
 
 #[test]
 fn a_register_that_had_no_quorum_while_the_previous_list_counted_is_not_lost() {
-    let mut cluster = brisk(6);
+    let mut cluster = brisk(24);
     let ids = complete(&mut cluster, 20);
     raise_marks(&mut cluster);
-    (3..6).for_each(|host| cluster.kill(host));
-    cluster.list = (0..60).collect();
-    for host in 0..3 {
-        let list = cluster.list.clone();
-        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
-    }
-    (6..60).for_each(|host| cluster.boot(host));
+    (2..14).for_each(|host| cluster.kill(host));
+    name_racks(&mut cluster);
     cluster.sleep(150 * SECOND);
     for &id in &ids {
-        match cluster.call(59, id, Call::Status) {
+        match cluster.call(23, id, Call::Status) {
             Response::Status(status) => assert_eq!(status.verdict, Some(Verdict::Complete)),
             Response::Error(error) => assert_eq!(error.code, Code::Unavailable),
             other => panic!("{other:?}"),
         }
     }
-    (3..6).for_each(|host| cluster.boot(host));
+    (2..14).for_each(|host| cluster.boot(host));
     cluster.sleep(30 * SECOND);
     assert_readable(&mut cluster, &ids);
 }

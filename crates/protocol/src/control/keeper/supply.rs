@@ -1,7 +1,7 @@
 //! Sends registers to the peers that should keep them, no faster than the links take them. A link
 //! that overflows starts afresh, and so would a repair that queued everything at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::Keeper;
@@ -12,6 +12,7 @@ use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 /// Registers looked at in one step, and the pause that lets the host do its other work.
 const STEP_IDS: usize = 256;
 const STEP_PAUSE: Nanos = MILLISECOND;
+const MAX_QUESTIONS: usize = 64;
 
 /// One pass over the registers, in order of ID.
 #[derive(Default)]
@@ -19,8 +20,9 @@ pub struct Pass {
     after: Option<CoflowId>,
     /// The last page of tombstones that was sent. They follow the registers.
     after_page: Option<u32>,
-    /// The peer's questions that are answered when it ends.
-    questions: BTreeMap<Want, Hello>,
+    /// The peer's questions that are answered when it ends. It heeds only the answer to its latest,
+    /// but a link that starts afresh may deliver an earlier one after that.
+    questions: VecDeque<Hello>,
 }
 
 /// The passes under way: for one peer, or with `None` the handover of released coflows.
@@ -31,8 +33,10 @@ impl Keeper {
     pub(super) fn supply(&mut self, cx: &mut Context, to: Option<HostId>, question: Option<Hello>) {
         let pass = self.passes.entry(to).or_default();
         (pass.after, pass.after_page) = (None, None);
-        pass.questions
-            .extend(question.map(|hello| (hello.want, hello)));
+        pass.questions.extend(question);
+        if pass.questions.len() > MAX_QUESTIONS {
+            pass.questions.pop_front();
+        }
         self.step(cx, to);
     }
 
@@ -125,7 +129,7 @@ impl Keeper {
             });
             return self.catch_up.ask(cx, Want::Receipt, &told);
         };
-        for hello in pass.questions.into_values() {
+        for hello in pass.questions {
             self.welcome(cx, peer, hello);
         }
         if self.catch_up.owes(Want::Receipt, peer) {
