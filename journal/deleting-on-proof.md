@@ -49,8 +49,8 @@ The limit of a day on an ID's lead was checked by the front for every call, so a
 
 ## Records under load
 
-Above `max_coflows`, records used to expire after a minute, which broke the promise of an hour at 28 coflows a second. Now none expires early, and admission is refused at `max_records`. We estimate 400 bytes a record, with
-the store's copy, so the default is the old ceiling of 400,000. That is 111 coflows a second for six hosts, sustained for an hour, and it grows with the cluster. A cluster that needs more must raise it or shorten the retention, where it used to forget in silence.
+Above `max_coflows`, records used to expire after a minute, which broke the promise of an hour at 28 coflows a second. Now none expires early, and admission is refused at `max_records`. A real daemon grew by 50 MiB for 100,800 released records, and
+the default is the old ceiling of 400,000, or 200 MiB. That is 111 coflows a second for six hosts, sustained for an hour, and it grows with the cluster. A cluster that needs more must raise it or shorten the retention, where it used to forget in silence.
 
 ## What the soak found
 
@@ -58,3 +58,22 @@ It had missed all this because no coflow lived past the retention time while any
 
 With that soak laid over 770b50c, 341 of seeds 0 to 2,999 break a promise, most through clocks. Seeds 232 and 258 are the first fault, with no wrong clock: a second after the
 host list changes, a complete coflow answers `expired`, and then cannot be read.
+
+On the new code it found these, none of them in more than one seed in 1,000:
+
+| Fault | Fix |
+|---|---|
+| After every host was replaced in turn under a wrong clock, an expired ID was admitted again | The latest tombstones go to new and empty keepers |
+| A few hosts grew to many. The added ones heard no old host, made a quorum by themselves, and denied a coflow or admitted it twice. 770b50c has this too | `joins`. The first version took the word of any host that had stopped asking, and the soak then found an old host with an empty disk vouching for the rest |
+| Among three hosts, an ID from the future kept `handovers_left` above 0 for days | It is not counted |
+| A link that started afresh delivered an old question after the latest, which was never answered | A pass answers them all |
+| A receiver asked for a flow again before its transport had dropped it, and told the sender that it was saved | It asks afterwards |
+| A reader of an unproven flow waited for ever on another copy that had been set aside | That copy is read again |
+
+The soak never has several keepers forget while a clock is wrong, since [that is not safe](restored-keepers.md#new-ids). Nor does it pause clients with their hosts, so only a scene shows the lease.
+
+## A replacement that starts too early
+
+Hosts that lack the new list cannot tell a replacement from a stranger, so to them its number is a dead machine, and coflows that name it fail. Giving it the old machine's key as well would
+let both be that host at once. So it only keeps applications from learning its number until a host accepts it. A scheduler that places work there regardless still fails coflows. `/healthz` stays
+200, since a script may wait for it before it rolls out the list.

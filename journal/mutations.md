@@ -50,6 +50,12 @@ simulator's. The tests on real processes were not run, and may have caught some 
 | | A short segment counts. A torn frame or table counts. The journal is appended to beyond damage | The store's damage tests |
 | | Unindexed frames are taken in the directory's order. Another segment's frames count | **New:** `of_two_unindexed_versions…`, `another_segments_blocks…` |
 
+## The keepers again
+
+A review found three more survivors: no sync when a new term writes the same value, a verdict that does not wait for the senders, and an error believed from a host that no longer has the call. Each has a test in `votes::`.
+
+Of 34 fresh mutations of catching up, proof, clocks and joining, MUTS
+
 ## What we learnt
 
 Most survivors are a second line of defence, or need two faults within milliseconds. The soak's 200 seeds miss

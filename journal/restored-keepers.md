@@ -68,3 +68,19 @@ It now has boots, unsure votes, second polls and catching up, and no term hears 
 Three of six were not searched. The last row was safe before. A blank keeper used to count against a quorum, and now counts as unsure. So a keeper that
 missed a release can bring the coflow back, if another forgot it and the rest have dropped even their tombstones. The old rule makes a live coflow unreadable in the same state, and
 the two cannot be told apart. We chose the side that loses nothing.
+
+## What it costs
+
+Real daemons on one machine of 8 cores, with 2,000 complete coflows. All are killed and started again, first with none missing and then with one. This change alone against 770b50c,
+alternately, three runs each. The disk's syncs vary more between runs than the versions differ.
+
+| | 6 hosts, before | 6 hosts, now | 24 hosts, before | 24 hosts, now |
+|---|---|---|---|---|
+| None missing: seconds until all are read | 1.8, 2.3, 0.7 | 1.3, 1.9, 2.4 | 2.3, 1.9, 1.0 | 1.4, 1.7, 1.6 |
+| One missing: a new coflow, median of 200, ms | 8.3, 7.0, 6.3 | 3.0, 4.2, 10.0 | 6.3, 4.1, 2.9 | 3.4, 6.7, 7.0 |
+| The slowest of those, ms | 969, 971, 960 | 1,022, 1,016, 1,026 | 956, 929, 959 | 919, 929, 841 |
+| Older coflows that wait for the missing host | 0 | 100% | 0 | 22%, 28%, 24% |
+| Seconds from its return until all are read | 1.6, 1.7, 2.1 | 1.6, 1.7, 2.7 | 2.1, 1.7, 1.4 | 1.8, 1.0, 2.2 |
+
+So new coflows pay nothing, and the price is the fourth row: six in every *n* older coflows for each missing host, until it is back, replaced or removed. That is 0.15% a host among 4,000. We did
+not look into the one slow coflow of each run, which both versions have.

@@ -222,3 +222,11 @@ fn an_old_host_that_has_lost_its_disk_vouches_for_no_added_one() {
     cluster.sleep(10 * SECOND);
     assert_eq!(cluster.refusal(1, id, open()).code, Code::Conflict);
 }
+
+#[test]
+fn hosts_that_were_added_before_the_cluster_first_ran_join_once_all_have_answered() {
+    let mut cluster = Cluster::new(2);
+    (cluster.list, cluster.limits.joins) = ((0..20).collect(), true);
+    (0..20).for_each(|host| cluster.replace(host));
+    cluster.submit(19, shuffle(&[0], &[1]));
+}
