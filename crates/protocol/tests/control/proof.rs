@@ -239,3 +239,46 @@ fn an_id_that_was_released_is_not_admitted_by_a_call_still_on_its_way() {
         assert_eq!((late.code, cluster.stored_bytes(3)), (code, 0));
     }
 }
+
+#[test]
+fn a_flow_is_asked_for_again_only_once_a_late_transport_has_dropped_it() {
+    let mut cluster = Cluster::new(6);
+    let (id, batch) = (cluster.id(), shuffle(&[0], &[1]));
+    cluster.ok(2, id, open());
+    cluster.ok(2, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    let key = *cluster.disks[&1].flows.first_key_value().unwrap().0;
+    cluster.unreadable.insert(key);
+    cluster.on(1, |host, now| {
+        host.set_lag(SECOND / 20);
+        host.handle_damage(now, key)
+    });
+    cluster.sleep(2 * SECOND);
+    assert_eq!(cluster.ok(2, id, Call::Seal).flows, 1);
+    let verdict = cluster.ok(2, id, Call::Status).verdict;
+    assert_eq!(verdict, Some(Verdict::Complete));
+}
+
+#[test]
+fn a_flow_that_another_must_prove_is_served_once_that_can_be_read_again() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[2, 3], &[1]));
+    cluster.sleep(SECOND);
+    // Both ends of the first flow forget its digest. The second's source changes.
+    cluster.disks.get_mut(&1).unwrap().flows.pop_first();
+    let key = *cluster.disks[&1].flows.first_key_value().unwrap().0;
+    cluster.files.insert("data-3".into(), Some(1));
+    cluster.kill(2);
+    cluster.boot(1);
+    cluster.boot(3);
+    cluster.call(1, id, locate(0, 1));
+    cluster.unreadable.insert(key);
+    cluster.on(1, |host, now| host.handle_damage(now, key));
+    assert_eq!(cluster.refusal(1, id, locate(0, 1)).code, Code::DataLost);
+    cluster.replace(2);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.refusal(1, id, locate(0, 0)).code, Code::DataLost);
+    cluster.unreadable.clear();
+    let read = cluster.call(1, id, locate(0, 0));
+    assert!(matches!(read, Response::Located { .. }), "{read:?}");
+}

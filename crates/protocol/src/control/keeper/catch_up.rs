@@ -252,7 +252,9 @@ impl Keeper {
         }
 
         let hosts = cx.placement().current().clone();
-        if welcome.in_use && !std::mem::replace(&mut self.catch_up.restocked, true) {
+        // A receipt says nothing of whether the cluster was in use when this disk was empty.
+        let was_in_use = welcome.in_use && welcome.want == Want::Lists;
+        if was_in_use && !std::mem::replace(&mut self.catch_up.restocked, true) {
             // Any host may keep a coflow together with this one.
             self.catch_up.ask(cx, Want::Restock, &hosts);
         }
