@@ -219,6 +219,26 @@ fn other_bytes_replace_them_unless_a_reader_may_have_the_old_ones() {
 }
 
 #[test]
+fn a_former_senders_copy_on_an_old_disk_is_not_served() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    let mut backup = cluster.disks[&3].clone();
+    backup.flows.retain(|key, _| key.flow.index == 0);
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+    cluster.kill(3);
+    cluster.disks.insert(3, backup);
+    cluster.boot(3);
+    let served = (0..20).find_map(|_| match cluster.call(3, id, locate(0, 0)) {
+        Response::Located { key, .. } => Some(cluster.disks[&3].flows[&key].sums),
+        _ => (cluster.sleep(SECOND), None).1,
+    });
+    assert_eq!(served, Some(Some(sums_of(9))));
+}
+
+#[test]
 fn a_former_receiver_that_wakes_frees_its_copies_and_sends_readers_on() {
     let mut cluster = Cluster::new(8);
     let id = saved_and_open(&mut cluster);

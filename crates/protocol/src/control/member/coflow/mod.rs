@@ -346,6 +346,9 @@ impl Member {
         } else {
             self.sources.complete(decision.sources);
             self.content.recorded = decision.content;
+            if !self.is_complete() {
+                self.doubt_inherited();
+            }
             if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 
 use super::Member;
 use crate::control::context::{Context, Flows};
@@ -14,7 +14,7 @@ use crate::control::shares::{self, Change, Part};
 use crate::io::{FlowCopy, Output};
 use crate::request::Error;
 use crate::transport::Port;
-use crate::{FlowId, HostId};
+use crate::{FlowId, HostId, Stamp};
 
 /// The reroutes that a member has acted on.
 #[derive(Default)]
@@ -24,8 +24,8 @@ pub struct Rerouted {
     /// The batches that they changed. It has had its first parts of those, though it may have no flow left.
     batches: BTreeSet<u32>,
     gave_up: bool,
-    /// Flows whose first bytes may be a former sender's.
-    inherited: FxHashSet<FlowId>,
+    /// The flows that have had another sender, and whether their first bytes may still be that one's.
+    inherited: FxHashMap<FlowId, bool>,
 }
 
 impl Member {
@@ -106,7 +106,7 @@ impl Member {
         (self.declared).retain(|(of, run)| *of != batch || !unbound.contains(&run.first));
         for &(index, sender) in &change.barred {
             net.bar(self.key_of(flow(index)), Some(sender));
-            (self.rerouted.get_or_insert_default().inherited).insert(flow(index));
+            (self.rerouted.get_or_insert_default().inherited).insert(flow(index), true);
             if let Some(doubts) = &mut self.content.doubts
                 && doubts
                     .claims
@@ -158,7 +158,21 @@ impl Member {
 
     /// Whether bytes that do not fit their sender's may have come from the one before. That holds once.
     pub(super) fn disinherit(&mut self, flow: FlowId) -> bool {
-        (self.rerouted.as_mut()).is_some_and(|rerouted| rerouted.inherited.remove(&flow))
+        let inherited = (self.rerouted.as_mut()).and_then(|it| it.inherited.get_mut(&flow));
+        inherited.is_some_and(std::mem::take)
+    }
+
+    /// An old disk may have a former sender's copy, so these flows must make the verdict's sum.
+    pub(super) fn doubt_inherited(&mut self) {
+        for flow in self.rerouted.iter().flat_map(|it| it.inherited.keys()) {
+            let copy = self.copy_of(*flow);
+            if copy.is_some_and(|copy| !matches!(copy.meta.stamp, Stamp::Proven(_))) {
+                self.content.doubts().unproven.insert(*flow);
+            }
+            if let Some(aside) = self.content.doubts().aside.get_mut(flow) {
+                aside.unproven = true;
+            }
+        }
     }
 
     /// Whether a copy may give way to other bytes from `sender`. Those of a stand-in may differ, but
