@@ -1,0 +1,42 @@
+# Going on without a lost host
+
+## The problem
+
+A coflow waited 60 s for a dead member and then failed. A client could poll for holdups, cancel, and submit the stage
+again, but that moved every saved flow a second time. [lost-hosts.md](../docs/lost-hosts.md) says what it can do now.
+
+## Hearing of it
+
+| Question | Choice | Why |
+|---|---|---|
+| Does every wait end on trouble? | Only with `until=trouble` | A client that loops on a wait would spin for a minute |
+| Is a submission that names a dead host refused? | It is admitted, and its answer has the trouble | An older client retries a refusal at once. And the host may only be restarting |
+| What if only a member knows that the host is dead? | Its reports name the hosts that it finds silent, and the steward believes that after one timeout of its own | With many hosts, most stewards have never talked to the dead one |
+
+A slow host holds up all its peers, so every member of its coflow looks idle. Bytes left do not tell them apart, since a
+skewed receiver is late without being slow. What does is that the unfinished flows meet at one host whose link carries little.
+
+| Constant | Value | Reason |
+|---|---|---|
+| `IDLE_BELOW` | A quarter of the link | Well over a host at a tenth of its rate, and well under one that shares its link with another coflow |
+| `LEAST_PART_LEFT` | An eighth of its flows | The last two flows of a large fan always meet somewhere |
+| `SLOW_FOR` | 750 ms | Four looks in a row, which with the first rate's two fit into 2 s |
+| `LOOK_EVERY` | 250 ms | Most stages end sooner, and are never polled |
+
+These were reasoned and then tried, not swept. On 8 real hosts at 1 Gbit/s, a disk at a tenth of the link was first reported after
+1.3 s in both runs, and a link at a tenth after 1.9 and 2.5 s. One of those runs also called a healthy host slow three times. Only 21 to 45
+of about 200 stages that involved the slow host were told: the finding is made for each coflow, and the others ended first or had one flow there.
+
+## Changing the coflow
+
+| Question | Choice | Instead of |
+|---|---|---|
+| Where is it chosen? | As an entry in the register's log. It races with the verdict as a batch does, so the register's rules did not change | A new ticket, which would orphan every saved flow |
+| How do members hear? | As a change to the batch's original shares | Cutting up the edited batch, which changes the rank and tells no host what to give up |
+| May an entry go back to a host? | No. So a change is never undone, and may arrive late or twice | An epoch in every offer and stored flow |
+| What of a part from the former sender? | It stays, and the stand-in's digest judges the whole | Starting again, which is the larger cost with few large flows |
+| What of a saved flow with other bytes? | It is replaced, unless a reader may have had it | Keeping it, which mixes two runs of a task. Or always failing, which defeats the purpose for tasks that are not deterministic |
+
+The soak found one wrong answer, in one seed of 50,000. A receiver came back after the verdict with a disk from before the reroute.
+It served the former sender's copy while it still lacked other flows, and so had not compared its sum with the verdict's.
+Such flows are now withheld until it has. A gap remains by reasoning, which no seed has hit: the same old disk, on a host that has its share again but has yet to hear a verdict that its reader knows.
