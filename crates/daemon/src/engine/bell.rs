@@ -39,18 +39,17 @@ impl Bell {
         self.rung.store(false, SeqCst);
     }
 
-    /// Sleeps until the bell rings, a socket has a datagram or the time is up. `ppoll` keeps time to
+    pub fn is_rung(&self) -> bool {
+        self.rung.load(SeqCst)
+    }
+
+    /// Sleeps until the bell rings, the socket has a datagram or the time is up. `ppoll` keeps time to
     /// tens of microseconds, where `epoll_wait` and tokio round up to a millisecond.
-    pub fn watch<'a>(
-        &'a self,
-        sockets: impl Iterator<Item = BorrowedFd<'a>>,
-        timeout: Option<Nanos>,
-    ) {
+    pub fn watch(&self, socket: BorrowedFd, timeout: Option<Nanos>) {
         self.watchers.fetch_add(1, SeqCst);
         if !self.rung.load(SeqCst) {
-            let watched = [self.event.as_fd()].into_iter().chain(sockets);
-            let mut fds =
-                Vec::from_iter(watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
+            let watched = [self.event.as_fd(), socket];
+            let mut fds = watched.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN));
             let timeout = timeout.map(|nanos| Timespec {
                 tv_sec: (nanos / SECOND) as _,
                 tv_nsec: (nanos % SECOND) as _,

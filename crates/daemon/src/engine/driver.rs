@@ -12,12 +12,14 @@ use tagflow_protocol::transport::{self, Transport};
 use tagflow_protocol::{MILLISECOND, Nanos};
 use tagflow_store::Store;
 
+use super::bell::Bell;
 use super::clock::{self, WallClock};
 use super::disk_health::DiskHealth;
 use super::hub::{Hub, Outside, State};
 use super::limits::Limits;
 use super::lines::Lines;
 use super::node::Node;
+use super::receiver::Receiver;
 use super::rereads::Rereads;
 use super::rota::{Rota, Timing};
 use super::sizing::{Sizing, transport_for};
@@ -212,7 +214,8 @@ impl Driver {
             let worker = Worker {
                 hub: hub.clone(),
                 number,
-                yields: self.sizing.realtime && super::sizing::knob("YIELD", 1) == 1,
+                yields: realtime,
+                patience: self.timing.patience,
                 reader: Reader::new(sockets, &outside.keyring),
                 shipper: Shipper::new(sockets, roots, Wait::Never),
                 close_at: None,
@@ -226,13 +229,29 @@ impl Driver {
         let _ = hub.workers.set(handles.collect());
         // A call may have missed a thread that was not listed yet.
         (0..workers).for_each(|worker| hub.wake(Some(worker)));
-        Ok(Running { hub, threads })
+        let closing = Arc::new(Bell::new()?);
+        for socket in 1..=self.sizing.data_sockets {
+            let receiver = Receiver {
+                hub: hub.clone(),
+                socket,
+                reader: Reader::new(sockets, &outside.keyring),
+                patience: self.timing.patience,
+                closing: closing.clone(),
+            };
+            (thread::Builder::new().name("receiver".into())).spawn(move || receiver.run())?;
+        }
+        Ok(Running {
+            hub,
+            threads,
+            closing,
+        })
     }
 }
 
 struct Running {
     hub: Arc<Hub>,
     threads: Vec<JoinHandle<()>>,
+    closing: Arc<Bell>,
 }
 
 impl Running {
@@ -241,9 +260,11 @@ impl Running {
         while !self.hub.lock().stopped {
             thread::park();
         }
+        self.closing.ring();
         // A waiter holds the hub only for a moment.
         let hub = loop {
             self.hub.outside.mailer.bell.wake_watchers();
+            self.closing.wake_watchers();
             (self.threads.iter()).for_each(|thread| thread.thread().unpark());
             match Arc::try_unwrap(self.hub) {
                 Ok(hub) => break hub,

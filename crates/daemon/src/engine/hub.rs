@@ -198,14 +198,26 @@ impl Hub {
         self.outside.mailer.bell.ring();
     }
 
-    /// Hands received datagrams to the transport or the control plane. Drop the result, which copies
-    /// the new flow bytes into the log, once the latch is free.
-    pub fn deliver<'a>(
+    /// Tells the transport of received datagrams, the disk and the time, and says whether there was
+    /// anything. Drop the fills, which copy the new flow bytes into the log, once the latch is free.
+    pub fn take_news<'a>(
         &self,
         now: Nanos,
         state: &mut State,
         batch: &'a mut Inbound,
-    ) -> Vec<Fill<'a>> {
+    ) -> (Vec<Fill<'a>>, bool) {
+        let received = !batch.items.is_empty();
+        let fills = self.deliver(now, state, batch);
+        let synced = self.poll_store(now, state);
+        let timed_out = (state.transport.next_deadline()).is_some_and(|due| due <= now);
+        if timed_out {
+            (state.transport).set_read_up_to(self.outside.sockets.read_up_to());
+            state.transport.handle_timeout(now);
+        }
+        (fills, received || synced || timed_out)
+    }
+
+    fn deliver<'a>(&self, now: Nanos, state: &mut State, batch: &'a mut Inbound) -> Vec<Fill<'a>> {
         let mut fills = Vec::new();
         for (from, bytes) in batch.marked.drain(..) {
             state.transport.handle_marked(now, from, bytes);

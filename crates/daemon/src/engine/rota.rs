@@ -2,8 +2,8 @@
 //!
 //! | The link | Who looks next | Who stands in |
 //! |---|---|---|
-//! | Carries bulk data | Nobody watches. Workers wake one by one, a tick apart | The next in turn |
-//! | Carries less | The worker that last had work watches the sockets and the bell | One naps, and looks after `patience` |
+//! | Sends bulk data | Nobody watches. Workers wake one by one, a tick apart | The next in turn |
+//! | Does less | The worker that last had work watches the sockets and the bell | One naps, and looks after `patience` |
 //! | Is quiet | The same | A second one watches, or none while no flow moves on a slow link |
 //!
 //! See `journal/workers.md`.
@@ -93,10 +93,6 @@ impl<T> Rota<T> {
         (self.abandoned_at()? <= now).then(|| self.in_hand.remove(0).2)
     }
 
-    pub fn is_control_free(&self) -> bool {
-        self.outlook.control.is_some()
-    }
-
     fn due(&self, now: Nanos) -> Nanos {
         let Outlook {
             burst,
@@ -111,6 +107,24 @@ impl<T> Rota<T> {
 
     pub fn is_overdue(&self, now: Nanos) -> bool {
         self.due(now) <= now
+    }
+
+    pub fn awaits_timer(&self, now: Nanos) -> bool {
+        !self.is_polling(now) && self.outlook.timer.is_some_and(|at| at <= now)
+    }
+
+    /// Whether no worker would look by the time that there is work, perhaps apart from `timers`.
+    pub fn is_unattended(&self, now: Nanos, timers: bool) -> bool {
+        let Outlook {
+            burst,
+            timer,
+            control,
+        } = self.outlook;
+        let due = [burst, timer.filter(|_| timers), control]
+            .into_iter()
+            .flatten()
+            .min();
+        !self.is_polling(now) && due.is_some_and(|due| self.watchers(due) == 0)
     }
 
     fn wants_stand_in(&self) -> bool {

@@ -27,7 +27,7 @@ pub struct Sizing {
     pub lanes: usize,
     pub workers: usize,
     pub data_sockets: usize,
-    pub realtime: bool,
+    realtime: bool,
 }
 
 pub fn knob(name: &str, default: u64) -> u64 {
@@ -51,9 +51,13 @@ impl Sizing {
         let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
         Self {
             lanes,
-            // Each way and as stand-ins, and one for the control plane.
-            workers: knob("WORKERS", if apart { 2 * lanes as u64 + 2 } else { 2 }) as usize,
-            data_sockets: if apart { needed.min(lanes) } else { 0 },
+            // The others run the control plane, or stand in.
+            workers: knob("WORKERS", if apart { lanes as u64 + 2 } else { 2 }) as usize,
+            data_sockets: if apart {
+                knob("RECEIVERS", lanes as u64) as usize
+            } else {
+                0
+            },
             realtime,
         }
     }
@@ -74,7 +78,7 @@ impl Sizing {
             most_active: knob(
                 "ACTIVE",
                 if self.realtime {
-                    (2 * self.lanes).max(3)
+                    self.lanes.max(2)
                 } else {
                     self.workers
                 } as u64,

@@ -1,5 +1,5 @@
 //! The threads that do all of a host's prompt work. They are alike: in its turn, each takes whatever
-//! messages, control work, data, timers and bursts are waiting. [`super::rota`] says when.
+//! messages, control work, timers and bursts are waiting, and any data that has no thread of its own. [`super::rota`] says when.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ const TAKE_BYTES: u32 = 32 << 10;
 /// After a turn that has taken this long, a worker offers its core to others.
 const LONG_TURN: Nanos = 100 * MICROSECOND;
 /// A worker gives up its buffers when it has not used them for this long.
-const QUIET: Nanos = 2 * SECOND;
+pub const QUIET: Nanos = 2 * SECOND;
 /// It keeps a source open for this long at most. That holds the file's disk space.
 const KEEP_OPEN: Nanos = SECOND / 10;
 
@@ -27,6 +27,7 @@ pub struct Worker {
     pub hub: Arc<Hub>,
     pub number: usize,
     pub yields: bool,
+    pub patience: Nanos,
     pub reader: Reader,
     pub shipper: Shipper,
     /// When it will close its source, and give up its buffers.
@@ -54,20 +55,24 @@ impl Errand {
 
 impl Worker {
     pub fn run(mut self) {
-        let mut worked = false;
+        let (mut worked, mut patience) = (false, self.patience);
         loop {
             let began = clock::now();
-            // Control's work comes first, and leaves the data to others.
-            let more = self.reader.receive_messages()
-                || self.reader.has_control()
-                || self.hub.outside.mailer.has_mail() && self.hub.rota.lock().is_control_free()
-                || self.reader.receive_data();
-            match self.take_turn((!more).then_some(began)) {
+            self.reader.batch.clear();
+            let more = self.reader.drain(0)
+                | (self.reader).drain_neglected(began.saturating_sub(patience));
+            match self.take_turn() {
                 Some(found) => worked |= found,
                 None => return,
             }
             let (mut rota, now) = (self.hub.rota.lock(), clock::now());
             rota.put_down(self.number);
+            // A timer gives up on nothing until every socket has been read past its time.
+            patience = if rota.awaits_timer(now) {
+                0
+            } else {
+                self.patience
+            };
             if more || rota.is_overdue(now) {
                 drop(rota);
                 // A real-time thread would otherwise keep its core from others of its priority.
@@ -85,9 +90,9 @@ impl Worker {
     }
 
     /// Tells the transport all that has happened, in one hold of the latch, and does what is then
-    /// due. All that had arrived by `read_up_to` has been read. Returns whether there was anything,
+    /// due. Returns whether there was anything,
     /// or `None` once the host stops.
-    fn take_turn(&mut self, read_up_to: Option<Nanos>) -> Option<bool> {
+    fn take_turn(&mut self) -> Option<bool> {
         let (hub, batch) = (&*self.hub, &mut self.reader.batch);
         let (received, any_received) = (batch.bytes(), !batch.items.is_empty());
         hub.outside.mailer.bell.answer();
@@ -96,15 +101,9 @@ impl Worker {
         if state.stopped {
             return None;
         }
-        let fills = hub.deliver(now, &mut state, batch);
-        let synced = hub.poll_store(now, &mut state);
+        let (fills, any_news) = hub.take_news(now, &mut state, batch);
         if is_backed_up {
             state.transport.hold_uplink(now);
-        }
-        read_up_to.inspect(|&time| state.transport.set_read_up_to(time));
-        let timed_out = (state.transport.next_deadline()).is_some_and(|due| due <= now);
-        if timed_out {
-            state.transport.handle_timeout(now);
         }
         if hub.outside.mailer.has_mail() {
             state.node_due = 0;
@@ -128,7 +127,7 @@ impl Worker {
         });
         drop(fills);
 
-        let worked = any_received || synced || timed_out || node.is_some() || !errands.is_empty();
+        let worked = any_news || node.is_some() || !errands.is_empty();
         if let Some(node) = node {
             node.run(hub);
         }
@@ -177,7 +176,7 @@ impl Worker {
         let outside = &self.hub.outside;
         match (sleep, timeout) {
             (Sleep::Watch(_), _) => {
-                (outside.mailer.bell).watch(outside.sockets.listening(), timeout)
+                (outside.mailer.bell).watch(outside.sockets.listening(0), timeout)
             }
             (_, Some(timeout)) => std::thread::park_timeout(Duration::from_nanos(timeout)),
             (_, None) => std::thread::park(),

@@ -1,16 +1,15 @@
 //! Receives and decrypts datagrams. Any number of threads may do so at once.
 
 use std::io::IoSliceMut;
-use std::ops::Range;
 use std::sync::Arc;
 
 use quinn_udp::{EcnCodepoint, RecvMeta};
-use tagflow_protocol::io::kind;
+use tagflow_protocol::Nanos;
 
 use super::Sockets;
 use super::count::Count;
 use crate::engine::tuning;
-use crate::seal::{Inbound, Item, Keyring};
+use crate::seal::{Inbound, Keyring};
 
 /// Room for the datagrams that the kernel joins into one.
 const BUFFER_BYTES: usize = 1 << 16;
@@ -24,8 +23,6 @@ const MOST_CALLS: usize = 8;
 pub struct Reader {
     sockets: Arc<Sockets>,
     keyring: Keyring,
-    /// The socket for data that is read first.
-    next: usize,
     /// What was received last.
     pub batch: Inbound,
 }
@@ -35,34 +32,18 @@ impl Reader {
         Self {
             sockets: sockets.clone(),
             keyring: keyring.clone(),
-            next: 0,
             batch: Inbound::new(BATCH_BYTES + BUFFERS * BUFFER_BYTES),
         }
     }
 
-    /// Opens the messages that have arrived, and the data too if it has no sockets of its own.
-    /// Returns whether more may have.
-    pub fn receive_messages(&mut self) -> bool {
-        self.batch.clear();
-        self.drain(0)
-    }
-
-    /// Whether the batch has a datagram for the control plane.
-    pub fn has_control(&self) -> bool {
-        let Inbound { items, plain, .. } = &self.batch;
-        let is_control = |bytes: &Range<usize>| plain[bytes.clone()].starts_with(&[kind::CONTROL]);
-        (items.iter()).any(|item| matches!(item, Item::Message { bytes, .. } if is_control(bytes)))
-    }
-
-    /// Adds the data that has arrived. Returns whether more may have.
-    pub fn receive_data(&mut self) -> bool {
-        let count = self.sockets.listening().count() - 1;
-        self.next += 1;
-        (0..count).any(|at| self.drain(1 + (self.next + at) % count))
+    /// Drains the sockets for data that nobody has read since `time`.
+    pub fn drain_neglected(&mut self, time: Nanos) -> bool {
+        let neglected = Vec::from_iter(self.sockets.unread_since(time));
+        neglected.into_iter().any(|socket| self.drain(socket))
     }
 
     /// Reads a socket until it is empty or the batch is full. Returns whether more may be there.
-    fn drain(&mut self, socket: usize) -> bool {
+    pub fn drain(&mut self, socket: usize) -> bool {
         (0..MOST_CALLS)
             .all(|_| self.batch.bytes() >= BATCH_BYTES || self.receive(socket) == BUFFERS)
     }

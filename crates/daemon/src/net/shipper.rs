@@ -12,7 +12,7 @@ use super::Sockets;
 use super::count::Count;
 use super::socket::{SEND_BYTES, Unsent};
 use crate::engine::tuning;
-use crate::seal::Session;
+use crate::seal::{DATA_OVERHEAD, Session};
 use crate::source::{Cursor, Opened, Roots, Wait};
 
 pub struct Job {
@@ -84,46 +84,53 @@ impl Shipper {
 
     /// Reads a job's bytes, and sends them if it has a route.
     pub fn ship(&mut self, job: &Job, progress: &Progress) -> Shipped {
+        let Some(route) = &job.route else {
+            return (self.read(job, 0, job.burst.length as usize).err()).unwrap_or(Shipped::Read);
+        };
+        let mut counted = Count::default();
+        let sent = self.send(job, route, progress, &mut counted);
+        self.sockets.count_sent(counted);
+        sent.err().unwrap_or(Shipped::Sent)
+    }
+
+    fn read(&mut self, job: &Job, from: usize, length: usize) -> Result<(), Shipped> {
         let Burst { source, offset, .. } = job.burst;
-        self.read = job.burst.length as usize;
-        self.plain.resize(self.plain.len().max(self.read), 0);
-        let plain = &mut self.plain[..self.read];
-        match (
-            self.cursor.read(&job.source, source.part, offset, plain),
-            &job.route,
-        ) {
-            (Err(error), _) => Shipped::Failed(error),
-            (Ok(false), _) => Shipped::NotReady,
-            (Ok(true), None) => Shipped::Read,
-            (Ok(true), Some(route)) => {
-                let mut counted = Count::default();
-                let shipped = self.send(route, &job.burst, progress, &mut counted);
-                self.sockets.count_sent(counted);
-                shipped
-            }
-        }
+        self.read = length;
+        self.plain.resize(self.plain.len().max(length), 0);
+        let (at, plain) = (offset + from as u64, &mut self.plain[..length]);
+        let read = self.cursor.read(&job.source, source.part, at, plain);
+        (read.map_err(Shipped::Failed)?.then_some(())).ok_or(Shipped::NotReady)
     }
 
     pub fn last_read(&self) -> &[u8] {
         &self.plain[..self.read]
     }
 
-    /// Seals no more at a time than one call sends, so that the kernel copies it from the cache.
+    /// Reads and seals about what one call sends at a time, so that each step finds it in the cache.
     fn send(
         &mut self,
+        job: &Job,
         route: &Route,
-        burst: &Burst,
         progress: &Progress,
         counted: &mut Count,
-    ) -> Shipped {
-        let (mut header, mut rest) = (burst.header, &self.plain[..self.read]);
-        let size = burst.shape.datagram_bytes as usize;
-        let datagrams = match burst.shape.batched {
+    ) -> Result<(), Shipped> {
+        let (mut header, length) = (job.burst.header, job.burst.length as usize);
+        let size = job.burst.shape.datagram_bytes as usize;
+        let per_call = match job.burst.shape.batched {
             true => self.sockets.batch_datagrams(size),
             false => 1,
         };
-        while !rest.is_empty() && !progress.taken_over.load(Relaxed) {
-            let out = &mut self.sealed[..datagrams * size];
+        let per_read = SEND_BYTES / size * (size - DATA_OVERHEAD);
+        let (mut sent, mut unsent) = (0, 0..0);
+        while sent < length && !progress.taken_over.load(Relaxed) {
+            if unsent.is_empty() {
+                unsent = 0..(length - sent).min(per_read - header.news_bytes());
+                self.read(job, sent, unsent.len())?;
+            }
+            let (rest, out) = (
+                &self.plain[unsent.clone()],
+                &mut self.sealed[..per_call * size],
+            );
             // A key that is worn out loses the burst.
             let Some((batch, flow_bytes)) =
                 (route.session).seal_data(header, route.stripe, rest, size, out)
@@ -134,12 +141,13 @@ impl Shipper {
                 Ok(()) => counted.data(batch.len().div_ceil(size), batch.len(), flow_bytes),
                 // The protocol finds a smaller size, as it does where a switch drops them.
                 Err(Unsent::TooLarge) => break,
-                Err(Unsent::NoRoom) => return Shipped::NotReady,
+                Err(Unsent::NoRoom) => return Err(Shipped::NotReady),
             }
-            progress.sent.fetch_add(flow_bytes as u32, Relaxed);
-            (header, rest) = (header.after(flow_bytes), &rest[flow_bytes..]);
+            (sent, unsent.start) = (sent + flow_bytes, unsent.start + flow_bytes);
+            progress.sent.store(sent as u32, Relaxed);
+            header = header.after(flow_bytes);
         }
-        Shipped::Sent
+        Ok(())
     }
 
     /// Gives up its buffers' memory until the next burst.

@@ -119,6 +119,8 @@ pub struct Sockets {
     sending: Vec<Socket>,
     /// The most datagrams in one send.
     segments: usize,
+    /// For each that listens: when it was last read, and when it was last found empty.
+    read_at: Vec<[AtomicU64; 2]>,
     receive_buffer_bytes: usize,
     /// The data that had not left the machine when that was last asked, and all that was sent since.
     unsent: AtomicU64,
@@ -170,6 +172,7 @@ impl Sockets {
         Ok(Self {
             // The kernel reports twice what was granted, and spends the rest on bookkeeping.
             receive_buffer_bytes: state.recv_buffer_size(io.into())? / 2,
+            read_at: listening.iter().map(|_| Default::default()).collect(),
             listening,
             sending,
             messaging,
@@ -282,16 +285,33 @@ impl Sockets {
         meta: &mut [RecvMeta],
     ) -> usize {
         let Socket { io, state } = &self.listening[socket];
-        state.recv(io.into(), buffers, meta).unwrap_or(0)
+        let ([read_at, emptied_at], now) = (&self.read_at[socket], clock::now());
+        read_at.store(now, Relaxed);
+        let filled = state.recv(io.into(), buffers, meta).unwrap_or(0);
+        if filled < buffers.len() {
+            emptied_at.fetch_max(now, Relaxed);
+        }
+        filled
+    }
+
+    /// The sockets for data that nobody has read since `time`.
+    pub(super) fn unread_since(&self, time: Nanos) -> impl Iterator<Item = usize> {
+        (1..self.listening.len()).filter(move |&at| self.read_at[at][0].load(Relaxed) < time)
+    }
+
+    /// All that arrived before this time has been read.
+    pub fn read_up_to(&self) -> Nanos {
+        let times = self.read_at.iter().map(|times| times[1].load(Relaxed));
+        times.min().unwrap_or(0)
     }
 
     pub(super) fn count_received(&self, counted: Count) {
         self.received.lock().add(clock::now(), counted);
     }
 
-    /// The socket for messages, and then those for data.
-    pub fn listening(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.listening.iter().map(|socket| socket.io.as_fd())
+    /// Socket 0 gets the messages, and the data too if it is the only one.
+    pub fn listening(&self, socket: usize) -> BorrowedFd<'_> {
+        self.listening[socket].io.as_fd()
     }
 }
 

@@ -1,0 +1,91 @@
+//! The threads that receive data on a fast link, one for each socket.
+//!
+//! A thread that only receives keeps its buffer in its core's cache, and takes each batch while the
+//! kernel's copy is still warm. That costs a fifth less CPU than leaving data to the workers
+//! (`journal/workers.md`). Any other thread reads a socket that its own has neglected.
+
+use std::sync::Arc;
+
+use tagflow_protocol::Nanos;
+
+use super::bell::Bell;
+use super::clock;
+use super::hub::Hub;
+use super::worker::QUIET;
+use crate::net::Reader;
+
+/// For this many spans of patience after its last data, it wakes to look at the other sockets.
+const ALERT_SPANS: u64 = 3;
+
+pub struct Receiver {
+    pub hub: Arc<Hub>,
+    pub socket: usize,
+    pub reader: Reader,
+    pub patience: Nanos,
+    /// Ends its sleep when the host stops.
+    pub closing: Arc<Bell>,
+}
+
+impl Receiver {
+    pub fn run(mut self) {
+        let (mut received_at, mut timer) = (None, None::<Nanos>);
+        while !self.closing.is_rung() {
+            let began = clock::now();
+            self.reader.batch.clear();
+            let more = self.reader.drain(self.socket)
+                | (self.reader).drain_neglected(began.saturating_sub(self.patience));
+            let any = !self.reader.batch.items.is_empty();
+            if any {
+                received_at = Some(began);
+            }
+            if any || timer.is_some_and(|at| at <= began) {
+                timer = self.take_turn();
+            }
+            if !more {
+                self.sleep(&mut received_at, &mut timer);
+            }
+        }
+    }
+
+    /// Returns when the transport's next timer is due, which as a rule is for its next grant.
+    fn take_turn(&mut self) -> Option<Nanos> {
+        let hub = &*self.hub;
+        let (mut state, now) = (hub.lock(), clock::now());
+        let (fills, _) = hub.take_news(now, &mut state, &mut self.reader.batch);
+        let (mut timer, mut unattended) = (None, false);
+        hub.release_with(now, state, |rota| {
+            (timer, unattended) = (rota.outlook.timer, rota.is_unattended(now, false));
+        });
+        if unattended {
+            hub.outside.mailer.bell.ring();
+        }
+        drop(fills);
+        // A timer that could not fire waits for messages to be read, which is for a worker.
+        timer.filter(|&at| at > now).or_else(|| {
+            timer.inspect(|_| hub.outside.mailer.bell.ring());
+            None
+        })
+    }
+
+    fn sleep(&mut self, received_at: &mut Option<Nanos>, timer: &mut Option<Nanos>) {
+        let (hub, now) = (&*self.hub, clock::now());
+        let until = match *received_at {
+            Some(at) if now < at + ALERT_SPANS * self.patience => {
+                Some(timer.unwrap_or(Nanos::MAX).min(now + self.patience))
+            }
+            Some(at) => {
+                if timer.take().is_some() && hub.rota.lock().is_unattended(now, true) {
+                    hub.outside.mailer.bell.ring();
+                }
+                if now >= at + QUIET {
+                    self.reader.rest();
+                    *received_at = None;
+                }
+                received_at.map(|at| at + QUIET)
+            }
+            None => None,
+        };
+        let socket = hub.outside.sockets.listening(self.socket);
+        (self.closing).watch(socket, until.map(|at| at.saturating_sub(now)));
+    }
+}
