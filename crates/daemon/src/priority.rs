@@ -147,7 +147,7 @@ impl Raised {
     }
 }
 
-fn cpu_time() -> Nanos {
+pub(crate) fn cpu_time() -> Nanos {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as Nanos * SECOND + time.tv_nsec as Nanos
 }

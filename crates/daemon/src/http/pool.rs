@@ -98,7 +98,10 @@ mod tests {
         let read = |disk: Arc<RwLock<u8>>| pool.run(1, move || *disk.read().unwrap());
         let reads: Vec<_> = (0..100).map(|_| read(disk.clone())).collect();
         assert_eq!(pool.run(2, || 8).blocking_recv(), Ok(8));
+        let (ran, has_run) = std::sync::mpsc::channel();
+        drop(pool.run(1, move || ran.send(())));
         drop(hang);
+        assert!(has_run.recv().is_err(), "its caller had left");
         assert!(reads.into_iter().all(|read| read.blocking_recv() == Ok(7)));
     }
 }

@@ -151,3 +151,36 @@ impl AsyncWrite for Stream {
         Poll::Ready(Ok(shutdown(&self.socket, Shutdown::Write)?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+    use std::time::Duration;
+
+    use super::*;
+    use crate::http::auth::Origin;
+    use crate::http::connections::Connections;
+
+    /// That is how the server learns that a stalled reader has left.
+    #[tokio::test]
+    async fn a_write_that_finds_no_room_leaves_the_wait_for_a_read_in_force() {
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        let admitted = Connections::new(1).admit(None, Origin::process(1, 1));
+        let mut stream = Stream::new(ours.into(), admitted.unwrap().0);
+        let serving = tokio::spawn(poll_fn(move |cx| {
+            let read = Pin::new(&mut stream).poll_read(cx, &mut ReadBuf::new(&mut [0]));
+            while Pin::new(&mut stream)
+                .poll_write(cx, &[0; 1 << 16])
+                .is_ready()
+            {}
+            read
+        }));
+        tokio::task::yield_now().await;
+        theirs.write_all(&[7]).unwrap();
+        let ended = tokio::time::timeout(Duration::from_secs(30), serving).await;
+        assert!(matches!(ended, Ok(Ok(Ok(())))));
+    }
+}

@@ -202,12 +202,20 @@ fn check_ration(now: Nanos) {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+
+    use futures_util::FutureExt;
+    use tagflow_protocol::SECOND;
+    use tokio::io::AsyncReadExt;
     use tokio::sync::oneshot;
     use tokio::task::yield_now;
 
     use super::*;
     use crate::http::auth::Origin;
     use crate::http::connections::Connections;
+    use crate::http::stream::Stream;
+    use crate::priority::cpu_time;
 
     /// What `work` returns, when it is run as a connection of this client.
     async fn served<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
@@ -255,16 +263,67 @@ mod tests {
         let threads = Threads::start(false).unwrap();
         let seat_of = async |client| served(&threads, client, async |_| seat()).await;
         let hog = async |_| {
-            while seat() == Seat::Raised {
-                thread::sleep(Duration::from_millis(1));
-                yield_now().await;
-            }
+            thread::sleep(Duration::from_nanos(10 * SAVED));
+            yield_now().await;
+            assert_eq!(seat(), Seat::Ordinary);
         };
         served(&threads, ("a", 1), hog).await;
-        // As if it had gone on for an hour.
-        let client = Client::new(Some("a"), Origin::process(1, 1));
-        threads.charge(client, clock::now(), 3_600_000 * MILLISECOND);
+        let overdraw = |group| {
+            let spent = ration(1);
+            spent.spend(clock::now(), 3_600 * SECOND);
+            threads.rations.lock().unwrap().insert(group, spent);
+        };
+        overdraw(Client::group_of("a"));
+        overdraw(Client::new(Some("b"), Origin::process(1, 1)).process());
+        // Debts outlast the clearing away of other clients.
+        for pid in 10..200 {
+            let client = Client::new(Some("c"), Origin::process(1, pid));
+            threads.charge(client, clock::now(), 0);
+        }
         assert_eq!(seat_of(("a", 2)).await, Seat::Ordinary);
-        assert_eq!(seat_of(("b", 3)).await, Seat::Raised);
+        assert_eq!(seat_of(("b", 1)).await, Seat::Ordinary);
+        assert_eq!(seat_of(("b", 2)).await, Seat::Raised);
+    }
+
+    #[tokio::test]
+    async fn the_thread_is_lowered_for_long_work_and_raises_itself_when_idle() {
+        // SAFETY: the call has no preconditions.
+        let policy = |thread| unsafe { libc::sched_getscheduler(thread) };
+        let is_raised = move |thread| policy(thread) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_RR;
+        let spin = move |_| async move {
+            let (was_raised, start) = (is_raised(0), cpu_time());
+            while was_raised && cpu_time() - start < 2 * SAVED {}
+            // This runs next, before any alarm.
+            let next = tokio::spawn(async move { is_raised(0) });
+            (rustix::thread::gettid(), was_raised, next)
+        };
+        let threads = Threads::start(true).unwrap();
+        let (thread, was_raised, next) = served(&threads, ("a", 1), spin).await;
+        assert!(!next.await.unwrap());
+        let start = clock::now();
+        while is_raised(thread.as_raw_nonzero().get()) != was_raised {
+            assert!(clock::now() - start < 30 * SECOND, "it stays lowered");
+            thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_socket_that_has_left_the_raised_thread_does_not_need_it() {
+        let threads = Threads::start(false).unwrap();
+        let (ours, mut theirs) = UnixStream::pair().unwrap();
+        ours.set_nonblocking(true).unwrap();
+        let visit = async |connection: Connection| {
+            let mut stream = Stream::new(ours.into(), connection);
+            assert!(stream.read_u8().now_or_never().is_none());
+            stream
+        };
+        let mut stream = served(&threads, ("a", 1), visit).await;
+        let (_until_the_end, end) = mpsc::channel::<()>();
+        let (begun, has_begun) = oneshot::channel();
+        threads.prompt(async move { _ = (begun.send(()), end.recv()) });
+        has_begun.await.unwrap();
+        theirs.write_all(&[7]).unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(30), stream.read_u8());
+        assert_eq!(read.await.unwrap().unwrap(), 7);
     }
 }

@@ -240,6 +240,7 @@ mod tests {
     use super::*;
     use crate::http::auth::Origin;
     use crate::http::connections::Connections;
+    use crate::http::threads::Seat;
 
     const MIB: usize = 1 << 20;
 
@@ -294,6 +295,23 @@ mod tests {
             assert_eq!(behind(100, 0, pause, "a", 63).await, Duration::ZERO);
             assert_eq!(behind(20, 63, pause, "b", 1).await, Duration::ZERO);
             assert!(behind(20, 63, pause, "b", 63).await < 3 * SLACK);
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_short_body_is_taken_on_the_raised_thread() {
+        let uploads = Uploads::new(Threads::start(false).unwrap());
+        for (spaces, seat) in [
+            (SMALL_BODY_BYTES - 1, Seat::Raised),
+            (SMALL_BODY_BYTES, Seat::Ordinary),
+        ] {
+            let connection = Connections::new(1)
+                .admit(None, Origin::process(1, 1))
+                .unwrap()
+                .0;
+            let upload = Upload((" ".repeat(spaces) + "7").into(), connection.clone());
+            let asked = uploads.json(upload, Code::BadRequest, move |_: u8| Ok(connection.seat()));
+            assert_eq!(asked.await.unwrap(), seat);
         }
     }
 

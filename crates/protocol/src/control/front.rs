@@ -6,7 +6,7 @@ use super::Control;
 use super::context::{Clients, Context, Timer};
 use super::link::Watch;
 use super::message::{Answer, Ask, Message, Op, Route, Standing};
-use super::portion::Holders;
+use super::portion::{Holders, Overflow};
 use super::record::{Entry, Leases};
 use super::register::Ballot;
 use super::shares::{self, routes};
@@ -77,7 +77,7 @@ pub struct Front {
     /// Whose `calls` they are.
     callers: Holders,
     /// The bytes of manifests that were taken although the links are backlogged.
-    taken_in_backlog: Holders,
+    backlog: Overflow,
     pub last_call: u64,
     /// Readers of a coflow that another reader is already asking the steward about.
     parked: BTreeMap<CoflowId, Vec<Reader>>,
@@ -98,28 +98,16 @@ impl Front {
         }
     }
 
-    /// The links cannot say whose manifests they are backlogged with. So each of several tenants
-    /// may then add an equal part of as much again, and only one that sends many is stopped.
     fn takes_manifest(&mut self, cx: &Context, tenant: &str, call: &Call) -> bool {
         let batch = match call {
             Call::Submit { whole, .. } => whole.as_ref(),
             Call::Add { batch, .. } => Some(batch),
             _ => return true,
         };
-        if !cx.link().is_backlogged(MAX_BACKLOG_BYTES) {
-            self.taken_in_backlog = Holders::default();
-            return true;
-        }
-        let (tenants, bytes) = (
-            cx.config().tenants(),
-            batch.map_or(0, Batch::expanded_bytes),
-        );
-        let part = MAX_BACKLOG_BYTES as u64 / tenants;
-        let fits = tenants > 1 && self.taken_in_backlog.of(tenant) + bytes <= part;
-        if fits {
-            self.taken_in_backlog.add(tenant, bytes);
-        }
-        fits
+        let passed = cx.link().is_backlogged(MAX_BACKLOG_BYTES);
+        let limit = passed.then_some(MAX_BACKLOG_BYTES as u64);
+        let bytes = || batch.map_or(0, Batch::expanded_bytes);
+        self.backlog.takes(cx.config(), limit, tenant, bytes)
     }
 
     fn insert(&mut self, number: u64, call: Box<Pending>) {

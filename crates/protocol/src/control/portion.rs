@@ -71,6 +71,33 @@ impl Holders {
     }
 }
 
+/// For a limit on something that cannot say whose it is. Once that is passed, each of several tenants
+/// may add an equal part of as much again, so only one that adds much is stopped.
+#[derive(Default)]
+pub struct Overflow(Holders);
+
+impl Overflow {
+    /// `passed` is the limit, for as long as it is passed.
+    pub fn takes(
+        &mut self,
+        config: &Config,
+        passed: Option<u64>,
+        tenant: &str,
+        amount: impl FnOnce() -> u64,
+    ) -> bool {
+        let Some(limit) = passed else {
+            self.0 = Holders::default();
+            return true;
+        };
+        let (tenants, amount) = (config.tenants(), amount());
+        let fits = tenants > 1 && self.0.of(tenant) + amount <= limit / tenants;
+        if fits {
+            self.0.add(tenant, amount);
+        }
+        fits
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -93,6 +120,17 @@ mod tests {
         });
         assert_eq!(held[..4], [82_032, 10_254, 1_281, 161]);
         assert!(held[4..] == [125; 46] && total <= 100_000);
+    }
+
+    #[test]
+    fn each_overflow_gives_each_tenant_its_part_anew() {
+        let (config, mut overflow) = (with_tenants(3), Overflow::default());
+        for _ in 0..2 {
+            let takes = |tenant| overflow.takes(&config, Some(100), tenant, || 10);
+            assert_eq!(["0", "0", "0", "1"].map(takes), [true, true, false, true]);
+            assert!(overflow.takes(&config, None, "0", || 1_000));
+        }
+        assert!(!overflow.takes(&with_tenants(0), Some(100), "default", || 1));
     }
 
     #[test]

@@ -129,3 +129,18 @@ fn a_dead_host_counts_as_silent_only_where_a_coflow_waits_for_it() {
     assert_eq!(cluster.hosts[&1].stats().peers_silent, 1);
     assert_eq!(cluster.hosts[&0].stats().peers_silent, 0);
 }
+
+#[test]
+fn a_daemon_that_takes_no_questions_keeps_only_the_latest() {
+    let mut cluster = Cluster::new(2);
+    for number in 0..100 {
+        cluster.start(
+            0,
+            NO_ID,
+            Call::Interview(Interview::Ask(1, number.to_string())),
+        );
+    }
+    cluster.sleep(SECOND);
+    let listening = cluster.start(1, NO_ID, Call::Interview(Interview::Listen));
+    assert_eq!(note(&mut cluster, listening).text, "36");
+}

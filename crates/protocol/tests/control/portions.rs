@@ -82,7 +82,8 @@ fn of_calls_whose_clients_have_left() {
         request
     });
     assert_eq!(taken, 106);
-    serves_another_tenant(&mut cluster);
+    let id = serves_another_tenant(&mut cluster);
+    (0..200).for_each(|_| _ = cluster.ok(2, id, Call::Status));
 }
 
 #[test]
@@ -115,6 +116,8 @@ fn of_a_stewards_coflows() {
     let taken = until_refused(&mut cluster, |cluster| submit(cluster, 2, open()));
     assert_eq!(taken, 27);
     serves_another_tenant(&mut cluster);
+    let taken = until_refused(&mut cluster, |cluster| submit(cluster, 2, open()));
+    assert_eq!(taken, 2);
 }
 
 #[test]
@@ -149,7 +152,8 @@ fn of_the_names_of_sources() {
         first: 0,
         end: 1,
     };
-    cluster.submit(0, batch);
+    let taken = until_refused(&mut cluster, |c| submit(c, 0, whole(batch.clone())));
+    assert_eq!(taken, 2);
 }
 
 #[test]
@@ -165,13 +169,13 @@ fn of_manifests_that_wait_to_be_sent() {
         end: 1,
     };
     // No time passes, so none of them leaves.
-    let mut is_taken = |tenant: &str, batch: &Batch| {
+    let is_taken = |cluster: &mut Cluster, tenant: &str| {
         cluster.caller.tenant = tenant.into();
-        let request = submit(&mut cluster, 0, whole(batch.clone()));
+        let request = submit(cluster, 0, whole(batch.clone()));
         cluster.take_reply(request).is_none()
     };
-    assert!((0..8).any(|_| !is_taken("hog", &batch)));
-    assert!(is_taken("other", &batch) && !is_taken("other", &batch));
+    assert!((0..8).any(|_| !is_taken(&mut cluster, "hog")));
+    assert!(is_taken(&mut cluster, "other") && !is_taken(&mut cluster, "other"));
 }
 
 #[test]

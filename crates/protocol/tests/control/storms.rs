@@ -212,3 +212,20 @@ fn a_member_that_restarts_with_a_poll_unanswered_is_polled_again() {
         cluster.sleep(SECOND);
     }
 }
+
+#[test]
+fn a_steward_names_to_operators_a_member_that_is_far_behind_and_not_a_dead_one() {
+    let (mut cluster, waiting) = busy_cluster();
+    let slow_hosts = |cluster: &mut Cluster| {
+        cluster.sleep(SECOND);
+        match cluster.call(0, waiting[0], Call::Accounts) {
+            tagflow_protocol::request::Response::Accounts(accounts) => accounts.slow_hosts,
+            other => panic!("{other:?}"),
+        }
+    };
+    cluster.network.relay_time = 0;
+    cluster.network.starved.insert(1, 30 * MILLISECOND);
+    assert!((0..60).any(|_| slow_hosts(&mut cluster) == [1].into()));
+    cluster.kill(1);
+    assert!((0..8).any(|_| slow_hosts(&mut cluster).is_empty()));
+}

@@ -6,11 +6,14 @@ use std::net::{SocketAddr, UdpSocket};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use rustix::process::Signal;
-use tagflow_api::{Code, Condition, FILLER_BYTES, FILLER_PATH, Flow, FlowId, Submission, new_id};
+use tagflow_api::{
+    Code, Condition, FILLER_BYTES, FILLER_PATH, Flow, FlowId, Search, Submission, new_id,
+};
 use tagflow_daemon::config::Tenant;
 
-use crate::site::{Site, block_on};
+use crate::site::{Site, block_on, until};
 
 const CHECK: &str = "check --config host-0/tagflow.toml";
 
@@ -30,6 +33,7 @@ fn check_passes_beside_a_dead_peer_and_a_survey_names_it() {
     assert_says(&found, &["clock", "buffers", "mtu", "disk", passed]);
     let counters = block_on(site.client(0).host()).unwrap().counters;
     assert!(counters.bytes_saved == 3 * FILLER_BYTES && counters.bytes_sent >= 3 * FILLER_BYTES);
+    assert_eq!(site.run(0, "list --ids").unwrap(), "");
 
     site.stop(2, Signal::KILL);
     let passed = "2 of 3 peers asked answer, and data passes to and from hosts 1, 3";
@@ -125,6 +129,11 @@ fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
     let fleet = block_on(site.client(0).fleet(&[])).unwrap();
     let answered = fleet.iter().map(|host| host.condition != Condition::Silent);
     assert!(answered.eq((0..7).map(|host| host < 5)), "{fleet:?}");
+    let receiver = fleet[2].vitals.as_ref().unwrap();
+    assert_eq!(
+        (receiver.live_coflows, receiver.received_bytes_per_s),
+        (3, 0)
+    );
     let lines = [
         "1 draining, 2 silent",
         "silent    hosts 5-6: no answer",
@@ -140,6 +149,41 @@ fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
     let rows: Vec<_> = found.lines().skip(1).map(|row| &row[..36]).collect();
     assert_eq!(rows, [&ids[0], &ids[2]]);
     assert_says(&found, &[" 5 kB"]);
+}
+
+#[test]
+fn a_search_looks_at_every_coflow_and_counts_those_that_do_not_fit_its_answer() {
+    let site = Site::running(1, 1.0);
+    let client = site.client(0);
+    block_on(async {
+        let submit = async |number| {
+            let submission = Submission {
+                open: true,
+                label: Some(format!("job {number}.")),
+                ..Submission::default()
+            };
+            client.submit(new_id(), &submission).await.unwrap();
+        };
+        let submissions = futures_util::stream::iter(0..1_100).map(submit);
+        submissions.buffer_unordered(100).count().await;
+        let found = client.search(&Search::default()).await.unwrap();
+        assert_eq!((found.coflows.len(), found.omitted), (1_000, 100));
+    });
+    let found = site.run(0, "list --fleet --ids --label 1099.").unwrap();
+    assert_eq!(found.lines().count(), 1);
+}
+
+#[test]
+fn a_search_finds_a_coflow_whose_steward_and_keepers_are_dead() {
+    let mut site = Site::new(3, 1.0);
+    site.configure(|config| config.limits.host_timeout_ms = 3_000);
+    site.start_all();
+    site.source("a", 2_500);
+    let id = site.run(1, "submit --wait --flow 0:0:in/a").unwrap();
+    (1..3).for_each(|host| site.stop(host, Signal::KILL));
+    until("it is found", || {
+        site.run(0, "list --fleet --ids").unwrap() == id
+    });
 }
 
 fn metrics(site: &Site, token: &str) -> String {

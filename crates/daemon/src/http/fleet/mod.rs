@@ -3,6 +3,7 @@
 
 mod answers;
 mod condition;
+mod gathered;
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -13,7 +14,7 @@ use axum::response::Response;
 use futures_util::{Stream, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tagflow_api::{Code, FleetHost, Found, Held, HostId, Search, Vitals, limits};
+use tagflow_api::{Code, FleetHost, Found, HostId, Search, Vitals};
 use tagflow_protocol::request::{self, Interview};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -21,6 +22,7 @@ use utoipa::IntoParams;
 
 pub use self::answers::serve;
 use self::condition::Heard;
+use self::gathered::Gathered;
 use super::auth::{Monitor, Operator};
 use super::connections::Connection;
 use super::extract::Query;
@@ -91,28 +93,12 @@ pub async fn search(
 ) -> Result<Response, Refusal> {
     let (_long, hosts) = (connection.begin_long(), app.engine.hosts().ids());
     let _turn = ROUNDS.acquire().await;
-    let (mut all, mut coflows) = (Found::default(), BTreeMap::new());
-    let mut answers = pin!(ask_all::<Found>(&app, &hosts, &Question::Search(search)));
+    let mut all = Gathered::default();
+    let mut answers = pin!(ask_all(&app, &hosts, &Question::Search(search)));
     while let Some((host, answer)) = answers.next().await {
-        let Some((found, _)) = answer? else {
-            all.silent.push(host);
-            continue;
-        };
-        all.omitted += found.omitted;
-        for held in found.coflows {
-            let known: &mut Held = coflows.entry(held.id).or_insert_with(|| held.clone());
-            if (held.tenant.is_some(), held.bytes) > (known.tenant.is_some(), known.bytes) {
-                *known = held;
-            }
-        }
-        while coflows.len() > limits::FOUND_COFLOWS {
-            coflows.pop_last();
-            all.omitted += 1;
-        }
+        all.add(host, answer?.map(|(found, _)| found));
     }
-    all.silent.sort_unstable();
-    all.coflows = coflows.into_values().collect();
-    long_answer(&app, &connection, &all)
+    long_answer(&app, &connection, &all.finish())
 }
 
 /// A host's answer and how long it took, or `None` if it is silent.

@@ -2,7 +2,6 @@
 //! any one. A survey tries them all. See `journal/operator-tools.md`.
 
 use std::collections::BTreeMap;
-use std::future::ready;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
@@ -123,24 +122,33 @@ pub async fn survey(prober: &Prober, own: &HostInfo, report: &mut impl FnMut(Fin
         ));
     }
     let fitting = own.link_bytes_per_s as f64 * LINK_TIME.as_secs_f64() / FILLER_BYTES as f64;
-    let (mut misses, willing) = (
-        0,
-        peers
-            .iter()
-            .filter(|peer| takes_flows(peer) && !own.draining),
-    );
-    let probes = stream::iter(willing).map(async |peer| (peer.host, prober.probe(peer.host).await));
-    let outcomes = probes.buffer_unordered((fitting as u64).clamp(1, MOST_AT_ONCE) as usize);
-    let outcomes = outcomes.take_while(|(_, outcome)| {
-        misses += usize::from(!matches!(outcome, Outcome::Passed(_)));
-        ready(misses <= MOST_MISSES)
-    });
-    let passed = judge_peers(outcomes.collect().await, report);
+    let at_once = (fitting as u64).clamp(1, MOST_AT_ONCE) as usize;
+    let willing = peers
+        .iter()
+        .filter(|peer| takes_flows(peer) && !own.draining);
+    let probes = willing.map(async |peer| (peer.host, prober.probe(peer.host).await));
+    let outcomes = until_many_miss(probes, at_once).await;
+    let (tried, passed) = (outcomes.len(), judge_peers(outcomes, report));
     let (listed, answering) = (peers.len(), peers.len() - silent.len());
     let found =
         format!("{answering} of {listed} answer, and data passes to and from {passed} of them");
     let advice = format!("The survey stopped when {MOST_MISSES} had not passed.");
-    report(Finding::ok("peers", found).fail_if(misses > MOST_MISSES, advice));
+    report(Finding::ok("peers", found).fail_if(tried - passed == MOST_MISSES, advice));
+}
+
+async fn until_many_miss(
+    probes: impl Iterator<Item = impl Future<Output = (HostId, Outcome)>>,
+    at_once: usize,
+) -> BTreeMap<HostId, Outcome> {
+    let (mut outcomes, mut misses) = (BTreeMap::new(), 0);
+    let mut probes = stream::iter(probes).buffer_unordered(at_once);
+    while misses < MOST_MISSES
+        && let Some((host, outcome)) = probes.next().await
+    {
+        misses += usize::from(!matches!(outcome, Outcome::Passed(_)));
+        outcomes.insert(host, outcome);
+    }
+    outcomes
 }
 
 /// Peers of which the same is found share a line. Returns how many passed.
@@ -215,6 +223,16 @@ mod tests {
         ] {
             assert_eq!(judge_own(0, "", (1..).zip(outcomes).collect()).level, level);
         }
+    }
+
+    #[tokio::test]
+    async fn a_survey_stops_once_many_peers_have_not_passed() {
+        let probe = async |host| match host % 2 {
+            0 => (host, passed(1)),
+            _ => (host, Outcome::Failed(String::new())),
+        };
+        let outcomes = until_many_miss((0..4_000).map(probe), 1).await;
+        assert_eq!(outcomes.len(), 2 * MOST_MISSES);
     }
 
     #[test]
