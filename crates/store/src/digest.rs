@@ -30,6 +30,8 @@ struct Edge {
     number: u64,
     /// The whole block, with zeros where it is not known.
     block: Box<[u8]>,
+    /// The known bytes all lie in this.
+    span: Range<usize>,
     known_bytes: usize,
 }
 
@@ -86,7 +88,9 @@ impl Partial {
             Err(at) => return self.edges.insert(at, new),
         };
         let edge = &mut self.edges[at];
-        (edge.block.iter_mut().zip(&new.block)).for_each(|(byte, new)| *byte |= new);
+        let bytes = edge.block[new.span.clone()].iter_mut();
+        (bytes.zip(&new.block[new.span.clone()])).for_each(|(byte, new)| *byte |= new);
+        edge.span = edge.span.start.min(new.span.start)..edge.span.end.max(new.span.end);
         edge.known_bytes += new.known_bytes;
         if edge.known_bytes == edge.block.len() {
             let Edge { number, block, .. } = self.edges.remove(at);
@@ -98,10 +102,11 @@ impl Partial {
 impl Edge {
     fn new(number: u64, size: usize, place: Range<usize>, bytes: &[u8]) -> Self {
         let mut block = vec![0; size].into_boxed_slice();
-        block[place].copy_from_slice(bytes);
+        block[place.clone()].copy_from_slice(bytes);
         Self {
             number,
             block,
+            span: place,
             known_bytes: bytes.len(),
         }
     }

@@ -28,7 +28,7 @@ const MAX_THREADS: usize = 16;
 const TIDY_PERIOD: Nanos = SECOND;
 /// How long the caller's own thread opens sources between two flushes, and how many files one of
 /// those may have. Handing one to another thread and back takes longer (journal/content.md).
-const AT_ONCE: Nanos = 100 * MICROSECOND;
+const AT_ONCE: Nanos = 300 * MICROSECOND;
 const MOST_FILES_AT_ONCE: usize = 8;
 /// The threads' share of a core at a raised priority, in percent, and how much of it at once.
 const RATION: (u64, Nanos) = (20, 50 * MILLISECOND);
