@@ -6,6 +6,7 @@
 pub mod intake;
 
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, MutexGuard, OnceLock};
 use std::thread::Thread;
 
@@ -40,7 +41,7 @@ pub enum Post {
 
 pub struct Hub {
     /// The most data that may wait in this machine for the link.
-    pub most_unsent: u64,
+    pub most_unsent: AtomicU64,
     state: Latch<State>,
     /// It may be taken while the state is held.
     pub rota: Latch<Rota<Errand>>,
@@ -112,7 +113,7 @@ impl Hub {
         rota: Rota<Errand>,
     ) -> Self {
         Self {
-            most_unsent: state.transport.most_unsent(),
+            most_unsent: state.transport.most_unsent().into(),
             state: Latch::new(state),
             rota: Latch::new(rota),
             sources: Latch::default(),

@@ -2,6 +2,7 @@
 //! messages, control work, timers and bursts are waiting, and any data that has no thread of its own. [`super::rota`] says when.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tagflow_protocol::io::Burst;
@@ -96,12 +97,16 @@ impl Worker {
         let (hub, batch) = (&*self.hub, &mut self.reader.batch);
         let (received, any_received) = (batch.bytes(), !batch.items.is_empty());
         hub.outside.mailer.bell.answer();
-        let is_backed_up = hub.outside.sockets.is_backed_up(hub.most_unsent);
+        let most_unsent = hub.most_unsent.load(Relaxed);
+        let is_backed_up = hub.outside.sockets.is_backed_up(most_unsent);
         let (mut state, now) = (hub.lock(), clock::now());
         if state.stopped {
             return None;
         }
         let (fills, any_news) = hub.take_news(now, &mut state, batch);
+        if state.transport.most_unsent() != most_unsent {
+            (hub.most_unsent).store(state.transport.most_unsent(), Relaxed);
+        }
         if is_backed_up {
             state.transport.hold_uplink(now);
         }

@@ -66,6 +66,11 @@ impl Coflows {
         }
     }
 
+    /// Sets the rate of this host's link, as the ranks of coflows that are opened from now on count it.
+    pub fn set_rate(&mut self, bytes_per_s: u64) {
+        self.config.link_bytes_per_s = bytes_per_s;
+    }
+
     pub fn slot(&self, ticket: Ticket) -> Option<Slot> {
         self.slots.get(&ticket).copied()
     }

@@ -8,6 +8,7 @@ mod bars;
 mod coflows;
 mod common;
 mod config;
+mod drain;
 mod early;
 mod hand;
 mod handles;
@@ -56,6 +57,7 @@ pub use wire::{DataHeader, ENVELOPE_BYTES, News};
 use self::bars::Bars;
 use self::coflows::Coflows;
 use self::common::Common;
+use self::drain::Drain;
 use self::early::EarlyOffers;
 use self::handles::Handles;
 use self::loss::RecentLoss;
@@ -68,16 +70,13 @@ use self::silence::Silence;
 use self::wire::{Frame, Outbox};
 use crate::{Checksums, FlowKey, HostId, Nanos, Ticket};
 
-/// With less waiting for it, an uplink's share would fall under a third beside traffic that keeps 5 ms
-/// in its queue: `journal/gray-links.md`.
-const MOST_UNSENT_QUANTA: f64 = 8.0;
-
 /// One host's sending and receiving. After any call that changes it, drain
 /// [`Transport::poll_datagram`] and then [`Transport::poll_event`].
 pub struct Transport {
     common: Common,
     sender: Sender,
     receiver: Receiver,
+    drain: Drain,
     early: EarlyOffers,
     bars: Bars,
     /// Coflows whose totals may have changed since the [`Port`] last took them.
@@ -91,6 +90,7 @@ impl Transport {
         Self {
             sender: Sender::new(&config, Handles::new(&mut rng)),
             receiver: Receiver::new(&config, Handles::new(&mut rng)),
+            drain: Drain::default(),
             early: EarlyOffers::default(),
             bars: Bars::default(),
             touched: FxHashSet::default(),
@@ -284,12 +284,13 @@ impl Transport {
 
     /// The most that the driver should have waiting in its own machine for the uplink.
     pub fn most_unsent(&self) -> u64 {
-        self.common.config.quanta(MOST_UNSENT_QUANTA)
+        self.drain.most_unsent(&self.common.config)
     }
 
     /// More than [`Transport::most_unsent`] is waiting, so the uplink is slower than it should be.
     /// Credit then waits here instead, in rank order. Say so before each poll for as long as it lasts.
     pub fn hold_uplink(&mut self, now: Nanos) {
+        self.drain.hold(now, &self.common.config);
         self.sender.hold(now, &self.common.config);
     }
 
@@ -504,7 +505,17 @@ impl Transport {
 
     /// Flow bytes to send now. The later it is called, the fresher the order that it goes by.
     pub fn poll_burst(&mut self, now: Nanos) -> Option<Burst> {
-        self.sender.poll_burst(now, &mut self.common)
+        let burst = self.sender.poll_burst(now, &mut self.common)?;
+        let Common {
+            host,
+            config,
+            coflows,
+            ..
+        } = &mut self.common;
+        if burst.to != *host && self.drain.send(config, burst.length) {
+            coflows.set_rate(self.drain.rate(config));
+        }
+        Some(burst)
     }
 
     /// When to call [`Transport::poll_burst`] next, if there is credit to spend.
