@@ -46,7 +46,7 @@ impl Drain {
 
     /// The bytes a second that ranks should go by.
     pub fn rate(&self, config: &Config) -> u64 {
-        match self.slowness >= SLOW && std::env::var("NORANK").is_err() {
+        match self.slowness >= SLOW {
             true => (config.link_bytes_per_s as f64 / self.slowness) as u64,
             false => config.link_bytes_per_s,
         }

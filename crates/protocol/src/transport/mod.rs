@@ -358,7 +358,8 @@ impl Transport {
                 report,
             } => sending.handle_saved(now, common, from, sender, digest, report),
             Frame::Heard { rung } => common.paths.heard(now, from, rung),
-            Frame::Lost { bytes } => common.lose(now, Side::Sends, from, bytes),
+            Frame::Lost { bytes, load } => common.assign_loss(now, from, bytes, load),
+            Frame::Blamed { bytes } => common.rack.lose(now, Side::Receives, bytes),
             Frame::Usage(side, usage) => {
                 common.rack.hear(now, from, side, usage);
                 sending.stirred |= side == Side::Sends;

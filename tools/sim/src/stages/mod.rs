@@ -7,6 +7,8 @@ mod focus;
 mod ledger;
 #[cfg(test)]
 mod order;
+#[cfg(test)]
+mod racks;
 
 use std::sync::atomic::Ordering;
 

@@ -14,13 +14,16 @@ const DOUBLING_ROUNDS: f32 = 4.0;
 /// It waits this many rounds for each cut that found the same rate, up to so many cuts.
 const CALM_ROUNDS: u8 = 12;
 const MOST_TRUST: u8 = 8;
-/// Loss below this share of the proven rate was probably on another link. A rate up to its inverse
-/// is much the same.
+/// A rate up to this many times the proven one is much the same.
+const SAME: f32 = 1.1;
+/// Loss below this share of the proven rate was probably on another link.
 const NEAR: f32 = 0.8;
-/// The most that a cut lowers the proven rate by, near it and far below. A link that has really shrunk
-/// goes on losing, and so is found all the same.
-const FALL: f32 = 0.01;
-const FAR_FALL: f32 = 0.003;
+/// A cut lowers the proven rate by this part of the share that was lost, near it and far below. A
+/// link that has really shrunk goes on losing, and so is found all the same.
+const FALL: f32 = 0.15;
+const FAR_FALL: f32 = 0.03;
+/// Loss that goes on until the rate has fallen to this share does not come from the rack's own flows.
+const FUTILE: f32 = 0.7;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Capacity {
@@ -28,7 +31,10 @@ pub struct Capacity {
     pub cuts: u16,
     /// What the link has delivered while crowded, or infinity if it never was.
     pub proven: Rate,
-    /// Rounds since the last cut in which the limit held traffic back.
+    /// The most that it has delivered since it last went some rounds without a cut. It is 0 while cuts have
+    /// proved futile: there is then no limit until the rounds run out.
+    pub top: Rate,
+    /// Rounds since the last cut in which the limit held traffic back, or was futile.
     pub rounds: u8,
     /// How many cuts in a row found much the same rate.
     pub trust: u8,
@@ -38,36 +44,55 @@ impl Capacity {
     pub const UNKNOWN: Self = Self {
         cuts: 0,
         proven: Rate::INFINITY,
+        top: Rate::INFINITY,
         rounds: 0,
         trust: 0,
     };
 
     pub fn limit(&self) -> Rate {
-        let calm = CALM_ROUNDS.saturating_mul(self.trust.min(MOST_TRUST));
+        if self.top == 0.0 {
+            return Rate::INFINITY;
+        }
+        let calm = CALM_ROUNDS * self.trust.min(MOST_TRUST);
         let doublings = f32::from(self.rounds.saturating_sub(calm)) / DOUBLING_ROUNDS;
         self.proven * (KEPT + STEP * doublings.exp2())
     }
 
-    pub fn is_known(&self) -> bool {
+    fn is_known(&self) -> bool {
         self.proven.is_finite()
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.top == 0.0 && self.rounds < u8::MAX
+    }
+
+    /// Whether the link may be full when it carries so much.
+    pub fn is_near(&self, moved: Rate) -> bool {
+        self.limit().is_infinite() || moved >= NEAR * self.proven
     }
 
     pub fn rise(&mut self) {
         self.rounds = self.rounds.saturating_add(1);
+        if self.rounds >= CALM_ROUNDS {
+            self.top = self.top.min(self.proven);
+        }
     }
 
-    /// The link's traffic lost bytes, having lately delivered up to `peak`.
-    pub fn cut(&mut self, peak: Rate) {
-        let was = self.proven;
+    /// The link's traffic has lately `moved` so much, delivered up to `peak`, and lost this share.
+    pub fn cut(&mut self, moved: Rate, peak: Rate, loss: f32) {
+        let (was, delivered) = (self.proven, (moved * (1.0 - loss)).max(Rate::MIN_POSITIVE));
         self.cuts = self.cuts.wrapping_add(1);
-        if !self.is_known() || peak * NEAR > was {
-            (self.proven, self.rounds, self.trust) = (peak, 0, 0);
+        if self.limit().is_infinite() || peak > SAME * was {
+            (self.proven, self.top, self.rounds, self.trust) = (peak, delivered, 0, 0);
+        } else if self.is_near(moved.max(peak)) {
+            self.proven = peak.max(was * (1.0 - FALL * loss));
+            self.top = self.top.max(delivered);
+            (self.rounds, self.trust) = (0, self.trust.saturating_add(1).min(MOST_TRUST));
         } else {
-            let fall = if peak >= NEAR * was { FALL } else { FAR_FALL };
-            self.proven = peak.max(was * (1.0 - fall));
-            if peak >= NEAR * self.proven {
-                (self.rounds, self.trust) = (0, self.trust.saturating_add(1).min(MOST_TRUST));
-            }
+            self.proven *= 1.0 - FAR_FALL * loss;
+        }
+        if self.proven < FUTILE * self.top {
+            (self.top, self.rounds) = (0.0, 0);
         }
     }
 
@@ -78,6 +103,7 @@ impl Capacity {
             *self = other;
         } else if other.is_known() && ahead == 0 {
             self.proven = self.proven.max(other.proven);
+            self.top = self.top.min(other.top);
             self.rounds = self.rounds.max(other.rounds);
             self.trust = self.trust.max(other.trust);
         }

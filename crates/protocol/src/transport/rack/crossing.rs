@@ -16,16 +16,14 @@ const MEMORY: Nanos = 30 * SECOND;
 const TRUSTED_ROUNDS: u64 = 4;
 /// Losses take this many rounds to be known everywhere, so those that follow a cut are old news.
 const SETTLING_ROUNDS: u64 = 2;
-/// The link is crowded if it loses this share of the bytes, on top of twice the usual share. That is a
-/// mean over so many rounds, which keeps random loss from shutting it.
-const CROWDED_LOSS: f32 = 0.02;
-const USUAL_ROUNDS: f32 = 64.0;
-/// One host's loss counts for at most this many times that, as it may be on the host's own link.
-const ONE_HOST: f32 = 6.0;
+/// The link is crowded if it loses this share of the bytes. No host counts for more than the second
+/// share of its own, as it may lose them on its own link.
+const CROWDED_LOSS: f32 = 0.03;
+const ONE_HOST: f32 = 0.12;
 /// What the link delivers is a mean over this many rounds, since its queue and late losses blur one.
+/// A single round proves only this much of its bytes.
 const DELIVERY_ROUNDS: f32 = 5.0;
-/// The limit rises only while this much of it is used.
-const FULL: f32 = 0.8;
+const ONE_ROUND: f32 = 0.8;
 /// The least limit, over a host's link.
 const LEAST: f32 = 1.0 / 16.0;
 
@@ -56,13 +54,16 @@ pub struct Crossing {
     lost: f32,
     /// The mates know that this host has nothing.
     told_idle: bool,
-    /// What the whole rack delivers, and the most since the last cut.
-    delivered: Rate,
+    /// What the whole rack moves and loses, and the most that it has delivered since the last cut.
+    last_moved: Rate,
+    mean_moved: Rate,
+    mean_lost: Rate,
     peak: Rate,
-    usual_loss: f32,
     settles_at: Nanos,
     rose_at: Nanos,
     engaged_until: Nanos,
+    /// Until then, a mate that merely moves bytes does not renew that, or the exchange would never end.
+    mute_until: Nanos,
     round: Nanos,
     link: Rate,
 }
@@ -79,12 +80,14 @@ impl Crossing {
             moved: 0.0,
             lost: 0.0,
             told_idle: true,
-            delivered: 0.0,
+            last_moved: 0.0,
+            mean_moved: 0.0,
+            mean_lost: 0.0,
             peak: 0.0,
-            usual_loss: 0.0,
             settles_at: 0,
             rose_at: 0,
             engaged_until: 0,
+            mute_until: 0,
             round,
             link,
         }
@@ -98,12 +101,12 @@ impl Crossing {
         self.shares.is_empty() && self.told_idle && self.lost <= 0.0
     }
 
-    fn engage(&mut self, now: Nanos) {
+    pub fn engage(&mut self, now: Nanos) {
         if !self.is_engaged(now) {
             // The mates must first say what they move.
             self.settles_at = now + (SETTLING_ROUNDS + 1) * self.round;
         }
-        self.engaged_until = now + MEMORY;
+        (self.engaged_until, self.mute_until) = (now + MEMORY, now + 3 * MEMORY);
     }
 
     /// When a coflow will owe no more than `debt` bytes, or may find that it does.
@@ -115,7 +118,8 @@ impl Crossing {
             (self.heard, self.divided_at) = (false, now);
             self.forget_silent(now);
             let wants = self.mates.values().flat_map(|mate| &mate.1.wants);
-            (self.shares).divide(now, self.capacity.limit(), wants.flatten());
+            let limit = self.capacity.limit();
+            (self.shares).divide(now, limit, wants.flatten());
         }
         let opens_at = self.shares.opens_at(now, at, debt);
         opens_at.into_iter().chain(self.heard.then_some(due)).min()
@@ -134,11 +138,17 @@ impl Crossing {
         self.shares.remove(slot);
     }
 
-    /// Bytes were lost or marked, or with a negative number came after all.
-    pub fn lose(&mut self, now: Nanos, bytes: f32) {
+    pub fn lose(&mut self, bytes: f32) {
         self.lost = (self.lost + bytes).max(0.0);
-        if bytes > 0.0 {
-            self.engage(now);
+    }
+
+    /// What the rack moves, if that may be too much for the link.
+    pub fn load(&self) -> Rate {
+        let moved = self.mean_moved.max(self.last_moved);
+        if self.capacity.is_near(moved) {
+            moved
+        } else {
+            0.0
         }
     }
 
@@ -150,7 +160,8 @@ impl Crossing {
         } else if self.capacity.rounds > before.rounds {
             self.rose_at = now;
         }
-        if usage.lost > 0.0 || usage.held_back {
+        let is_joining = usage.moved > 0.0 && now >= self.mute_until;
+        if usage.lost > 0.0 || usage.held_back || is_joining {
             self.engage(now);
         }
         self.mates.insert(from, (now, usage));
@@ -185,22 +196,27 @@ impl Crossing {
         let all = || self.mates.values().map(|mate| &mate.1).chain([own]);
         let moved: Rate = all().map(|usage| usage.moved).sum();
         let lost = all().map(|usage| usage.lost).sum::<Rate>().min(moved);
-        let tolerated = CROWDED_LOSS + 2.0 * self.usual_loss;
-        let counted = |usage: &Usage| usage.lost.min(ONE_HOST * tolerated * usage.moved);
-        let is_crowded = all().map(counted).sum::<Rate>() > tolerated * moved;
-        let is_full = all().any(|usage| usage.held_back) && moved >= FULL * self.capacity.limit();
-        if moved > 0.0 {
-            self.usual_loss += (lost / moved - self.usual_loss) / USUAL_ROUNDS;
+        let counted = |usage: &Usage| usage.lost.min(ONE_HOST * usage.moved);
+        let is_crowded = all().map(counted).sum::<Rate>() > CROWDED_LOSS * moved;
+        let is_held_back = all().any(|usage| usage.held_back);
+        self.last_moved = moved;
+        self.mean_moved += (moved - self.mean_moved) / DELIVERY_ROUNDS;
+        self.mean_lost += (lost - self.mean_lost) / DELIVERY_ROUNDS;
+        let delivered = self.mean_moved - self.mean_lost;
+        self.peak = self.peak.max(delivered);
+        let is_resting = self.capacity.is_resting();
+        if now < self.settles_at || is_resting {
+            self.peak = delivered;
         }
-        self.delivered += (moved - lost - self.delivered) / DELIVERY_ROUNDS;
-        self.peak = self.peak.max(self.delivered);
         if now < self.settles_at {
-            self.peak = self.delivered;
-        } else if is_crowded {
-            let peak = self.peak.max(FULL * (moved - lost)).max(LEAST * self.link);
-            self.capacity.cut(peak);
+            return;
+        }
+        if is_crowded && !is_resting {
+            let peak = self.peak.max(ONE_ROUND * (moved - lost));
+            let loss = self.mean_lost / self.mean_moved;
+            (self.capacity).cut(self.mean_moved, peak.max(LEAST * self.link), loss);
             self.settles_at = now + SETTLING_ROUNDS * self.round;
-        } else if is_full && now >= self.rose_at + self.round {
+        } else if (is_held_back || is_resting) && now >= self.rose_at + self.round {
             // Each host's rounds end at another time, and together they raise it once in each.
             self.capacity.rise();
             self.rose_at = now;

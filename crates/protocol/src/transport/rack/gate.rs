@@ -1,5 +1,6 @@
 //! Where a sender or a receiver meets its rack's link: which flow may go, and what it then owes.
 
+use super::Rate;
 use super::shares::Claim;
 use crate::transport::common::Common;
 use crate::transport::progress::Side;
@@ -11,6 +12,9 @@ use crate::{HostId, Nanos};
 /// of one coflow, to find those that stay in the rack.
 const MOST_PASSED: usize = 128;
 const MOST_PASSED_IN_COFLOW: usize = 16;
+
+/// Two racks' loads are much alike if the lower is this share of the higher: `journal/shared-core.md`.
+const ALIKE: f32 = 0.85;
 
 impl Common {
     fn crosses(&self, peer: HostId) -> bool {
@@ -48,14 +52,27 @@ impl Common {
         }
     }
 
-    /// Bytes to or from `peer` were lost or marked, or with a negative number came after all. A
-    /// receiver also tells the sender.
+    /// Bytes from `peer` were lost or marked, or with a negative number came after all. The sender will
+    /// say whether that counts against this rack.
     pub fn lose(&mut self, now: Nanos, side: Side, peer: HostId, bytes: i64) {
         if self.crosses(peer) {
-            self.rack.wake(now, side).lose(now, bytes as f32);
-            if side == Side::Receives {
-                self.outbox.push(peer, Frame::Lost { bytes });
+            let load = self.rack.suspect(now, side, bytes);
+            self.outbox.push(peer, Frame::Lost { bytes, load });
+        }
+    }
+
+    /// Counts a loss against the busier of the two racks' links, or both if they are much alike.
+    /// Otherwise a link that was once limited too far would stay so by another's losses.
+    pub fn assign_loss(&mut self, now: Nanos, peer: HostId, bytes: i64, far_load: Rate) {
+        let mut load = 0.0;
+        if self.crosses(peer) {
+            load = self.rack.suspect(now, Side::Sends, bytes);
+            if load >= ALIKE * far_load {
+                self.rack.lose(now, Side::Sends, bytes);
             }
+        }
+        if far_load >= ALIKE * load {
+            self.outbox.push(peer, Frame::Blamed { bytes });
         }
     }
 

@@ -67,6 +67,23 @@ impl Rack {
         &mut self.links[side as usize]
     }
 
+    /// Starts the exchange, if bytes were lost. Gives what each host of the rack puts on the link, or
+    /// nothing if the link has proven that it carries far more.
+    fn suspect(&mut self, now: Nanos, side: Side, bytes: i64) -> Rate {
+        let link = &mut self.links[side as usize];
+        if bytes > 0 {
+            link.engage(now);
+        }
+        link.load() / (self.mates.len() + 1) as Rate
+    }
+
+    /// Counts bytes as lost on one of the links, or with a negative number as found.
+    pub fn lose(&mut self, now: Nanos, side: Side, bytes: i64) {
+        if !self.mates.is_empty() {
+            self.wake(now, side).lose(bytes as f32);
+        }
+    }
+
     pub fn hear(&mut self, now: Nanos, from: HostId, side: Side, usage: Usage) {
         if self.mates.binary_search(&from).is_ok() {
             self.links[side as usize].hear(now, from, usage);

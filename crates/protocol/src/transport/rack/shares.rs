@@ -41,7 +41,7 @@ struct Share {
     moved: f32,
     spilled: f32,
     waited: bool,
-    /// In the last round: its rate, whether the limit held it back, and whether it may want more.
+    /// In the last round: its rate, whether it had to wait, and whether it may want more.
     used: Rate,
     held_back: bool,
     hungry: bool,
@@ -165,8 +165,9 @@ impl Shares {
         let took = took as f32;
         self.all.retain_mut(|share| {
             share.used = share.moved.max(0.0) / took;
-            share.held_back = share.waited && share.spilled <= SPILLED * share.allowed * took;
-            share.hungry = std::mem::take(&mut share.is_new) || share.held_back;
+            share.held_back = share.waited;
+            let spent_all = share.waited && share.spilled <= SPILLED * share.allowed * took;
+            share.hungry = std::mem::take(&mut share.is_new) || spent_all;
             let is_idle = !share.waited && share.moved <= 0.0;
             share.idle_rounds = if is_idle { share.idle_rounds + 1 } else { 0 };
             (share.moved, share.spilled, share.waited) = (0.0, 0.0, false);

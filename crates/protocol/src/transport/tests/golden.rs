@@ -108,6 +108,7 @@ fn frames_keep_their_bytes() {
         capacity: Capacity {
             cuts: 0x0102,
             proven: 4.0,
+            top: 8.0,
             rounds: 3,
             trust: 4,
         },
@@ -147,10 +148,17 @@ fn frames_keep_their_bytes() {
         (Frame::Ping, "90"),
         (Frame::Pong, "a0"),
         (Frame::Heard { rung: 3 }, "b003"),
-        (Frame::Lost { bytes: -300 }, "c0d704"),
+        (
+            Frame::Lost {
+                bytes: -300,
+                load: 2.0,
+            },
+            "c0d704010040",
+        ),
+        (Frame::Blamed { bytes: 300 }, "c0d80400"),
         (
             Frame::Usage(Side::Receives, usage),
-            "d0010201804003040040803f0101310605003f000000",
+            "d00102018040004103040040803f0101310605003f000000",
         ),
     ] {
         let mut outbox = Outbox::new(1_000, false);

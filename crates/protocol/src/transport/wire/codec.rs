@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{Report, Six};
 use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
-use super::usage::Fields;
+use super::usage::{Fields, Rough};
 use crate::transport::progress::Side;
 use crate::{FlowKey, Ticket};
 
@@ -108,7 +108,8 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
         Frame::Heard { rung } => out.put(HEARD, false, rung, None),
-        Frame::Lost { bytes } => out.put(LOST, false, bytes, None),
+        Frame::Lost { bytes, load } => out.put(LOST, false, (bytes, Some(Rough::of(load))), None),
+        Frame::Blamed { bytes } => out.put(LOST, false, (bytes, None::<Rough>), None),
         Frame::Usage(side, usage) => out.put(
             USAGE,
             false,
@@ -219,8 +220,12 @@ impl<'a> Reader<'a> {
             },
             PING => Frame::Ping,
             PONG => Frame::Pong,
-            LOST => Frame::Lost {
-                bytes: self.take()?,
+            LOST => match self.take::<(i64, Option<Rough>)>()? {
+                (bytes, Some(load)) => Frame::Lost {
+                    bytes,
+                    load: load.finite(),
+                },
+                (bytes, None) => Frame::Blamed { bytes },
             },
             USAGE => {
                 let (inward, fields): (bool, Fields) = self.take()?;

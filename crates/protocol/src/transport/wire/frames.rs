@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::fields::{Demand, Handle, Report, Tail};
 use crate::transport::progress::Side;
-use crate::transport::rack::Usage;
+use crate::transport::rack::{Rate, Usage};
 use crate::{Digest, FlowKey, FlowMeta};
 
 /// Sender to receiver: this flow is ready, and I have room for it.
@@ -157,8 +157,13 @@ pub enum Frame {
         rung: u8,
     },
     /// To a sender in another rack: so many of its bytes were lost or marked, or with a negative
-    /// number came after all.
+    /// number came after all, while each host of the receiver's rack took `load` from the core.
     Lost {
+        bytes: i64,
+        load: Rate,
+    },
+    /// The sender's answer, unless its own rack's link was busier.
+    Blamed {
         bytes: i64,
     },
     /// To a rack-mate, about the link to the core or the one from it.

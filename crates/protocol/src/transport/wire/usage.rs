@@ -12,7 +12,7 @@ impl Rough {
     /// More than any link carries, and small enough to add up.
     const MOST: Rate = 1e9;
 
-    fn of(rate: Rate) -> Self {
+    pub fn of(rate: Rate) -> Self {
         Self((((rate.to_bits() + 0x8000) >> 16) as u16).to_le_bytes())
     }
 
@@ -22,7 +22,7 @@ impl Rough {
         Rate::from_bits(bits.min(Rate::INFINITY.to_bits()))
     }
 
-    fn finite(self) -> Rate {
+    pub fn finite(self) -> Rate {
         self.get().min(Self::MOST)
     }
 }
@@ -31,6 +31,7 @@ impl Rough {
 pub struct Fields {
     cuts: [u8; 2],
     proven: Rough,
+    top: Rough,
     rounds: u8,
     trust: u8,
     moved: Rough,
@@ -45,6 +46,7 @@ impl From<Usage> for Fields {
         Self {
             cuts: usage.capacity.cuts.to_le_bytes(),
             proven: Rough::of(usage.capacity.proven),
+            top: Rough::of(usage.capacity.top),
             rounds: usage.capacity.rounds,
             trust: usage.capacity.trust,
             moved: Rough::of(usage.moved),
@@ -66,6 +68,7 @@ impl From<Fields> for Usage {
             capacity: Capacity {
                 cuts: u16::from_le_bytes(fields.cuts),
                 proven: fields.proven.get(),
+                top: fields.top.get(),
                 rounds: fields.rounds,
                 trust: fields.trust,
             },

@@ -1,6 +1,7 @@
 //! Long, changing and lossy paths, and offers that come out of order.
 
 mod shapes;
+mod signals;
 
 use super::super::wire::{Demand, Handle, Offer, Return};
 use super::*;

@@ -1,0 +1,135 @@
+//! Stages that share only a rack's link to the core, and the means on fast links.
+
+use tagflow_fabric::model::Racks;
+use tagflow_measure::report::{Conditions, Report};
+use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
+
+use super::simulate;
+use crate::{Grain, Options, Outage};
+
+/// Of a rack's link, which is as fast as two of its eight hosts.
+const CORE_BYTES_PER_MS: u64 = 250_000;
+
+/// A mesh between two runs of four hosts, which fills a rack's link for `alone_ms`.
+fn mesh(from: u16, to: u16, arrival_ms: f64, alone_ms: u64) -> Stage {
+    let sender = |host| Sender {
+        host,
+        weight: 1,
+        ready_ms: 0.0,
+    };
+    let receiver = |host| Receiver {
+        host,
+        bytes: alone_ms * CORE_BYTES_PER_MS / 4,
+    };
+    Stage {
+        id: format!("from {from}"),
+        arrival_ms,
+        declared: true,
+        senders: (from..from + 4).map(sender).collect(),
+        receivers: (to..to + 4).map(receiver).collect(),
+        percents: Vec::new(),
+        open_batches: None,
+    }
+}
+
+fn in_racks() -> Options {
+    Options {
+        racks: Some(Racks {
+            hosts_per_rack: 8,
+            oversubscription: 4.0,
+        }),
+        ..Options::default()
+    }
+}
+
+fn run(workload: &Workload, options: &Options) -> Report {
+    let conditions = Conditions::new("test", workload, Scale::default());
+    let report = simulate(workload, conditions, options, |_| {});
+    assert!(report.passed(), "{report}");
+    report
+}
+
+/// How long each stage takes in three racks, and the share of the bytes that are sent again.
+fn times_ms(stages: Vec<Stage>, options: &Options) -> (Vec<f64>, f64) {
+    let workload = Workload {
+        hosts: 24,
+        link_gbps: 1.0,
+        stages,
+    };
+    let report = run(&workload, options);
+    let again = report.figures["sent_bytes"] / report.summary().bytes as f64 - 1.0;
+    let times = report.stages.iter().map(|stage| stage.completion_ms);
+    (times.collect(), again)
+}
+
+#[test]
+fn a_light_stage_passes_a_heavy_one_that_shares_only_a_link_to_the_core_or_from_it() {
+    for (heavy, light) in [((0, 8), (4, 16)), ((8, 0), (16, 4))] {
+        let stages = vec![
+            mesh(heavy.0, heavy.1, 0.0, 2_000),
+            mesh(light.0, light.1, 500.0, 400),
+        ];
+        // Shared equally, the light one would take 800 ms.
+        let (times, again) = times_ms(stages, &in_racks());
+        assert!(times[1] < 600.0 && times[0] < 2_700.0, "{times:?}");
+        assert!(again < 0.06, "{again}");
+    }
+}
+
+#[test]
+fn a_heavy_stage_within_a_rack_does_not_wait_for_the_core() {
+    // It takes a second of its hosts' own links.
+    let stages = vec![mesh(0, 8, 0.0, 1_500), mesh(4, 0, 300.0, 2_000)];
+    let (times, _) = times_ms(stages, &in_racks());
+    assert!(times[1] < 1_100.0, "{times:?}");
+}
+
+#[test]
+fn paused_rack_mates_soon_hold_nothing() {
+    let options = Options {
+        outage: Outage {
+            paused: vec![4, 5, 6, 7],
+            at_ms: 600.0,
+            for_ms: 5_000.0,
+            ..Outage::default()
+        },
+        ..in_racks()
+    };
+    let stages = vec![mesh(0, 8, 0.0, 1_500), mesh(4, 16, 500.0, 300)];
+    let (times, _) = times_ms(stages, &options);
+    assert!(times[0] < 3_000.0, "{times:?}");
+}
+
+#[test]
+fn random_loss_does_not_shut_a_racks_link() {
+    let options = Options {
+        loss: 0.1,
+        ..in_racks()
+    };
+    let (times, _) = times_ms(vec![mesh(0, 8, 0.0, 2_000)], &options);
+    // Loss limits alone give 3 s.
+    assert!(times[0] < 4_000.0, "{times:?}");
+}
+
+/// Any change to the protocol's timing moves these a little. If one is meant to move them more,
+/// pin the figures that the failure prints.
+#[test]
+fn a_seeded_workload_keeps_its_means_at_25_gbps() {
+    const PINNED_MS: [f64; 2] = [60.1, 32.1];
+    let shape = |load| Shape {
+        hosts: 24,
+        link_gbps: 25.0,
+        stages: 150,
+        seconds: 1.0,
+        load,
+        width: 12,
+        undeclared: 0.0,
+    };
+    let means = [(0.5, Options::default()), (0.2, in_racks())].map(|(load, options)| {
+        let grain = Grain::Chunks(256 << 10);
+        let report = run(&shape(load).generate(1), &Options { grain, ..options });
+        report.summary().mean_ms
+    });
+    let near = |(mean, pinned): (&f64, f64)| (mean / pinned - 1.0).abs() < 0.05;
+    assert!(means.iter().zip(PINNED_MS).all(near), "{means:.1?}");
+}
