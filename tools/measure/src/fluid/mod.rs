@@ -20,6 +20,8 @@ const STEP_SHARE: f64 = 0.002;
 /// Unless the model is exact, the end of a flow ends a step no sooner than this share of its stage's
 /// time alone.
 const GRAIN_SHARE: f64 = 0.01;
+/// Nor is a step shorter than this share of the youngest stage's age, or a long backlog would take hours.
+const AGE_SHARE: f64 = 0.001;
 
 struct Flow {
     from: u16,
@@ -128,7 +130,8 @@ pub fn completion_ms(
     step_ms: f64,
 ) -> Vec<f64> {
     let arrival = |stage: &Stage| stage.arrival_ms / 1e3;
-    let grain_share = if step_ms > 0.0 { GRAIN_SHARE } else { 0.0 };
+    let [grain_share, age_share] =
+        [GRAIN_SHARE, AGE_SHARE].map(|it| if step_ms > 0.0 { it } else { 0.0 });
     let mut waiting = workload.stages.iter().enumerate().peekable();
     let (mut active, mut filler) = (Vec::new(), Filler::new(network));
     let (mut times, mut now) = (vec![0.0; workload.stages.len()], 0.0);
@@ -152,7 +155,9 @@ pub fn completion_ms(
             next.is_finite() || active.is_empty(),
             "a link never returns"
         );
-        let then = next.max(now + step_ms / 1e3).max(now.next_up());
+        let age = active.last().map_or(0.0, |youngest| now - youngest.start);
+        let least = (step_ms / 1e3).max(age_share * age);
+        let then = next.max(now + least).max(now.next_up());
         (active.iter_mut()).for_each(|stage| stage.advance(now, then - now));
         now = then;
     }
