@@ -1,0 +1,75 @@
+# The store's threads
+
+## The problem
+
+At 25 Gbps the store was part of a convoy. An append took the queue's lock under the engine's, and that lock was handed to a
+worker that had been woken under it: 7,470 times in a run, for 137 us each. Frames were indexed strictly in the order of their
+numbers, so one writer that lost its core stopped every report, and then the link: holding only the store's threads took
+the mean stage from 48 to 74 ms. A record's sync of 10 us took 196, by way of the journal's thread.
+
+## What changed
+
+`04b9550` has the first four, and `aaa228f` the last two.
+
+| Change | Why it is safe |
+|---|---|
+| Frames are indexed and reported as their syncs end, in any order | The order served only deletions. A deletion now stays on record until every piece below its number is indexed, and the journal carries that floor. Frames did not change. |
+| An append only notes its *era*, the count of discards before it. Placing, summing and copying happen when its result is dropped, on any thread | Each discard links an era to the next, so a late piece can see what it missed. Covered pieces are cut out before the write. Links that no piece holds free themselves. |
+| Locks spin 20 us, are never handed to a sleeper, and are let go before any wake-up. A job is taken only by a running thread, and a second is called if the first has not come in 200 us | |
+| A piece waits only for records of its own coflow | A keeper's votes say nothing of what its host receives. An unknown key still holds back everything. The simulator's disk does the same, so the soak checks it. |
+| Snapshots, large discards and compactions go in steps of 512 items | A snapshot that is taken in steps is followed by all changes since its first, and each change can be applied twice. |
+| On tmpfs, the caller makes a short commit or write itself | Memory cannot hang. A device can, so its syncs always go to a thread. |
+
+We considered a counter of open appends in place of the links. It never reaches zero under load, and a timeout is wrong for
+a thread that has lost its core.
+
+## Figures
+
+`cargo run --release -p tagflow-store --example measure -- /dev/shm`, on 8-core virtual machines. Ranges of two to six runs, in turn.
+
+| | Before | After |
+|---|---|---|
+| A record, p50 | 0.14 to 0.22 ms | 0.04 to 0.05 |
+| A flow of 50 kB, p50 | 0.14 to 0.26 ms | 0.09 to 0.11 |
+| Longest wait of another coflow beside snapshots of 250,000 flows | 108 to 152 ms | 5, and 8 to 17 on a crowded machine |
+| The same when they are released | 38 to 49 ms | 9 to 80 |
+| CPU-s/GB on tmpfs, 32 senders | 0.98 to 1.04 | 1.00 to 1.16 |
+| CPU-s/GB on ext4, 32 senders | 0.28 to 0.35 | 0.45 to 0.52 |
+
+With real daemons on `tiny`, writing on the caller's thread took the mean from 4.6 to 3.4 ms and from 6.2 to 3.9, with a fifth
+less CPU. A third pair, on a disturbed machine, gave 18.0 and 15.9.
+
+So the store costs more CPU than it did, not less: about 0.1 s/GB on tmpfs and 0.15 on ext4. It writes smaller frames, and
+each has its own wake-ups. The first version cost 1.2 to 1.4 on tmpfs, with batches due at a quarter of a load. Loads of 2 ms brought
+ext4 back to 0.33 to 0.39, but every sync of a stage waits behind a load.
+
+The release is not solved. Some runs still show one hold of the ledger of 40 to 80 ms. We suspect the allocator, or a snapshot
+that skips the flows still to be swept, and did not find out. The first version of the steps was worse than none: each commit
+started another sweeper, and dozens fought over the lock.
+
+## What tmpfs costs, and huge pages
+
+Nearly all of the store's time on tmpfs is the kernel's. CPU-seconds a GiB in a small program, with warm memory:
+
+| Way to write | Write | Free |
+|---|---|---|
+| `pwrite` | 0.58 to 0.65 | 0.23 to 0.29 |
+| `fallocate` first | about the same | the same |
+| Through a map | 1.1 to 1.3 | 0.2 |
+| Over pages that the file already has | 0.22 to 0.27 | |
+| Into huge pages, from `MADV_COLLAPSE` | 0.16 to 0.42 | 0.01 |
+
+Reusing segments helps only once coflows are released whole, and no disk gains from it. Huge pages were built (`aaa228f`), and
+removed (`437275c`). In the store they cut writes to 0.6 to 1.0 s/GB, and reads from 0.42 to 0.15. But two real hosts at 25 Gbps got slower:
+
+| Mean stage, ms, in three runs | Small pages | Huge pages |
+|---|---|---|
+| Calm | 11.0, 10.1, 12.6 | 10.8, 12.6, 13.5 |
+| Cores stolen for 7.5% of the time | 14.5, 13.5, 20.1 | 17.3, 32.0, 20.8 |
+
+Our guess is that a collapse drains every core's page lists, and so waits for the core that is away.
+
+## Mutations
+
+Of 20 on the new code, 12 failed the tests at once. Seven more do since `ead710a`. The last keeps a failed segment open, which the
+mend that follows closes anyway. One test seemed to catch three of them, and was only flaky.
