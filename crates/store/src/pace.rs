@@ -18,7 +18,9 @@ const MOST_LOAD_BYTES: usize = 4 * BUFFER_BYTES;
 /// Two writers keep a device busy, and more would only lengthen its queue. Where a write is a
 /// copy, it takes more threads to match a fast link.
 const DEVICE_WRITERS: usize = 2;
-pub const MOST_WRITERS: usize = 5;
+const MOST_WRITERS: usize = 5;
+/// While the least load takes less than this, two late copiers would leave the disk idle.
+const BRIEF_WRITE: Duration = Duration::from_millis(3);
 
 /// A disk that has not been timed for this long may have become fast.
 const STALE: Duration = Duration::from_secs(5);
@@ -73,9 +75,11 @@ impl Pace {
     }
 
     pub fn writers(&self) -> usize {
-        match self.copying && self.load_bytes() > LEAST_LOAD_BYTES {
-            true => MOST_WRITERS,
-            false => DEVICE_WRITERS,
+        let is_brief = self.rate * BRIEF_WRITE.as_secs_f64() > LEAST_LOAD_BYTES as f64;
+        match (self.copying, self.load_bytes() > LEAST_LOAD_BYTES) {
+            (true, true) => MOST_WRITERS,
+            (true, false) if is_brief => MOST_WRITERS - 1,
+            _ => DEVICE_WRITERS,
         }
     }
 
