@@ -22,7 +22,7 @@ use tagflow_measure::history::{self, Budget, Event, Fault, FaultKind, History, P
 use tagflow_measure::report::{Conditions, Kind, Outcome, Report, StageResult};
 use tagflow_measure::workload::Workload;
 use tagflow_protocol::request::{Code, Error, RequestId, Verdict};
-use tagflow_protocol::{HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, control};
+use tagflow_protocol::{FlowKey, HostId, MICROSECOND, MILLISECOND, Nanos, SECOND, control};
 
 use crate::alarms::Alarms;
 use crate::world::{
@@ -37,6 +37,8 @@ pub use soak::{Totals, small_case, soak};
 
 /// A run is stuck once it is healed and nothing has been saved for this many host timeouts.
 const STALL_TIMEOUTS: u64 = 30;
+/// In a healed cluster, a flow that is saved this often is going round in circles.
+const MOST_TIMES_SAVED: u32 = 20;
 
 /// A finished run.
 pub struct Run {
@@ -86,6 +88,7 @@ struct Chaos<'a> {
     recorder: Recorder,
     trace: Option<Vec<(f64, String)>>,
     latest_progress: Nanos,
+    times_saved: BTreeMap<FlowKey, u32>,
     unswept: bool,
     /// Some clock has been wrong by a day or more.
     wild_clocks: bool,
@@ -131,6 +134,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         recorder: Recorder::default(),
         trace: trace.then(Vec::new),
         latest_progress: 0,
+        times_saved: BTreeMap::new(),
         unswept: setup.control.complete_lease.is_none(),
         wild_clocks: false,
         ended: false,
@@ -418,10 +422,20 @@ impl Scenario for Chaos<'_> {
                 self.later(world, pause, Alarm::Source(host, request));
             }
             Notice::Written(written) => {
-                self.latest_progress = self.latest_progress.max(world.now);
+                let times = self
+                    .times_saved
+                    .entry(written.append.piece.key.with_copy(0))
+                    .or_default();
+                *times += u32::from(written.whole && world.now > self.healed);
+                let progress = if *times < MOST_TIMES_SAVED {
+                    world.now
+                } else {
+                    0
+                };
+                self.latest_progress = self.latest_progress.max(progress);
                 if let Some(origin) = written.append.origin {
                     let job = &mut self.jobs[origin.coflow as usize];
-                    job.advanced = job.advanced.max(world.now);
+                    job.advanced = job.advanced.max(progress);
                     let ended = written.whole.then_some(origin.flow);
                     (job.waits).advance(world.now, ended, job.stage, &self.recorder.outages);
                 }
