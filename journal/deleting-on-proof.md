@@ -21,7 +21,8 @@ to remember a register, and absence deletes nothing.
 | A copy that failed a read, or may be of another version | See [content.md](content.md) | |
 | Recovery forgets the extents of a segment that is gone | The bytes are already lost | The same |
 
-A keeper still drops its copy of a register when a quorum under every list is blank. That deletes no bytes.
+A keeper still drops its copy of a register on a tombstone, or when a quorum under every list is blank. That deletes no bytes. For a live coflow it takes one older than 262,144 releases,
+or than 4,096 on a keeper that was replaced, and a whole quorum that missed it or forgot it.
 
 ## Proof that outlasts the record
 
@@ -65,6 +66,7 @@ On the new code it found these, none of them in more than one seed in 1,000:
 |---|---|
 | After every host was replaced in turn under a wrong clock, an expired ID was admitted again | The latest tombstones go to new and empty keepers |
 | A few hosts grew to many. The added ones heard no old host, made a quorum by themselves, and denied a coflow or admitted it twice. 770b50c has this too | `joins`. The first version took the word of any host that had stopped asking, and the soak then found an old host with an empty disk vouching for the rest |
+| Keepers that had missed a coflow and keepers that had forgotten it made a blank quorum, and the one that remembered dropped its copy. The bytes stayed, so it showed as a leftover | A promise is blank only if the ID's tombstone may be gone. Below the mark it is an ordinary vote |
 | Among three hosts, an ID from the future kept `handovers_left` above 0 for days | It is not counted |
 | A link that started afresh delivered an old question after the latest, which was never answered | A pass answers them all |
 | A receiver asked for a flow again before its transport had dropped it, and told the sender that it was saved | It asks afterwards |

@@ -140,6 +140,7 @@ fn votes() -> [(&'static str, String); 2] {
         memory: [Memory::Unsure { boot: 83 }, Memory::Unreliable][flag],
         full: [Some(Full::Coflows), Some(Full::Records)][flag],
         age: [Age::Old, Age::Ahead][flag],
+        marked: true,
         alone: flag == 1,
     };
     let report = Report {

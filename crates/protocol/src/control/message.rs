@@ -108,6 +108,8 @@ pub struct Mark {
     pub before_ms: u64,
     /// The highest round that an expired copy had promised.
     pub floor: u32,
+    /// Only IDs made before this time may have lost their tombstones too.
+    pub blank_ms: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -262,6 +264,8 @@ pub struct Promise {
     pub memory: Memory,
     pub full: Option<Full>,
     pub age: Age,
+    /// The ID is below its low-water mark.
+    pub marked: bool,
     /// It holds no other term's promise or write.
     pub alone: bool,
 }

@@ -282,3 +282,49 @@ fn a_flow_that_another_must_prove_is_served_once_that_can_be_read_again() {
     let read = cluster.call(1, id, locate(0, 0));
     assert!(matches!(read, Response::Located { .. }), "{read:?}");
 }
+
+#[test]
+fn keepers_that_missed_a_coflow_or_forgot_it_do_not_call_it_expired() {
+    let mut cluster = brisk(6);
+    let backups = cluster.disks.clone();
+    (4..6).for_each(|host| cluster.kill(host));
+    let ids = complete(&mut cluster, 1);
+    (0..4).for_each(|host| cluster.kill(host));
+    for host in 2..6 {
+        cluster.disks.insert(host, backups[&host].clone());
+        cluster.boot(host);
+    }
+    // This raises their marks over it.
+    let later = cluster.id();
+    cluster.call(2, later, Call::Release);
+    cluster.sleep(2 * RETENTION);
+    assert_eq!(
+        cluster.refusal(2, ids[0], Call::Status).code,
+        Code::Unavailable
+    );
+    (0..2).for_each(|host| cluster.boot(host));
+    assert_readable(&mut cluster, &ids);
+}
+
+#[test]
+fn a_keeper_that_missed_a_release_revives_nothing_though_the_tombstones_are_gone() {
+    let mut cluster = brisk(4);
+    let ids = complete(&mut cluster, 1);
+    cluster.kill(3);
+    cluster.ok(0, ids[0], Call::Release);
+    // More than an empty disk is sent.
+    for _ in 0..5_000 {
+        let id = cluster.id();
+        cluster.call(0, id, Call::Release);
+    }
+    cluster.sleep(2 * RETENTION);
+    for host in 0..3 {
+        cluster.replace(host);
+        cluster.sleep(20 * SECOND);
+    }
+    cluster.boot(3);
+    cluster.sleep(30 * SECOND);
+    assert_eq!(cluster.refusal(3, ids[0], Call::Status).code, Code::Expired);
+    cluster.sleep(SECOND);
+    assert_eq!(cluster.total(|stats| stats.coflows_kept), 0);
+}

@@ -8,6 +8,8 @@ use super::tombstones::Tombstones;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
 use crate::control::message::{Age, Final, Mark};
+use crate::control::record::Value;
+use crate::control::register::Slot;
 use crate::{CoflowId, MILLISECOND, Nanos, SECOND, Ticket};
 
 const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
@@ -76,6 +78,7 @@ impl Archive {
         let raised = Mark {
             before_ms: self.mark.before_ms.max(to.before_ms),
             floor: self.mark.floor.max(to.floor),
+            blank_ms: self.mark.blank_ms.max(to.blank_ms),
         };
         if raised != self.mark {
             self.mark = raised;
@@ -90,12 +93,39 @@ impl Archive {
             .then_some(self.mark.floor)
     }
 
+    /// The slot for an ID that this keeper has no copy or tombstone of.
+    pub fn empty_slot(&self, cx: &Context, id: CoflowId) -> Slot<Value> {
+        let mut slot = Slot::new(self.floor_for(cx, id));
+        slot.blank &= id.created_ms() < self.mark.blank_ms;
+        slot
+    }
+
+    /// The mark for a keeper that has none of the tombstones but those that are passed on.
+    pub fn mark_for_empty_disk(&self) -> Mark {
+        let blank_ms = self
+            .tombstones
+            .held_back_before_ms()
+            .min(self.mark.before_ms)
+            .max(self.mark.blank_ms);
+        Mark {
+            blank_ms,
+            ..self.mark
+        }
+    }
+
     /// Lets go of an ID, unless it could pass for a new one. Callers have held it for the retention
     /// time by the monotonic clock, so no wall clock expires it early, or keeps it for long.
     pub fn retire(&mut self, cx: &mut Context, id: CoflowId, floor: u32) -> bool {
         if age_of(cx, id) == Age::Old {
             let before_ms = id.created_ms() + 1;
-            self.raise_mark(cx, Mark { before_ms, floor });
+            self.raise_mark(
+                cx,
+                Mark {
+                    before_ms,
+                    floor,
+                    blank_ms: 0,
+                },
+            );
         }
         id.created_ms().abs_diff(cx.wall_ms()) >= cx.config().retention / MILLISECOND
     }
@@ -113,7 +143,7 @@ impl Archive {
                 self.queue.push_back(Queued { came, ..queued });
             }
         }
-        self.tombstones.extend(cx, &gone);
+        self.bury(cx, &gone);
         for (id, _) in gone {
             cx.erase(Key::Final(id));
         }
@@ -121,6 +151,22 @@ impl Archive {
             self.queue.shrink_to_fit();
         }
         self.schedule(cx);
+    }
+
+    /// Adds tombstones, and drops the oldest once the mark says so.
+    pub fn bury(&mut self, cx: &mut Context, new: &[(CoflowId, Ticket)]) {
+        self.tombstones.extend(cx, new);
+        while let Some((number, blank_ms)) = self.tombstones.pop_excess() {
+            let blank_ms = blank_ms.min(self.mark.before_ms);
+            self.raise_mark(
+                cx,
+                Mark {
+                    blank_ms,
+                    ..self.mark
+                },
+            );
+            cx.erase(Key::Tombstones(number));
+        }
     }
 
     fn schedule(&self, cx: &mut Context) {

@@ -226,7 +226,10 @@ impl Keeper {
             want,
             number,
             list: other.filter(|_| want == Want::Lists).cloned(),
-            mark: self.archive.mark(),
+            mark: match want {
+                Want::Restock => self.archive.mark_for_empty_disk(),
+                _ => self.archive.mark(),
+            },
             in_use: self.kept() > 0 || has_tombstones,
             accepts: self.catch_up.accepted || (has_past && !self.is_newcomer()),
         };

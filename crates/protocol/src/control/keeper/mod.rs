@@ -24,7 +24,7 @@ use super::disk::{self, Key};
 use super::link::Watch;
 use super::message::{Final, Message, Prepare, Promise, ToKeeper, ToSteward};
 use super::record::{Entry, Log, Tip, Value};
-use super::register::{Ballot, Slot, Version};
+use super::register::{Ballot, Version};
 use crate::{CoflowId, HostId, Nanos, Ticket};
 
 /// A vote that waits for a sync.
@@ -178,7 +178,7 @@ impl Keeper {
         {
             return cx.send(from, Message::Tombstone(id, ticket));
         }
-        let (mut payer, mut slot) = (None, Slot::new(self.archive.floor_for(cx, id)));
+        let (mut payer, mut slot) = (None, self.archive.empty_slot(cx, id));
         if let ToKeeper::Prepare(prepare) = message {
             if self.catch_up.is_under_way(cx) {
                 return self.catch_up.postpone(from, id, prepare);
@@ -282,6 +282,7 @@ impl Keeper {
             memory: self.boot.memory(cx, id, copy),
             full: self.usage.check(cx.config(), payer),
             age: age_of(cx, id),
+            marked: self.archive.floor_for(cx, id).is_some(),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
         ToSteward::Promise(ballot, promise)
@@ -361,9 +362,8 @@ impl Keeper {
     }
 
     pub fn on_tombstones(&mut self, cx: &mut Context, mut all: TombstonePage) {
-        let tombstones = &mut self.archive.tombstones;
-        all.retain(|&(id, _)| tombstones.get(id).is_none());
-        tombstones.extend(cx, &all);
+        all.retain(|&(id, _)| self.archive.tombstones.get(id).is_none());
+        self.archive.bury(cx, &all);
     }
 
     /// Drops the copy of a register that is final, has expired, or is now kept by others.

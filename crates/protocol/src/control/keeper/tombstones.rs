@@ -61,11 +61,27 @@ impl Tombstones {
             page.sort_unstable();
             cx.store(Key::Tombstones(number), page);
             new = rest;
-            if self.0.len() > MAX_PAGES
-                && let Some((oldest, _)) = self.0.pop_first()
-            {
-                cx.erase(Key::Tombstones(oldest));
-            }
         }
     }
+
+    /// Drops the oldest page if there are too many. Returns its number, and a time after its IDs.
+    pub fn pop_excess(&mut self) -> Option<(u32, u64)> {
+        let (number, page) = (self.0.len() > MAX_PAGES).then(|| self.0.pop_first())??;
+        Some((number, end_ms(&page)))
+    }
+
+    /// A time after the IDs that are not passed on.
+    pub fn held_back_before_ms(&self) -> u64 {
+        self.0
+            .values()
+            .rev()
+            .skip(PASSED_PAGES)
+            .map(end_ms)
+            .max()
+            .unwrap_or(0)
+    }
+}
+
+fn end_ms(page: &Page) -> u64 {
+    page.last().map_or(0, |last| last.0.created_ms() + 1)
 }

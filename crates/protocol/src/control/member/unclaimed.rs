@@ -48,6 +48,7 @@ impl Members {
             Code::NotFound | Code::Expired => {
                 let pause = LONGEST_PAUSE_TIMEOUTS * cx.config().host_timeout;
                 member.tie.postpone(cx.now() + pause);
+                cx.set_timer(Timer::Member(ticket), member.deadline(cx));
                 if self.unclaimed.members.insert(ticket) {
                     // Others are likely to follow, and one inquiry serves them all.
                     self.unclaimed.pause = 0;

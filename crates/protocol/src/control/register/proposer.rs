@@ -170,11 +170,6 @@ impl<V> Proposer<V> {
         self.latest.take().map(|latest| latest.1)
     }
 
-    pub fn saw_blank(&self) -> bool {
-        let blank = |vote: &Vote| vote.promised.is_some_and(|promised| promised.blank);
-        self.votes.iter().any(blank)
-    }
-
     /// Whether a quorum under every list is blank. That shows no release: they may never have
     /// been given the register.
     pub fn is_expired(&self) -> bool {

@@ -68,6 +68,8 @@ pub struct Term {
     pub ahead: bool,
     /// How many more promises have found the ID old than have not.
     old_votes: i8,
+    /// The ID is below some keeper's low-water mark.
+    marked: bool,
     /// No keeper that has promised knows of another term.
     pub alone: bool,
     /// The value as this term would have it, and its log. Changes take effect at [`Self::flush`].
@@ -103,6 +105,7 @@ impl Term {
             full: None,
             ahead: keeper::age_of(cx, id) == Age::Ahead,
             old_votes: 0,
+            marked: false,
             alone: true,
             value: None,
             log,
@@ -133,7 +136,7 @@ impl Term {
 
     /// Whether the ID may have been used and have expired. A few wrong clocks cannot make it so.
     pub fn is_too_old(&self) -> bool {
-        self.old_votes >= 0 && self.proposer.saw_blank()
+        self.old_votes >= 0 && self.marked
     }
 
     pub fn hears_quorum(&self, cx: &Context) -> bool {
@@ -300,6 +303,7 @@ impl Term {
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
         self.full = self.full.max(promise.full);
         self.alone &= promise.alone;
+        self.marked |= promise.marked;
         self.ahead &= promise.age == Age::Ahead;
         self.old_votes =
             (self.old_votes).saturating_add(if promise.age == Age::Old { 1 } else { -1 });

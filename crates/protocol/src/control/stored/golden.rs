@@ -40,6 +40,7 @@ pub const ESTIMATE: Estimate = Estimate {
 pub const MARK: Mark = Mark {
     before_ms: 14,
     floor: 15,
+    blank_ms: 46,
 };
 pub const LEASES: Leases = Leases {
     ms: 20,

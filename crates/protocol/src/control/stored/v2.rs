@@ -121,7 +121,13 @@ fn lists((current, previous): (Roster, Option<Roster>)) -> Vec<u8> {
 }
 
 fn mark((before_ms, floor): (u64, u32)) -> Vec<u8> {
-    encode(&message::Mark { before_ms, floor })
+    // This format had no tombstones.
+    let blank_ms = before_ms;
+    encode(&message::Mark {
+        before_ms,
+        floor,
+        blank_ms,
+    })
 }
 
 fn slot<R: Into<Record>>(old: Slot<R>) -> Vec<u8> {
