@@ -554,3 +554,23 @@ fn a_sender_that_never_heard_a_digest_vouches_while_its_source_is_quiet() {
         assert_eq!(read(&mut cluster, id, 0), expected);
     }
 }
+
+#[test]
+fn a_source_that_changes_after_it_was_proven_is_not_fetched_for_ever() {
+    let mut cluster = Cluster::new(8);
+    let id = cluster.submit(0, shuffle(&[1], &[2, 3]));
+    cluster.ok(0, id, Call::Wait);
+    cluster.sleep(SECOND);
+    // Host 3's flow keeps the source open.
+    cluster.network.cuts.insert((1, 3));
+    cluster.replace(3);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.checks, 1);
+    rewrite(&mut cluster, 1, 1);
+    cluster.replace(2);
+    let request = cluster.start(2, id, locate(0, 0));
+    cluster.sleep(10 * SECOND);
+    assert!(
+        matches!(cluster.take_reply(request), Some(Response::Error(error)) if error.code == Code::DataLost)
+    );
+}

@@ -216,8 +216,8 @@ impl Source {
         }
     }
 
-    /// Whether its flows can be offered as it is open now.
-    pub fn carry_on(&mut self, phase: Phase) -> bool {
+    /// Whether a flow can be offered as the source is open now.
+    pub fn carry_on(&mut self, part: usize, phase: Phase) -> bool {
         let Some(opening) = &mut self.opening else {
             return false;
         };
@@ -227,7 +227,8 @@ impl Source {
                 opening.kind = Kind::Kept;
                 true
             }
-            Phase::Complete { .. } => !opening.precedes_verdict(),
+            // A flow that was delivered may have been wrong, and nothing guards a checked source.
+            Phase::Complete { .. } => !opening.precedes_verdict() && !opening.heard[part],
         }
     }
 

@@ -356,8 +356,9 @@ impl Sources {
                 continue;
             };
             self.with(first, |source| {
+                let is_ready = source.carry_on(part, phase);
                 source.want_again(part);
-                match source.carry_on(phase) {
+                match is_ready {
                     true => source.offer(net, part),
                     false => source.open(cx, tokens, net, phase),
                 }

@@ -257,7 +257,8 @@ impl Member {
                 self.put_back(cx, all, net, flow, aside);
             }
         } else {
-            self.fetch_at = Some(cx.now());
+            // The sender checks again only if it has had the acknowledgement by then.
+            self.fetch_at = Some(cx.now() + FIRST_RETRY);
         }
     }
 
