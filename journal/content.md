@@ -2,94 +2,98 @@
 
 ## The problem
 
-Aimed tests through the API gave three wrong answers. A read joined two versions of a flow across a
-resume. A source that changed through a memory map, or kept its size and time, completed with mixed
-bytes. And a source that was only touched gave `data_lost`. All three came from one cause: a flow was
-known by its file's inode, length and modification time, and a reader knew it by nothing at all.
+0.1.0 knew a flow by its file's inode, length and modification time. 0.2.0 added the status-change time, a read lease, inotify, and
+CRC-32C wherever those fell short. Aimed tests then found that both halves were wrong in kind.
 
-The fix had to leave the usual source alone. It is closed, often milliseconds old, and may be a large
-file of which each flow takes a little. It must be read once, with no work for each byte.
+- **A CRC is linear.** Two files of pages that each end in their own CRC-32C have the same CRC in every block. Mixed bytes ended
+  `complete`, and other bytes were served after the verdict.
+- **Times are evidence in neither direction.** A store through a map on tmpfs moves none, and a touch, a link or an overflow of the
+  inotify queue failed a coflow whose bytes were the same.
+- **Doubt was acted on at once.** One failed read deleted the only copy.
 
-## A saved flow: its CRC-32C
+The fix had to leave the usual source alone. It is closed, often milliseconds old, and may be a large file of which each flow takes a
+little. It must be read once, and at 25 Gbps the daemon has about 1.9 CPU-s/GB for everything.
 
-The store already has a CRC-32C for each extent, and CRCs join. So the index works out a flow's when
-its last extent comes, with at most four multiplications for each extent. `crc_fast::checksum_combine`
-builds matrices at every call, so the store has its own join, which a test compares with that one.
+## The digest
 
-Pieces of two boots can overlap. There is nearly always a chain of them that lies end to end, since a
-receiver resumes at the end of one. If there is none, the first reader reads the overlapping extents.
+Pieces arrive out of order, on several threads, and are cut wherever a datagram ends. CPU-s/GB on 62 kB pieces in the cache, on a
+busy Zen 5, as the best of nine:
 
-Each load of a read takes its flows' checksums under the same lock as their places, and the answer
-stops if two loads differ. Asking once at the start would have left the gap open, and cost a hop.
+| Candidate | Cost | Joins at any byte |
+|---|---|---|
+| CRC-32C, for scale | 0.025 | Yes |
+| POLYVAL, `polyval` 0.7 | 0.27 | Yes |
+| GMAC, `aws-lc-rs`, with and without AVX-512 | 0.06, 0.17 | Yes |
+| BLAKE3 | 0.26 | At 1 KiB |
+| XXH3-128, `xxhash-rust`, which picks SSE2 when it is compiled | 0.06 | No |
+| **XXH3-128, `twox-hash`, AVX2 chosen at run time, blocks of 4 KiB** | **0.039** | At blocks |
+| The same with blocks of 512 B, 1, 2 and 16 KiB | 0.090, 0.061, 0.048, 0.035 | |
 
-The stamp was the other candidate for a reader to carry. It would refuse a resume after a rewrite with
-the same bytes, and a client could not check its bytes against it.
+I expected to choose a polynomial hash. It would have slotted in beside the CRC, with a value for each extent and nothing to do after a
+crash. But it costs four to seven times as much without AVX-512. So blocks are hashed and added, and a block that a cut runs through
+waits in memory for its other part. The price is that a flow which spans a restart must be read back. That one operation then also served
+for old disk formats, for the cap on waiting blocks, and for testing a copy after a read error.
 
-Frames keep their 16-byte header unless `checksums` is asked for, and `offset` alone still works. Both
-were documented, and no server can make an old client's resume safe.
+In a profile of two daemons moving 25 Gbps over loopback to tmpfs, on a machine with a load of 25, hashing is 1.7 to 2.1% of their CPU time,
+and joining cut blocks 0.35%. That was 0.5% while a join touched the whole block. The CRC stays: it guards each extent, and clients check bytes with it.
 
-## A source in flight: quiet, or checked
+Spark's plugin hashes what it hands out, in case it must go on from stock shuffle. In the JVM, CRC-32C took 0.03 s/GB, two XXH64 0.13 to 0.21,
+Murmur3-128 0.21 to 0.24, and SHA-256 0.63. It uses Murmur3, and skips a block's last read.
+
+## Who compares
 
 | Option | Why not, or why |
 |---|---|
-| Checksum every source first | Reads everything twice. 256 MiB took 87 ms of a core before its first byte |
-| Checksum while sending | Work for each byte, on ranges that come out of order and twice, and nothing to compare with |
-| The status-change time alone | Misses a map that is already dirty, and a store after a load on tmpfs. Fails on `chmod` and `link` |
-| Trust only files of some age | The usual source is new |
-| Hold a lease until the flow ends | A descriptor for each file, and it blocks the application's `open` |
-| **A momentary lease, the time, and inotify** | Chosen. The lease shows that no writer is there, the time that none has come, and inotify decides when the time cannot |
+| Digest every source first | Reads everything twice. 256 MiB at 10 Gbps takes 331 to 371 ms so, against 225 |
+| The sender digests what it sends, and compares on a doubt | Work for each byte at both ends, and its memory goes in a restart, so receivers are needed anyway |
+| On a doubt, send the flow again from the start | Breaks resuming, and receivers that have finished keep the other version |
+| A control message says which digest to expect | The bytes can outlive the record of it, and then pass for sound |
+| **The digest is in the stamp, and is stored with the bytes** | Chosen. A copy on disk says by itself what it must be checked against |
 
-Order matters twice. The file is watched before its times are taken, and those before the lease, so a
-writer in between is seen by one of them. And a later check takes the lease before it reads the events,
-because a close is queued before the writer stops counting.
+So the lease, the times and inotify now decide one thing only: whether the check can be skipped. The three kinds of stamp made from
+times, the checksums of blocks and the sender's vetting are gone. A touch in mid-flow makes that 256 MiB take 351 to 378 ms, where it used to fail.
 
-On overlayfs a mapping holds the underlying file, which a lease on the overlay's does not see, so those
-files are checked by checksums. That is from memory of the kernel's design, and was not tried.
+Order still matters. The file is watched before its times are taken, and those before the lease. A later check takes the lease before it reads
+the events, because a close is queued before the writer stops counting. Watches fire once, so a busy writer cannot fill the queue.
 
-CPU time of the `sources` threads, in release builds on a shared machine, as medians of 3 to 5 runs:
+Three things were not obvious.
 
-| Case | 0.1.0 | Now |
-|---|---|---|
-| One new, closed file of 256 MiB | 0.1 ms; 269 MB read | 0.3 ms; 269 MB read |
-| The same with a writer | 0.1 ms, and unchecked | 87 ms; 573 MB read |
-| 5,000 files of 1 kB | 48 ms | 121 ms |
-| 200,000 late sources in one directory, idle | 63% of a core | 2.4% |
-| The same, each in its own | 78% | 5.1% |
+- **A check can be overtaken.** It reads the old front, the writer passes it, and it reads the new back. That is just what the receiver ends
+  up with, so the digests agree on a mixture. A check counts only if no writer came during it, or a second pass agrees.
+- **Bytes that nobody has cannot be compared.** A source that is rewritten with the same length before any of it is sent goes as the new version.
+  Where flows take ranges of one file, that could join two versions across flows. So a doubt spreads to the sources with the same path.
+- **Receivers must agree too.** The steward's tally of stamps used to fail the coflow when it differed. Now it waits, and has the senders check again.
 
-Opening a file is dearer, by about 15 µs in these runs. In a profile, adding the watch is 21% of the
-thread's time, the lease 6%, and removing the watch, which comes later, 6%. The rest of the rise was not
-split between this change and the stricter confinement that came with it. The 5,000-file stage took
-230 ms before and 213 ms after, which is within this machine's noise.
+## After the verdict
 
-## A source needed again: proved at the receiver
+The verdict's one sum for each receiver would have been enough for safety. But a receiver that lost its disk could then serve nothing until every
+sender was back, where times had let each sender vouch alone. So acknowledgements carry the digest, 16 bytes a flow, and the sender stores their sum.
+One case is worse than in 0.2.0: a sender that has itself lost its disk can no longer vouch. Its flows wait for the receiver's others.
 
-To send a touched source again, someone must remember what its bytes were, after the receiver's disk is
-gone. The sender never sees them as a whole. The receiver has their CRC for nothing.
-
-| Option | Cost |
-|---|---|
-| The last acknowledgement carries the CRC, and the sender stores it | A second record for each source, and lost with the sender's disk |
-| Each receiver tells each sender, later | A message for each pair of hosts, and a gap after the verdict |
-| **Each receiver adds one sum to the report that it sends anyway, and the verdict records it** | About 7 bytes for each receiver. No hop, sync or read |
-
-The price of the last is that a receiver's flows are proved together, and that a source which really
-changed crosses the network before it is refused. Both happen only after a disk has lost data.
-
-Doubt is written into the stamp, so it is stored with the bytes and survives the receiver's restart with
-no new record.
+A replacement is stored under the flow's next copy number, so the store needed no notion of two copies, on one disk or several.
 
 ## Opening
 
-One thread opened every source in order, so a 20 kB manifest that read one index 2,000 times stopped
-all sending. A cap on index bytes would have left checksums and stalled file systems. A thread for each
-source would let 16 heavy ones do the same. So opening is a future that pauses each millisecond, coflows
-take turns, and a coflow has one thread at most. A stalled file system can still hold all 16 threads,
-if 16 coflows use it.
+One thread once opened every source in order, so a 20 kB manifest that read one index 2,000 times stopped all sending. Opening is a future that
+pauses each millisecond, and coflows take turns. The same future is now first polled once on the control plane's thread, in a mode that waits for nothing.
+
+| A new 3-byte file, after 2 ms of idleness, on a busy machine | Median of 200, in three runs |
+|---|---|
+| By way of a raised thread, on ext4 and on tmpfs | 452 to 477 us, and 325 to 405 |
+| At once | 165 to 184 us, and 154 to 166 |
+
+The first budget for that was 100 us a pass, from timings with warm caches, and left a stage's second source to the threads. On a disk the first
+read writes the access time, which can wait for the file system's journal. `O_NOATIME` avoids that only for the file's owner, so a packaged daemon opens most
+files on disks by way of the threads.
 
 ## Wrong guesses
 
-- The first plan was to fail a coflow on any new status-change time. That would have broken a `chmod` or a
-  `link` in mid-transfer, which 0.1.0 allows.
-- Repairing all damaged flows at once was expected to make one read of a deleted segment succeed. It
-  took two: the new bytes went to the deleted file, the host recovered its disk, and the read was
-  refused meanwhile. A read that has found damage now waits for that.
+- The steward first asked for another check only once no sender was sending. A sender whose last acknowledgement is lost says that it is, for 10 s.
+  One seed in 1,500 of the soak stuck so. It is a timer now.
+- A sender that never heard a digest closed its source, and could not vouch later. It now keeps the quiet opening.
+- A receiver fetched a rejected flow again at once. If its source stayed open for another receiver, that never ended: one seed in 6,000.
+- Of 45 mutations of the new code, 18 passed the first tests, most of them in the rules for replacing a copy. After tests for those, 4 of 46 pass. One only
+  costs a read. Three are untested: trusting a stamp from before the verdict that arrives after it, trusting a quiet opening that the verdict did not count,
+  and opening at once on a device that is not known to be local.
+- A test of damage failed now and then under load. A store serves frames that it has just written from memory, so the likely cause is that it never met
+  the damage on the disk. The test now damages a stopped host.
