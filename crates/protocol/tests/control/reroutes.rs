@@ -428,6 +428,140 @@ fn a_stand_in_that_cannot_take_its_part_fails_the_coflow_as_with_a_batch() {
     }
 }
 
+/// Host 1 is cut off just before it blames host 3, so its report comes after the reroute.
+#[test]
+fn a_blame_that_the_reroute_explains_is_dropped() {
+    let start = || {
+        let mut cluster = Cluster::new(8);
+        cluster.network.cuts.extend([(1, 3), (3, 1)]);
+        let id = cluster.submit(0, shuffle(&[1], &[3]));
+        (cluster, id)
+    };
+    let (mut unaided, id) = start();
+    assert_eq!(fails(&mut unaided, id), Code::HostLost);
+    let (mut cluster, id) = start();
+    cluster.sleep(unaided.now - cluster.now - SECOND / 2);
+    cut_off(&mut cluster, 1);
+    cluster.sleep(SECOND);
+    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    cluster.network.cuts.clear();
+    let verdict = cluster.ok(5, id, Call::Wait).verdict;
+    assert_eq!(verdict, Some(Verdict::Complete));
+}
+
+#[test]
+fn a_former_receivers_own_fault_fails_nothing() {
+    let mut cluster = Cluster::new(8);
+    let id = half_done(&mut cluster);
+    cluster.sleep(SECOND);
+    cut_off(&mut cluster, 3);
+    cluster.capacities.insert(3, cluster.stored_bytes(3));
+    cluster.report_space(3);
+    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    cluster.network.cuts.clear();
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);
+}
+
+#[test]
+fn a_moved_late_entry_stays_late_and_its_move_can_be_asked_for_again() {
+    let mut cluster = Cluster::new(8);
+    let id = half_done(&mut cluster);
+    cluster.ok(5, id, reroute(0, &[(2, 6)], &[]));
+    cluster.sleep(5 * SECOND);
+    for number in [1, 2] {
+        let mut call = rerun(number, 3, 6, 7);
+        if let Call::Reroute { reroute, .. } = &mut call {
+            reroute.senders[0].source = None;
+        }
+        assert_eq!(cluster.ok(5, id, call).verdict, None);
+    }
+}
+
+#[test]
+fn a_rerun_may_be_shorter_than_its_receivers_declared() {
+    let mut cluster = Cluster::new(8);
+    let id = half_done(&mut cluster);
+    cluster.sleep(SECOND);
+    cluster.flow_bytes = FLOW_BYTES / 2;
+    let mut call = rerun(0, 3, 2, 6);
+    if let Call::Reroute { reroute, .. } = &mut call {
+        reroute.receivers.push(hosts(3, 7));
+        let hosts = Move {
+            flow: Some(FlowId { batch: 0, index: 0 }),
+            ..hosts(1, 5)
+        };
+        let other = SenderMove {
+            hosts,
+            ..reroute.senders[0].clone()
+        };
+        reroute.senders.push(other);
+    }
+    cluster.ok(5, id, call);
+    completes(&mut cluster, id);
+}
+
+/// Host 1 has sent part of a long flow, and only the receiver can still reach it.
+#[test]
+fn a_stand_in_takes_over_a_flow_under_way_even_with_another_length() {
+    for longer in [0, 1] {
+        let (mut cluster, mut batch) = (Cluster::new(8), shuffle(&[1], &[3]));
+        (
+            batch.groups[0].senders[0].bytes,
+            batch.groups[0].receivers[0].bytes,
+        ) = (None, None);
+        cluster.flow_bytes = 20_000_000;
+        cluster.network.narrow.insert(1, 1_000);
+        let id = cluster.submit(0, batch);
+        cluster.sleep(2 * SECOND);
+        cut_off(&mut cluster, 1);
+        (cluster.network.cuts).retain(|&cut| cut != (1, 3) && cut != (3, 1));
+        cluster.network.deaf_to_control.insert(1);
+        let received = |cluster: &Cluster| cluster.hosts[&3].transport().counters().bytes_received;
+        cluster.hung.insert(6);
+        cluster.ok(5, id, rerun(0, 0, 1, 6));
+        cluster.sleep(SECOND);
+        let before = received(&cluster);
+        cluster.sleep(2 * SECOND);
+        assert!(before > 0 && received(&cluster) == before);
+
+        cluster.flow_bytes += longer;
+        cluster.ok(5, id, rerun(1, 0, 6, 7));
+        let verdict = cluster.ok(5, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+        let again = received(&cluster) - cluster.flow_bytes;
+        assert_eq!(again > before / 2, longer > 0, "{again} of {before}");
+    }
+}
+
+#[test]
+fn a_receiver_that_dies_with_all_its_flows_is_trouble() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.kill(3);
+    let watch = cluster.start(5, id, Call::Watch(Vec::new()));
+    cluster.sleep(2 * SECOND);
+    let Some(Response::Status(status)) = cluster.take_reply(watch) else {
+        panic!("no news");
+    };
+    assert_eq!(status.troubles, [(3, Trouble::Silent)]);
+}
+
+#[test]
+fn a_stand_in_does_not_vouch_that_a_reader_began_with_its_copy() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    let read = cluster.call(6, id, locate(0, 0));
+    assert!(matches!(
+        read,
+        Response::Located {
+            original: false,
+            ..
+        }
+    ));
+}
+
 /// Runs the shipped roles with a reroute after each `stride`th event of a coflow's life, and a host
 /// cut off or restarted after each one that follows. Hosts 3 and 4 swap their flows, so that a stale
 /// report has the right counts, and host 6 has other bytes than host 1.
