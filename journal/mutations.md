@@ -67,3 +67,12 @@ The test disk listed its files in order of age, as no real directory does. It no
 
 We found no scene for the last two survivors. A deposed steward's orders repeat what was chosen, and differ only
 in their serial numbers. The request after a stall backs up the transport's own repeats, which always came first.
+
+## The API's threads, portions and the fleet view
+
+Thirty-three mutations were built into one binary, each behind a switch, and run against the tests of those parts. At first 24 passed, nearly all in
+code that only moves work between threads or bounds an answer: a test of results does not see on which thread they were made. Each
+now has a test, but one: `check` may choose a draining peer to send data to. Such peers are chosen last, and their refusal counts for nothing, so no finding changes.
+
+The first run reported nine of them as caught. A test that had timed out had left a daemon behind, on an address that later tests were given.
+A run with no mutation would have shown that at once.

@@ -10,6 +10,8 @@ use tagflow_measure::report::bytes;
 use crate::client::connect::Connect;
 use crate::output::plain;
 
+const WARNINGS_SHOWN: usize = 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Ask only these hosts, and print a line for each
@@ -30,8 +32,8 @@ pub fn run(args: Args) -> Result<()> {
         let hosts = session.client.fleet(&args.hosts).await?;
         let text = match (args.json, args.all || !args.hosts.is_empty()) {
             (true, _) => serde_json::to_string_pretty(&hosts)? + "\n",
-            (_, true) => summary(&hosts) + &table(&hosts),
-            _ => summary(&hosts) + &exceptions(&hosts),
+            (_, true) => summary(&hosts) + &table(&hosts) + &warnings(&hosts),
+            _ => summary(&hosts) + &exceptions(&hosts) + &warnings(&hosts),
         };
         print!("{text}");
         Ok(())
@@ -86,6 +88,27 @@ fn exceptions(hosts: &[FleetHost]) -> String {
     };
     let gap = if alike.is_empty() { "" } else { "\n" };
     gap.to_owned() + &alike.into_iter().map(line).collect::<String>()
+}
+
+/// The rarest come first, such as one host's broken disk before a setting that all lack.
+fn warnings(hosts: &[FleetHost]) -> String {
+    let mut alike = BTreeMap::<_, Vec<HostId>>::new();
+    for host in hosts {
+        for warning in host.vitals.iter().flat_map(|vitals| &vitals.warnings) {
+            alike.entry(warning).or_default().push(host.host);
+        }
+    }
+    let mut alike = Vec::from_iter(alike);
+    alike.sort_by_key(|(_, hosts)| hosts.len());
+    let mut text = String::from(if alike.is_empty() { "" } else { "\n" });
+    for (warning, hosts) in alike.iter_mut().take(WARNINGS_SHOWN) {
+        hosts.dedup();
+        text += &(plain(&format!("warning   {}: {warning}", host_ranges(hosts))) + "\n");
+    }
+    if let more @ 1.. = alike.len().saturating_sub(WARNINGS_SHOWN) {
+        text += &format!("          and {more} more, which --json has\n");
+    }
+    text
 }
 
 fn table(hosts: &[FleetHost]) -> String {

@@ -108,7 +108,9 @@ fn the_filler_has_the_bytes_that_the_manual_says() {
 
 #[test]
 fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
-    let mut site = Site::running(7, 1.0);
+    let mut site = Site::new(7, 1.0);
+    site.configure(|config| config.link.offload = config.host != 2);
+    site.start_all();
     site.source("a", 2_500);
     let submit = |host, label| {
         let line = format!("submit --wait --flow 1:2:in/a --flow 2:3:in/a --label {label}");
@@ -139,6 +141,7 @@ fn any_host_shows_the_fleet_and_finds_a_coflow_by_its_label() {
         "silent    hosts 5-6: no answer",
         "draining  host 4: 0 coflows left",
         "has another host list",
+        "warning   host 2: link.offload is off",
     ];
     assert_says(&site.run(1, "fleet").unwrap(), &lines);
     assert_says(&site.run(0, "fleet 9").unwrap_err(), &["no host \"9\""]);
