@@ -76,9 +76,18 @@ nearly full in the burst. The gap was gone at `2df6238`, and we did not find whi
 
 ## Single packets
 
-The first version had each host's own device cut its batches. Cubic then took 3 to 18 times as long as with batches, and Tagflow looked splendid. Packets were overtaking each other
-between the virtual devices, and most of TCP's repeats were needless, but it stayed slow with that mended. We did not find why. A real card cuts batches at no cost to TCP, so the switch's
-port does it now, and cubic takes 103 ms where it takes 99 with batches.
+Cubic's mean on eight hosts at 1 Gbps, from one run of each:
+
+| Set-up | Cubic, over its time with batches |
+|---|---|
+| Each host's own device cuts its batches, and the receiver joins packets in its sender's interrupt work | About 12 |
+| The switch's port cuts them | About 20. On four hosts for 4 s it was 1.0, so we first took this for the cure |
+| The same, and nothing joins them | 1.04 |
+| **The same, and a real-time thread of each host joins them** | 0.81 |
+
+The first two made Tagflow look 16 and 45 times better than TCP. The port's queue showed thousands of packets put back, and round trips were 300 ms with reordering.
+Most likely the receiving ring of 256 packets fills while the same core is still sending, and what is put back escapes the queue's limit. A ratio far above
+the ideal's own gain is the sign of such a fault, which is one more reason to print it.
 
 ## The fluid model
 

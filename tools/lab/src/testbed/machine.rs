@@ -1,5 +1,6 @@
 //! What a timed run needs from the machine: priority, warm memory, room, and accounts of CPU.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
@@ -24,11 +25,18 @@ const SPARE_BYTES: u64 = 6 << 30;
 /// Puts this thread ahead of ordinary ones, if it may, so that busy cores do not make it late.
 /// Threads and processes that it starts are ordinary.
 pub fn hurry() {
-    let _ = set_priority(1);
+    let _ = set_priority(0, 1);
 }
 
-/// Gives this thread a real-time priority, or with 0 makes it ordinary.
-pub fn set_priority(priority: i32) -> io::Result<()> {
+/// The kernel's threads that receive for devices named as the hosts' are.
+pub fn device_pollers() -> Result<BTreeSet<i32>> {
+    let all = procfs::process::all_processes()?.flat_map(|process| process?.stat());
+    let pollers = all.filter(|stat| stat.comm.starts_with("napi/eth0-"));
+    Ok(pollers.map(|stat| stat.pid).collect())
+}
+
+/// Gives a thread a real-time priority, or with 0 makes it ordinary. Thread 0 is this one.
+pub fn set_priority(thread: i32, priority: i32) -> io::Result<()> {
     let policy = match priority {
         0 => libc::SCHED_OTHER,
         _ => libc::SCHED_RR,
@@ -37,7 +45,7 @@ pub fn set_priority(priority: i32) -> io::Result<()> {
     let result = unsafe {
         let mut parameters: libc::sched_param = std::mem::zeroed();
         parameters.sched_priority = priority;
-        libc::sched_setscheduler(0, policy | libc::SCHED_RESET_ON_FORK, &parameters)
+        libc::sched_setscheduler(thread, policy | libc::SCHED_RESET_ON_FORK, &parameters)
     };
     match result {
         0 => Ok(()),

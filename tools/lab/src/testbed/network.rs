@@ -2,13 +2,13 @@
 
 use std::net::Ipv4Addr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tagflow_api::HostId;
 use tagflow_fabric::model::Racks;
 
-use super::Wire;
 use super::namespace::Namespace;
+use super::{Wire, machine};
 
 pub const STANDARD_MTU: u32 = 9_000;
 pub const STANDARD_QUEUE_MS: f64 = 1.3;
@@ -17,6 +17,8 @@ pub const STANDARD_QUEUE_MS: f64 = 1.3;
 const LEAST_TIMEOUT: &str = "5ms";
 /// A tuned host has this many queues, and picks a packet's by its source port.
 const HOST_QUEUES: u32 = 128;
+/// A card's interrupts go ahead of every program.
+const POLLER_PRIORITY: i32 = 50;
 
 const HOSTS_SUBNET: &str = "10.80.0.0/16";
 const GATEWAY: &str = "10.78.0.1";
@@ -228,16 +230,25 @@ impl Network {
     }
 
     /// Has the switch cut batches into packets, and each host join those that arrive, as a card
-    /// does. Cut at their sender, they slow TCP as no card would: see `measuring-against-tcp.md` in
-    /// the journal.
+    /// does. Set up in any simpler way, this cripples TCP: see `measuring-against-tcp.md` in the
+    /// journal.
     pub fn send_one_by_one(&self) -> Result<()> {
         let no_batches = "tso off tx-udp-segmentation off tx-gso-list off";
-        let set = |(number, host): (usize, &Namespace)| {
-            host.run("ethtool -K eth0 gro on")?;
-            (self.switches[0].run(&format!("ethtool -K port{number} {no_batches}"))).map(drop)
-        };
-        let all = self.hosts.iter().enumerate().try_for_each(set);
-        all.context("sending packets one by one needs `ethtool`")
+        let earlier = machine::device_pollers()?;
+        for (number, host) in self.hosts.iter().enumerate() {
+            let joined = host.run("ethtool -K eth0 gro on");
+            joined.context("sending packets one by one needs `ethtool`")?;
+            self.switches[0].run(&format!("ethtool -K port{number} {no_batches}"))?;
+            // Only a new mount of sysfs shows the namespace's own devices.
+            let script = "mount -t sysfs sysfs /sys && echo 1 > /sys/class/net/eth0/threaded";
+            let mut command = host.command("unshare");
+            let done = command.args(["--mount", "sh", "-c", script]).status()?;
+            ensure!(done.success(), "cannot give a device a thread of its own");
+        }
+        for poller in machine::device_pollers()?.difference(&earlier) {
+            machine::set_priority(*poller, POLLER_PRIORITY)?;
+        }
+        Ok(())
     }
 
     /// Packets that have found a queue full. One may be a batch of datagrams or segments.

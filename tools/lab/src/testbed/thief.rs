@@ -72,10 +72,11 @@ impl Thief<'_> {
             self.move_threads(is_here, &here);
 
             sched_setaffinity(None, &here)?;
-            machine::set_priority(PRIORITY).context("stealing cores needs real-time priority")?;
+            machine::set_priority(0, PRIORITY)
+                .context("stealing cores needs real-time priority")?;
             let until = Instant::now() + Duration::from_micros(rng.u64(MICROSECONDS));
             while Instant::now() < until {}
-            machine::set_priority(0)?;
+            machine::set_priority(0, 0)?;
 
             // Threads that were started meanwhile have inherited the tie.
             let is_tied = |task: &Task| sched_getaffinity(Pid::from_raw(task.tid)) == Ok(here);

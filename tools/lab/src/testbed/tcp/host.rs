@@ -1,8 +1,9 @@
 //! The process that is one TCP host.
 //!
-//! A flow is its offset in the source and its length, then its bytes. The receiver answers with
-//! one byte when they are synced.
+//! A flow is a random name, its offset in the source and its length, then its bytes. The receiver
+//! answers with one byte when they are synced.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -23,6 +24,8 @@ use crate::testbed::{Flow, Network, PATIENCE, in_parallel, sleep_until};
 
 /// Opened to each peer before the run. More are opened, and kept, when these are all in use.
 const READY_CONNECTIONS: usize = 8;
+/// Under heavy loss the kernel gives a connection up, and its flow starts again on another.
+const RETRIES: usize = 3;
 const RECEIVE_BYTES: usize = 256 << 10;
 
 struct Host {
@@ -31,7 +34,9 @@ struct Host {
     /// For each peer. The last one used goes first, since its window is the most open.
     idle: Vec<Mutex<Vec<TcpStream>>>,
     logs: Mutex<Vec<Arc<Log>>>,
-    disk: Option<Arc<SlowDisk>>,
+    disk: Option<SlowDisk>,
+    /// The length of each flow that was saved since the last check, once or more.
+    saved: Mutex<HashMap<u64, u64>>,
 }
 
 /// The body of `tagflow tcp-host`.
@@ -43,7 +48,8 @@ pub fn serve(setup: &str) -> Result<()> {
         source: File::open(&setup.source)?,
         idle: (0..setup.hosts).map(|_| Mutex::default()).collect(),
         logs: Mutex::default(),
-        disk: setup.disk_bytes_per_s.map(SlowDisk::new).map(Arc::new),
+        disk: setup.disk_bytes_per_s.map(SlowDisk::new),
+        saved: Mutex::default(),
         setup,
     });
     let accepting = Arc::clone(&host);
@@ -75,8 +81,9 @@ impl Host {
                 let check = |logs: &[Arc<Log>]| -> Result<u64> {
                     logs.iter().map(|log| log.check(Pool { seed })).sum()
                 };
-                let sums = in_parallel(logs.chunks(logs.len() / 4 + 1), check)?;
-                sums.iter().sum::<u64>().into()
+                in_parallel(logs.chunks(logs.len() / 4 + 1), check)?;
+                let mut saved = self.saved.lock().expect("no holder panics");
+                saved.drain().map(|(_, length)| length).sum::<u64>().into()
             }
         })
     }
@@ -103,11 +110,18 @@ impl Host {
     }
 
     fn send(&self, flow: Flow) -> Result<()> {
+        let name = fastrand::u64(..);
+        (0..RETRIES).fold(self.try_to_send(name, flow), |sent, _| {
+            sent.or_else(|_| self.try_to_send(name, flow))
+        })
+    }
+
+    fn try_to_send(&self, name: u64, flow: Flow) -> Result<()> {
         let idle = &self.idle[usize::from(flow.to)];
         let ready = idle.lock().expect("no holder panics").pop();
         let mut stream = ready.map_or_else(|| self.connect(flow.to), Ok)?;
         stream.write_all(
-            [flow.offset, flow.length]
+            [name, flow.offset, flow.length]
                 .map(u64::to_be_bytes)
                 .as_flattened(),
         )?;
@@ -144,7 +158,7 @@ impl Host {
         idle.lock().expect("no holder panics").push(stream);
     }
 
-    fn accept(&self, listener: &TcpListener) -> io::Result<std::convert::Infallible> {
+    fn accept(self: &Arc<Self>, listener: &TcpListener) -> io::Result<std::convert::Infallible> {
         loop {
             let (stream, _) = listener.accept()?;
             let mut logs = self.logs.lock().expect("no holder panics");
@@ -153,23 +167,23 @@ impl Host {
             let log = log.map(Arc::new);
             logs.extend(log.clone());
             // On an error the connection closes, and the flow's sender reports it.
-            let disk = self.disk.clone();
-            std::thread::spawn(move || receive(stream, log.as_deref(), disk.as_deref()));
+            let host = Arc::clone(self);
+            std::thread::spawn(move || receive(&host, stream, log.as_deref()));
         }
     }
 }
 
-fn receive(mut stream: TcpStream, log: Option<&Log>, disk: Option<&SlowDisk>) -> io::Result<()> {
+fn receive(host: &Host, mut stream: TcpStream, log: Option<&Log>) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let mut buffer = vec![0; RECEIVE_BYTES];
     loop {
-        let mut header = [[0; 8]; 2];
+        let mut header = [[0; 8]; 3];
         stream.read_exact(header.as_flattened_mut())?;
-        let [offset, length] = header.map(u64::from_be_bytes);
+        let [name, offset, length] = header.map(u64::from_be_bytes);
         for done in (0..length).step_by(RECEIVE_BYTES) {
             let piece = &mut buffer[..RECEIVE_BYTES.min((length - done) as usize)];
             stream.read_exact(piece)?;
-            match (log, disk) {
+            match (log, &host.disk) {
                 (None, _) => {}
                 (Some(log), None) => log.append(piece)?,
                 (Some(log), Some(disk)) => (piece.chunks(SlowDisk::TURN_BYTES))
@@ -177,6 +191,7 @@ fn receive(mut stream: TcpStream, log: Option<&Log>, disk: Option<&SlowDisk>) ->
             }
         }
         (log.iter()).try_for_each(|log| log.finish_flow(offset, length))?;
+        (host.saved.lock().expect("no holder panics")).insert(name, length);
         stream.write_all(&[0])?;
     }
 }
