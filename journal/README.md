@@ -26,6 +26,10 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [versions.md](versions.md) | Releases and keys that change one host at a time |
 | | [engine-threads.md](engine-threads.md) | The daemon's threads and bottlenecks |
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
+| | [store-threads.md](store-threads.md) | No late thread of the store holds up the rest; what tmpfs costs |
+| | [several-disks.md](several-disks.md) | Homes for flows, a journal on every disk, and no boot after a failed write |
+| | [disk-credit.md](disk-credit.md) | Credit at the disks' own rate |
+| | [store-space.md](store-space.md) | Space as the file system has it, and compaction |
 | | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
 | | [room.md](room.md) | Who gets disk space, and what a host does when its disk fails |
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |

@@ -1,5 +1,8 @@
 # The store's layout
 
+The order of indexing, the backlog and the answer to a failed write have since changed: see [store-threads.md](store-threads.md)
+and [several-disks.md](several-disks.md).
+
 ## The problem
 
 A stage waits for three or four syncs in a row: its admission, its last bytes and its verdict. The

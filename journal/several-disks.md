@@ -1,0 +1,67 @@
+# Several disks
+
+## The problem
+
+One disk does not take 25 Gbps, and hosts have several. A slow one must get less, and a dead one must cost only its own flows, with no restart.
+The store had one directory, one queue, and one answer to a failed write: boot the host anew.
+
+## Where a flow's bytes go
+
+| Option | Against it |
+|---|---|
+| Each flow on one disk | The link serves one flow at a time when it can, so three of four disks would idle. To avoid that, credit would have to know each flow's disk. |
+| Each frame on any free disk | Fastest, and needs no estimate. But a dead disk then takes a part of nearly every flow. |
+| A home for each flow, and any free disk takes what the home is too busy for | Chosen. |
+
+Only the last was built, in `04b9550`. While the disks keep up, a flow stays on one. While they are the limit, large flows are spread over all, and
+a death then costs each of those flows whole, because a refetch is of a whole flow. To fetch only the lost ranges would mend that, and was not built.
+
+Taking work when free gives a slow disk its fair part, but a stage then waits for that disk's one write. So a disk under a quarter of the fastest
+takes a batch only once the batch has waited as long as that write would last, and one sample in 5 s.
+
+## Where the journal goes
+
+With one journal, its disk's death loses every flow's index. Moving it on failure is easy, since all of it is in memory, but does not help if the disk dies
+with the power. Syncing every copy makes each record wait for the slowest. So every disk has a copy, one is synced, and the rest follow within a second.
+After 3 ms the next is tried too, and leads from then on, which covers a slow disk, a hung one and a late thread alike. A start that lacks the latest
+copy is a start from a disk one second old, which the protocol already allows.
+
+Copies are compared by a count that leaps at each start, and not by a clock. A random lineage keeps one store's journal from
+claiming another's segments, which it would then remove.
+
+## No boot after a failed write
+
+A load stays in memory until it is synced, so it can go to another disk. The same works with one disk, once a trial write succeeds. That made the
+engine's second boot needless, and it is gone. Reads now go on through any failure to write, also from a read-only disk. A host that cannot
+write its journal used to fall silent. It now fails its coflows with the cause, as one whose writes hang always did.
+
+## How much a disk is given
+
+A sync waits behind whatever its disk has been given, and frames of 2 MiB are 34 ms of a disk at 62 MB/s. A load is now a millisecond of a writer.
+That alone would shrink without end on a device with a fixed delay, so it is also at least twelve of the disk's quicker syncs. The very quickest was a bad guide on ext4,
+because it had shared another file's commit: loads were 2 to 3 MiB where they are now 6, at 0.5 to 0.6 CPU-s/GB against 0.4 to 0.5.
+
+On slow-disk, where writes are copies, two writers were too few. Mean stage time in ms, on two machines, in turn:
+
+| Writers | First | Second |
+|---|---|---|
+| 2 | 67, 67 | 73, 68, 69 |
+| 3 | 60, 60 | 66, 64, 61 |
+| **4** | 60, 60 | 62, 61 |
+
+One more run with two is left out: its machine had two thirds of its time stolen.
+
+## Figures
+
+Real daemons at `55cf6b0`, on 8 cores and loopback. Four clients keep coflows of 1, 3 or 12 flows going from three hosts to one with four directories on tmpfs,
+each held to a quarter of the link by `faults/slow`. A tenth of the coflows are kept and read back. No coflow failed, and no byte was wrong.
+The share is of the disks' summed rate over 8 s, and counts only the bytes of complete coflows. Seeds 4, 5 and 6.
+
+| Disks | 8 Gbps | 1 Gbps |
+|---|---|---|
+| All alike | 97, 97, 98% | 98, 98, 98% |
+| One at a tenth of its rate | 99, 99, 99% | 98, 98, 97% |
+| One fails all reads and writes after 4 s: of what is left, from then on | 95, 89, 89% | 83, 86, 90% |
+| All alike, with one flow at a time | 90, 90, 88% | 88, 87, 87% |
+
+One flow at a time leaves the disks idle between coflows. The store was not run on four real devices.
