@@ -378,6 +378,14 @@ impl Term {
         {
             return false;
         }
+        // Nor for a host that has left, which a keeper with the old list may have named.
+        if self
+            .proposer
+            .keepers()
+            .any(|keeper| !cx.placement().contains(keeper))
+        {
+            return false;
+        }
         self.waiting = Some(Wait {
             since,
             repeated_at: cx.now(),
