@@ -510,6 +510,13 @@ mod tests {
         }
     }
 
+    /// A host with an empty disk starts a term during a removal, after a power cut.
+    #[test]
+    fn a_term_does_not_wait_for_a_removed_keeper() {
+        let (workload, options) = small_case(7_000_293);
+        assert_eq!(run(&workload, &options, false).violations, []);
+    }
+
     #[test]
     fn a_slow_disk_is_a_wait_though_no_link_is_busy() {
         let text = r#"{"hosts": 6, "link_gbps": 0.1}

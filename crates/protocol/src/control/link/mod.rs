@@ -254,8 +254,9 @@ impl Link {
         }
         let peer = self.peers.get_mut(&from)?;
         // A late datagram from before a restart looks like another restart. Heed it only if the
-        // boot that we took for the newer one has gone quiet.
-        if boot == peer.former_boot && peer.idle < 2 {
+        // boot that we took for the newer one has gone quiet. This host's own strain must not
+        // draw that out, since the late datagram may be the one that was taken for newer.
+        if boot == peer.former_boot && now < peer.excused_until + 2 * self.tick {
             return None;
         }
         peer.idle = 0;
@@ -482,4 +483,21 @@ impl Link {
         let ack_at = peer.ack_at.filter(|_| !peer.listed);
         self.timers.set(host, super::earlier(ack_at, peer.retry_at));
     }
+}
+
+#[test]
+fn a_late_datagram_from_an_earlier_boot_shuts_out_the_present_one_only_briefly() {
+    use crate::SECOND;
+    let link = |boot| Link::new(0, boot, 1 << 30, 1_200, 60 * SECOND);
+    let first_datagram = |boot: u32| {
+        let mut sender = link(boot);
+        sender.send(0, 0, b"message");
+        sender.poll_transmit(0, &Clock::new(0, 0)).unwrap().1
+    };
+    let (earlier, present, mut receiver) = (first_datagram(1), first_datagram(2), link(3));
+    receiver.receive(0, 1, &present);
+    receiver.receive(0, 1, &earlier);
+    // No tick passes, as under strain.
+    let heard = [SECOND / 2, 2 * SECOND].map(|now| receiver.receive(now, 1, &present).is_some());
+    assert_eq!(heard, [false, true]);
 }
