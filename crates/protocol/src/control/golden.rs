@@ -151,6 +151,7 @@ fn votes() -> [(&'static str, String); 2] {
         opened: TALLY.plus(TALLY),
         content: Some(58.into()),
         reopened: true,
+        opened_again: false,
         bytes_saved: 59,
         sending: true,
         holdup: Some(Holdup::Silent),

@@ -286,6 +286,8 @@ pub struct Report {
     pub content: Option<Digest>,
     /// It has had a flow from a source that was opened twice.
     pub reopened: bool,
+    /// Its receivers may have had flows from an earlier opening of one of its sources.
+    pub opened_again: bool,
     pub bytes_saved: u64,
     /// It has flows left to send.
     pub sending: bool,

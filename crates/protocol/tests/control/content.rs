@@ -574,3 +574,41 @@ fn a_source_that_changes_after_it_was_proven_is_not_fetched_for_ever() {
         matches!(cluster.take_reply(request), Some(Response::Error(error)) if error.code == Code::DataLost)
     );
 }
+
+/// With host 2 silent, the new steward cannot compare host 1's new tally with the receiver's.
+#[test]
+fn a_source_that_changed_just_before_a_verdict_without_one_sender_proves_nothing() {
+    let mut cluster = Cluster::new(8);
+    let (id, batch) = (cluster.id(), shuffle(&[1, 2], &[3]));
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(2 * SECOND);
+    cluster.kill(2);
+    cluster.network.cuts.extend([(1, 3), (3, 1)]);
+    cluster.files.insert("data-1".into(), Some(9));
+    cluster.replace(1);
+    cluster.boot(0);
+    cluster.ok(5, id, Call::Seal);
+    let verdict = cluster.ok(5, id, Call::Wait).verdict;
+    assert_eq!(verdict, Some(Verdict::Complete));
+    cluster.network.cuts.clear();
+    cluster.boot(2);
+    cluster.replace(3);
+    assert_eq!(cluster.refusal(3, id, locate(0, 0)).code, Code::DataLost);
+}
+
+#[test]
+fn a_source_that_was_opened_once_proves_its_flows_though_another_sender_is_dead() {
+    let mut cluster = Cluster::new(8);
+    let (id, batch) = (cluster.id(), shuffle(&[1, 2], &[3]));
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(2 * SECOND);
+    cluster.kill(2);
+    cluster.boot(0);
+    cluster.ok(5, id, Call::Seal);
+    cluster.ok(5, id, Call::Wait);
+    cluster.replace(3);
+    let read = cluster.call(3, id, locate(0, 0));
+    assert!(matches!(read, Response::Located { .. }), "{read:?}");
+}

@@ -38,6 +38,8 @@ pub struct Sources {
     /// How many have flows to send, and how many the driver is opening for a second time.
     busy: u32,
     reopening: u32,
+    /// Receivers may have had flows from an earlier opening of some source.
+    pub opened_again: bool,
     complete: bool,
     /// What the verdict says that `opened` summed to.
     recorded: Option<u32>,
@@ -58,6 +60,7 @@ impl Sources {
             opened: Tally::default(),
             busy: 0,
             reopening: 0,
+            opened_again: false,
             complete: false,
             recorded: None,
             shaken: None,
@@ -230,6 +233,7 @@ impl Sources {
             return Ok(());
         };
         let (before, parts) = (source.before, source.parts());
+        self.opened_again |= source.again;
         let doubt = |error: &Error| error.code == Code::SourceChanged;
         if !source.is_opening() && result.as_ref().is_err_and(doubt) {
             self.with(first, |source| source.withdraw(cx, tokens, net));

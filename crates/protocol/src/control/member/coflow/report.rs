@@ -25,6 +25,7 @@ impl Member {
             opened: self.sources.opened(),
             content: self.content_sum(),
             reopened: self.content.reopened,
+            opened_again: self.sources.opened_again,
             bytes_saved: self.room.saved.max(net.saved_bytes(self.ticket)),
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),

@@ -69,6 +69,7 @@ struct MemberView {
     opened: Tally,
     content: Option<Digest>,
     reopened: bool,
+    opened_again: bool,
     /// A reroute has given it sources.
     stands_in: bool,
     /// For a status. Unlike `saved`, it stands until the next report.
@@ -405,7 +406,7 @@ impl Crew {
             bytes: report.bytes_saved,
         };
         (member.holdup, member.content) = (report.holdup, report.content);
-        member.reopened = report.reopened;
+        (member.reopened, member.opened_again) = (report.reopened, report.opened_again);
         if report.serial >= member.busy_serial {
             member.sending = report.sending;
         }

@@ -69,6 +69,7 @@ impl Crew {
     }
 
     /// What each sender sent. For one silent sender, that is what the others leave unexplained.
+    /// But then no tallies were compared, so one from a second opening may be of other bytes.
     pub fn sources(&self) -> Vec<(HostId, u32)> {
         let heard = self
             .members
@@ -81,9 +82,12 @@ impl Crew {
             .map(|member| member.saved)
             .sum::<Tally>()
             .minus(heard.sum());
+        let doubted =
+            |member: &MemberView| rest.flows > 0 && member.has_opened() && member.opened_again;
+        let explained = !self.members.iter().any(doubted);
         let sum = |member: &MemberView| match member.has_opened() {
-            true => Some((member.host, member.opened.sum)),
-            false => (member.sends == rest.flows).then_some((member.host, rest.sum)),
+            true => (!doubted(member)).then_some((member.host, member.opened.sum)),
+            false => (explained && member.sends == rest.flows).then_some((member.host, rest.sum)),
         };
         self.members
             .iter()
