@@ -38,15 +38,22 @@ class Scene:
     policy: str = "fifo-tiers"
     # The share of its usual size that the large stage has.
     part: float = 1.0
+    # Two racks of four, whose links to the core are as fast as one host's.
+    racks: bool = False
 
 
 DOWNLINK = [[(2, 1)], [(3, 1)]]
 UPLINK = [[(0, 2)], [(0, 3)]]
+ACROSS: Routes = [(0, 4)]
+CORE = [[(1, 5)], [(2, 6)]]
 SCENES = [
     Scene("alone", ONE, []),
     Scene("mesh alone", MESH, []),
     Scene("two small clients, fair", ONE, DOWNLINK, 10, policy="fair"),
     Scene("two small clients", ONE, DOWNLINK, 10),
+    Scene("core, fair", ACROSS, CORE, 10, policy="fair", racks=True),
+    Scene("core", ACROSS, CORE, 10, racks=True),
+    Scene("urgent on the core", ACROSS, CORE, 10, priority=1, racks=True),
     Scene("1:1 on a downlink", ONE, 4 * DOWNLINK, weights=(1, 1)),
     Scene("1:1 on an uplink", ONE, 4 * UPLINK, weights=(1, 1)),
     Scene("1:1 in a mesh", MESH, 8 * [MESH], weights=(1, 1)),
@@ -64,7 +71,7 @@ SCENES = [
 
 @contextmanager
 def cluster(plan: argparse.Namespace, scene: Scene) -> Iterator[list[Path]]:
-    """Gives the sockets of four hosts."""
+    """Gives the hosts' sockets."""
     command = [plan.tagflow, "cluster", "--name", f"contend-{os.getpid()}"]
     weights = [f", weight = {weight}" for weight in scene.weights or ()] or ["", ""]
     tenants = ", ".join(
@@ -73,9 +80,11 @@ def cluster(plan: argparse.Namespace, scene: Scene) -> Iterator[list[Path]]:
     )
     options = [f"--link-gbps={plan.gbps}", f"--policy={scene.policy}"]
     options += [f"--root={plan.pool.parent}", f"--set=tenants=[{tenants}]"]
+    options += ["--hosts=8", "--rack-hosts=4"] if scene.racks else []
     subprocess.check_output([*command, "start", *options])
     try:
-        asks = ([*command, "socket", str(host)] for host in range(4))
+        hosts = range(8 if scene.racks else 4)
+        asks = ([*command, "socket", str(host)] for host in hosts)
         yield [Path(subprocess.check_output(ask, text=True).strip()) for ask in asks]
     finally:
         subprocess.check_output([*command, "stop"])
@@ -129,6 +138,7 @@ def main() -> None:
     parser.add_argument("--tagflow", default="target/release/tagflow")
     parser.add_argument("--gbps", type=float, default=0.1, help="each link (0.1)")
     parser.add_argument("--runs", type=int, default=3, help="of each scene (3)")
+    parser.add_argument("--only", default="", help="text in the names of the scenes")
     plan = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         # A token may send only what every user can read.
@@ -136,7 +146,7 @@ def main() -> None:
         # Two seconds of a link.
         plan.pool = Path(folder).resolve() / "pool"
         plan.pool.write_bytes(os.urandom(int(plan.gbps * 250e6)))
-        for scene in SCENES:
+        for scene in (scene for scene in SCENES if plan.only in scene.name):
             with cluster(plan, scene) as sockets:
                 times = sorted(run(plan, scene, sockets) for _ in range(plan.runs))
             print(f"{scene.name:24}", *(f"{took:7.3f} s" for took in times), flush=True)
