@@ -127,12 +127,22 @@ impl Coflows {
             ends,
         };
         self.update(place.slot, |progress| progress.advance(host, side, step));
-        let queue = match side {
+        for slot in self.queue_mut(side).carried(place.slot, bytes) {
+            self.update(slot, Progress::fall_overdue);
+        }
+    }
+
+    /// Counts bytes that a coflow would have moved on `side`, had the rack's link been shared equally.
+    pub fn pass_over(&mut self, side: Side, slot: Slot, bytes: u64) {
+        for slot in self.queue_mut(side).pass_over(slot, bytes) {
+            self.update(slot, Progress::fall_overdue);
+        }
+    }
+
+    fn queue_mut(&mut self, side: Side) -> &mut Queue {
+        match side {
             Side::Sends => &mut self.uplink,
             Side::Receives => &mut self.downlink,
-        };
-        for slot in queue.carried(place.slot, bytes) {
-            self.update(slot, Progress::fall_overdue);
         }
     }
 

@@ -494,7 +494,9 @@ impl Transport {
             ..
         } = self;
         common.coflows.catch_up(now);
-        sender.stirred |= common.rack.poll(now, &mut common.outbox);
+        sender.stirred |= common
+            .rack
+            .poll(now, &mut common.outbox, &mut common.coflows);
         receiver.make_grants(now, common);
         sender.make_offers(now, common);
         let (to, bytes) = common.outbox.pop()?;

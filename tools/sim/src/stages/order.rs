@@ -170,6 +170,32 @@ fn a_tenant_or_a_priority_lets_a_large_stage_keep_half_of_its_links_or_all() {
 }
 
 #[test]
+fn small_stages_on_other_hosts_cannot_keep_a_large_one_off_a_shared_core() {
+    let small = |number: u16| {
+        let mut stage = mesh(1, f64::from(number) * 600.0, 600);
+        let host = 1 + number % 7;
+        (stage.senders[0].host, stage.receivers[0].host) = (host, 8 + host);
+        stage
+    };
+    // The small ones alone fill the core for 30 s.
+    let stages = [mesh(1, 0.0, 1000)].into_iter().chain((0..50).map(small));
+    let workload = Workload {
+        hosts: 16,
+        link_gbps: 0.1,
+        stages: stages.collect(),
+    };
+    let options = Options {
+        racks: Some(Racks {
+            hosts_per_rack: 8,
+            oversubscription: 8.0,
+        }),
+        ..Options::default()
+    };
+    let large = run(&workload, &options).stages[0].completion_ms;
+    assert!(large < 12_500.0, "{large} ms");
+}
+
+#[test]
 fn pilots_tell_two_undeclared_stages_apart_early() {
     let stages = [mesh(8, 0.0, 1500), mesh(8, 0.0, 1000)].map(undeclared);
     // Served by bytes moved alone, they would share the links until the smaller ends at 2,000 ms.

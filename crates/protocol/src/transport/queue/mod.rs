@@ -338,6 +338,19 @@ impl Queue {
         std::iter::from_fn(|| lineup.as_mut()?.pop_overdue()).collect()
     }
 
+    /// Adds to one coflow's fair share, and returns the coflows that are then overdue.
+    pub fn pass_over(&mut self, slot: Slot, bytes: u64) -> Vec<Slot> {
+        let backlog = self.backlogs.get_mut(slot).and_then(Option::as_mut);
+        let Some(backlog) = backlog.filter(|backlog| backlog.is_busy()) else {
+            return Vec::new();
+        };
+        let old = backlog.due();
+        backlog.fair_share += bytes as i64;
+        let lineup = self.classes.get(backlog.rank.class);
+        lineup.set_due(slot, old, backlog.due());
+        std::iter::from_fn(|| lineup.pop_overdue()).collect()
+    }
+
     /// Charges a flow for link time, which moves it back under the policies that share.
     pub fn charge(&mut self, place: &mut Place, bytes: u64) {
         let start = match self.policy {

@@ -191,6 +191,12 @@ impl Crossing {
         (!(is_idle && told_idle)).then_some(own)
     }
 
+    /// What equal shares would have given this host's coflows in the last round, beyond what they had.
+    pub fn shortfalls(&self) -> impl Iterator<Item = (Slot, Rate)> {
+        let wants = self.mates.values().flat_map(|mate| &mate.1.wants);
+        self.shares.shortfalls(self.last_moved, wants.flatten())
+    }
+
     /// Moves the limit by what the whole rack has moved and lost.
     fn judge(&mut self, now: Nanos, own: &Usage) {
         let all = || self.mates.values().map(|mate| &mate.1).chain([own]);

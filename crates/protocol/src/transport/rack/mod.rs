@@ -14,6 +14,7 @@ pub(super) use self::capacity::Capacity;
 use self::crossing::Crossing;
 pub(super) use self::crossing::{MOST_WANTS, Usage};
 pub(super) use self::shares::Want;
+use super::coflows::Coflows;
 use super::config::Config;
 use super::progress::Side;
 use super::wire::{Frame, Outbox};
@@ -95,13 +96,17 @@ impl Rack {
     }
 
     /// Ends a round if one is due, and says whether it did.
-    pub fn poll(&mut self, now: Nanos, outbox: &mut Outbox) -> bool {
+    pub fn poll(&mut self, now: Nanos, outbox: &mut Outbox, coflows: &mut Coflows) -> bool {
         if self.deadline().is_none_or(|at| now < at) {
             return false;
         }
         let took = now - std::mem::replace(&mut self.round_began, now);
         let frames = [Side::Sends, Side::Receives].map(|side| {
-            let usage = self.links[side as usize].end_round(now, took)?;
+            let link = &mut self.links[side as usize];
+            let usage = link.end_round(now, took)?;
+            for (slot, rate) in link.shortfalls() {
+                coflows.pass_over(side, slot, (rate * took as f32) as u64);
+            }
             Some(Frame::Usage(side, usage))
         });
         for &mate in &self.mates {

@@ -189,6 +189,26 @@ impl Shares {
         })
     }
 
+    /// For each coflow that the limit held back, the rate that this host would have had beyond its
+    /// own, if the link's `moved` had gone equally to the coflows, and then to their hosts.
+    pub fn shortfalls<'a>(
+        &self,
+        moved: Rate,
+        others: impl Iterator<Item = &'a Want>,
+    ) -> impl Iterator<Item = (Slot, Rate)> {
+        let own = self.all.iter().filter(|share| share.idle_rounds == 0);
+        let names = own.map(|share| share.claim.name);
+        let mut names = Vec::from_iter(names.chain(others.map(|want| want.name)));
+        names.sort_unstable();
+        let each = moved / names.chunk_by(u16::eq).count() as f32;
+        let held_back = self.all.iter().filter(|share| share.held_back);
+        held_back.map(move |share| {
+            let hosts = names.iter().filter(|&&name| name == share.claim.name);
+            let fair = (each / hosts.count() as f32).min(self.link);
+            (share.claim.slot, (fair - share.used).max(0.0))
+        })
+    }
+
     /// Works out what each share is allowed of `limit`, beside what `others` want.
     pub fn divide<'a>(
         &mut self,
