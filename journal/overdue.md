@@ -55,6 +55,13 @@ was no spare bit: the marks' count and halvings now share 11 bits in place of 12
 A plain bit has a trap. A coflow of unknown size starts as 1 ms, is overdue after any wait, and would then keep the privilege
 when it proves to be a giant. Understating a size would do the same on purpose. So the bit belongs to the size at which it was earned, and lapses when that grows.
 
+## A shared core
+
+Once rack-mates kept the order on their link to the core, the same starvation came back there. With the small stages on other hosts, the large one's own links were idle and counted nothing:
+it took 41 s on real daemons, against 5 under `fair`. Now each host that the rack's limit holds back credits the coflow, in each round, with what the rack moved over the coflows
+that want the link and over that coflow's hosts, less what it had. It takes 14 to 16 s. Reports name only four coflows for each host, so we feared that crowded racks would count too few and promote too soon. On
+hall in racks of 40 at 4:1 the mean did not move.
+
 ## What is left
 
 The goal was that no stage takes over twice its time under fair sharing. On the trace none does, and on fleet one of 5,009 (2.45 times). On rack 16 stages of 11,916 do, and 13 without this rule. All but three take under 60 ms,

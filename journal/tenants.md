@@ -40,6 +40,9 @@ Coarse steps gained as much as four times the lead.
 A tenant's lead outlives its coflows on the link, until the others catch up. Otherwise a client that sends one small stage at a time would start
 afresh with each.
 
+Weights stop at hosts' own links. Rack-mates' reports carry ranks and no tenants, so two tenants that meet only on a rack's link to the core are served by rank.
+Sharing that link needs the tenant and its weight in each report, and a division by weight before the one by rank. It is not built.
+
 ## The default
 
 Shares cost the mean 9 to 27% with two tenants, and 66 to 78% with sixteen ([figures](../docs/performance/order.md#tenants)). With a tenant for each stage, this is
