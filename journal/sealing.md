@@ -49,6 +49,15 @@ Messages are capped at 1,200 bytes, so they pass on any path and need no reassem
 network namespaces with MTUs of 1500 and 1280 on both ends, and with 9000 facing 1500, where the
 loss is silent: 300 MB arrived intact each time, and the daemon named the limit.
 
+**Two libraries.** AWS-LC has AES-GCM for AVX-512 and for 128-bit AES-NI, and nothing between. On Zen 3 that was 24% of the data
+threads' time. ring has code for 256-bit VAES: with it, encrypting and decrypting came to 8.7% of the daemon's samples on Zen 3, plus
+6% for the copies that its in-place calls need. Decrypting in the receive buffer, with a shift, removed one of those. A run with
+and without ring on one machine was not made.
+
+**Gaps, not bits.** The replay window was a ring of at most 8,128 bits, which is 3.9 ms at 25 Gbps and MTU 1500. A ring for 20 ms
+would take 5 kB for each of 4,000 peers. A list of the missing ranges covers 100 ms, and is empty on a path that loses nothing. One
+hold of its lock serves a whole run of datagrams.
+
 ## Fuzzing
 
 `crates/protocol/tests/control/fuzz.rs` mutates the datagrams of a live coflow, so that they reach state that

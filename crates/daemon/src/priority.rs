@@ -156,6 +156,11 @@ pub(crate) fn cpu_time() -> Nanos {
 /// slice. With `alone`, the threads that it starts do not inherit that. Only a privileged thread
 /// may take `alone` back.
 pub fn schedule(priority: Option<u32>, alone: bool) -> io::Result<()> {
+    schedule_with(priority, alone, SLICE)
+}
+
+/// The same, with this `slice` for an ordinary thread.
+pub fn schedule_with(priority: Option<u32>, alone: bool, slice: Nanos) -> io::Result<()> {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: priority.map_or(libc::SCHED_OTHER, |_| libc::SCHED_RR) as u32,
@@ -166,7 +171,7 @@ pub fn schedule(priority: Option<u32>, alone: bool) -> io::Result<()> {
         },
         sched_nice: rustix::process::getpriority_process(None)?,
         sched_priority: priority.unwrap_or(0),
-        sched_runtime: priority.map_or(SLICE, |_| 0),
+        sched_runtime: priority.map_or(slice, |_| 0),
         sched_deadline: 0,
         sched_period: 0,
     };

@@ -214,7 +214,7 @@ impl Driver {
             let worker = Worker {
                 hub: hub.clone(),
                 number,
-                yields: realtime,
+                realtime,
                 patience: self.timing.patience,
                 reader: Reader::new(sockets, &outside.keyring),
                 shipper: Shipper::new(sockets, roots, Wait::Never),

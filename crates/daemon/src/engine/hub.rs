@@ -134,6 +134,19 @@ impl Hub {
         self.release_with(now, state, |_| ());
     }
 
+    /// The same for a thread that may be no worker, and so has to get one for all but the timers.
+    /// Returns when the next of those is due.
+    pub fn release_aside(&self, now: Nanos, state: MutexGuard<State>) -> Option<Nanos> {
+        let (mut timer, mut unattended) = (None, false);
+        self.release_with(now, state, |rota| {
+            (timer, unattended) = (rota.outlook.timer, rota.is_unattended(now, false));
+        });
+        if unattended {
+            self.outside.mailer.bell.ring();
+        }
+        timer
+    }
+
     /// The same, with more to tell the rota first.
     pub fn release_with(
         &self,
@@ -288,7 +301,7 @@ impl Hub {
                 let (host, bytes) = (self.outside.host, shipper.last_read());
                 let ends = (&self.store, &mut state.transport);
                 let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
-                self.release(now, state);
+                self.release_aside(now, state);
                 drop(fill);
             }
             Shipped::Failed(error) => self.outside.mailer.send(Mail::Unreadable {

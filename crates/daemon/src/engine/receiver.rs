@@ -52,19 +52,13 @@ impl Receiver {
         let hub = &*self.hub;
         let (mut state, now) = (hub.lock(), clock::now());
         let (fills, _) = hub.take_news(now, &mut state, &mut self.reader.batch);
-        let (mut timer, mut unattended) = (None, false);
-        hub.release_with(now, state, |rota| {
-            (timer, unattended) = (rota.outlook.timer, rota.is_unattended(now, false));
-        });
-        if unattended {
-            hub.outside.mailer.bell.ring();
-        }
+        let timer = hub.release_aside(now, state);
         drop(fills);
         // A timer that could not fire waits for messages to be read, which is for a worker.
-        timer.filter(|&at| at > now).or_else(|| {
-            timer.inspect(|_| hub.outside.mailer.bell.ring());
-            None
-        })
+        if timer.is_some_and(|at| at <= now) {
+            hub.outside.mailer.bell.ring();
+        }
+        timer.filter(|&at| at > now)
     }
 
     fn sleep(&mut self, received_at: &mut Option<Nanos>, timer: &mut Option<Nanos>) {

@@ -3,7 +3,7 @@
 //! | The link | Who looks next | Who stands in |
 //! |---|---|---|
 //! | Sends bulk data | Nobody watches. Workers wake one by one, a tick apart | The next in turn |
-//! | Does less | The worker that last had work watches the sockets and the bell | One naps, and looks after `patience` |
+//! | Does less | The worker that last had work watches the messages and the bell | One naps, and looks after `patience` |
 //! | Is quiet | The same | A second one watches, or none while no flow moves on a slow link |
 //!
 //! See `journal/workers.md`.
@@ -135,7 +135,7 @@ impl<T> Rota<T> {
         self.polling_until = now + LINGER_TICKS * self.timing.tick;
     }
 
-    fn is_polling(&self, now: Nanos) -> bool {
+    pub fn is_polling(&self, now: Nanos) -> bool {
         now < self.polling_until
     }
 
@@ -211,5 +211,87 @@ impl<T> Rota<T> {
         };
         self.seats[worker] = Seat::Asleep(sleep);
         sleep
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Nanos = 100;
+    const PATIENCE: Nanos = 400;
+    const NEVER: Nanos = Nanos::MAX;
+
+    /// Five workers, once the host has long been quiet.
+    fn quiet(always_covered: bool) -> (Rota<&'static str>, Vec<Sleep>) {
+        let timing = Timing {
+            tick: TICK,
+            patience: PATIENCE,
+            lined_up: 2,
+            most_active: 3,
+            always_covered,
+        };
+        let mut rota = Rota::new(5, timing);
+        let sleeps = (0..5)
+            .map(|worker| rota.sleep(worker, 1_000, false))
+            .collect();
+        (rota, sleeps)
+    }
+
+    #[test]
+    fn a_quiet_host_sets_no_timer_and_a_fast_link_has_a_second_watcher() {
+        use Sleep::{Rest, Watch};
+        assert_eq!(quiet(false).1, [Watch(NEVER), Rest, Rest, Rest, Rest]);
+        assert_eq!(
+            quiet(true).1,
+            [Watch(NEVER), Watch(NEVER), Rest, Rest, Rest]
+        );
+    }
+
+    #[test]
+    fn a_worker_that_stays_in_its_turn_is_replaced_as_the_watcher() {
+        let (mut rota, _) = quiet(false);
+        rota.outlook.timer = Some(9_000);
+        rota.begin_turn(0, 2_000, None);
+        assert_eq!((rota.call(2_000), rota.call(2_000)), (Some(1), None));
+        assert_eq!(rota.sleep(1, 2_010, false), Sleep::Nap(2_010 + PATIENCE));
+        assert_eq!(rota.sleep(1, 2_010 + PATIENCE, false), Sleep::Watch(9_000));
+    }
+
+    #[test]
+    fn a_timer_whose_watcher_has_lost_its_core_has_a_stand_in() {
+        let (mut rota, _) = quiet(false);
+        rota.outlook.timer = Some(9_000);
+        assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(9_000));
+        assert_eq!(rota.sleep(1, 3_000, false), Sleep::Watch(9_000 + PATIENCE));
+        rota.outlook.control = Some(4_000);
+        assert!(rota.is_unattended(3_000, false), "neither wakes in time");
+    }
+
+    #[test]
+    fn under_bulk_data_turns_are_a_tick_apart_and_a_lost_worker_is_replaced() {
+        let (mut rota, _) = quiet(false);
+        rota.note_bulk(2_000);
+        let sleeps = [0, 1, 2, 3].map(|worker| rota.sleep(worker, 2_000, true));
+        let naps = [2_100, 2_200, 2_300].map(Sleep::Nap);
+        assert_eq!(sleeps, [naps[0], naps[1], naps[2], Sleep::Rest]);
+        // Worker 0 never wakes.
+        for (now, called) in [(2_300, None), (2_100 + PATIENCE, Some(3))] {
+            rota.note_bulk(now);
+            (1..3).for_each(|worker| rota.begin_turn(worker, now, None));
+            assert_eq!(rota.call(now), called);
+        }
+    }
+
+    #[test]
+    fn work_in_hand_is_taken_over_once_and_only_when_overdue() {
+        let (mut rota, _) = quiet(true);
+        rota.begin_turn(0, 2_000, Some("finished"));
+        rota.begin_turn(1, 2_100, Some("held"));
+        rota.put_down(0);
+        let overdue = 2_100 + 2 * PATIENCE;
+        assert_eq!(rota.sleep(0, 2_200, true), Sleep::Watch(overdue));
+        let taken = [overdue - 1, overdue, overdue].map(|now| rota.take_abandoned(now));
+        assert_eq!(taken, [None, Some("held"), None]);
     }
 }

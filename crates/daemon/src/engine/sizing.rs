@@ -30,10 +30,6 @@ pub struct Sizing {
     realtime: bool,
 }
 
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}
-
 impl Sizing {
     /// Without real-time priority there are more threads than the work needs, because only one that
     /// uses little of a busy core gets it promptly.
@@ -51,38 +47,28 @@ impl Sizing {
         let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
         Self {
             lanes,
-            // The others run the control plane, or stand in.
-            workers: knob("WORKERS", if apart { lanes as u64 + 2 } else { 2 }) as usize,
-            data_sockets: if apart {
-                knob("RECEIVERS", lanes as u64) as usize
-            } else {
-                0
+            // Beyond the lanes they run the control plane, stand in, or let the others sleep.
+            workers: match (apart, realtime) {
+                (false, _) => 2,
+                (true, true) => lanes + 2,
+                (true, false) => 2 * lanes,
             },
+            data_sockets: if apart { lanes } else { 0 },
             realtime,
         }
     }
 
     pub fn timing(&self, link: &Link, config: &transport::Config) -> Timing {
         let burst = config.time_of(config.burst_bytes.into());
+        let (lined_up, most_active) = match self.realtime {
+            true => (2, self.lanes.max(2)),
+            false => (self.workers, self.workers),
+        };
         Timing {
-            tick: knob("TICK", burst.clamp(TICKS.0, TICKS.1)),
-            patience: knob("PATIENCE", burst.max(LEAST_PATIENCE)),
-            lined_up: knob(
-                "LINED",
-                if self.realtime {
-                    2
-                } else {
-                    self.workers as u64
-                },
-            ) as usize,
-            most_active: knob(
-                "ACTIVE",
-                if self.realtime {
-                    self.lanes.max(2)
-                } else {
-                    self.workers
-                } as u64,
-            ) as usize,
+            tick: burst.clamp(TICKS.0, TICKS.1),
+            patience: burst.max(LEAST_PATIENCE),
+            lined_up,
+            most_active,
             always_covered: link.gbps > ONE_THREAD_GBPS,
         }
     }

@@ -2,10 +2,13 @@
 
 use std::num::NonZero;
 
-use tagflow_protocol::{Nanos, SECOND};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use crate::priority::{self, schedule};
 
+/// An ordinary thread's time slice. It is under other programs' so that the thread gets a core when
+/// it wakes, and over a turn's length so that it keeps it (`journal/workers.md`).
+const SLICE: Nanos = MILLISECOND;
 /// Memory is returned after a quiet second, if at least this many passes came before it.
 const QUIET: Nanos = SECOND;
 const PASSES_BEFORE_TRIM: u32 = 64;
@@ -18,7 +21,7 @@ pub fn be_prompt(realtime: bool) -> bool {
     let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
     let granted = realtime && schedule(Some(priority::DATA), false).is_ok();
     if !granted {
-        let _ = schedule(None, false);
+        let _ = priority::schedule_with(None, false, SLICE);
     }
     granted
 }

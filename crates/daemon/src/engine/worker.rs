@@ -27,7 +27,7 @@ const KEEP_OPEN: Nanos = SECOND / 10;
 pub struct Worker {
     pub hub: Arc<Hub>,
     pub number: usize,
-    pub yields: bool,
+    pub realtime: bool,
     pub patience: Nanos,
     pub reader: Reader,
     pub shipper: Shipper,
@@ -74,10 +74,13 @@ impl Worker {
             } else {
                 self.patience
             };
-            if more || rota.is_overdue(now) {
+            // An ordinary thread that does not sleep soon loses its core with work in hand.
+            let was_long = now > began + LONG_TURN;
+            let steps_aside = was_long && !self.realtime && rota.is_polling(now);
+            if (more || rota.is_overdue(now)) && !steps_aside {
                 drop(rota);
                 // A real-time thread would otherwise keep its core from others of its priority.
-                if self.yields && now > began + LONG_TURN {
+                if self.realtime && was_long {
                     std::thread::yield_now();
                 }
                 continue;

@@ -7,6 +7,7 @@ mod golden;
 mod network;
 mod order;
 mod paths;
+mod port;
 mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet};
