@@ -40,3 +40,33 @@ of about 200 stages that involved the slow host were told: the finding is made f
 The soak found one wrong answer, in one seed of 50,000. A receiver came back after the verdict with a disk from before the reroute.
 It served the former sender's copy while it still lacked other flows, and so had not compared its sum with the verdict's.
 Such flows are now withheld until it has. A gap remains by reasoning, which no seed has hit: the same old disk, on a host that has its share again but has yet to hear a verdict that its reader knows.
+
+It also found one with no reroute. With a sender silent, a verdict compares no tallies, and yet it recorded the others' as proof. One that
+had lost its disk and opened a changed source could then vouch for it. Now only the tallies of first openings are recorded in that case.
+
+## What it gains
+
+Real daemons at eae1b13, on one machine of 8 cores (AMD EPYC) with links shaped by the kernel. The harness is an adapted copy of the comparison with TCP, and is not in the repository.
+The workload is 16 s of about 480 stages, with three seeds. One host is killed at the peak, and clients give its flows to
+a live host that has the same sources at once, as no real task would.
+
+| | 8 hosts, 1 Gbit/s | The same at 770b50c, cancelling at once | 24 hosts, 0.3 Gbit/s |
+|---|---|---|---|
+| First report of the death | 1.0 to 1.5 s | | 1.1 to 1.4 s |
+| Mean of the stages that involve the host | 0.28, 0.46, 0.30 s | 0.40, 0.72, 0.45 s | 0.93, 1.13, 1.10 s |
+| Of those that arrive within a second of the death | 0.51, 0.96, 0.54 s | 0.70, 1.42, 0.85 s | 1.34, 1.28, 1.09 s |
+| Bytes that live hosts stored twice | None | 578 to 882 MB | None |
+| Bystanders' mean, over that with no fault | 1.08, 1.00, 1.10 | 1.20, 1.20, 1.24 | 1.03, 0.98, 0.99 |
+| Their p99, likewise | 1.18, 1.27, 1.39 | 1.29, 2.07, 2.07 | 1.00, 0.94, 0.99 |
+
+With 8 hosts the others take on an eighth more load, which probably explains the p99. With 24 the machine's cores were full, which may hide a difference.
+A pause of 3 s, taken for a death, failed no stage. Those that involved the host took 0.45 to 0.70 s, and 13 to 37 MB were stored twice.
+
+## Mutations
+
+Of 40 rules broken [one at a time](mutations.md), 17 survived the protocol's control tests; the soak was not run on them. Nine were seen to fail tests that were
+then added. One more has a test that was not tried against it: a new receiver still checks its declared size after a rerun. These remain:
+
+- A host that is behind with its socket is called silent, not slow. Flows whose other ends are busy count against a straggler.
+- A former sender keeps its source open. A member that takes on more in a reroute is not vetted at once.
+- A member's own fault does not replace its blame of a peer. A restarted member forgets that its share may be a replay (two rules).
