@@ -17,7 +17,8 @@ Only the last was built, in `04b9550`. While the disks keep up, a flow stays on 
 a death then costs each of those flows whole, because a refetch is of a whole flow. To fetch only the lost ranges would mend that, and was not built.
 
 Taking work when free gives a slow disk its fair part, but a stage then waits for that disk's one write. So a disk under a quarter of the fastest
-takes a batch only once the batch has waited as long as that write would last, and one sample in 5 s.
+takes a batch only once the batch has waited as long as that write would last, and a sample after 50 such writes' time, or 5 s. With
+samples only every 5 s, as in the runs below, one late thread could mark a good disk slow for that long.
 
 ## Where the journal goes
 

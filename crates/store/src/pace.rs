@@ -24,6 +24,8 @@ const BRIEF_WRITE: Duration = Duration::from_millis(3);
 
 /// A disk that has not been timed for this long may have become fast.
 const STALE: Duration = Duration::from_secs(5);
+/// One that only seemed slow, through a late thread, can show so after this many loads' time.
+const LOADS_PER_SAMPLE: f64 = 50.0;
 
 /// How long a load took.
 #[derive(Clone, Copy)]
@@ -62,7 +64,8 @@ impl Pace {
         // The time of a short write is mostly the device's delay.
         if timing.bytes >= LEAST_LOAD_BYTES / 2 {
             // A geometric mean, so that one late thread counts for little.
-            let weight = if self.is_stale(now) { 1.0 } else { 0.25 };
+            let afresh = self.is_stale(now) || (self.wants_sample(now) && shown > 4.0 * self.rate);
+            let weight = if afresh { 1.0 } else { 0.25 };
             self.rate *= (shown / self.rate).powf(weight);
             self.timed = Some(now);
         }
@@ -94,7 +97,12 @@ impl Pace {
         self.timed.map(|_| self.rate * self.writers() as f64)
     }
 
-    pub fn is_stale(&self, now: Instant) -> bool {
+    pub fn wants_sample(&self, now: Instant) -> bool {
+        let pause = LOADS_PER_SAMPLE * self.load_bytes() as f64 / self.rate;
+        self.is_stale(now) || (self.timed).is_some_and(|at| (now - at).as_secs_f64() > pause)
+    }
+
+    fn is_stale(&self, now: Instant) -> bool {
         self.timed.is_none_or(|timed| now > timed + STALE)
     }
 }
@@ -111,6 +119,17 @@ mod tests {
             pace.learn(Instant::now(), Timing { bytes, write, sync });
         }
         pace.load_bytes()
+    }
+
+    #[test]
+    fn one_late_write_does_not_mark_a_disk_slow_for_long() {
+        let (mut pace, start, ms) = (Pace::new(false), Instant::now(), Duration::from_millis);
+        let (bytes, sync) = (LEAST_LOAD_BYTES, Duration::ZERO);
+        let timing = |write| Timing { bytes, write, sync };
+        pace.learn(start, timing(ms(10)));
+        assert!(!pace.wants_sample(start + ms(400)) && pace.wants_sample(start + ms(600)));
+        pace.learn(start + ms(600), timing(ms(1)));
+        assert!(pace.rate().unwrap() > 250e6);
     }
 
     #[test]

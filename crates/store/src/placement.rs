@@ -80,7 +80,10 @@ impl<'a> Placement<'a> {
         }
         let slow = self.slow(seat);
         // A slow volume takes a sample now and then, to show whether it still is.
-        if slow.is_some() && seat.pace.is_stale(self.now) && seat.writing == 0 && !batch.is_small()
+        if slow.is_some()
+            && seat.pace.wants_sample(self.now)
+            && seat.writing == 0
+            && !batch.is_small()
         {
             return Some(batch.due);
         }

@@ -121,7 +121,7 @@ fn a_disk_that_hangs_holds_up_neither_bytes_nor_records() {
 #[test]
 fn one_flow_uses_every_disk_when_they_are_the_limit_and_a_slow_one_gets_less() {
     let disks = disks(3);
-    for (disk, ms) in disks.iter().zip([10, 10, 300]) {
+    for (disk, ms) in disks.iter().zip([5, 5, 300]) {
         disk.state().write_time = Duration::from_millis(ms);
     }
     // A sync in memory copies the whole file, and must stay quick.
@@ -130,10 +130,12 @@ fn one_flow_uses_every_disk_when_they_are_the_limit_and_a_slow_one_gets_less() {
         ..Options::default()
     };
     let mut host = Host::on_all(&disks, options).unwrap();
-    let flow = Flow::new(1, 0, 24 << 20);
+    // Each disk is the home of some of these, and so is timed.
+    (0..12).for_each(|index| host.save(Flow::new(3, index, 100_000)));
+    let (flow, before) = (Flow::new(1, 0, 24 << 20), written(&host));
     host.save(flow);
-    let before = written(&host);
-    assert!(before[0].min(before[1]) > before[2], "{before:?}");
+    let [a, b, slow] = [0, 1, 2].map(|disk| written(&host)[disk] - before[disk]);
+    assert!(a > 0 && b > 0 && slow < (a + b) / 4, "{a}, {b}, {slow}");
     host.assert_holds(flow);
     let files = || disks[2].state().files.len();
     let before = files();
