@@ -65,4 +65,7 @@ The share is of the disks' summed rate over 8 s, and counts only the bytes of co
 | One fails all reads and writes after 4 s: of what is left, from then on | 95, 89, 89% | 83, 86, 90% |
 | All alike, with one flow at a time | 90, 90, 88% | 88, 87, 87% |
 
+Four later runs of the failure at 8 Gbps, at `8408ee7` on a crowded machine, gave 76, 82, 86 and 92%. In the three that counted it, the
+rest of the disks' time went to fetching whole flows again. So fetching only the lost ranges is the next gain.
+
 One flow at a time leaves the disks idle between coflows. The store was not run on four real devices.
