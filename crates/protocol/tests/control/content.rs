@@ -612,3 +612,22 @@ fn a_source_that_was_opened_once_proves_its_flows_though_another_sender_is_dead(
     let read = cluster.call(3, id, locate(0, 0));
     assert!(matches!(read, Response::Located { .. }), "{read:?}");
 }
+
+#[test]
+fn a_reader_is_not_refused_a_copy_that_has_just_become_readable() {
+    let run = |readable_after: Option<u64>| {
+        let (mut cluster, id) = complete(&[1]);
+        cluster.kill(1);
+        damage(&mut cluster, id);
+        let (start, request) = (cluster.now, cluster.start(2, id, locate(0, 0)));
+        if let Some(span) = readable_after {
+            cluster.sleep(span);
+            cluster.unreadable.clear();
+        }
+        (cluster.finish(request), cluster.now - start)
+    };
+    let (response, refused_after) = run(None);
+    assert!(matches!(response, Response::Error(_)));
+    let (response, _) = run(Some(refused_after - 20 * MILLISECOND));
+    assert!(matches!(response, Response::Located { .. }));
+}

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::control::tally::{ContentSum, content_term};
 use crate::io::FlowCopy;
+use crate::request::Error;
 use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Nanos, Stamp};
 
 #[derive(Default)]
@@ -39,6 +40,8 @@ pub struct Doubts {
     pub tainted: BTreeSet<FlowKey>,
     /// The copies that the driver is reading.
     pub rereading: BTreeSet<FlowKey>,
+    /// What readers are told if such a copy, which was set aside, still cannot be read.
+    pub refusals: BTreeMap<FlowKey, Error>,
     /// When to try again to read the copies that are set aside, and the pause after that.
     pub retry: Option<(Nanos, Nanos)>,
 }

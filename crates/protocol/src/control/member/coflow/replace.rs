@@ -69,6 +69,7 @@ impl Member {
         sums: Option<Checksums>,
     ) {
         self.content.doubts().rereading.remove(&key);
+        let refusal = self.content.doubts().refusals.remove(&key);
         let flow = key.with_copy(0).flow;
         let (saved, aside) = (self.copy_of(flow), self.content.aside(flow));
         match (saved, aside, sums) {
@@ -87,12 +88,16 @@ impl Member {
                 self.put_back(cx, all, net, flow, aside);
             }
             (None, Some(aside), None) if aside.copy.number == key.copy() => {
-                if aside.resting && all.readers.any_of(self.ticket) {
-                    let resting = false;
-                    (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
-                    self.fetch_at.get_or_insert(Nanos::MAX);
+                if let Some(error) = refusal {
+                    self.refuse_readers(cx, all, flow, &error);
+                } else {
+                    if aside.resting && all.readers.any_of(self.ticket) {
+                        let resting = false;
+                        (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
+                        self.fetch_at.get_or_insert(Nanos::MAX);
+                    }
+                    self.hurry(cx);
                 }
-                self.hurry(cx);
             }
             _ => {}
         }
@@ -245,10 +250,11 @@ impl Member {
         } else if !self.is_decided() {
             self.blame(source_changed(flow, sender));
         } else if let Some(aside) = self.content.aside(flow) {
-            if !self.rereads_aside(flow) {
-                let error = disproved(cx);
-                all.readers.refuse(cx, self.key_of(flow), &error);
-                self.refuse_unproven(cx, all, &error);
+            let error = disproved(cx);
+            if aside.unproven {
+                self.refuse_readers(cx, all, flow, &error);
+            } else {
+                self.try_once_more(cx, flow, aside.copy, error);
             }
             let resting = true;
             (self.content.doubts().retry).get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
@@ -278,13 +284,17 @@ impl Member {
         Some(copy)
     }
 
-    /// Whether the copy that was set aside is being read again. Readers wait for that, and if it
-    /// fails the sender is asked again.
-    fn rereads_aside(&self, flow: FlowId) -> bool {
-        let copy = self.content.aside(flow).map(|aside| aside.copy.number);
-        let key = copy.map(|number| self.key_of(flow).with_copy(number));
-        (key.zip(self.content.doubts.as_deref()))
-            .is_some_and(|(key, doubts)| doubts.rereading.contains(&key))
+    /// No replacement can be had, so readers get `error`, unless the copy can be read by now.
+    fn try_once_more(&mut self, cx: &mut Context, flow: FlowId, copy: FlowCopy, error: Error) {
+        let key = self.key_of(flow).with_copy(copy.number);
+        self.content.doubts().refusals.insert(key, error);
+        self.reread(cx, flow, copy);
+    }
+
+    fn refuse_readers(&mut self, cx: &mut Context, all: &mut Resources, flow: FlowId, why: &Error) {
+        all.readers.refuse(cx, self.key_of(flow), why);
+        // Without this flow, none can be proved.
+        self.refuse_unproven(cx, all, why);
     }
 
     /// The sender cannot send a flow again. Before the verdict that fails the coflow, and readers
@@ -300,10 +310,6 @@ impl Member {
         if !self.is_complete() || self.incoming.get(&flow) != Some(&None) {
             return;
         }
-        let (key, aside) = (self.key_of(flow), self.content.aside(flow));
-        if self.rereads_aside(flow) {
-            return;
-        }
         let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
         // A silent sender may yet come back with its source.
         let code = match cause.code {
@@ -312,11 +318,13 @@ impl Member {
         };
         let mut error = Error::new(code, message);
         error.host = cause.host;
-        all.readers.refuse(cx, key, &error);
-        match aside.filter(|aside| aside.unproven) {
-            Some(aside) => self.put_back(cx, all, net, flow, aside),
-            // Without this flow, none can be proved.
-            None => self.refuse_unproven(cx, all, &error),
+        match self.content.aside(flow) {
+            Some(aside) if aside.unproven => {
+                all.readers.refuse(cx, self.key_of(flow), &error);
+                self.put_back(cx, all, net, flow, aside);
+            }
+            Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
+            None => self.refuse_readers(cx, all, flow, &error),
         }
         self.settle(cx, all, net);
     }
