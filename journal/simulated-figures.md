@@ -1,7 +1,8 @@
 # Remeasuring the simulated figures
 
 The published figures came from seed 1, on which the defaults were chosen, and half of them from 0.1.0. They were all run again on
-seeds from 61 up, beside 0.1.0 (`bbe36f4`) on the same workloads.
+seeds from 61 up, beside 0.1.0 (`bbe36f4`) on the same workloads. The pages of that time are at `770b50c`, with the targets that we held
+each figure to. The tables on the named workloads are from `c9300a2` for the trace and crowd, and `a76acd2` for rack.
 
 ## Against 0.1.0
 
