@@ -1,0 +1,36 @@
+# Paths that drop some datagrams and pass others
+
+**Kept: data that asks to be acknowledged, in one search for size and batching.** `00ec6bd`, mended in `0018caa`. The search with padding is in
+0.2.0, as `seal/path.rs`.
+
+## The problem
+
+The old search lived beside the keys, where no simulation ran it. It knew only sizes, so a driver that dropped batches stalled a flow for ever. It never tried a larger size again, and
+one refused send ended batching for all peers. Each of those cost up to seven times the CPU until a restart.
+
+| Option | Fault |
+|---|---|
+| Ask what size has arrived, then send padding | Padding needs a budget, and cannot test a batch |
+| The sender counts repeats, with no answer | It cannot tell that a better shape works again |
+| After six unheard repeats, fall to the safest shape and climb | Built first. On a gray link data was 100 ms late, not lost. Senders fell to single datagrams of 1,200 bytes, and their own queues dropped 77,000 packets |
+| **After six, try each shape in turn, and take the first that is heard** | |
+
+A slow path delivers the trials in order, so the present shape is heard first. No timer has to be right.
+
+A trial of a better shape is a real burst, and costs a repeat if it fails. At first those repeats counted as strikes against the present shape, which then sank one step with each round of trials.
+
+A path whose MTU shrinks in mid-flow recovers in 0.14 s, where it took 0.2.
+
+## A late answer
+
+A peer that missed one timeout had all of its parked flows taken out of the queue, and put back when it answered. With a million flows and a receiver that paused twice a second, that was most of the sender's work.
+Now one flow of each coflow wakes, and each that is served calls up the next. So a flow is moved at most once for each time that it is served.
+
+The test for plain loss found another fault. Pings backed off from the sender's timeout, which on a host that only receives is lengthened by every late answer and shortened by nothing. It reached a second. Pings now take the shorter of the two timeouts.
+
+## What was not merged
+
+Loss limits, timeouts and shapes now share one table, and the constants of the loss limits are unchanged. The sender and the receiver still each have a round trip and a timeout: one samples offers, which are few, and the other data. The transport's
+detector of silence stays apart from the control plane's. They run on different threads, and ask different questions: whether to hold credit for milliseconds, and whether to fail a coflow.
+
+A dead path among the 16 stripes still loses a sixteenth of the bursts, since nothing learns which stripe it is.
