@@ -12,7 +12,7 @@ one refused send ended batching for all peers. Each of those cost up to seven ti
 |---|---|
 | Ask what size has arrived, then send padding | Padding needs a budget, and cannot test a batch |
 | The sender counts repeats, with no answer | It cannot tell that a better shape works again |
-| After six unheard repeats, fall to the safest shape and climb | Built first. On a gray link data was 100 ms late, not lost. Senders fell to single datagrams of 1,200 bytes, and their own queues dropped 77,000 packets |
+| After six unheard repeats, fall to the safest shape and climb | Built first. On a gray link data was 100 ms late, not lost. The sender's own queue then dropped 77,000 packets, where 0.2.0's dropped none, which we put down to a fall to single small datagrams |
 | **After six, try each shape in turn, and take the first that is heard** | |
 
 A slow path delivers the trials in order, so the present shape is heard first. No timer has to be right.
