@@ -7,7 +7,7 @@
 use super::Rate;
 
 /// The limit after a cut, over the proven rate. Too high costs more than too low.
-const KEPT: f32 = 0.96;
+const KEPT: f32 = 0.91;
 /// What the limit first rises by, and the rounds in which that doubles.
 const STEP: f32 = 0.01;
 const DOUBLING_ROUNDS: f32 = 4.0;

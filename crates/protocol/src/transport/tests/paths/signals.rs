@@ -72,11 +72,17 @@ fn one_slow_sender_among_prompt_ones_gets_a_timeout_of_its_own() {
     let mut net = Net::with(Config::new(Policy::FifoTiers, GIGABIT, 8972), 3, 1);
     net.start(&[0], &[2], GIGABIT / 10);
     net.start(&[1], &[2], 10 * GIGABIT);
-    // Host 0 takes 25 ms over each burst.
+    // Host 0 takes 25 ms over each burst, and only a real downlink would keep the other's behind it.
     net.network.narrow.insert(0, 400);
-    net.run_until(2 * SECOND);
-    let counters = net.hosts[2].counters();
-    assert!(counters.bytes_duplicate < 400_000, "{counters:?}");
+    net.network.link = None;
+    net.run_until(SECOND);
+    let patience = |host| net.hosts[2].common.paths.patience(host) / MILLISECOND;
+    assert!(
+        patience(0) >= 25 && patience(1) == 0,
+        "{} {}",
+        patience(0),
+        patience(1)
+    );
 }
 
 /// Runs host 0 behind an uplink of a tenth of its rate, which drops nothing. Gives the most that waited.
