@@ -67,4 +67,4 @@ Where one rack's link is much slower than the others', and never far enough belo
 In racks of four, flows last about one round, so what a host used says little of the next. The rack's traffic swings between a tenth and twice the limit, and the queue holds half a round. That
 is most of the 1.6 times Sincronia there. Shorter rounds made it worse. Charging each host for its mates' actual bytes, every millisecond, is untried.
 
-[The current figures](../docs/performance/core.md) are from seeds that were used for none of this.
+[The simulated figures](../docs/performance/core.md) are from seeds that were used for none of this.
