@@ -62,6 +62,20 @@ This was the hard part. With the rate given, the first build was already at 163,
 
 Where one rack's link is much slower than the others', and never far enough below theirs to be ruled out, the fourth rule may blame the wrong one. Loss limits then share it, as before. We did not measure that.
 
+## Real runs
+
+Twelve daemons at 1 Gbps in racks of four at 4:1, beside tuned cubic, from a harness outside the project with the conditions of `tagflow versus racks`. One run for each seed.
+
+| Limit after a cut, over the proven rate | Machine | Gain over cubic | Sent again |
+|---|---|---|---|
+| 0.2.0 | 8 virtual cores | 1.55, 1.46 | 21, 20% |
+| 96% | The same, and the same seeds with one more | 1.72, 1.68, 2.06 | 8.4, 8.4, 6.5% |
+| **91%** | 32 cores, three fresh seeds at once | 3.06, 2.36, 1.51 | 6.8, 5.2, 6.7% |
+
+The rows differ in machine and seeds, so only the last column compares. In the simulator 91% has a higher mean on these racks, 142 ms against about 125, and the same on small hall. We took it to stay under 8%.
+
+With other TCP traffic offering 3% of each link, that traffic's transfers across the core took 110 ms beside Tagflow, 153 beside 0.2.0 and 226 beside cubic (one seed, at 96%).
+
 ## What is left
 
 In racks of four, flows last about one round, so what a host used says little of the next. The rack's traffic swings between a tenth and twice the limit, and the queue holds half a round. That
