@@ -59,8 +59,8 @@ when it proves to be a giant. Understating a size would do the same on purpose. 
 
 Once rack-mates kept the order on their link to the core, the same starvation came back there. With the small stages on other hosts, the large one's own links were idle and counted nothing:
 it took 41 s on real daemons, against 5 under `fair`. Now each host that the rack's limit holds back credits the coflow, in each round, with what the rack moved over the coflows
-that want the link and over that coflow's hosts, less what it had. It takes 14 to 16 s. Reports name only four coflows for each host, so we feared that crowded racks would count too few and promote too soon. On
-hall in racks of 40 at 4:1 the mean did not move.
+that want the link and over that coflow's hosts, less what it had. It takes 14 to 18 s. Reports name only four coflows for each host, so we feared that crowded racks would count too few and promote too soon. On
+hall in racks of 40 at 4:1 the mean was the same on three seeds, and 0.3% higher on three others.
 
 ## What is left
 
