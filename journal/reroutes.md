@@ -40,6 +40,8 @@ of about 200 stages that involved the slow host were told: the finding is made f
 The soak found one wrong answer, in one seed of 50,000. A receiver came back after the verdict with a disk from before the reroute.
 It served the former sender's copy while it still lacked other flows, and so had not compared its sum with the verdict's.
 Such flows are now withheld until it has. A gap remains by reasoning, which no seed has hit: the same old disk, on a host that has its share again but has yet to hear a verdict that its reader knows.
+The price is that an intact copy cannot be read while its receiver lacks another flow whose sender is down. The soak calls that a broken promise
+(seed 6103476 at 5c9ffc2, one of 28,000), and it is open. Asking the stand-in to offer the flow again did not end it there.
 
 It also found one with no reroute. With a sender silent, a verdict compares no tallies, and yet it recorded the others' as proof. One that
 had lost its disk and opened a changed source could then vouch for it. Now only the tallies of first openings are recorded in that case.
