@@ -105,7 +105,9 @@ impl Window {
         let Sizes { quantum, lead, .. } = self.sizes;
         let surplus = own.saturating_sub(self.granted - own);
         let lead = self.time_of(lead) + self.time_of(surplus).min(SURPLUS);
-        let has_room = self.granted + quantum.min(need) <= self.most().min(paths.downlink_limit());
+        // The limit may have been cut when the simulator had made the quantum smaller.
+        let limit = paths.downlink_limit().max(self.sizes.least);
+        let has_room = self.granted + quantum.min(need) <= self.most().min(limit);
         has_room.then(|| self.idle_at.saturating_sub(lead))
     }
 

@@ -115,3 +115,13 @@ fn a_gray_uplink_is_kept_full_with_little_waiting_and_serves_in_order() {
     // It takes 200 ms of that link alone, and a second as one flow of five.
     assert!(net.finish_ms(light) < 500 + 240, "{}", net.finish_ms(light));
 }
+
+#[test]
+fn a_limit_from_a_smaller_quantum_does_not_stop_all_grants() {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, GIGABIT, 8972), 3, 1);
+    (0..2).for_each(|sender| net.hosts[2].handle_marked(0, sender, 9_000));
+    net.hosts[2].set_quantum(1 << 20);
+    net.start(&[0], &[2], GIGABIT / 10);
+    net.run_until(SECOND);
+    net.assert_each_byte_stored_once();
+}
