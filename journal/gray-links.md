@@ -22,7 +22,7 @@ Real runs of `gray-link`, on 8 virtual cores. Each cell is one run: the mean of 
 | **And the host's bytes count at that rate in new coflows' ranks** | 1.32 | 1.43 |
 
 The last step also took the smallest quarter of the stages from 158 and 119 ms to 69 and 65. On a third seed it took the ratio from 1.88 to 1.48.
-Three fresh seeds then gave 1.38, 1.49 and 1.49, with under 0.5% of the bytes sent again. The second had a fifth of its CPU time stolen. We had wanted 1.4.
+Five fresh seeds then gave 1.38, 1.49, 1.49, 1.42 and 1.46, with under 0.5% of the bytes sent again. The second had a fifth of its CPU time stolen. We had wanted 1.4.
 
 **The gate failed for want of a clean signal.** Receivers reported bursts that were far too late. The sender took their rate for its link's, paused until the queue had drained, and then kept to that
 rate. But lapsed credit gives no sample, and only some receivers report, so it found 1 to 5% of the link where the truth was 10. Grants waited in the same jam, so the downlink was blamed too. And when the machine's cores were

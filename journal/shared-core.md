@@ -70,9 +70,10 @@ Twelve daemons at 1 Gbps in racks of four at 4:1, beside tuned cubic, from a har
 |---|---|---|---|
 | 0.2.0 | 8 virtual cores | 1.55, 1.46 | 21, 20% |
 | 96% | The same, and the same seeds with one more | 1.72, 1.68, 2.06 | 8.4, 8.4, 6.5% |
-| **91%** | 32 cores, three fresh seeds at once | 3.06, 2.36, 1.51 | 6.8, 5.2, 6.7% |
+| **91%** | The same, three fresh seeds | 3.34, 2.34, 1.50 | 5.7, 4.5, 6.3% |
+| | 32 cores, those seeds at once | 3.06, 2.36, 1.51 | 6.8, 5.2, 6.7% |
 
-The rows differ in machine and seeds, so only the last column compares. In the simulator 91% has a higher mean on these racks, 142 ms against about 125, and the same on small hall. We took it to stay under 8%.
+Cubic's time varies much with the seed, so only the last column compares. In the simulator 91% has a higher mean on these racks, 142 ms against about 125, and a lower one on `hall`: 1.15 to 1.17 times Sincronia, against 1.17 to 1.24. Another change to the rank came between those. We took it to stay under 8%.
 
 With other TCP traffic offering 3% of each link, that traffic's transfers across the core took 110 ms beside Tagflow, 153 beside 0.2.0 and 226 beside cubic (one seed, at 96%).
 
@@ -81,4 +82,4 @@ With other TCP traffic offering 3% of each link, that traffic's transfers across
 In racks of four, flows last about one round, so what a host used says little of the next. The rack's traffic swings between a tenth and twice the limit, and the queue holds half a round. That
 is most of the 1.6 times Sincronia there. Shorter rounds made it worse. Charging each host for its mates' actual bytes, every millisecond, is untried.
 
-[The simulated figures](../docs/performance/core.md) are from seeds that were used for none of this.
+[The simulated figures](../docs/performance/core.md) are from seeds that no choice was made by.
