@@ -60,7 +60,7 @@ It had missed all this because no coflow lived past the retention time while any
 With that soak laid over 770b50c, 341 of seeds 0 to 2,999 break a promise, most through clocks. Seeds 232 and 258 are the first fault, with no wrong clock: a second after the
 host list changes, a complete coflow answers `expired`, and then cannot be read.
 
-On the new code it found these, none of them in more than one seed in 1,000:
+On the new code it found these, each in about one seed in 1,000 or fewer. The unanswered question has no test of its own.
 
 | Fault | Fix |
 |---|---|
@@ -71,6 +71,12 @@ On the new code it found these, none of them in more than one seed in 1,000:
 | A link that started afresh delivered an old question after the latest, which was never answered | A pass answers them all |
 | A receiver asked for a flow again before its transport had dropped it, and told the sender that it was saved | It asks afterwards |
 | A reader of an unproven flow waited for ever on another copy that had been set aside | That copy is read again |
+| With no keeper sure, a term waited for a removed host that a keeper with the old list had named | The term ends, and the next does not ask it |
+| A late datagram from an earlier boot shut a link for two ticks, which strain had made half a minute | That wait is by the clock |
+| A flow was fetched and rejected for ever, which the soak took for progress, so that seed never ended | The soak counts how often a flow is saved. [content.md](content.md) has the fix |
+
+Two of seeds 0 to 89,999 still broke a promise at 7ce19d4, and their causes are not known. In 4133 a read gives `data_lost` 0.2 s after read errors have passed, with sources gone and changed.
+In 73235 a read waits for over 10 s after a corrupt disk and a changed source.
 
 The soak never has several keepers forget while a clock is wrong, since [that is not safe](restored-keepers.md#new-ids). Nor does it pause clients with their hosts, so only a scene shows the lease.
 
