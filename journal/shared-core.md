@@ -77,6 +77,11 @@ Cubic's time varies much with the seed, so only the last column compares. In the
 
 With other TCP traffic offering 3% of each link, that traffic's transfers across the core took 110 ms beside Tagflow, 153 beside 0.2.0 and 226 beside cubic (one seed, at 96%).
 
+## Fleet
+
+All 300 s of `fleet` in racks would take over an hour on 8 cores. On 30 s of it at 3:1, a few stages took 40 minutes and more, and the mean was 62 s against Sincronia's 2.1. They moved by turns alone. The simulator shrinks a
+host's quantum around short stages, and a downlink limit that is cut then is too small for one coarse grant afterwards. We found that by reading the code, and `b986e52` mends it. A daemon never changes its quantum.
+
 ## What is left
 
 In racks of four, flows last about one round, so what a host used says little of the next. The rack's traffic swings between a tenth and twice the limit, and the queue holds half a round. That
