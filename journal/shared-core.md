@@ -80,7 +80,7 @@ With other TCP traffic offering 3% of each link, that traffic's transfers across
 ## Fleet
 
 All 300 s of `fleet` in racks would take over an hour on 8 cores. On 30 s of it at 3:1, a few stages took 40 minutes and more, and the mean was 62 s against Sincronia's 2.1. They moved by turns alone. The simulator shrinks a
-host's quantum around short stages, and a downlink limit that is cut then is too small for one coarse grant afterwards. We found that by reading the code, and `b986e52` mends it. A daemon never changes its quantum.
+host's quantum around short stages, and a downlink limit that is cut then is too small for one coarse grant afterwards. We found that by reading the code, and with `b986e52` the same run takes 2.17 s. A daemon never changes its quantum.
 
 ## What is left
 
