@@ -34,8 +34,8 @@ pub struct Ledger {
     pub reclaims: Vec<(VolumeId, Reclaim)>,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
-    /// Flows that lie partly on a disk that was missing at the start. The owner was not told of
-    /// them. They are kept for that disk's return, until other bytes come under their keys.
+    /// Unfinished flows that lie partly on a disk that was missing at the start. The owner was not
+    /// told of them. They can resume if that disk returns before other bytes come under their keys.
     pub absent: FxHashSet<FlowKey>,
 }
 

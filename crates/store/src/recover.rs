@@ -1,13 +1,13 @@
 //! Rebuilds the catalog from the latest copy of the journal and the unindexed ends of segments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 use std::time::Duration;
 
+use tagflow_protocol::FlowKey;
 use tagflow_protocol::io::{Concern, StoredFlow};
 
-use crate::Options;
 use crate::buffer::Pool;
 use crate::catalog::{Catalog, Change, Frame, Version};
 use crate::disk::{Access, Disk};
@@ -22,6 +22,7 @@ use crate::seat::{Part, Seat};
 use crate::segment;
 use crate::storage::Storage;
 use crate::volume::{Volume, VolumeId};
+use crate::{Event, Options};
 
 /// More than the changes of any one boot, so that a copy that missed a start is the older.
 const VERSIONS_PER_BOOT: u64 = 1 << 40;
@@ -34,6 +35,7 @@ const UNHEARD_SEGMENTS: SegmentId = 256;
 pub struct Recovered {
     /// In key order.
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
+    /// With the whole ones of a missing disk, which [`Event::Lost`] then names.
     pub flows: Vec<StoredFlow>,
     /// What was lost to corruption, for the log.
     pub damage: Vec<String>,
@@ -78,8 +80,14 @@ pub fn recover(
         let damage = "the journal is corrupt, so its latest changes are lost";
         recovered.damage.push(damage.into());
     }
-    let listed = list(&disks, &pool, &mut opened, &ledger.catalog)?;
-    let pruned = index(&mut ledger, listed, disks.len() > 1, &mut recovered.damage);
+    let mut listed = list(&disks, &pool, &mut opened, &ledger.catalog)?;
+    let away = index_tails(&mut ledger, &mut listed, disks.len() > 1);
+    let pruned = prune(&mut ledger.catalog, &listed, &away, &mut recovered.damage);
+    let is_whole = |key: &FlowKey| {
+        (ledger.catalog.index.get(*key)).is_some_and(|flow| flow.durable() >= flow.meta.length)
+    };
+    let (lost, begun): (Vec<_>, Vec<_>) = away.into_iter().partition(is_whole);
+    ledger.absent.extend(begun);
     if disks.len() > 1 && opened.iter().any(|one| one.found.version.is_none()) {
         ledger.catalog.next_segment += UNHEARD_SEGMENTS;
     }
@@ -105,7 +113,8 @@ pub fn recover(
         let (key, value) = Default::default();
         (queue.changes).push(Change::Record { key, value }, Concern::All, None);
     }
-    let whole = ledger.take_completed();
+    let mut news = ledger.take_completed();
+    news.extend((!lost.is_empty()).then_some(Event::Lost(lost)));
     let storage = Storage {
         options,
         volumes: disks.into_iter().map(Volume::new).collect(),
@@ -120,7 +129,7 @@ pub fn recover(
         stopped: false.into(),
         meters: Default::default(),
     };
-    storage.post(whole);
+    storage.post(news);
     let mut queue = storage.settle(storage.ledger.lock());
     for (volume, opened) in opened.iter().enumerate() {
         for (fault, part) in opened
@@ -266,13 +275,12 @@ fn list_volume(
     Ok(listed)
 }
 
-/// Brings the index into line with the files. Returns whether that dropped any of it.
-fn index(
+/// Indexes what the journal lacks. Returns the flows that have bytes on a missing disk.
+fn index_tails(
     ledger: &mut Ledger,
-    mut listed: BTreeMap<SegmentId, Listed>,
+    listed: &mut BTreeMap<SegmentId, Listed>,
     several: bool,
-    damage: &mut Vec<String>,
-) -> bool {
+) -> BTreeSet<FlowKey> {
     let mut tails: Vec<_> = (listed.values_mut().flat_map(|file| file.tail.drain(..))).collect();
     tails.sort_by_key(|frame| frame.first_piece);
     for frame in tails {
@@ -280,7 +288,7 @@ fn index(
     }
     let catalog = &mut ledger.catalog;
     while catalog.sweep() {}
-    for (&id, file) in &listed {
+    for (&id, file) in &*listed {
         catalog.extend_segment(id, 0);
         catalog.space.adopt(id, file.volume, &file.allocated);
     }
@@ -295,15 +303,21 @@ fn index(
         });
     }
 
-    let (catalog, absent) = (&mut ledger.catalog, &mut ledger.absent);
-    if several {
-        let is_away = |segment| !listed.contains_key(&segment);
-        let flows = catalog.index.flows();
-        let away = flows.filter(|(_, flow)| flow.extents.iter().any(|e| is_away(e.segment)));
-        absent.extend(away.map(|(key, _)| key));
-    }
-    if !absent.is_empty() {
-        let count = absent.len();
+    let is_away = |segment| several && !listed.contains_key(&segment);
+    let flows = ledger.catalog.index.flows();
+    let away = flows.filter(|(_, flow)| flow.extents.iter().any(|e| is_away(e.segment)));
+    away.map(|(key, _)| key).collect()
+}
+
+/// Drops what no file holds, except of the flows that are `away`. Returns whether there was any.
+fn prune(
+    catalog: &mut Catalog,
+    listed: &BTreeMap<SegmentId, Listed>,
+    away: &BTreeSet<FlowKey>,
+    damage: &mut Vec<String>,
+) -> bool {
+    if !away.is_empty() {
+        let count = away.len();
         damage.push(format!(
             "{count} flows have bytes on a disk that is missing"
         ));
@@ -312,7 +326,7 @@ fn index(
     catalog.index.retain(|key, _, extent| {
         let end = extent.place().end.into();
         let kept =
-            absent.contains(&key) || listed.get(&extent.segment).is_some_and(|f| f.size >= end);
+            away.contains(&key) || listed.get(&extent.segment).is_some_and(|f| f.size >= end);
         if !kept {
             *lost.entry(extent.segment).or_default() += u64::from(extent.length);
             catalog.space.vacate(extent);

@@ -77,7 +77,8 @@ pub enum Event {
     Persisted(u64),
     /// [`Store::free_bytes`] changed much.
     FreeSpace(u64),
-    /// Some bytes of these flows were on a disk that has failed. Nothing of them is deleted.
+    /// Some bytes of these flows were on a disk that has failed, or was missing at the start.
+    /// Nothing of them is deleted.
     Lost(Vec<FlowKey>),
     /// For the log: a disk has failed, or works again.
     Notice(String),

@@ -19,6 +19,10 @@ fn save_flows(host: &mut Host, coflow: u64) -> Vec<Flow> {
     flows
 }
 
+fn has_journal(disk: &MemoryDisk) -> bool {
+    (disk.state().files.iter()).any(|file| file.durable.iter().any(|byte| *byte > 0))
+}
+
 fn written(host: &Host) -> Vec<u64> {
     let disks = host.store.stats().disks;
     disks.iter().map(|disk| disk.bytes_written).collect()
@@ -75,7 +79,13 @@ fn any_one_disk_may_be_missing_at_a_start_and_loses_nothing_if_it_returns() {
         rest[missing] = MemoryDisk::default();
         let mut host = open(&rest);
         assert_eq!(host.found.records, [(b"key".to_vec(), b"value".to_vec())]);
-        assert!((15..38).contains(&host.found.flows.len()));
+        assert_eq!(host.found.flows.len(), 40);
+        host.wait(|host| !host.lost.is_empty());
+        assert!((15..38).contains(&(40 - host.lost.len())));
+        for flow in &flows {
+            let is_lost = host.lost.contains(&flow.key);
+            assert_eq!(host.read(*flow, 0..30_000).is_err(), is_lost);
+        }
         assert!(host.found.flows.iter().all(|flow| flow.durable == 30_000));
         host.set("index", None);
     }
@@ -87,20 +97,30 @@ fn any_one_disk_may_be_missing_at_a_start_and_loses_nothing_if_it_returns() {
 }
 
 #[test]
-fn a_flow_of_a_missing_disk_can_be_saved_again() {
-    let mut disks = disks(2);
-    let mut host = open(&disks);
-    let flows = save_flows(&mut host, 1);
+fn a_flow_of_a_missing_disk_can_be_saved_again_beside_its_old_copy() {
+    let disks = disks(2);
+    let (whole, begun) = (Flow::new(1, 0, 30_000), Flow::new(1, 1, 30_000));
+    let mut host = open(&disks[..1]);
+    host.save(whole);
+    host.append(begun, 0..10_000);
+    host.wait_for_pieces();
+    drop(host);
+    let host = open(&disks);
+    eventually("the other disk has the index", || has_journal(&disks[1]));
+    drop(host);
+
+    let mut host = open(&[MemoryDisk::default(), disks[1].clone()]);
+    assert_eq!(host.durable_at_boot(whole), Some(30_000));
+    assert_eq!(host.durable_at_boot(begun), None);
+    host.wait(|host| host.lost == [whole.key]);
+    let key = whole.key.with_copy(1);
+    for flow in [Flow { key, ..whole }, begun] {
+        host.save(flow);
+        host.assert_holds(flow);
+    }
     host.set("index", None);
     drop(host);
-    disks[1] = MemoryDisk::default();
-    let mut host = open(&disks);
-    for flow in &flows {
-        if host.durable_at_boot(*flow).is_none() {
-            host.save(*flow);
-        }
-        host.assert_holds(*flow);
-    }
+    open(&disks).assert_holds(whole);
 }
 
 #[test]
@@ -201,14 +221,7 @@ fn a_journal_that_missed_a_start_is_the_older_however_long_it_is() {
     let disks = disks(2);
     let mut host = open(&disks);
     host.set("key", Some(b"first"));
-    let has_journal = || {
-        disks[1]
-            .state()
-            .files
-            .iter()
-            .any(|f| f.durable.iter().any(|b| *b > 0))
-    };
-    eventually("the other copy catches up", has_journal);
+    eventually("the other copy catches up", || has_journal(&disks[1]));
     disks[1].state().dead = true;
     (0..50).for_each(|_| host.set("key", Some(b"second")));
     drop(host);

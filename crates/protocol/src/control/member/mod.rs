@@ -357,6 +357,10 @@ impl Members {
     }
 
     pub fn on_damage(&mut self, cx: &mut Context, net: &mut Port, key: FlowKey) {
+        if self.all.stored.contains_key(&key.ticket) {
+            self.all.damaged.entry(key.ticket).or_default().insert(key);
+            return;
+        }
         self.with(cx, net, key.ticket, |member, cx, _, _| {
             member.on_damage(cx, key)
         });

@@ -6,7 +6,7 @@ use super::ledger::Ledger;
 use super::readers::Readers;
 use super::source::Tokens;
 use crate::io::StoredFlow;
-use crate::{Nanos, Ticket};
+use crate::{FlowKey, Nanos, Ticket};
 
 #[derive(Default)]
 pub struct Resources {
@@ -15,9 +15,18 @@ pub struct Resources {
     pub readers: Readers,
     /// Flows found on disk, until their coflow's share comes.
     pub stored: BTreeMap<Ticket, Vec<StoredFlow>>,
+    /// Those of them that were said to be unreadable meanwhile.
+    pub damaged: BTreeMap<Ticket, BTreeSet<FlowKey>>,
     /// The coflows found on disk at `booted_at` whose share has not come.
     pub rejoining: BTreeSet<Ticket>,
     /// The lengths of the flows in `stored` whose tenant is not known.
     pub unowned: BTreeMap<Ticket, u64>,
     pub booted_at: Nanos,
+}
+
+impl Resources {
+    /// Whether a copy that was found on disk is noted as unreadable. The note is used up.
+    pub fn take_damage(&mut self, key: FlowKey) -> bool {
+        (self.damaged.get_mut(&key.ticket)).is_some_and(|keys| keys.remove(&key))
+    }
 }

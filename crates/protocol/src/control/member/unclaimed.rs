@@ -132,6 +132,7 @@ impl Members {
             self.leave(cx, net, ticket);
             if self.all.stored.remove(&ticket).is_some() {
                 self.all.unowned.remove(&ticket);
+                self.all.damaged.remove(&ticket);
                 cx.output(Output::Discard(ticket));
             }
         }

@@ -166,7 +166,7 @@ impl Member {
         if fresh {
             self.tenant = brief.tenant;
             net.open(brief.profile);
-            self.restore(cx, net, all.stored.remove(&self.ticket).unwrap_or_default());
+            self.restore(cx, all, net);
             self.keep_room(all, net);
             self.label = brief.label.into();
             self.lease = Lease::new(cx, brief.lease_ms, brief.again);
@@ -303,6 +303,10 @@ impl Member {
                 self.incoming.insert(flow, None);
                 if let Some(copy) = net.take_saved(self.key_of(flow)) {
                     self.receive(flow, copy);
+                    let key = self.key_of(flow).with_copy(copy.number);
+                    if all.take_damage(key) {
+                        self.on_damage(cx, key);
+                    }
                 }
             }
             let again = send != Some(false) || part.change.is_some();
@@ -505,6 +509,7 @@ impl Member {
         self.sources.close_all(cx, (net, &mut all.tokens));
         self.sources.erase(cx);
         all.stored.remove(&self.ticket);
+        all.damaged.remove(&self.ticket);
         all.rejoining.remove(&self.ticket);
         cx.output(Output::Discard(self.ticket));
         cx.erase(Key::Member(self.ticket));

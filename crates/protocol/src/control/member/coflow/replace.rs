@@ -12,7 +12,7 @@ use crate::control::member::content::Aside;
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::control::tally::ContentSum;
-use crate::io::{FlowCopy, Output, StoredFlow};
+use crate::io::{FlowCopy, Output};
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, MILLISECOND, Nanos, Stamp};
@@ -22,12 +22,17 @@ const FIRST_RETRY: Nanos = 50 * MILLISECOND;
 
 impl Member {
     /// Hands the transport what was found on the disk. A crash may have left two copies of a flow.
-    pub(super) fn restore(&mut self, cx: &mut Context, net: &mut Port, mut found: Vec<StoredFlow>) {
+    pub(super) fn restore(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
+        let mut found = all.stored.remove(&self.ticket).unwrap_or_default();
         found
             .sort_unstable_by_key(|flow| (flow.key.with_copy(0), flow.whole().is_some(), flow.key));
         for copies in found.chunk_by(|a, b| a.key.with_copy(0) == b.key.with_copy(0)) {
             let mut copies = copies.iter().rev().peekable();
-            net.restore(*copies.next().expect("no chunk is empty"));
+            let latest = *copies.next().expect("no chunk is empty");
+            net.restore(latest);
+            if latest.whole().is_none() && all.take_damage(latest.key) {
+                self.on_damage(cx, latest.key);
+            }
             if let Some(before) = copies.next_if(|flow| flow.whole().is_some()) {
                 let copy = before.whole().expect("it was just seen");
                 let aside = Aside {
