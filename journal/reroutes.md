@@ -48,7 +48,7 @@ had lost its disk and opened a changed source could then vouch for it. Now only 
 
 ## What it gains
 
-Real daemons at eae1b13, on one machine of 8 cores (AMD EPYC) with links shaped by the kernel. The harness is an adapted copy of the comparison with TCP, and is not in the repository.
+Real daemons at eae1b13, on one machine of 8 cores (AMD EPYC) with links shaped by the kernel. The harness was written for this measurement, and is not in the repository.
 The workload is 16 s of about 480 stages, with three seeds. One host is killed at the peak, and clients give its flows to
 a live host that has the same sources at once, as no real task would.
 
