@@ -78,16 +78,15 @@ impl Node {
             self.trimmer.pass(now),
             hub.waiters.look(now, hub),
         ];
-        let mut state = hub.lock();
+        let (mut state, now) = (hub.lock(), clock::now());
         state.node_due = deadlines
             .into_iter()
             .flatten()
             .fold(state.node_due, Nanos::min);
         state.node = Some(self);
-        let ends = stops;
         state.stopped = stops;
         hub.release(now, state);
-        if ends {
+        if stops {
             hub.outside
                 .mailer
                 .engine

@@ -1,7 +1,7 @@
 //! Where the transport meets the store. The caller holds the transport's latch, and drops what it
 //! gets back once that is free.
 
-use tagflow_protocol::io::{Fresh, Output};
+use tagflow_protocol::io::{Concern, Fresh, Output};
 use tagflow_protocol::transport::{DataHeader, Port, Transport};
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Fill, Store};
@@ -23,20 +23,24 @@ pub fn take_data<'a>(
     Some(store.append(piece, &new[..piece.length as usize]))
 }
 
-/// Gives the transport some of control's commands. If flows that they drop may come again, the
-/// `work` with their discards is queued before the transport can take a new byte of them.
+/// Gives the transport some of control's commands. If `work` discards flows that may come again, or
+/// has a record that bytes must wait for, it is queued before the transport can take a new byte.
 pub fn exchange(
     (store, transport): (&Store, &mut Transport),
     now: Nanos,
     port: &mut Port,
     work: &mut Vec<Output>,
 ) -> Vec<Fill<'static>> {
-    if !port.reopens() {
+    if !port.reopens() && !work.iter().any(precedes_bytes) {
         port.exchange(now, transport, FLOWS_PER_HOLD);
         return Vec::new();
     }
     port.exchange(now, transport, usize::MAX);
     (work.drain(..).filter_map(|work| queue(store, work))).collect()
+}
+
+fn precedes_bytes(work: &Output) -> bool {
+    matches!(work, Output::Persist { key, value: Some(_), .. } if Concern::of(key) != Concern::Nothing)
 }
 
 pub fn queue(store: &Store, work: Output) -> Option<Fill<'static>> {
@@ -158,6 +162,20 @@ mod tests {
             length,
         }]);
         assert_eq!(read.unwrap().concat(), [2; LENGTH as usize]);
+    }
+
+    #[test]
+    fn a_record_behind_a_discard_is_not_passed_by_the_bytes_that_it_allows() {
+        let (mut host, mut port) = (Host::new(Options::default()), Port::default());
+        port.allow(KEY.ticket, LENGTH);
+        let record = Output::Persist {
+            key: Vec::new(),
+            value: Some(Vec::new()),
+            token: None,
+        };
+        let mut work = vec![Output::DiscardFlow(KEY.with_copy(1)), record];
+        exchange((&host.store, &mut host.transport), 0, &mut port, &mut work);
+        assert!(work.is_empty(), "another worker can now take bytes");
     }
 
     #[test]
