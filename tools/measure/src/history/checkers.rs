@@ -345,7 +345,8 @@ struct Excuses {
     limited: BTreeSet<Coflow>,
     impossible: BTreeSet<Coflow>,
     forgetful: BTreeSet<Host>,
-    restarted: BTreeSet<Host>,
+    /// The senders that have restarted since their sources were written.
+    restarted: BTreeSet<(Coflow, Host)>,
     short_of_room: bool,
     /// The sender and receiver of each flow.
     pairs: BTreeSet<(Coflow, Host, Host)>,
@@ -369,7 +370,10 @@ impl Excuses {
             Event::Written { flow, from, to, .. } => {
                 _ = self.pairs.insert((flow.coflow, *from, *to))
             }
-            Event::Booted { host, .. } if at > 0.0 => _ = self.restarted.insert(*host),
+            Event::Booted { host, .. } => {
+                let sent = self.pairs.iter().filter(|pair| pair.1 == *host);
+                self.restarted.extend(sent.map(|pair| (pair.0, *host)))
+            }
             Event::Lapsing { coflow } => _ = self.lapsed.insert(*coflow),
             Event::Cancelling { coflow } => _ = self.cancelled.insert(*coflow),
             Event::Leaving { coflow } => _ = self.left.insert(*coflow),
@@ -410,7 +414,7 @@ impl Excuses {
         let &Cause::HostLost(Some(other)) = cause else {
             return false;
         };
-        (self.restarted.contains(&from) || self.forgetful.contains(&from))
+        (self.restarted.contains(&(coflow, from)) || self.forgetful.contains(&from))
             && self.pairs.contains(&(coflow, other, to))
             && self.out_of_reach(now, coflow, Some(other))
     }
