@@ -121,3 +121,28 @@ impl Backlog {
         Some(batch)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::buffer::Pool;
+    use crate::disk::BLOCK;
+
+    #[test]
+    fn the_oldest_batch_goes_once_sixteen_have_passed_it() {
+        let (mut backlog, pool, era) = (Backlog::new(), Pool::default(), Arc::default());
+        let shape = Shape {
+            least_bytes: BLOCK,
+            most_bytes: BLOCK,
+        };
+        for serial in 0..40 {
+            let buffer = pool.take(BLOCK, false);
+            let mut batch = Batch::new(buffer, serial, (0, shape), &era, Instant::now());
+            batch.rank = u64::from(serial < 3);
+            backlog.batches.push(batch);
+        }
+        let ranks = std::iter::from_fn(|| backlog.take(|_| true)).map(|batch| batch.rank);
+        let heavy = ranks.enumerate().filter(|&(_, rank)| rank == 1);
+        assert_eq!(Vec::from_iter(heavy.map(|(turn, _)| turn)), [16, 33, 39]);
+    }
+}

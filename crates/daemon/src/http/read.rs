@@ -544,3 +544,25 @@ fn framed(framing: Framing, parts: &[Part], contents: &[Content], data: Vec<Byte
     chunks.retain(|chunk| !chunk.is_empty());
     chunks
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_carries_on_only_the_version_that_the_answer_began_with() {
+        let content = |bytes: &[u8]| Content {
+            digest: tagflow_store::digest::of(bytes),
+            ..Content::default()
+        };
+        let goes_on = |found| {
+            let loaded = Loaded {
+                chunks: Vec::new(),
+                continues: Some((FlowId { batch: 0, index: 0 }, found)),
+                content: found,
+            };
+            loaded.after(content(b"old")).is_ok()
+        };
+        assert!(goes_on(content(b"old")) && !goes_on(content(b"new")));
+    }
+}

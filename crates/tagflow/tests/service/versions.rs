@@ -134,6 +134,20 @@ fn every_read_names_its_version() {
 }
 
 #[test]
+fn an_offset_alone_is_refused_only_where_the_flow_was_sent_again() {
+    let mut site = Site::running(4, 10.0);
+    let (id, path) = unsealed(&site);
+    let from_the_middle = |site: &Site| {
+        let client = site.client(1);
+        block_on(async { client.read_from(id, FIRST, 4).await?.bytes().await })
+    };
+    assert!(from_the_middle(&site).unwrap() == fs::read(&path).unwrap()[4..]);
+    lose_disk(&mut site, 1, || fs::write(&path, vec![7; LARGE]).unwrap());
+    let error = from_the_middle(&site).unwrap_err().to_string();
+    assert!(error.contains("could join two versions"), "{error}");
+}
+
+#[test]
 fn one_answer_does_not_go_on_with_another_version() {
     let mut site = Site::running(4, 10.0);
     let (id, (path, _)) = (new_id(), site.source("a", LARGE));

@@ -367,6 +367,7 @@ macro_rules! longer_races {
 
 longer_races! {
     six_of_which_one_is_wrongly_sure: rules(6, 0b1).without(Safeguard::Doubt),
+    six_of_which_one_forgets: rules(6, 0b1),
     six_of_which_two_forget: rules(6, 0b11),
     four_after_a_power_cut: rules(4, 0b11).with(|r| r.power_cut = true),
     four_with_backups: rules(4, 0b11).with(|r| r.backups = true),
