@@ -238,6 +238,72 @@ fn a_former_senders_copy_on_an_old_disk_is_not_served() {
     assert_eq!(served, Some(Some(sums_of(9))));
 }
 
+/// An open coflow whose first sender was run again with other bytes, and host 3's disk from before.
+fn rerun_with_backup() -> (Cluster, CoflowId, Disk) {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    let backup = cluster.disks[&3].clone();
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.sleep(SECOND);
+    (cluster, id, backup)
+}
+
+fn boot_from(cluster: &mut Cluster, host: HostId, disk: Disk) {
+    cluster.kill(host);
+    cluster.disks.insert(host, disk);
+    cluster.boot(host);
+}
+
+/// The version of the first flow that host 3 serves.
+fn read_first(cluster: &mut Cluster, id: CoflowId) -> Result<u64, Code> {
+    match cluster.call(3, id, locate(0, 0)) {
+        Response::Located { key, .. } => {
+            let sums = cluster.disks[&3].flows[&key].sums;
+            Ok((0..10).find(|&it| sums == Some(sums_of(it))).unwrap())
+        }
+        Response::Error(error) => Err(error.code),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn nor_is_it_served_by_a_host_that_comes_back_as_the_verdict_is_chosen() {
+    let mut completed = 0;
+    for steps in 0..20 {
+        let (mut cluster, id, backup) = rerun_with_backup();
+        cluster.start(0, id, Call::Seal);
+        (0..steps).for_each(|_| _ = cluster.step(u64::MAX));
+        // The keepers are slow, so host 3 has its share before the verdict is chosen.
+        cluster.network.deaf_to_control.extend([1, 2, 4, 5, 6, 7]);
+        boot_from(&mut cluster, 3, backup);
+        cluster.sleep(100 * MILLISECOND);
+        cluster.network.deaf_to_control.clear();
+        if cluster.ok(5, id, Call::Wait).verdict == Some(Verdict::Complete) {
+            completed += 1;
+            let served = (0..20).find_map(|_| {
+                cluster.sleep(SECOND);
+                read_first(&mut cluster, id).ok()
+            });
+            assert_eq!(served, Some(9), "after {steps} steps");
+        }
+    }
+    assert!(completed > 0);
+}
+
+#[test]
+fn before_the_verdict_a_restarted_receiver_serves_only_what_the_stand_in_has() {
+    for (old, expected) in [(false, Ok(9)), (true, Err(Code::SourceChanged))] {
+        let (mut cluster, id, backup) = rerun_with_backup();
+        assert_eq!(read_first(&mut cluster, id), Ok(9));
+        match old {
+            true => boot_from(&mut cluster, 3, backup),
+            false => cluster.boot(3),
+        }
+        assert_eq!(read_first(&mut cluster, id), expected);
+    }
+}
+
 #[test]
 fn a_former_receiver_that_wakes_frees_its_copies_and_sends_readers_on() {
     let mut cluster = Cluster::new(8);

@@ -210,7 +210,7 @@ impl Member {
     fn located(&self, flow: FlowId) -> Option<Response> {
         let copy = self
             .copy_of(flow)
-            .filter(|_| !self.content.withholds(flow))?;
+            .filter(|_| !self.content.withholds(flow) && !self.awaits_stand_in(flow))?;
         Some(Response::Located {
             key: self.key_of(flow).with_copy(copy.number),
             length: copy.meta.length,
@@ -265,6 +265,9 @@ impl Member {
             Some(error) => cx.reply(request, Response::Error(error.clone())),
             None => {
                 all.readers.wait(request, self.key_of(flow));
+                if self.awaits_stand_in(flow) {
+                    self.fetch_at.get_or_insert(cx.now());
+                }
                 self.hurry(cx);
             }
         }

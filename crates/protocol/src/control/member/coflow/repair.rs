@@ -36,11 +36,11 @@ impl Member {
         if net.reopens() {
             // Until the transport has dropped a flow, it would tell the sender that it is saved.
             self.fetch_at = Some(cx.now() + MILLISECOND);
-        } else if self.lacks_flows() {
+        } else if self.lacks_flows() || self.wanted_claims().next().is_some() {
             let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
             let rests = |flow| self.content.aside(flow).is_some_and(|aside| aside.resting);
             let flows = missing.map(|(flow, _)| *flow).filter(|&flow| !rests(flow));
-            self.fetch(cx, flows.collect());
+            self.fetch(cx, flows.chain(self.wanted_claims()).collect());
         }
     }
 
@@ -67,7 +67,9 @@ impl Member {
         {
             cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
             self.fetching = true;
-            self.fetch_at = self.is_complete().then(|| cx.now() + refetch_interval(cx));
+            // Asking is also how a member that has all its flows hears of a verdict.
+            let repeats = self.is_complete() || self.wanted_claims().next().is_some();
+            self.fetch_at = repeats.then(|| cx.now() + refetch_interval(cx));
             self.report_at = Some(cx.now());
         }
     }

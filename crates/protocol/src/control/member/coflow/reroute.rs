@@ -162,11 +162,26 @@ impl Member {
         inherited.is_some_and(std::mem::take)
     }
 
+    /// Whether a saved flow is withheld until its stand-in says what it has. A copy that was found
+    /// on the disk may be the former sender's, though a reader has had the stand-in's.
+    pub(super) fn awaits_stand_in(&self, flow: FlowId) -> bool {
+        let inherited = (self.rerouted.as_ref()).is_some_and(|it| it.inherited.contains_key(&flow));
+        let nameless = |copy: FlowCopy| copy.sender.is_none() && !is_proven(copy);
+        inherited && !self.is_decided() && self.copy_of(flow).is_some_and(nameless)
+    }
+
+    /// The saved flows that their stand-ins should offer again, for the sake of readers.
+    pub(super) fn wanted_claims(&self) -> impl Iterator<Item = FlowId> {
+        let rerouted = self.rerouted.iter().filter(|_| self.content.has_readers);
+        let inherited = rerouted.flat_map(|it| it.inherited.keys().copied());
+        inherited.filter(|&flow| self.awaits_stand_in(flow))
+    }
+
     /// An old disk may have a former sender's copy, so these flows must make the verdict's sum.
     pub(super) fn doubt_inherited(&mut self) {
         for flow in self.rerouted.iter().flat_map(|it| it.inherited.keys()) {
             let copy = self.copy_of(*flow);
-            if copy.is_some_and(|copy| !matches!(copy.meta.stamp, Stamp::Proven(_))) {
+            if copy.is_some_and(|copy| !is_proven(copy)) {
                 self.content.doubts().unproven.insert(*flow);
             }
             if let Some(aside) = self.content.doubts().aside.get_mut(flow) {
@@ -180,4 +195,8 @@ impl Member {
     pub(super) fn may_supersede(&self, copy: FlowCopy, sender: HostId) -> bool {
         !self.content.has_readers && copy.sender.is_some_and(|former| former != sender)
     }
+}
+
+fn is_proven(copy: FlowCopy) -> bool {
+    matches!(copy.meta.stamp, Stamp::Proven(_))
 }
