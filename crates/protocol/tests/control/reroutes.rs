@@ -305,6 +305,31 @@ fn before_the_verdict_a_restarted_receiver_serves_only_what_the_stand_in_has() {
 }
 
 #[test]
+fn a_stand_in_proves_a_moved_flow_while_another_sender_is_down() {
+    for (old, stand_in_lives) in [(false, true), (true, true), (true, false)] {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        let mut disk = cluster.disks[&3].clone();
+        let version = if old { 9 } else { 0 };
+        cluster.files.insert("rerun".into(), Some(version));
+        cluster.ok(5, id, rerun(0, 0, 1, 6));
+        cluster.ok(5, id, Call::Seal);
+        completes(&mut cluster, id);
+        cluster.sleep(SECOND);
+        cluster.kill(2);
+        if !stand_in_lives {
+            cluster.kill(6);
+        }
+        disk.flows.retain(|key, _| key.flow.index == 0);
+        boot_from(&mut cluster, 3, disk);
+        // By now the steward answers at once that host 2 is lost.
+        cluster.sleep(100 * SECOND);
+        let expected = stand_in_lives.then_some(version).ok_or(Code::HostLost);
+        assert_eq!(read_first(&mut cluster, id), expected);
+    }
+}
+
+#[test]
 fn a_former_receiver_that_wakes_frees_its_copies_and_sends_readers_on() {
     let mut cluster = Cluster::new(8);
     let id = saved_and_open(&mut cluster);

@@ -84,6 +84,10 @@ impl Content {
         self.doubts.as_deref().is_some_and(withholds)
     }
 
+    pub fn is_unproven(&self, flow: FlowId) -> bool {
+        (self.doubts.as_ref()).is_some_and(|doubts| doubts.unproven.contains(&flow))
+    }
+
     pub fn aside(&self, flow: FlowId) -> Option<Aside> {
         self.doubts.as_ref()?.aside.get(&flow).copied()
     }

@@ -134,6 +134,13 @@ impl Member {
             (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
         } else if !self.is_decided() {
             self.blame(source_changed(flow, Some(sender)));
+        } else if meta.stamp.is_vouched_for() && self.content.is_unproven(flow) {
+            if fits {
+                self.count(flow, Some(FlowCopy { meta, ..copy }));
+                self.content.doubts().unproven.remove(&flow);
+            } else {
+                self.set_aside(cx, all, net, flow, true);
+            }
         }
     }
 
@@ -199,7 +206,10 @@ impl Member {
 
     pub(super) fn refuse_unproven(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
         for &flow in self.content.doubts.iter().flat_map(|d| &d.unproven) {
-            all.readers.refuse(cx, self.key_of(flow), error);
+            // A silent sender is asked again, so the readers that are passed over hear next time.
+            if error.code != Code::HostLost || !self.may_yet_be_proved(cx, flow) {
+                all.readers.refuse(cx, self.key_of(flow), error);
+            }
         }
     }
 
@@ -249,12 +259,7 @@ impl Member {
                 self.set_aside(cx, all, net, flow, true);
             }
         }
-        if self
-            .content
-            .doubts
-            .as_ref()
-            .is_some_and(|doubts| doubts.unproven.contains(&flow))
-        {
+        if self.content.is_unproven(flow) {
             // Its proof takes all the others.
             for other in Vec::from_iter(self.content.doubts().aside.keys().copied()) {
                 self.retry_aside(cx, other);
