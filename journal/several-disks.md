@@ -30,6 +30,13 @@ copy is a start from a disk one second old, which the protocol already allows.
 Copies are compared by a count that leaps at each start, and not by a clock. A random lineage keeps one store's journal from
 claiming another's segments, which it would then remove.
 
+## An empty mount point
+
+At a start it looked like a new disk, so the system disk took its place and its flows. To refuse every empty directory would stop a host whose disk was
+replaced, and to ask for a flag would make each replacement a manual step. A device's number or a file system's ID changes with a replacement too.
+What differs is whether anything is mounted. So each directory remembers the mount points of all, and fstab speaks for a host with one disk, or with none mounted.
+A lone disk that fstab does not list is still not noticed: the daemon has no other place to remember it.
+
 ## No boot after a failed write
 
 A load stays in memory until it is synced, so it can go to another disk. The same works with one disk, once a trial write succeeds. That made the

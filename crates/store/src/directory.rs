@@ -17,9 +17,10 @@ use crate::FORMAT_VERSION;
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
 use crate::lock::Lock;
+use crate::mounts::{MOUNT_PREFIX, Mounts};
 
 /// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
-const FORMAT_PREFIX: &str = "format-";
+pub const FORMAT_PREFIX: &str = "format-";
 
 /// So is the number of the host that the directory belongs to.
 const HOST_PREFIX: &str = "host-";
@@ -31,6 +32,7 @@ pub(crate) struct Directory {
     path: PathBuf,
     host: HostId,
     wants_direct: bool,
+    mounts: Mounts,
     attached: Lock<Option<Arc<Attached>>>,
     /// The other file systems on its path, which show through if its own is unmounted.
     beneath: Lock<Vec<u64>>,
@@ -47,11 +49,12 @@ struct Attached {
 
 impl Directory {
     /// It touches nothing until [`Disk::attach`].
-    pub fn new(path: &Path, host: HostId, wants_direct: bool) -> Self {
+    pub fn new(path: &Path, host: HostId, wants_direct: bool, mounts: Mounts) -> Self {
         Self {
             path: path.into(),
             host,
             wants_direct,
+            mounts,
             attached: Lock::default(),
             beneath: Lock::default(),
         }
@@ -73,6 +76,14 @@ impl Directory {
         let beneath = self.beneath.lock().clone();
         if (devices(&path).first()).is_some_and(|device| beneath.contains(device)) {
             return Err(io::Error::other("its disk is not mounted")).to("use", &name);
+        }
+        if let Some(point) = self.mounts.awaited(&path) {
+            let cause = format!(
+                "nothing is mounted at {}: mount its disk, or to use the file system beneath, put \
+                 an empty file {FORMAT_PREFIX}{FORMAT_VERSION} in the directory and restart",
+                point.display()
+            );
+            return Err(io::Error::other(cause)).to("use", &name);
         }
         create_durably(&path).to("create", &name)?;
         let handle = fs::File::open(&path).to("open", &name)?;
@@ -130,11 +141,16 @@ impl Directory {
         for file in attached.list()? {
             if file.starts_with(FORMAT_PREFIX) && file != marker {
                 rustix::fs::renameat(handle, &file, handle, &marker)?;
+            } else if file.starts_with(MOUNT_PREFIX) && !self.mounts.remembered.contains(&file) {
+                rustix::fs::unlinkat(handle, &file, AtFlags::empty())?;
             }
         }
         attached.open(&marker, Access::Create)?;
         // A disk that takes no new file can still keep its journal.
-        let _ = attached.open(&format!("{HOST_PREFIX}{}", self.host), Access::Create);
+        let host = format!("{HOST_PREFIX}{}", self.host);
+        for marker in self.mounts.remembered.iter().chain([&host]) {
+            let _ = attached.open(marker, Access::Create);
+        }
         Ok(())
     }
 }

@@ -28,6 +28,7 @@ mod journal;
 mod ledger;
 mod load;
 mod lock;
+mod mounts;
 mod pace;
 mod placement;
 mod queue;

@@ -17,6 +17,7 @@ use crate::era::Era;
 use crate::error::Context;
 use crate::fill::Fill;
 use crate::index::Target;
+use crate::mounts::Mounts;
 use crate::queue::Queue;
 use crate::seat::Part;
 use crate::storage::Storage;
@@ -140,14 +141,17 @@ impl Store {
         options: Options,
         notify: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
+        let paths: Vec<_> = directories.iter().map(AsRef::as_ref).collect();
+        let fstab = std::fs::read("/etc/fstab").unwrap_or_default();
+        let mounts = Mounts::survey(&paths, &String::from_utf8_lossy(&fstab));
         let disk = |path: &Path| {
-            let disk = Directory::new(path, options.host, options.direct_io);
+            let disk = Directory::new(path, options.host, options.direct_io, mounts.clone());
             match options.fault_switches {
                 true => faults::wrap(path, disk),
                 false => Box::new(disk),
             }
         };
-        let disks = directories.iter().map(|path| disk(path.as_ref())).collect();
+        let disks = paths.into_iter().map(disk).collect();
         Self::open_on(disks, options, notify)
     }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use tagflow_store::faults::Switches;
-use tagflow_store::{Error, FORMAT_VERSION, Options};
+use tagflow_store::{Error, FORMAT_VERSION, Options, Store};
 
 use crate::{Flow, Host, eventually};
 
@@ -225,4 +225,61 @@ fn a_failed_disk_is_not_replaced_by_the_file_system_beneath_it() {
         fault.is_some_and(|fault| fault.contains("not mounted"))
     });
     assert_eq!(fs::read_dir(&path).unwrap().count(), 0);
+}
+
+/// A link to another file system stands for a mounted disk, and a directory in its place for none.
+#[test]
+fn a_start_leaves_an_empty_mount_point_alone_and_takes_the_disk_that_is_mounted_there() {
+    let root = tempfile::tempdir().unwrap();
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+    let device = |path: &std::path::Path| path.metadata().unwrap().dev();
+    if device(root.path()) == device(old.path()) {
+        return;
+    }
+    let point = root.path().join("b");
+    let paths = [root.path().join("a"), point.join("tagflow")];
+    let open = || Host::start(|notify| Store::open(&paths, Options::default(), notify)).unwrap();
+    let mount = |disk: &tempfile::TempDir| std::os::unix::fs::symlink(disk, &point).unwrap();
+    let fault = |host: &Host| host.store.stats().disks.remove(1).fault;
+    let flows = |coflow| (0..20).map(move |index| Flow::new(coflow, index, 9_000));
+    mount(&old);
+    let mut host = open();
+    flows(1).for_each(|flow| host.save(flow));
+    host.set("key", Some(b"value"));
+    eventually("both journals have the index", || {
+        let has = |path: &std::path::PathBuf| {
+            let journals = ["journal-0", "journal-1"].map(|name| fs::read(path.join(name)));
+            let mut journals = journals.into_iter().flatten();
+            journals.any(|bytes| bytes.windows(5).any(|bytes| bytes == b"value"))
+        };
+        paths.iter().all(has)
+    });
+    drop(host);
+
+    fs::remove_file(&point).unwrap();
+    fs::create_dir(&point).unwrap();
+    drop(open());
+    let mut host = open();
+    flows(2).for_each(|flow| host.save(flow));
+    assert_eq!(fs::read_dir(&point).unwrap().count(), 0);
+    eventually("it says why", || {
+        fault(&host).is_some_and(|fault| fault.contains("nothing is mounted"))
+    });
+    fs::remove_dir(&point).unwrap();
+    mount(&old);
+    host.wait(|host| host.notices.iter().any(|n| n.contains("works again")));
+    (flows(1).chain(flows(2))).for_each(|flow| host.assert_holds(flow));
+    drop(host);
+
+    fs::remove_file(&point).unwrap();
+    mount(&new);
+    assert_eq!(fault(&open()), None);
+
+    // The operator asks for the file system beneath, and may later empty that directory too.
+    fs::remove_file(&point).unwrap();
+    fs::create_dir_all(&paths[1]).unwrap();
+    fs::write(paths[1].join(format!("format-{FORMAT_VERSION}")), "").unwrap();
+    assert_eq!(fault(&open()), None);
+    fs::remove_dir_all(&paths[1]).unwrap();
+    assert_eq!(fault(&open()), None);
 }
