@@ -104,3 +104,9 @@ At 20c059c `tagflow soak --explain 73235` shows reads stuck after the verdict. A
 itself has a changed source, and opens it and discards the replacement of flow 11 about every 40 ms.
 Readers of its other flows wait meanwhile. The cause is not known. Start at the last arm of `reject`
 in `member/coflow/replace.rs`, which asks again without a bound and refuses no reader.
+
+## Open: soak seed 911844
+
+At 34b6e76 reads of a complete coflow give `host_lost` for a dead sender, though their own sender never restarted and its source is untouched. No wrong bytes are served.
+That sender opened its source a second time around the verdict, and offers `Stamp::Doubted` ever after. The likely cause, not confirmed, is that the verdict
+records no tally for it, or that of the first opening, so that `Sources::phase` never has `known`.

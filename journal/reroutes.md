@@ -39,9 +39,13 @@ of about 200 stages that involved the slow host were told: the finding is made f
 
 The soak found one wrong answer, in one seed of 50,000. A receiver came back after the verdict with a disk from before the reroute.
 It served the former sender's copy while it still lacked other flows, and so had not compared its sum with the verdict's.
-Such flows are now withheld until it has. A gap remains by reasoning, which no seed has hit: the same old disk, on a host that has its share again but has yet to hear a verdict that its reader knows.
-The price is that an intact copy cannot be read while its receiver lacks another flow whose sender is down. The soak calls that a broken promise
-(seed 6103476 at 5c9ffc2, one of 28,000), and it is open. Asking the stand-in to offer the flow again did not end it there.
+Such flows were then withheld until it had. That left two faults, and one rule mends both: a reader of such a flow makes the receiver ask the stand-in for its digest.
+
+- **Before the verdict** the same old disk served the former sender's copy, even to a reader that had had the stand-in's. No seed hit this. I expected it
+  on a host that comes back as the verdict is chosen, but that cannot happen: its share waits for a later write, and so has the verdict. The price of the rule is that
+  the read needs the stand-in alive, though the disk may be current.
+- **After it** an intact copy could not be read while its receiver lacked another flow whose sender was down (seed 6103476 at 5c9ffc2, one of 28,000). Asking is not enough alone,
+  since word of the dead sender can come first. So that word refuses no such reader in the first 2 s, and comes again with the next request.
 
 It also found one with no reroute. With a sender silent, a verdict compares no tallies, and yet it recorded the others' as proof. One that
 had lost its disk and opened a changed source could then vouch for it. Now only the tallies of first openings are recorded in that case.
