@@ -45,7 +45,21 @@ difference is the time in the ID. Of these three, only two can be had:
 Giving up the first would stall about one coflow in five hours on 4,000 hosts with three dead and three fast. The third is given up instead, as narrowly as
 we could. A keeper is sure only once its uptime exceeds the *distance* between the ID and its clock, either way. And the overlap of two stays, so it takes two keepers restored to before the
 submission, a clock that is wrong by more than the restore took, and every keeper that remembers down all the while. Three hosts have no such overlap, so there the first is given up.
-One case remains that they did not have before: the restored keeper's own clock is slow by more than the coflow's age.
+
+That left three hosts a case that they did not have before: the restored keeper's own clock is slow by about the coflow's age. It is no coincidence either, since a
+machine's snapshot takes the clock back with the disk. So among three, an ID must also be new by a peer's clock, which every control datagram carries already.
+Either peer will do, so that a dead host's wild clock holds up nothing. A steward that has just started votes before it has heard from anyone, and
+would be unsure until its next attempt, so that promise waits for the first datagram.
+
+This is still less than 0.2.0 gave three hosts, which rested on no clock. A second admission now takes a restore, the keeper that remembers down, and one of these:
+
+- The restored keeper's clock and a peer's are both slow by about the coflow's age.
+- The ID was dated ahead, and both keepers that first admitted it had clocks as fast.
+- The restored keeper's clock is slow, and a peer's datagram reaches it later than the time from the submission to its start, as across a pause.
+
+The rest can be had only by giving up the second item above for three hosts. A keeper would be sure of an unseen ID only once both peers had sent it their registers in this boot
+(`Want::Restock`), and no clock would be read. After a power cut with one host of three down, no new coflow would then be admitted. It was not built, since
+new coflows must not wait.
 
 ## The model check
 

@@ -146,3 +146,49 @@ fn word_that_an_earlier_boot_has_caught_up_makes_no_keeper_sure() {
         cluster.sleep(5 * SECOND);
     }
 }
+
+#[test]
+fn among_three_a_restored_keeper_whose_clock_is_slow_admits_no_id_twice() {
+    for front in [0, 2] {
+        let mut cluster = Cluster::new(3);
+        cluster.sleep(4_000 * SECOND);
+        let backup = cluster.disks[&0].clone();
+        // Host 2 keeps running, so it is rightly sure that it has never voted.
+        let cuts = [(0, 2), (2, 0), (1, 2), (2, 1)];
+        cluster.network.cuts.extend(cuts);
+        let (id, made) = (cluster.id(), cluster.now);
+        cluster.ok(1, id, open());
+        cluster.ok(1, id, Call::Seal);
+        cluster.ok(1, id, Call::Wait);
+        (0..2).for_each(|host| cluster.kill(host));
+        cluster.sleep(3_000 * SECOND);
+
+        // As in a machine's snapshot, the clock goes back with the disk.
+        cluster.disks.insert(0, backup);
+        cluster
+            .clock_jumps
+            .insert(0, -((cluster.now - made) as i64));
+        cluster.network.cuts.clear();
+        cluster.boot(0);
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.refusal(front, id, open()).code, Code::Unavailable);
+        cluster.boot(1);
+        let verdict = cluster.ok(front, id, Call::Cancel).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+    }
+}
+
+#[test]
+fn among_three_a_dead_host_with_a_wrong_clock_holds_up_no_new_coflow() {
+    let mut cluster = Cluster::new(3);
+    cluster.clock_jumps.insert(2, 3_600 * SECOND as i64);
+    cluster.boot(0);
+    for front in [1, 2] {
+        let id = cluster.submit(front, shuffle(&[front], &[0]));
+        cluster.ok(front, id, Call::Wait);
+    }
+    cluster.kill(2);
+    let start = cluster.now;
+    cluster.submit(0, shuffle(&[0], &[1]));
+    assert!(cluster.now - start < 10 * MILLISECOND);
+}

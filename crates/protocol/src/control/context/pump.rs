@@ -45,7 +45,7 @@ impl Pump for Context {
         if self.placement.contains(from)
             && let Some(reading) = self.link.receive(self.now, from, bytes)
         {
-            self.clock.observe(self.now, reading);
+            self.clock.observe(self.now, from, reading);
         }
     }
 

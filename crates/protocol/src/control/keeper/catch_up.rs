@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Keeper;
+use super::memory::awaits_second_clock;
 use crate::control::context::{Context, Settings, Timer};
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, Prepare, ToKeeper, Want, Welcome};
@@ -34,7 +35,7 @@ pub struct CatchUp {
     accepted: bool,
     /// While this host waits to join: those that have answered, and know no more than it does.
     ignorant: Option<BTreeSet<HostId>>,
-    /// Requests for a promise that came during the repair.
+    /// Requests for a promise that came during the repair, or before a second clock was heard.
     postponed: Vec<Postponed>,
 }
 
@@ -54,9 +55,13 @@ impl CatchUp {
 
     /// Whether a live peer has yet to help repair an empty disk. A promise made meanwhile could be
     /// counted long after, together with that of the next host to be replaced.
-    pub fn is_under_way(&self, cx: &Context) -> bool {
+    fn is_under_way(&self, cx: &Context) -> bool {
         let mut asked = self.asked.range(..(Want::Receipt, 0));
         self.ignorant.is_some() || asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
+    }
+
+    pub fn must_postpone(&self, cx: &Context) -> bool {
+        self.is_under_way(cx) || awaits_second_clock(cx)
     }
 
     pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: Prepare) {
@@ -196,8 +201,8 @@ impl Keeper {
         self.make_postponed_promises(cx);
     }
 
-    fn make_postponed_promises(&mut self, cx: &mut Context) {
-        if !self.catch_up.is_under_way(cx) {
+    pub fn make_postponed_promises(&mut self, cx: &mut Context) {
+        if !self.catch_up.postponed.is_empty() && !self.catch_up.must_postpone(cx) {
             for Postponed { from, id, prepare } in std::mem::take(&mut self.catch_up.postponed) {
                 self.handle(cx, from, id, ToKeeper::Prepare(prepare));
             }

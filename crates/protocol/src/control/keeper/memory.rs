@@ -9,6 +9,8 @@ use crate::{CoflowId, MILLISECOND, Nanos};
 
 /// No host comes back with another disk in less time than this.
 const SHORTEST_RESTORE_MS: u64 = 1_000;
+/// A peer's time is worked out from three readings, each in whole milliseconds.
+const ROUNDING_MS: u64 = 3;
 
 #[derive(Default)]
 pub struct Boot {
@@ -37,10 +39,18 @@ impl Boot {
     }
 
     /// No earlier boot can have voted on an ID that was made in this one. If the ID is ahead of the
-    /// clock, one of the two is wrong by that much, and the boot must be as far back.
+    /// clock, one of the two is wrong by that much, and the boot must be as far back. Among three,
+    /// no other keeper would make up for a wrong answer, so a peer's clock must agree.
     pub fn review_past(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) {
         let running_ms = (cx.now() - self.at) / MILLISECOND;
-        if copy.past == Past::Unseen && id.created_ms().abs_diff(cx.wall_ms()) <= running_ms {
+        let agrees = |peer_ms: u32| {
+            let age_ms = peer_ms.wrapping_sub(id.created_ms() as u32) as i32;
+            u64::from(age_ms.unsigned_abs()) <= running_ms + ROUNDING_MS
+        };
+        if copy.past == Past::Unseen
+            && id.created_ms().abs_diff(cx.wall_ms()) <= running_ms
+            && (!is_among_three(cx) || cx.peers_ms().any(agrees))
+        {
             copy.past = Past::Known;
         }
     }
@@ -49,9 +59,18 @@ impl Boot {
 /// After a restore, an ID from the future could pass for a new one. Other quorums share a second
 /// keeper, but a pair of three does not.
 pub fn is_unreliable(cx: &Context, id: CoflowId) -> bool {
+    id.created_ms() > cx.wall_ms() + SHORTEST_RESTORE_MS && is_among_three(cx)
+}
+
+/// Whether it needs a peer's clock to be sure of any ID, and has yet to hear one.
+pub fn awaits_second_clock(cx: &Context) -> bool {
+    cx.peers_ms().next().is_none() && is_among_three(cx)
+}
+
+fn is_among_three(cx: &Context) -> bool {
     let placement = cx.placement();
     let mut lists = [placement.roster()].into_iter().chain(placement.previous());
-    id.created_ms() > cx.wall_ms() + SHORTEST_RESTORE_MS && lists.any(|list| list.hosts.len() == 3)
+    lists.any(|list| list.hosts.len() == 3)
 }
 
 impl Keeper {

@@ -180,7 +180,7 @@ impl Keeper {
         }
         let (mut payer, mut slot) = (None, self.archive.empty_slot(cx, id));
         if let ToKeeper::Prepare(prepare) = message {
-            if self.catch_up.is_under_way(cx) {
+            if self.catch_up.must_postpone(cx) {
                 return self.catch_up.postpone(from, id, prepare);
             }
             payer = Some(prepare.payer);
