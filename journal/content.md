@@ -72,6 +72,22 @@ One case is worse than in 0.2.0: a sender that has itself lost its disk can no l
 
 A replacement is stored under the flow's next copy number, so the store needed no notion of two copies, on one disk or several.
 
+"Saved" turned out not to be enough for a replacement. In soak seed 4133 a copy from a sender that could not vouch had been proved, in memory only. A read error set it aside, its
+changed source was saved beside it, and the host crashed before it had rejected that. After the restart neither had a proof, and the later one deleted the right one.
+No crash is needed: when the verdict's sum fails, all unproven flows are fetched again, the right ones too.
+
+| Option | Why not, or why |
+|---|---|
+| Store the proof | Leaves the case with no crash, and a crash before that record is synced |
+| The earlier copy always stays | A source that is put right could never be served |
+| **Both stay until the sum picks** | Chosen. The sum is additive, so every choice for ten flows costs 1,024 additions |
+
+If no choice is right the later copies go, since a third would need a place, and only an earlier one can have been proved before. So a later copy that is right is
+fetched again, and needs its source until the others are right too.
+
+One gap is known. A copy from before the verdict that cannot be read, and has had no digest since a restart, is still replaced by an unproven one with the same length and CRC.
+If that has other bytes it is never served, but the right copy has gone.
+
 ## Opening
 
 One thread once opened every source in order, so a 20 kB manifest that read one index 2,000 times stopped all sending. Opening is a future that

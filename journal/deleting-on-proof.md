@@ -75,7 +75,7 @@ On the new code it found these, each in about one seed in 1,000 or fewer. The un
 | A late datagram from an earlier boot shut a link for two ticks, which strain had made half a minute | That wait is by the clock |
 | A flow was fetched and rejected for ever, which the soak took for progress, so that seed never ended | The soak counts how often a flow is saved. [content.md](content.md) has the fix |
 
-Two of seeds 0 to 89,999 still broke a promise at 7ce19d4, and their causes are not known. In 4133 a read gives `data_lost` 0.2 s after read errors have passed, with sources gone and changed.
+Two of seeds 0 to 89,999 still broke a promise at 7ce19d4, of which 4133 was a real loss: a wrong replacement deleted the right copy ([content.md](content.md#after-the-verdict)).
 In 73235 a read waits for over 10 s after a corrupt disk and a changed source.
 
 The soak never has several keepers forget while a clock is wrong, since [that is not safe](restored-keepers.md#new-ids). Nor does it pause clients with their hosts, so only a scene shows the lease.

@@ -20,6 +20,7 @@ mod racks;
 mod reroutes;
 mod restarts;
 mod restored;
+mod rivals;
 mod room;
 mod storms;
 mod troubles;

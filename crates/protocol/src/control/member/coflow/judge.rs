@@ -79,7 +79,7 @@ impl Member {
             self.judge(cx, all, net, flow);
         }
         if self.is_complete() && !self.lacks_flows() {
-            self.compare_with_verdict(cx, all);
+            self.compare_with_verdict(cx, all, net);
         }
         self.content.drop_settled_doubts();
     }
@@ -138,6 +138,7 @@ impl Member {
             if fits {
                 self.count(flow, Some(FlowCopy { meta, ..copy }));
                 self.content.doubts().unproven.remove(&flow);
+                self.take_place(cx, flow, FlowCopy { meta, ..copy });
             } else {
                 self.set_aside(cx, all, net, flow, true);
             }
@@ -149,7 +150,7 @@ impl Member {
         self.content.sum(self.incoming.len())
     }
 
-    fn compare_with_verdict(&mut self, cx: &mut Context, all: &mut Resources) {
+    fn compare_with_verdict(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         let doubts = self.content.doubts.as_deref();
         if doubts.is_some_and(|doubts| !doubts.unjudged.is_empty() || !doubts.rereading.is_empty())
         {
@@ -159,7 +160,7 @@ impl Member {
         let found = match self.content.recorded {
             Some(ContentSum::Crcs(_)) if in_doubt => self.crc_sum().map(ContentSum::Crcs),
             Some(ContentSum::Digests(_)) => self.content_sum().map(ContentSum::Digests),
-            _ if in_doubt => return self.disprove(cx, all),
+            _ if in_doubt => return self.disprove(cx, all, net),
             _ => None,
         };
         let copies = |member: &Self| {
@@ -175,6 +176,7 @@ impl Member {
                 self.reread(cx, flow, copy);
             }
         } else if found == self.content.recorded && in_doubt {
+            self.discard_rivals(cx);
             for flow in std::mem::take(&mut self.content.doubts().unproven) {
                 self.serve(cx, all, flow);
             }
@@ -187,7 +189,7 @@ impl Member {
                 self.content.doubts().unproven.extend(flows);
             }
             if in_doubt {
-                self.disprove(cx, all);
+                self.disprove(cx, all, net);
             }
         }
     }
@@ -199,7 +201,10 @@ impl Member {
         Some(self.incoming.iter().map(term).sum::<Option<Tally>>()?.sum)
     }
 
-    fn disprove(&mut self, cx: &mut Context, all: &mut Resources) {
+    fn disprove(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
+        if self.fall_back(cx, all, net) {
+            return self.settle(cx, all, net);
+        }
         self.content.doubts().disproved_at.get_or_insert(cx.now());
         self.refuse_unproven(cx, all, &disproved(cx));
     }
@@ -248,8 +253,9 @@ impl Member {
         if let Some(located) = self.located(flow) {
             return cx.reply(request, located);
         }
+        let aside = self.content.aside(flow).is_some_and(|aside| aside.unproven);
         let doubts = self.content.doubts.as_deref();
-        let unproven = doubts.filter(|doubts| doubts.unproven.contains(&flow));
+        let unproven = doubts.filter(|doubts| aside || doubts.unproven.contains(&flow));
         if let Some(at) = unproven.and_then(|doubts| doubts.disproved_at) {
             if cx.now() < at + cx.link().patience() {
                 return cx.reply(request, Response::Error(disproved(cx)));

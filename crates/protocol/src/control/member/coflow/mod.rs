@@ -6,6 +6,7 @@ mod repair;
 mod replace;
 mod report;
 mod reroute;
+mod rivals;
 mod room;
 
 use self::lease::Lease;

@@ -2,7 +2,7 @@
 //!
 //! The copy is first read again, since most errors pass. If that fails too it is set aside, and its
 //! replacement is stored beside it under the next number. It is deleted only once the replacement is
-//! saved and has been judged, and it counts again if it can be read before then.
+//! saved and has been judged or [proved](super::rivals), and it counts again if it can be read before then.
 
 use super::Member;
 use super::judge::disproved;
@@ -12,7 +12,7 @@ use crate::control::member::content::Aside;
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::control::tally::ContentSum;
-use crate::io::{FlowCopy, Output};
+use crate::io::{FlowCopy, Output, StoredFlow};
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, MILLISECOND, Nanos, Stamp};
@@ -24,9 +24,12 @@ impl Member {
     /// Hands the transport what was found on the disk. A crash may have left two copies of a flow.
     pub(super) fn restore(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         let mut found = all.stored.remove(&self.ticket).unwrap_or_default();
-        found
-            .sort_unstable_by_key(|flow| (flow.key.with_copy(0), flow.whole().is_some(), flow.key));
-        for copies in found.chunk_by(|a, b| a.key.with_copy(0) == b.key.with_copy(0)) {
+        found.sort_unstable_by_key(|flow| (flow.key.with_copy(0), flow.key));
+        for copies in found.chunk_by_mut(|a, b| a.key.with_copy(0) == b.key.with_copy(0)) {
+            // Copy numbers wrap.
+            let first = copies[0].key.copy();
+            let order = |flow: &StoredFlow| flow.key.copy().wrapping_sub(first) as i8;
+            copies.sort_unstable_by_key(|flow| (flow.whole().is_some(), order(flow)));
             let mut copies = copies.iter().rev().peekable();
             let latest = *copies.next().expect("no chunk is empty");
             net.restore(latest);
@@ -94,6 +97,9 @@ impl Member {
             }
             (None, Some(aside), None) if aside.copy.number == key.copy() => {
                 if let Some(error) = refusal {
+                    if aside.unproven {
+                        self.content.doubts().disproved_at.get_or_insert(cx.now());
+                    }
                     self.refuse_readers(cx, all, flow, &error);
                 } else {
                     if aside.resting && all.readers.any_of(self.ticket) {
@@ -148,7 +154,7 @@ impl Member {
         self.report_at = Some(self.report_at.map_or(at, |before| before.min(at)));
     }
 
-    fn put_back(
+    pub(super) fn put_back(
         &mut self,
         cx: &mut Context,
         all: &mut Resources,
@@ -202,7 +208,8 @@ impl Member {
         }
     }
 
-    /// Deletes the copy that `new` was fetched to replace, if any. Returns false if it may not.
+    /// Deletes the copy that `new` was fetched to replace, if any, unless that could be the right
+    /// one of the two. Returns false if `new` is the wrong one.
     pub(super) fn take_place(&mut self, cx: &mut Context, flow: FlowId, new: FlowCopy) -> bool {
         let Some(Aside {
             copy: old,
@@ -231,6 +238,9 @@ impl Member {
             doubts.unproven.remove(&flow);
         } else if unproven {
             doubts.unproven.insert(flow);
+            if !same {
+                return true;
+            }
         }
         doubts.aside.remove(&flow);
         cx.output(Output::DiscardFlow(self.key_of(flow).with_copy(old.number)));
@@ -290,7 +300,13 @@ impl Member {
     }
 
     /// No replacement can be had, so readers get `error`, unless the copy can be read by now.
-    fn try_once_more(&mut self, cx: &mut Context, flow: FlowId, copy: FlowCopy, error: Error) {
+    pub(super) fn try_once_more(
+        &mut self,
+        cx: &mut Context,
+        flow: FlowId,
+        copy: FlowCopy,
+        error: Error,
+    ) {
         let key = self.key_of(flow).with_copy(copy.number);
         self.content.doubts().refusals.insert(key, error);
         self.reread(cx, flow, copy);

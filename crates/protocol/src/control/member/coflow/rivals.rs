@@ -1,0 +1,73 @@
+//! Chooses between two copies of a flow that differ, when neither is proved.
+//!
+//! The earlier may be the verdict's: its proof may have gone in a restart, or the verdict's sum may
+//! have failed on another flow. So it stays aside until that sum has been compared.
+
+use super::Member;
+use super::judge::disproved;
+use crate::control::context::{Context, Flows};
+use crate::control::member::content::Aside;
+use crate::control::member::resources::Resources;
+use crate::control::tally::{ContentSum, content_term};
+use crate::io::{FlowCopy, Output};
+use crate::transport::Port;
+use crate::{Digest, FlowId, Nanos};
+
+/// Every choice is tried for this many flows. Any further flows go with the last of them.
+const MAX_CHOICES: usize = 10;
+
+impl Member {
+    /// The copies that count make the verdict's sum, so the others can go.
+    pub(super) fn discard_rivals(&mut self, cx: &mut Context) {
+        for (flow, Aside { copy, .. }) in std::mem::take(&mut self.content.doubts().aside) {
+            cx.output(Output::DiscardFlow(
+                self.key_of(flow).with_copy(copy.number),
+            ));
+        }
+    }
+
+    /// The copies that count do not make the verdict's sum. Goes back to the earlier ones that would,
+    /// or else to all of them. Returns whether there were any.
+    pub(super) fn fall_back(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+    ) -> bool {
+        let rivals = Vec::from_iter(self.content.doubts().aside.clone());
+        let choice = self.right_choice(&rivals).unwrap_or(usize::MAX);
+        for (at, &(flow, aside)) in rivals.iter().enumerate() {
+            if choice >> at.min(MAX_CHOICES - 1) & 1 == 1 {
+                self.drop_copy(cx, all, net, flow);
+                if aside.copy.digest().is_some() {
+                    self.put_back(cx, all, net, flow, aside);
+                } else {
+                    // If it cannot be read either, only a new reader is a reason to fetch it again.
+                    self.fetch_at = Some(Nanos::MAX);
+                    self.try_once_more(cx, flow, aside.copy, disproved(cx));
+                }
+            }
+        }
+        !rivals.is_empty()
+    }
+
+    /// Which earlier copies must count for the verdict's sum to be made, as a bit for each.
+    fn right_choice(&self, rivals: &[(FlowId, Aside)]) -> Option<usize> {
+        let Some(ContentSum::Digests(recorded)) = self.content.recorded else {
+            return None;
+        };
+        let mut changes = vec![Digest::default(); rivals.len().min(MAX_CHOICES)];
+        for (at, &(flow, earlier)) in rivals.iter().enumerate() {
+            let term = |copy: FlowCopy| Some(content_term(flow, copy.meta.length, copy.digest()?));
+            let (old, new) = (term(earlier.copy)?, term(self.copy_of(flow)?)?);
+            let change = &mut changes[at.min(MAX_CHOICES - 1)];
+            *change = change.plus(old).minus(new);
+        }
+        // The sum for each choice is at the index that has its bits.
+        let mut sums = vec![self.content_sum()?];
+        for change in changes {
+            sums.extend(Vec::from_iter(sums.iter().map(|sum| sum.plus(change))));
+        }
+        sums.iter().position(|&sum| sum == recorded)
+    }
+}
