@@ -18,7 +18,9 @@ pub mod request;
 pub mod reroute;
 mod runs;
 mod small_map;
+mod sparse;
 mod stamp;
+mod table;
 pub mod transport;
 
 pub use host::{Config, Host};

@@ -4,12 +4,12 @@
 use std::hash::Hash;
 use std::ops::Index;
 
-use rustc_hash::FxHashMap;
+use crate::table::Table;
 
 #[derive(Debug)]
 pub enum SmallMap<K, V> {
     Lone(Option<(K, V)>),
-    Table(FxHashMap<K, V>),
+    Table(Box<Table<K, V>>),
 }
 
 impl<K, V> Default for SmallMap<K, V> {
@@ -24,6 +24,10 @@ impl<K: Eq + Hash, V> SmallMap<K, V> {
             Self::Lone(entry) => usize::from(entry.is_some()),
             Self::Table(table) => table.len(),
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     pub fn get(&self, key: &K) -> Option<&V> {
@@ -59,7 +63,7 @@ impl<K: Eq + Hash, V> SmallMap<K, V> {
         }
         match self {
             Self::Lone(entry) => &mut entry.get_or_insert((key, value)).1,
-            Self::Table(table) => table.entry(key).or_insert(value),
+            Self::Table(table) => table.get_or_insert(key, value),
         }
     }
 
@@ -79,14 +83,22 @@ impl<K: Eq + Hash, V> SmallMap<K, V> {
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         let (entry, table) = match self {
             Self::Lone(entry) => (entry.as_ref().map(|e| (&e.0, &e.1)), None),
-            Self::Table(table) => (None, Some(table)),
+            Self::Table(table) => (None, Some(table.iter())),
         };
         entry.into_iter().chain(table.into_iter().flatten())
     }
 
-    fn table(&mut self) -> &mut FxHashMap<K, V> {
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    fn table(&mut self) -> &mut Table<K, V> {
         if let Self::Lone(entry) = self {
-            *self = Self::Table(entry.take().into_iter().collect());
+            let mut table = Box::<Table<K, V>>::default();
+            if let Some((key, value)) = entry.take() {
+                table.insert(key, value);
+            }
+            *self = Self::Table(table);
         }
         match self {
             Self::Table(table) => table,

@@ -146,7 +146,8 @@ impl Target {
 
 #[derive(Default)]
 pub struct Index {
-    flows: BTreeMap<FlowKey, Flow>,
+    /// Boxed, since keys come in order and so leave the nodes half empty.
+    flows: BTreeMap<FlowKey, Box<Flow>>,
     pub extent_count: u64,
     edge_count: usize,
     /// Coflows whose flows count as gone, and are still to be swept out.
@@ -159,6 +160,7 @@ impl Index {
     pub fn get(&self, key: FlowKey) -> Option<&Flow> {
         self.flows
             .get(&key)
+            .map(Box::as_ref)
             .filter(|_| !self.is_discarded(key.ticket))
     }
 
@@ -188,7 +190,7 @@ impl Index {
     pub fn flows_after(&self, key: Option<FlowKey>) -> impl Iterator<Item = (FlowKey, &Flow)> {
         let later = (self.flows).range((key.map_or(Unbounded, Excluded), Unbounded));
         let kept = later.filter(|(key, _)| !self.is_discarded(key.ticket));
-        kept.map(|(key, flow)| (*key, flow))
+        kept.map(|(key, flow)| (*key, &**flow))
     }
 
     /// Points a flow at another copy of one of its extents. Returns whether it had that extent.
@@ -213,7 +215,7 @@ impl Index {
             sums: None,
             partial: Some(Box::default()),
         };
-        let flow = self.flows.entry(key).or_insert_with(empty);
+        let flow = self.flows.entry(key).or_insert_with(|| Box::new(empty()));
         self.edge_count -= flow.edge_count();
         flow.meta = meta;
         match (&mut flow.partial, partial) {

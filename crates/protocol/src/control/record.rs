@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::additions::Additions;
@@ -17,6 +17,7 @@ use super::tally::ContentSum;
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
 use crate::reroute::Reroute;
+use crate::sparse::Sparse;
 use crate::transport::Basis;
 use crate::{HostId, Ticket};
 
@@ -261,9 +262,9 @@ impl Entry {
 /// A coflow's batches and reroutes, in the order that they were added.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
-    entries: Vec<(Tip, Entry)>,
+    entries: SmallVec<[(Tip, Entry); 1]>,
     /// Positions by key. Most logs have one entry, so the first is left out.
-    later: BTreeMap<u64, u32>,
+    later: Sparse<BTreeMap<u64, u32>>,
     bytes: usize,
     /// What the first so many entries expand to.
     expanded: (u32, u64),
@@ -342,9 +343,8 @@ impl Log {
     }
 
     pub fn push(&mut self, entry: Entry) {
-        match self.len() {
-            0 => self.entries.reserve_exact(1),
-            position => _ = self.later.insert(entry.key, position),
+        if let position @ 1.. = self.len() {
+            self.later.edit(|all| all.insert(entry.key, position));
         }
         self.bytes += entry.body.len();
         self.entries.push((self.tip().after(&entry), entry));
@@ -353,7 +353,7 @@ impl Log {
     /// Removes the last entry, and returns the tip that it had.
     pub fn pop(&mut self) -> Option<Tip> {
         let (tip, entry) = self.entries.pop()?;
-        self.later.remove(&entry.key);
+        self.later.edit(|all| all.remove(&entry.key));
         self.bytes -= entry.body.len();
         self.expanded = (0, 0);
         Some(tip)

@@ -12,19 +12,21 @@ use super::rank::{self, Rank};
 use super::types::Profile;
 use super::wire::{Handle, Report};
 use crate::small_map::SmallMap;
+use crate::sparse::Sparse;
 use crate::{FlowId, HostId, Nanos, Ticket};
 
 /// Reports held back by `Config::progress_delay`; more are dropped.
 const MOST_DELAYED: usize = 1 << 16;
 
+/// The length and digest of each flow that is whole here.
+pub(super) type SavedFlows = SmallMap<FlowId, (u64, Option<crate::Digest>)>;
+
 pub(super) struct Coflow {
     pub progress: Progress,
     pub rank: Rank,
-    pub outgoing: FxHashMap<FlowId, Handle>,
-    pub incoming: FxHashMap<FlowId, Handle>,
-    /// The lengths of the flows that are wholly durable here.
-    /// The length and digest of each flow that is whole here.
-    pub saved: SmallMap<FlowId, (u64, Option<crate::Digest>)>,
+    pub outgoing: SmallMap<FlowId, Handle>,
+    pub incoming: SmallMap<FlowId, Handle>,
+    pub saved: SavedFlows,
     /// Durable bytes, those of unfinished flows included.
     pub saved_bytes: u64,
     /// The whole lengths of the flows that are offered, begun or saved here, and the most that
@@ -32,14 +34,14 @@ pub(super) struct Coflow {
     pub offered_bytes: u64,
     pub allowance: u64,
     /// Flows that were offered past the allowance, and get no credit until it grows.
-    pub held: Vec<Handle>,
+    pub held: Sparse<Vec<Handle>>,
 }
 
 /// Removes a finished flow, and frees the table with the last: idle coflows are many.
-pub(super) fn unlist(flows: &mut FxHashMap<FlowId, Handle>, flow: FlowId) {
+pub(super) fn unlist(flows: &mut SmallMap<FlowId, Handle>, flow: FlowId) {
     flows.remove(&flow);
     if flows.is_empty() {
-        flows.shrink_to_fit();
+        *flows = SmallMap::default();
     }
 }
 
@@ -85,13 +87,13 @@ impl Coflows {
         let slot = self.all.insert(Coflow {
             progress,
             rank,
-            outgoing: FxHashMap::default(),
-            incoming: FxHashMap::default(),
+            outgoing: SmallMap::default(),
+            incoming: SmallMap::default(),
             saved: SmallMap::default(),
             saved_bytes: 0,
             offered_bytes: 0,
             allowance: u64::MAX,
-            held: Vec::new(),
+            held: Sparse::default(),
         });
         self.slots.insert(profile.ticket, slot);
         for queue in [&mut self.uplink, &mut self.downlink] {

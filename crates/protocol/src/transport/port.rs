@@ -8,12 +8,15 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 
 use super::Transport;
+use super::coflows::SavedFlows;
 use super::pieces::{FlowCopy, Piece, StoredFlow};
 use super::types::{Counters, Event, Outgoing, Profile, Stake};
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Room that the queues keep while they are empty.
 const KEPT: usize = 64;
+/// A table of more flows than this is not freed within an exchange: a million take 20 ms.
+const MOST_FREED: usize = 4_096;
 
 /// Each stands for the method of [`Transport`] that has its name.
 enum Command {
@@ -117,6 +120,8 @@ pub struct Port {
     saved: BTreeMap<FlowKey, FlowCopy>,
     disk_bound: bool,
     links: Links,
+    /// Large tables of closed coflows, which the next poll frees.
+    litter: Vec<SavedFlows>,
 }
 
 impl Port {
@@ -266,7 +271,7 @@ impl Port {
     }
 
     pub fn has_notices(&self) -> bool {
-        !self.notices.is_empty()
+        !self.notices.is_empty() || !self.litter.is_empty()
     }
 
     /// Whether the commands drop flows that may come again. The discards that go with them must
@@ -282,6 +287,7 @@ impl Port {
             }
         }
         self.notices.shrink_to(KEPT);
+        self.litter.clear();
         if !self.links.places.is_empty() {
             self.links.places = FxHashMap::default();
         }
@@ -341,7 +347,16 @@ impl Port {
                 self.recount(net, key.ticket);
             }
             Command::Allow(ticket, bytes) => net.allow(now, ticket, bytes),
-            Command::Close(ticket) => net.close(ticket),
+            Command::Close(ticket) => {
+                let coflows = &mut net.common.coflows;
+                if let Some(slot) = coflows.slot(ticket)
+                    && coflows.all[slot].saved.len() > MOST_FREED
+                {
+                    self.litter
+                        .push(std::mem::take(&mut coflows.all[slot].saved));
+                }
+                net.close(ticket);
+            }
             Command::StrainedTimeout(timeout) => net.set_strained_timeout(timeout),
             Command::Rack(mates) => net.set_rack(mates),
         }

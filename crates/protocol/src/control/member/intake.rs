@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use crate::sparse::Sparse;
 use crate::{FlowId, MILLISECOND, Nanos};
 
 const SLICE: Nanos = MILLISECOND;
@@ -14,14 +15,14 @@ const FLOWS_PER_SLICE: usize = 512;
 #[derive(Default)]
 pub struct Intake {
     /// Each source's first flow, and how many it has. The cap on a coflow's flows bounds it.
-    waiting: VecDeque<(FlowId, usize)>,
+    waiting: Sparse<VecDeque<(FlowId, usize)>>,
     slice_ends: Nanos,
     taken: usize,
 }
 
 impl Intake {
     pub fn push(&mut self, first: FlowId, flows: usize) {
-        self.waiting.push_back((first, flows));
+        self.waiting.edit(|all| all.push_back((first, flows)));
     }
 
     /// The next source, if this slice has room for it.
@@ -29,12 +30,9 @@ impl Intake {
         if now >= self.slice_ends {
             (self.slice_ends, self.taken) = (now + SLICE, 0);
         }
-        let (first, flows) = (self.waiting).pop_front_if(|_| self.taken < FLOWS_PER_SLICE)?;
+        let has_room = self.taken < FLOWS_PER_SLICE;
+        let (first, flows) = self.waiting.edit(|all| all.pop_front_if(|_| has_room))?;
         self.taken += flows;
-        if self.waiting.is_empty() {
-            // Idle coflows are many.
-            self.waiting.shrink_to_fit();
-        }
         Some(first)
     }
 

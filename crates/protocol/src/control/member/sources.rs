@@ -14,6 +14,7 @@ use crate::control::shares::{Part, Retarget};
 use crate::control::tally::Tally;
 use crate::io::SourceInfo;
 use crate::request::{Code, Error};
+use crate::sparse::Sparse;
 use crate::transport::Port;
 use crate::{Digest, FlowId, FlowKey, HostId, MILLISECOND, Nanos, Ticket};
 
@@ -27,11 +28,11 @@ pub struct Sources {
     /// By first flow.
     sources: BTreeMap<FlowId, Box<Source>>,
     /// Fingerprints found on disk, of sources that the steward has yet to name.
-    stored: BTreeMap<FlowId, Fingerprint>,
+    stored: Sparse<BTreeMap<FlowId, Fingerprint>>,
     /// Sources being checked, each after the length of log that came before it.
-    checking: BTreeSet<(u32, FlowId)>,
+    checking: Sparse<BTreeSet<(u32, FlowId)>>,
     /// Late sources that have not appeared. Every report asks, so it must not search them all.
-    absent: BTreeSet<FlowId>,
+    absent: Sparse<BTreeSet<FlowId>>,
     intake: Intake,
     flows: u32,
     opened: Tally,
@@ -52,9 +53,9 @@ impl Sources {
         Self {
             ticket,
             sources: BTreeMap::new(),
-            stored: BTreeMap::new(),
-            checking: BTreeSet::new(),
-            absent: BTreeSet::new(),
+            stored: Sparse::default(),
+            checking: Sparse::default(),
+            absent: Sparse::default(),
             intake: Intake::default(),
             flows: 0,
             opened: Tally::default(),
@@ -68,7 +69,7 @@ impl Sources {
     }
 
     pub fn restore(&mut self, first: FlowId, fingerprint: Fingerprint) {
-        self.stored.insert(first, fingerprint);
+        self.stored.edit(|all| all.insert(first, fingerprint));
     }
 
     /// The coflow is complete, and its verdict records this sum for the host's sources.
@@ -205,12 +206,12 @@ impl Sources {
                 self.flows += source.parts() as u32;
                 if let Some(before) = start {
                     match source.late {
-                        true => self.absent.insert(flow),
-                        false => self.checking.insert((before, flow)),
+                        true => self.absent.edit(|all| all.insert(flow)),
+                        false => self.checking.edit(|all| all.insert((before, flow))),
                     };
                 }
                 self.sources.insert(flow, Box::new(source));
-                let stored = self.stored.remove(&flow);
+                let stored = self.stored.edit(|all| all.remove(&flow));
                 self.with(flow, |source| {
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
                     if start.is_some() {
@@ -241,13 +242,8 @@ impl Sources {
             self.shaken.get_or_insert_with(later).0.push(first);
             return Ok(());
         }
-        if self.checking.remove(&(before, first)) && self.checking.is_empty() {
-            // An emptied tree keeps its root, which adds up over many coflows.
-            self.checking.clear();
-        }
-        if self.absent.remove(&first) && self.absent.is_empty() {
-            self.absent.clear();
-        }
+        self.checking.edit(|all| all.remove(&(before, first)));
+        self.absent.edit(|all| all.remove(&first));
         let accept = |source: &mut Source| {
             let accepted = result.and_then(|info| source.accept(cx.host(), info, phase));
             accepted
@@ -324,8 +320,9 @@ impl Sources {
         });
         if let Some(source) = self.sources.remove(&first) {
             self.flows -= source.parts() as u32;
-            self.checking.remove(&(source.before, first));
-            self.absent.remove(&first);
+            self.checking
+                .edit(|all| all.remove(&(source.before, first)));
+            self.absent.edit(|all| all.remove(&first));
             cx.erase(Key::Stamp(self.ticket, first));
         }
     }

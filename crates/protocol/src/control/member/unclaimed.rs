@@ -39,7 +39,7 @@ impl Members {
         let Some(member) = self.members.get_mut(&ticket) else {
             return;
         };
-        let has_bytes = member.incoming.len() > 0 || self.all.stored.contains_key(&ticket);
+        let has_bytes = !member.incoming.is_empty() || self.all.stored.contains_key(&ticket);
         match code {
             Code::Released => self.leave(cx, net, ticket),
             // The keepers have chosen another ticket, or none.

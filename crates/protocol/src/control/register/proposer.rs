@@ -4,8 +4,11 @@
 //! forgets while the term still counts it. `journal/restored-keepers.md` has the races that each
 //! rule here closes.
 
+use smallvec::SmallVec;
+
 use super::{Ballot, Keepers, Memory, Slot, Version};
 use crate::HostId;
+use crate::sparse::Sparse;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Promised {
@@ -48,9 +51,9 @@ pub(super) struct Set {
 #[derive(Clone, Debug)]
 pub struct Proposer<V> {
     pub ballot: Ballot,
-    pub(super) sets: Vec<Set>,
+    pub(super) sets: SmallVec<[Set; 1]>,
     pub(super) votes: Vec<Vote>,
-    pub(super) doubts: Vec<Doubt>,
+    pub(super) doubts: Sparse<Vec<Doubt>>,
     pub(super) latest: Option<Box<(Version, V)>>,
     /// Rises with each piece of news: a later value, or a keeper's restart.
     poll: u32,
@@ -61,9 +64,9 @@ impl<V> Proposer<V> {
     pub fn new(ballot: Ballot) -> Self {
         Self {
             ballot,
-            sets: Vec::new(),
+            sets: SmallVec::new(),
             votes: Vec::new(),
-            doubts: Vec::new(),
+            doubts: Sparse::default(),
             latest: None,
             poll: 0,
             written: 0,
@@ -224,7 +227,8 @@ impl<V> Proposer<V> {
             let shown = |write| self.has_accepted(write, Keepers::witnesses);
             let holds = |vote: &Vote| write.is_some_and(|w| vote.accepted >= w && shown(w));
             if let Some(vote) = self.votes.iter().position(|v| v.host == host && holds(v)) {
-                (self.votes[vote].sure, self.doubts[at].write) = (true, None);
+                self.votes[vote].sure = true;
+                self.doubts.edit(|all| all[at].write = None);
                 caught_up.push((host, boot));
             }
         }
@@ -234,14 +238,17 @@ impl<V> Proposer<V> {
     /// Returns whether the keeper is unsure in a boot that the term has not heard of.
     fn note_doubt(&mut self, host: HostId, memory: Memory) -> bool {
         let Memory::Unsure { boot } = memory else {
-            self.doubts.retain(|doubt| doubt.host != host);
+            self.doubts
+                .edit(|all| all.retain(|doubt| doubt.host != host));
             return false;
         };
         let news = !self.doubts.iter().any(|d| (d.host, d.boot) == (host, boot));
         if news {
             let write = Some(self.written + 1);
-            self.doubts.retain(|doubt| doubt.host != host);
-            self.doubts.push(Doubt { host, boot, write });
+            self.doubts
+                .edit(|all| all.retain(|doubt| doubt.host != host));
+            self.doubts
+                .edit(|all| all.push(Doubt { host, boot, write }));
         }
         news
     }
@@ -249,7 +256,8 @@ impl<V> Proposer<V> {
     /// The keeper restarted, so it must vote again. That keeps one long term from counting on
     /// several keepers that lost their disks in turn.
     pub fn on_restart(&mut self, host: HostId) {
-        self.doubts.retain(|doubt| doubt.host != host);
+        self.doubts
+            .edit(|all| all.retain(|doubt| doubt.host != host));
         if let Some(vote) = self.votes.iter_mut().find(|vote| vote.host == host) {
             *vote = Vote {
                 host,

@@ -65,7 +65,7 @@ impl Steward {
     /// Gives up the draft's ticket, and puts its call back to be handled afresh.
     pub(super) fn scrap_draft(&mut self, cx: &mut Context) {
         if let Some(draft) = self.draft.take() {
-            self.parked.push_front(draft.asked);
+            self.parked.edit(|all| all.push_front(draft.asked));
             if let Some(crew) = self.crew.take() {
                 crew.dismiss(cx, Farewell::Leave);
             }
@@ -96,7 +96,10 @@ impl Steward {
             self.scrap_draft(cx);
             // A call that is not early is drafted again in a term of its own.
             let written = self.term.latest_write() > 0;
-            if let Some(asked) = self.parked.pop_front_if(|asked| asked.early || written) {
+            if let Some(asked) = self
+                .parked
+                .edit(|all| all.pop_front_if(|asked| asked.early || written))
+            {
                 self.deny(cx, &asked, error);
             }
         } else if (draft.until <= cx.now() || crew.checked(cx) == crew.shared)

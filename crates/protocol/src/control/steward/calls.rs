@@ -100,12 +100,13 @@ impl Steward {
         } else {
             self.term.touch()
         };
-        self.held.push(Held {
+        let held = Held {
             from,
             call,
             write,
             hold,
-        });
+        };
+        self.held.edit(|all| all.push(held));
     }
 
     pub(super) fn apply(&mut self, cx: &mut Context, asked: Asked) {
@@ -267,7 +268,7 @@ impl Steward {
     pub(super) fn answer_held(&mut self, cx: &mut Context) {
         self.share_with_rejoiners(cx);
         let mut checked = None;
-        let mut calls = std::mem::take(&mut self.held);
+        let mut calls = self.held.take();
         calls.retain_mut(|held| {
             let chosen = held.write <= self.term.chosen.number;
             let answer = chosen
@@ -278,7 +279,7 @@ impl Steward {
                 .is_none()
         });
         if !calls.is_empty() {
-            self.held = calls;
+            self.held.edit(|all| *all = calls);
         }
     }
 

@@ -27,6 +27,7 @@ use super::record::{Log, Record};
 use super::register::Ballot;
 use super::stewarded::Holding;
 use crate::request::{Code, Error, Verdict};
+use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
 
 /// Fronts number their calls from 1.
@@ -66,8 +67,8 @@ pub struct Steward {
     draft: Option<Box<Draft>>,
     crew: Option<Crew>,
     /// Calls that must wait for the term to be prepared, or for the draft.
-    parked: VecDeque<Asked>,
-    held: Vec<Held>,
+    parked: Sparse<VecDeque<Asked>>,
+    held: Sparse<Vec<Held>>,
     holding: Holding,
     lease: Lease,
     end: Option<Box<End>>,
@@ -83,8 +84,8 @@ impl Steward {
             admitted_here: false,
             draft: None,
             crew: None,
-            parked: VecDeque::new(),
-            held: Vec::new(),
+            parked: Sparse::default(),
+            held: Sparse::default(),
             holding: Holding::default(),
             lease: Lease::default(),
             end: None,
@@ -142,7 +143,7 @@ impl Steward {
         if untouched && self.draft.is_none() && matches!(asked.ask.op, Op::Submit { .. }) {
             self.draft(cx, asked);
         } else {
-            self.parked.push_back(asked);
+            self.parked.edit(|all| all.push_back(asked));
         }
     }
 
@@ -152,7 +153,8 @@ impl Steward {
                 crew.on_report(cx, from, ticket, report)
             }
             (ToSteward::Stock(serial, stock), _) => {
-                (self.held.iter_mut()).for_each(|held| held.on_stock(from, serial, &stock))
+                let tell = |held: &mut Held| held.on_stock(from, serial, &stock);
+                self.held.edit(|all| all.iter_mut().for_each(tell))
             }
             (ToSteward::Fetch(ticket, flows), Some(crew)) => {
                 let log = self
@@ -198,7 +200,7 @@ impl Steward {
         self.term.end(cx, None);
         let log = std::mem::take(&mut self.term.log);
         self.term = Term::start(cx, self.id, above_round, log, self.term.payer);
-        self.parked.iter_mut().for_each(|asked| asked.early = true);
+        (self.parked).edit(|all| all.iter_mut().for_each(|asked| asked.early = true));
     }
 
     /// A term that has callers sends them to the other steward instead. If that one is dead, they
@@ -290,19 +292,18 @@ impl Steward {
 
     fn apply_parked(&mut self, cx: &mut Context) {
         while self.draft.is_none()
-            && let Some(asked) = self.parked.pop_front()
+            && let Some(asked) = self.parked.edit(VecDeque::pop_front)
         {
             if !asked.early && self.term.latest_write() == 0 {
                 // The ID may have been admitted since the promises. A write would tell, but would
                 // stay on the keepers, so they are asked again instead.
-                self.parked.push_front(asked);
+                self.parked.edit(|all| all.push_front(asked));
                 let round = self.ballot().round;
                 return self.start_again(cx, if round == 1 { 0 } else { round });
             }
             self.apply(cx, asked);
             self.settle_draft(cx);
         }
-        self.parked.shrink_to(2 * self.parked.len());
     }
 
     /// Passes on to the members what the keepers have chosen.
@@ -318,9 +319,8 @@ impl Steward {
         };
         let crew = self.crew.get_or_insert_with(|| {
             let mut crew = Crew::resume(cx, self.id, &self.term, record);
-            for held in &mut self.held {
-                held.poll_new_crew(cx, &mut crew);
-            }
+            let poll = |held: &mut Held| held.poll_new_crew(cx, &mut crew);
+            self.held.edit(|all| all.iter_mut().for_each(poll));
             crew
         });
         assert_eq!(

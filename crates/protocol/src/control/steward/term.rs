@@ -9,6 +9,7 @@ use crate::control::link::Watch;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
+use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos};
 
 /// A log that takes longer to send than a round trip to ask whether it is still wanted.
@@ -78,15 +79,15 @@ pub struct Term {
     dirty: bool,
     /// How much of the log was sent with it.
     sent: u32,
-    unchosen: VecDeque<Write>,
+    unchosen: Sparse<VecDeque<Write>>,
     /// The latest write that is chosen.
     pub chosen: Write,
     waiting: Option<Wait>,
     /// Keepers that were sent the log again, and with which write.
-    repaired: Vec<(HostId, u32)>,
+    repaired: Sparse<Vec<(HostId, u32)>>,
     /// Keepers that lack the log and whose links are busy, with how much of it they have.
     /// For a long log that is forgotten while they wait, since a peer's copy may come meanwhile.
-    behind: Vec<(HostId, Option<Tip>)>,
+    behind: Sparse<Vec<(HostId, Option<Tip>)>>,
 }
 
 impl Term {
@@ -111,15 +112,15 @@ impl Term {
             log,
             dirty: false,
             sent: 0,
-            unchosen: VecDeque::new(),
+            unchosen: Sparse::default(),
             chosen: Write {
                 number: 0,
                 value: None,
                 sent_at: cx.now(),
             },
             waiting: Some(Wait::starting(cx.now())),
-            repaired: Vec::new(),
-            behind: Vec::new(),
+            repaired: Sparse::default(),
+            behind: Sparse::default(),
         };
         let sets = cx.placement().sets(id);
         term.require(cx, sets);
@@ -180,11 +181,12 @@ impl Term {
             Tip::of(&self.value),
             "a record names its log"
         );
-        self.unchosen.push_back(Write {
+        let write = Write {
             number: self.proposer.next_write(),
             value: self.value.clone(),
             sent_at: cx.now(),
-        });
+        };
+        self.unchosen.edit(|all| all.push_back(write));
         self.waiting.get_or_insert(Wait::starting(cx.now()));
         let from = std::mem::replace(&mut self.sent, self.log.len());
         for keeper in self.proposer.keepers() {
@@ -223,7 +225,8 @@ impl Term {
 
     /// Sends a keeper the term's last word again. This also repairs one that lost its disk.
     fn repeat_to(&mut self, cx: &mut Context, keeper: HostId) {
-        self.repaired.retain(|repair| repair.0 != keeper);
+        self.repaired
+            .edit(|all| all.retain(|repair| repair.0 != keeper));
         if !self.prepared {
             let prepare = Prepare {
                 ballot: self.ballot(),
@@ -253,9 +256,8 @@ impl Term {
                     cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot });
                 }
                 self.dirty |= self.proposer.wants_write();
-                let proposer = &self.proposer;
-                while let Some(write) = self.unchosen.pop_front_if(|w| proposer.is_chosen(w.number))
-                {
+                let is_chosen = |write: &mut Write| self.proposer.is_chosen(write.number);
+                while let Some(write) = self.unchosen.edit(|all| all.pop_front_if(is_chosen)) {
                     assert_eq!(
                         write.number,
                         self.chosen.number + 1,
@@ -264,15 +266,15 @@ impl Term {
                     self.chosen = write;
                     self.waiting = self.unchosen.front().map(|_| Wait::starting(cx.now()));
                 }
-                self.unchosen.shrink_to(2 * self.unchosen.len());
             }
             ToSteward::Behind { version, have } if version.ballot == ours => {
                 // Writes that were already on their way are refused too, and one repair serves all.
                 let covered =
                     |&(host, write): &(HostId, u32)| host == from && write >= version.write;
                 if !self.repaired.iter().any(covered) {
-                    self.behind.retain(|keeper| keeper.0 != from);
-                    self.behind.push((from, Some(have)));
+                    self.behind
+                        .edit(|all| all.retain(|keeper| keeper.0 != from));
+                    self.behind.edit(|all| all.push((from, Some(have))));
                 }
             }
             _ => {}
@@ -283,18 +285,21 @@ impl Term {
     /// Sends the log to keepers that lack it. An empty disk lacks every steward's at once, and
     /// together those could overflow the link.
     fn repair(&mut self, cx: &mut Context) {
-        for (keeper, have) in std::mem::take(&mut self.behind) {
+        for (keeper, have) in self.behind.take() {
             if cx.link().is_congested(keeper) {
                 let short = self.log.bytes() < LONG_LOG_BYTES;
-                self.behind.push((keeper, have.filter(|_| short)));
+                let have = have.filter(|_| short);
+                self.behind.edit(|all| all.push((keeper, have)));
                 continue;
             }
             let Some(have) = have else {
                 self.repeat_to(cx, keeper);
                 continue;
             };
-            self.repaired.retain(|repair| repair.0 != keeper);
-            self.repaired.push((keeper, self.proposer.last_write()));
+            self.repaired
+                .edit(|all| all.retain(|repair| repair.0 != keeper));
+            let write = self.proposer.last_write();
+            self.repaired.edit(|all| all.push((keeper, write)));
             let kept = self.log.starts_with(have).then_some(have.len);
             self.send_write(cx, keeper, kept.unwrap_or(0));
         }

@@ -7,8 +7,6 @@ mod offers;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
-
 use super::coflows::unlist;
 use super::common::Common;
 use super::config::Config;
@@ -23,6 +21,7 @@ use super::timing::Timeout;
 use super::types::Event;
 use super::window::Window;
 use super::wire::{Demand, Frame, Handle, Report};
+use crate::small_map::SmallMap;
 use crate::{Checksums, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 struct Flow {
@@ -65,7 +64,7 @@ struct Flow {
 
 pub(super) struct Receiver {
     /// Boxed, because a table that grows holds both of its sizes for a moment.
-    flows: FxHashMap<Handle, Box<Flow>>,
+    flows: SmallMap<Handle, Box<Flow>>,
     pub handles: Handles,
     outstanding: Outstanding,
     /// When the link will be ready for the grant that waits for it.
@@ -84,7 +83,7 @@ pub(super) struct Receiver {
 impl Receiver {
     pub fn new(config: &Config, handles: Handles) -> Self {
         Self {
-            flows: FxHashMap::default(),
+            flows: SmallMap::default(),
             handles,
             outstanding: Outstanding::default(),
             next_grant: None,
@@ -174,7 +173,7 @@ impl Receiver {
             self.window.granted -= flow.granted;
         }
         if self.flows.is_empty() {
-            self.flows.shrink_to(64);
+            self.flows = SmallMap::default();
             self.handles.retire_all();
         }
         Some(flow)
@@ -233,7 +232,7 @@ impl Receiver {
         coflow.offered_bytes = coflow.offered_bytes.saturating_add(flow.meta.length);
         if coflow.offered_bytes > coflow.allowance {
             flow.held = true;
-            coflow.held.push(handle);
+            coflow.held.edit(|held| held.push(handle));
             common.events.push_back(Event::WantsRoom(flow.key.ticket));
         }
     }
@@ -242,7 +241,7 @@ impl Receiver {
         let coflow = &mut common.coflows.all[slot];
         coflow.allowance = bytes;
         if coflow.offered_bytes <= bytes {
-            for handle in std::mem::take(&mut coflow.held) {
+            for handle in coflow.held.take() {
                 if let Some(flow) = self.flows.get_mut(&handle) {
                     flow.held = false;
                     self.settle(now, common, handle);
@@ -257,7 +256,7 @@ impl Receiver {
             flow: FlowId { batch: n, index: n },
         };
         (self.copies.extract_if(key(0)..=key(u32::MAX), |_, _| true)).for_each(drop);
-        for handle in std::mem::take(&mut common.coflows.all[slot].incoming).into_values() {
+        for &handle in std::mem::take(&mut common.coflows.all[slot].incoming).values() {
             self.remove(common, handle);
         }
         self.reserve.close(slot);

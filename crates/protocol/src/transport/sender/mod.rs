@@ -25,6 +25,7 @@ use super::reserve::{MOST_AT_ONCE, RESUME, Reserve};
 use super::timing::{Pacer, RoundTrip, Timeout};
 use super::types::{Event, Outgoing};
 use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer, Report};
+use crate::small_map::SmallMap;
 use crate::{FlowId, HostId, Nanos, SECOND};
 
 /// Offers that may await an answer at once.
@@ -100,7 +101,7 @@ struct Unanswered {
 }
 
 pub(super) struct Sender {
-    flows: FxHashMap<Handle, Flow>,
+    flows: SmallMap<Handle, Flow>,
     pub handles: Handles,
     hand: Hand,
     /// Credit from this host itself, which needs no link.
@@ -126,7 +127,7 @@ pub(super) struct Sender {
 impl Sender {
     pub fn new(config: &Config, handles: Handles) -> Self {
         Self {
-            flows: FxHashMap::default(),
+            flows: SmallMap::default(),
             handles,
             hand: Hand::default(),
             local: VecDeque::new(),
@@ -217,7 +218,7 @@ impl Sender {
     }
 
     pub fn close(&mut self, common: &mut Common, slot: Slot) {
-        for handle in std::mem::take(&mut common.coflows.all[slot].outgoing).into_values() {
+        for &handle in std::mem::take(&mut common.coflows.all[slot].outgoing).values() {
             self.remove(common, handle);
         }
         self.reserve.close(slot);

@@ -81,3 +81,26 @@ fn many_flows_are_handed_over_a_few_at_a_time() {
         assert_eq!(net.hosts[0].uplink(1)[0].flows, flows);
     }
 }
+
+#[test]
+fn a_large_coflow_is_closed_at_once_and_freed_by_the_next_poll() {
+    for (flows, is_large) in [(100, false), (10_000, true)] {
+        let ((mut net, piece), mut port) = (saved_and_untold(), Port::default());
+        let (host, ticket) = (&mut net.hosts[1], piece.key.ticket);
+        for index in 1..flows {
+            let Outgoing { key, meta, .. } = outgoing(piece, index);
+            host.restore(StoredFlow {
+                key,
+                meta,
+                durable: 0,
+                sums: None,
+            });
+        }
+        assert_eq!(host.saved(ticket).0, flows.into());
+        port.close(ticket);
+        port.exchange(0, host, usize::MAX);
+        assert_eq!(host.saved(ticket).0, 0);
+        assert_eq!(port.has_notices(), is_large);
+        assert!(port.poll().is_none() && !port.has_notices());
+    }
+}

@@ -380,7 +380,7 @@ impl Member {
     /// Stores that the ticket is admitted, once that is known to a host that may save its bytes.
     pub fn note_admission(&mut self, cx: &mut Context) {
         if let Admission::Heard(key) = self.admission
-            && self.incoming.len() > 0
+            && !self.incoming.is_empty()
         {
             self.admission = Admission::Stored(key);
             cx.store(Key::Admitted(self.ticket), &self.id);

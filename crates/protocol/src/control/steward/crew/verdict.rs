@@ -89,17 +89,14 @@ impl Crew {
             true => (!doubted(member)).then_some((member.host, member.opened.sum)),
             false => (explained && member.sends == rest.flows).then_some((member.host, rest.sum)),
         };
-        self.members
-            .iter()
-            .filter(|member| member.sends > 0)
-            .filter_map(sum)
-            .collect()
+        let senders = self.members.iter().filter(|member| member.sends > 0);
+        exact(senders.filter_map(sum))
     }
 
     /// What each receiver's digests sum to.
     pub fn contents(&self) -> Vec<(HostId, ContentSum)> {
         let sum = |member: &MemberView| Some((member.host, ContentSum::Digests(member.content?)));
-        self.members.iter().filter_map(sum).collect()
+        exact(self.members.iter().filter_map(sum))
     }
 
     /// Tells the verdict to the members that must act on it. Most of a complete coflow's need not.
@@ -122,4 +119,11 @@ impl Crew {
             }
         }
     }
+}
+
+/// Collects with no room to spare, since a record lasts until its coflow's release.
+fn exact<T>(items: impl Iterator<Item = T> + Clone) -> Vec<T> {
+    let mut all = Vec::with_capacity(items.clone().count());
+    all.extend(items);
+    all
 }
