@@ -144,6 +144,8 @@ fn one_flow_uses_every_disk_when_they_are_the_limit_and_a_slow_one_gets_less() {
     for (disk, ms) in disks.iter().zip([5, 5, 300]) {
         disk.state().write_time = Duration::from_millis(ms);
     }
+    // With a delay alone, it would be as fast as the others whenever it got a large load.
+    disks[2].state().block_time = Duration::from_millis(10);
     // A sync in memory copies the whole file, and must stay quick.
     let options = Options {
         segment_bytes: 1,
