@@ -18,7 +18,8 @@ a death then costs each of those flows whole, because a refetch is of a whole fl
 
 Taking work when free gives a slow disk its fair part, but a stage then waits for that disk's one write. So a disk under a quarter of the fastest
 takes a batch only once the batch has waited as long as that write would last, and a sample after 50 such writes' time, or 5 s. With
-samples only every 5 s, as in the runs below, one late thread could mark a good disk slow for that long.
+samples only every 5 s, as in the runs below, one late thread could mark a good disk slow for that long. A pause of 0.1 s in a disk's only timed write still did, so a write
+under a quarter of the known rate is now followed by a sample at once. A disk that is really slow pays a write or two for that. The figures below are from before it.
 
 ## Where the journal goes
 

@@ -42,6 +42,8 @@ pub struct Pace {
     /// A sync's own cost. Those that took longer may have waited behind writes.
     quick_sync: Duration,
     timed: Option<Instant>,
+    /// The last write was far slower than `rate`, which a late thread would explain too.
+    doubted: bool,
 }
 
 impl Pace {
@@ -51,6 +53,7 @@ impl Pace {
             rate: (BUFFER_BYTES / 4) as f64 / WRITE_TIME.as_secs_f64(),
             quick_sync: Duration::ZERO,
             timed: None,
+            doubted: false,
         }
     }
 
@@ -66,6 +69,7 @@ impl Pace {
             // A geometric mean, so that one late thread counts for little.
             let afresh = self.is_stale(now) || (self.wants_sample(now) && shown > 4.0 * self.rate);
             let weight = if afresh { 1.0 } else { 0.25 };
+            self.doubted = 4.0 * shown < self.rate;
             self.rate *= (shown / self.rate).powf(weight);
             self.timed = Some(now);
         }
@@ -99,7 +103,8 @@ impl Pace {
 
     pub fn wants_sample(&self, now: Instant) -> bool {
         let pause = LOADS_PER_SAMPLE * self.load_bytes() as f64 / self.rate;
-        self.is_stale(now) || (self.timed).is_some_and(|at| (now - at).as_secs_f64() > pause)
+        let is_due = (self.timed).is_some_and(|at| (now - at).as_secs_f64() > pause);
+        self.doubted || is_due || self.is_stale(now)
     }
 
     fn is_stale(&self, now: Instant) -> bool {
@@ -122,11 +127,25 @@ mod tests {
     }
 
     #[test]
-    fn one_late_write_does_not_mark_a_disk_slow_for_long() {
+    fn one_late_write_is_checked_at_once() {
+        let (mut pace, now) = (Pace::new(false), Instant::now());
+        let timing = |ms| Timing {
+            bytes: LEAST_LOAD_BYTES,
+            write: Duration::from_millis(ms),
+            sync: Duration::ZERO,
+        };
+        pace.learn(now, timing(200));
+        assert!(pace.wants_sample(now));
+        pace.learn(now, timing(1));
+        assert!(pace.rate().unwrap() > 250e6 && !pace.wants_sample(now));
+    }
+
+    #[test]
+    fn two_late_writes_do_not_mark_a_disk_slow_for_long() {
         let (mut pace, start, ms) = (Pace::new(false), Instant::now(), Duration::from_millis);
         let (bytes, sync) = (LEAST_LOAD_BYTES, Duration::ZERO);
         let timing = |write| Timing { bytes, write, sync };
-        pace.learn(start, timing(ms(10)));
+        (0..2).for_each(|_| pace.learn(start, timing(ms(10))));
         assert!(!pace.wants_sample(start + ms(400)) && pace.wants_sample(start + ms(600)));
         pace.learn(start + ms(600), timing(ms(1)));
         assert!(pace.rate().unwrap() > 250e6);
