@@ -52,6 +52,21 @@ been emptied but kept their first allocation, in B-tree nodes that held one entr
 only checked on the host itself. Removing those gave 3.7 KB and 289 MiB. The rest came from the
 store's records and index. `docs/performance/control.md` has the present figure.
 
+By 0.3.0 the peak had crept to 264 and 266 MiB, in two runs. A heap profile showed 4.4 kB an ID, and no one cause: the steward 736
+bytes, the member 728, the transport's coflow 544 and its two backlogs 176, the store's records 470, the record 470, the
+members' views 235 and the store's index 212. `ac749b2` brought the peak to 241 and 245 MiB. Its parts were not measured apart, so these are from their sizes:
+
+| Change | Bytes an ID |
+|---|---|
+| Thirteen collections that are empty at rest take one word (`Sparse`) | 230 |
+| The record's sums have no spare capacity | 80 |
+| A log's first entry and a term's first set of keepers lie in place | 70 |
+| `SmallMap` boxes its table, and also lists a coflow's unfinished flows | 70 |
+| The index boxes its flows, since keys that come in order leave its nodes half empty | 40 |
+
+The boxed table costs about 64 bytes for each map that has several entries. Next would be the store's copy of every record,
+which only snapshots use, and the transport's progress of a coflow that is complete.
+
 ## Admitting 40,000 listed flows
 
 As one shuffle they are admitted in 10 to 25 ms. Listed one by one they took 327 ms on a loaded

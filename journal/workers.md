@@ -69,6 +69,50 @@ A waiter spins for 50 µs and then naps, so nobody is woken by another. With a f
 other sleepers asleep. The first workers took the latch five times a turn, and waited 0.44 CPU-s/GB for it. With one hold, and a second small latch
 for deciding how to sleep, that is 0.06 to 0.14. A hold takes 8 to 15 µs, nearly all of it cache misses: no function stands out.
 
+## Beside very many flows
+
+The aim is that no link with work idles for over 2 ms while a list of 40,000 flows, or a shuffle of a million, is admitted, run and
+released. **It is missed, narrowly for the running list and widely for the shuffle and for releases.**
+
+A patch that was not kept logged each long hold of the latch, with its CPU time and its parts, and each gap between the data that
+the receiver took. Four senders sent the list (16 KiB a flow) or the shuffle (1 KiB) to one host over loopback, while one of them also sent it
+a bulk flow. Disks were memory. Gaps at a sender were logged too, but say little, since its receiver may be serving others.
+
+| Longest, ms, in each run | Hold, before | Hold, `ac749b2` | Gap, before | Gap, `ac749b2` |
+|---|---|---|---|---|
+| **8 otherwise idle virtual cores, 3 Gbps** | | | | |
+| The bulk flow alone | 0.7, 1.7, 0.6 | 0.9, 4.1 | 2.8, 2.8, 1.1 | 2.7, 4.3 |
+| The list, admitted and run | 8.3, 3.0, 3.6 | 2.1, 3.6 | 5.3, 1.9, 3.6 | 1.6, 3.4 |
+| The list, released | 1.6, 0.6, 4.2 | 0.5, under 0.5 | 13, 11, 16 | 6, 29 |
+| The shuffle, until it was stopped | 135, 218, 133 | 35, 24 | 43, 214, 30 | 25, 17 |
+| **32 crowded cores, 10 Gbps** | | | | |
+| The shuffle, admitted and run (22 s before, 24 after) | 108 | 14 | 95 | 7 |
+| The shuffle, released | 23 | 1.1 | 251 | 251 |
+
+Even the idle machines took cores away for milliseconds, as the first row shows. The list's two longest holds under `ac749b2` used under
+0.5 ms of CPU.
+
+Mended:
+
+- **Tables that grow.** A hash table moves all its entries at once. The sender's flows took 3 ms at 10,000 and over 100 at 250,000,
+  and the receiver's saved flows up to 210. A table now splits into 256 parts. They are uneven, since equal parts would all grow within a few holds.
+- **Tables that are freed.** Closing a million saved flows took 23 ms, which control now spends outside the latch. A sender had single holds of
+  40 ms that we took for freeing its emptied table. Parts now shrink as they empty, and those holds are gone.
+
+Left, in order of size:
+
+1. **A release stops the link with no long hold.** For the million, the link twice stood for 250 ms, which is the time between a starved flow's
+   turns. The likely cause is that writes wait while the store frees the coflow, so that credit is withheld for the disk. That was not traced.
+2. **Outstanding credit is one list, searched for every datagram.** With flows of 1 KiB it is very long. On 32 cores that made over a thousand holds of
+   1 to 2 ms. On 8 cores nearly every turn of the receiver held the latch for several ms, and **the shuffle had not ended after two minutes**, before or after.
+   Keeping the list by flow gave the same traces on 40 soak seeds, and cut taking 32 datagrams from 9 ms to 0.15. But the searches for the next deadline
+   and for a sender's total then chased pointers, for up to 20 and 250 ms, so it was dropped. Those two need an index as well, or the window a limit on its count of grants.
+3. **A sender looks over all its flows every 10 s** for stale offers, which takes 10 to 14 ms at 250,000.
+4. Handing over 64 flows can still take 1.2 ms, probably where a table splits.
+
+Waits for the store's locks under the latch reached 1 to 2 ms only on the crowded machine. No exchange that reopens flows, and none at the start of a pass of
+control, was among the long holds; these runs rerouted and repaired nothing.
+
 ## Without real-time priority
 
 Beside 32 spinners cubic takes 103 to 112 ms.
