@@ -144,7 +144,10 @@ impl Receiver {
     pub fn dismiss(&mut self, now: Nanos, common: &mut Common, handle: Handle, host: HostId) {
         let flow = self.flows.get_mut(&handle).expect("a coflow's flows exist");
         flow.displaced.take_if(|((from, _), _)| *from == host);
-        if flow.sender.take_if(|(from, _)| *from == host).is_some() {
+        // A flow that only awaits its sync keeps the name of its sender, so that its copy can give
+        // way to a stand-in's.
+        let is_whole = flow.bytes_left == 0;
+        if (flow.sender.take_if(|(from, _)| *from == host && !is_whole)).is_some() {
             (flow.sender, flow.demand) = match flow.displaced.take() {
                 Some((sender, demand)) => (Some(sender), demand),
                 None => Default::default(),

@@ -59,3 +59,23 @@ fn another_version_of_a_source_gets_no_credit_though_it_is_as_long() {
     assert!(matches!(receiver.poll_event(), Some(Event::Changed { .. })));
     assert!(matches!(sent(receiver)[..], [Frame::Later { .. }]));
 }
+
+#[test]
+fn a_copy_whose_sender_is_barred_before_its_sync_is_still_known_as_that_senders() {
+    let mut net = Net::new(Policy::FifoTiers, 2, 1);
+    net.start(&[0], &[1], 100);
+    let offer = sent(&mut net.hosts[0])[0];
+    let receiver = &mut net.hosts[1];
+    receiver.handle_frame(0, 0, offer);
+    let Frame::Grant(grant) = sent(receiver)[0] else {
+        panic!("not a grant")
+    };
+    let header = DataHeader::new(grant.receiver, 0);
+    let piece = receiver.handle_data(0, 0, header, 100).unwrap().piece;
+    receiver.bar(0, piece.key, Some(0));
+    receiver.handle_saved(0, piece);
+    let Some(Event::Saved { copy, .. }) = receiver.poll_event() else {
+        panic!("not saved")
+    };
+    assert_eq!(copy.sender, Some(0));
+}
