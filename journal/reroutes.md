@@ -76,3 +76,9 @@ then added. One more has a test that was not tried against it: a new receiver st
 - A host that is behind with its socket is called silent, not slow. Flows whose other ends are busy count against a straggler.
 - A former sender keeps its source open. A member that takes on more in a reroute is not vetted at once.
 - A member's own fault does not replace its blame of a peer. A restarted member forgets that its share may be a replay (two rules).
+
+## A copy with no sender
+
+The black-box check found reroutes in mid-flow that failed with `source_changed`, with no fault: 8 of 1,690. The former sender's last byte
+had arrived and was not yet synced when the bar took its name off the flow. A copy with no name may be one that a reader had before a
+restart, so it may not give way to other bytes. A flow that is whole now keeps its sender's name, and none of 3,446 failed.

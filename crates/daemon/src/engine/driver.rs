@@ -238,7 +238,7 @@ impl Driver {
                 patience: self.timing.patience,
                 closing: closing.clone(),
             };
-            (thread::Builder::new().name("receiver".into())).spawn(move || receiver.run())?;
+            (thread::Builder::new().name("receive".into())).spawn(move || receiver.run())?;
         }
         Ok(Running {
             hub,

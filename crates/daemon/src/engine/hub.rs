@@ -301,7 +301,11 @@ impl Hub {
                 let (host, bytes) = (self.outside.host, shipper.last_read());
                 let ends = (&self.store, &mut state.transport);
                 let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
-                self.release_aside(now, state);
+                if self.release_aside(now, state).is_some()
+                    && self.rota.lock().is_unattended(now, true)
+                {
+                    self.outside.mailer.bell.ring();
+                }
                 drop(fill);
             }
             Shipped::Failed(error) => self.outside.mailer.send(Mail::Unreadable {

@@ -3,7 +3,7 @@
 //! | Thread | Job |
 //! |---|---|
 //! | `worker` | Takes messages and timers, and on a slow link the data too, sends bursts whose bytes are cached, and runs the control plane. All are alike, and none waits for a disk. |
-//! | `receiver` | On a fast link, decrypts data and copies it into the log. |
+//! | `receive` | On a fast link, decrypts data and copies it into the log. |
 //! | `waiter` | Sends the other bursts. |
 //! | `engine` | Boots the host, and then sleeps. |
 //! | `sources` | Opens sources, waits for late ones, and reads those in doubt for their digests. Two when idle, and up to 16. |
