@@ -113,13 +113,8 @@ files on disks by way of the threads.
   and opening at once on a device that is not known to be local.
 - A test of damage failed now and then under load. A store serves frames that it has just written from memory, so the likely cause is that it never met
   the damage on the disk. The test now damages a stopped host.
-
-## Open: soak seed 73235
-
-At 20c059c `tagflow soak --explain 73235` shows reads stuck after the verdict. A host that sends to
-itself has a changed source, and opens it and discards the replacement of flow 11 about every 40 ms.
-Readers of its other flows wait meanwhile. The cause is not known. Start at the last arm of `reject`
-in `member/coflow/replace.rs`, which asks again without a bound and refuses no reader.
+- One flag said both that a copy set aside lacked a proof and that it could be read. So one that was neither proved nor readable was put back when its sender refused,
+  failed its next read, and was asked for again, for ever, while readers of the other flows waited for the sum (seed 73235 at 20c059c). The first suspect was the rejection of replacements, but none ever arrived.
 
 ## Open: soak seed 911844
 

@@ -631,3 +631,36 @@ fn a_reader_is_not_refused_a_copy_that_has_just_become_readable() {
     let (response, _) = run(Some(refused_after - 20 * MILLISECOND));
     assert!(matches!(response, Response::Located { .. }));
 }
+
+/// Host 2 has lost its disk, and neither of its new copies has a proof of its own.
+#[test]
+fn an_unproven_copy_that_cannot_be_read_is_not_put_back_unread() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[1, 3], &[2]));
+    let ticket = cluster.ok(0, id, Call::Wait).ticket;
+    cluster.sleep(SECOND);
+    (1..4).for_each(|host| cluster.replace(host));
+    cluster.sleep(10 * SECOND);
+    assert_eq!(read(&mut cluster, id, 0), Ok(0));
+    let flow = FlowId { batch: 0, index: 1 };
+    let key = FlowKey { ticket, flow };
+    cluster.unreadable.insert(key);
+    cluster.files.insert("data-3".into(), None);
+    let stored = cluster.disks.get_mut(&2).unwrap().flows.get_mut(&key);
+    let stored = stored.unwrap();
+    let sums = stored.sums;
+    stored.sums.as_mut().unwrap().digest = None;
+    cluster.boot(2);
+    let request = cluster.start(2, id, locate(0, 0));
+    cluster.sleep(10 * SECOND);
+    let reply = cluster.take_reply(request);
+    assert!(
+        matches!(&reply, Some(Response::Error(error)) if error.code == Code::DataLost),
+        "{reply:?}"
+    );
+
+    cluster.unreadable.clear();
+    let flows = &mut cluster.disks.get_mut(&2).unwrap().flows;
+    flows.get_mut(&key).unwrap().sums = sums;
+    assert_eq!(read(&mut cluster, id, 0), Ok(0));
+}

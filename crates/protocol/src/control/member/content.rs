@@ -50,8 +50,10 @@ pub struct Doubts {
 #[derive(Clone, Copy)]
 pub struct Aside {
     pub copy: FlowCopy,
-    /// It can be read, and may not be the verdict's.
+    /// It may not be the verdict's.
     pub unproven: bool,
+    /// It was set aside for that reason alone, so it can be put back without being read.
+    pub readable: bool,
     /// The source has other bytes, so only a new reader is a reason to fetch them again.
     pub resting: bool,
 }

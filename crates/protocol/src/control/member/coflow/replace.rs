@@ -38,9 +38,11 @@ impl Member {
             }
             if let Some(before) = copies.next_if(|flow| flow.whole().is_some()) {
                 let copy = before.whole().expect("it was just seen");
+                let unproven = matches!(copy.meta.stamp, Stamp::Doubted(_));
                 let aside = Aside {
                     copy,
-                    unproven: matches!(copy.meta.stamp, Stamp::Doubted(_)),
+                    unproven,
+                    readable: unproven,
                     resting: false,
                 };
                 let flow = before.key.with_copy(0).flow;
@@ -97,7 +99,7 @@ impl Member {
             }
             (None, Some(aside), None) if aside.copy.number == key.copy() => {
                 if let Some(error) = refusal {
-                    if aside.unproven {
+                    if aside.unproven && error.code != Code::HostLost {
                         self.content.doubts().disproved_at.get_or_insert(cx.now());
                     }
                     self.refuse_readers(cx, all, flow, &error);
@@ -137,6 +139,7 @@ impl Member {
             let aside = Aside {
                 copy,
                 unproven,
+                readable,
                 resting,
             };
             doubts.aside.insert(flow, aside);
@@ -180,7 +183,7 @@ impl Member {
 
     /// Tries again to read a flow's copy that was set aside. Returns whether there is one to try.
     pub(super) fn retry_aside(&mut self, cx: &mut Context, flow: FlowId) -> bool {
-        let Some(aside) = self.content.aside(flow).filter(|aside| !aside.unproven) else {
+        let Some(aside) = self.content.aside(flow).filter(|aside| !aside.readable) else {
             return false;
         };
         self.reread(cx, flow, aside.copy);
@@ -266,7 +269,7 @@ impl Member {
             self.blame(source_changed(flow, sender));
         } else if let Some(aside) = self.content.aside(flow) {
             let error = disproved(cx);
-            if aside.unproven {
+            if aside.readable {
                 self.refuse_readers(cx, all, flow, &error);
             } else {
                 self.try_once_more(cx, flow, aside.copy, error);
@@ -274,7 +277,7 @@ impl Member {
             let resting = true;
             (self.content.doubts().retry).get_or_insert((cx.now() + FIRST_RETRY, FIRST_RETRY));
             (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
-            if aside.unproven {
+            if aside.readable {
                 self.put_back(cx, all, net, flow, aside);
             }
         } else {
@@ -340,7 +343,7 @@ impl Member {
         let mut error = Error::new(code, message);
         error.host = cause.host;
         match self.content.aside(flow) {
-            Some(aside) if aside.unproven => {
+            Some(aside) if aside.readable => {
                 all.readers.refuse(cx, self.key_of(flow), &error);
                 self.put_back(cx, all, net, flow, aside);
             }
