@@ -151,5 +151,32 @@ Next, in order of size:
 3. Busy cores need a transport with no one latch. Parting sender from receiver would halve the time for which each is held. Threads that
    share nothing would end it, at the price of splitting the window and the pacer among them.
 
-At 1 Gbps the daemon now uses about 40% more CPU for each byte than 0.2.0 (one pair of runs, on a loaded machine). The stand-in's naps are a seventh of
-that, and control's passes most of the rest.
+## Fresh seeds, and against 0.2.0
+
+At `bbb677e`, on a calm Zen 3 machine, with the outside harness, seeds 501 to 503 and every byte checked:
+
+| Case | Cubic, ms | Tagflow, ms | Gain: median (worst) | p99 over cubic's | CPU over cubic's |
+|---|---|---|---|---|---|
+| `fast` | 80, 78, 97 | 43, 54, 53 | 1.83 (1.44) | 0.83 | 2.09 |
+| `stolen` | 87, 82, 109 | 56, 55, 59 | 1.56 (1.51) | 0.94 | 2.15 |
+| `busy` | 126, 110, 122 | 41, 48, 46 | 2.62 (2.31) | 0.69 | 2.37 |
+| `busy-plain` | 114, 106, 132 | 102, 121, 118 | 1.11 (0.88) | 1.46 | 2.54 |
+| `fast-light` | 15.2, 17.2, 16.2 | 12.8, 14.2, 15.3 | 1.19 (1.06) | 0.83 | 2.54 |
+
+`fast` is still 1.8 times the ideal. The first two runs of cubic on every fresh machine took 14 and 1.5 times as long as its later ones, so a comparison
+that discards only one run flatters Tagflow. At MTU 1500, one run of seed 1 at `5ba0fab` gave 57 ms against 83.
+
+One run each of seed 7 at `44b3b3b`, 0.2.0 first:
+
+| Mean, ms (CPU-s/GB) | 0.2.0 | Now |
+|---|---|---|
+| `pod` | 93 (3.7) | 92 (4.2) |
+| `shelf` | 192 (5.7) | 191 (7.8) |
+| `beside` | 171 (4.3) | **210** (5.0) |
+| `pod` on busy cores, no real-time priority | 322 (4.7), with 7% stolen | 119 (5.5) |
+| `idle` (cubic 15.7) | 15.9 (9.5) | 15.5 (12.1) |
+| `tiny` (cubic 1.06) | 3.2 | 3.0 |
+| Small flows a second; the same listed | 9,300; 10,900 | 40,900; 26,800 |
+| One way, both ways, from cold sources, in Gbps | 35, 23, 22 | 44, 32, 21 |
+
+Slow links cost 10 to 40% more CPU. The causes of that, and of the loss in `beside`, were not isolated: the controller and the store changed too.
