@@ -47,7 +47,11 @@ Such flows were then withheld until it had. That left two faults, and one rule m
 - **After it** an intact copy could not be read while its receiver lacked another flow whose sender was down (seed 6103476 at 5c9ffc2, one of 28,000). Asking is not enough alone,
   since word of the dead sender can come first. So that word refuses no such reader in the first 2 s, and comes again with the next request.
 
-It also found one with no reroute. With a sender silent, a verdict compares no tallies, and yet it recorded the others' as proof. One that
+Real daemons then showed a false `data_lost` with the same old disk. The former sender's copy failed the verdict's sum, and readers were refused before any source
+had been tried. If the stand-in had lost its disk too that lasted, since its unproven bytes could not replace a copy from before the verdict. Now a copy from an earlier boot is fetched
+again once before it counts as disproved, and the sum chooses between the two. The soak missed it, and one test expected the refusal.
+
+The soak also found one with no reroute. With a sender silent, a verdict compares no tallies, and yet it recorded the others' as proof. One that
 had lost its disk and opened a changed source could then vouch for it. Now only the tallies of first openings are recorded in that case.
 
 ## What it gains

@@ -259,8 +259,6 @@ fn a_restored_disk_does_not_bring_back_an_earlier_version() {
     let (mut cluster, id, [_, receiver]) = sent_in_two_versions();
     cluster.disks.insert(2, receiver);
     cluster.boot(2);
-    assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
-    cluster.sleep(2 * SECOND);
     assert_eq!(read(&mut cluster, id, 0), Ok(1));
 
     let (mut cluster, id, [sender, _]) = sent_in_two_versions();

@@ -330,6 +330,22 @@ fn a_stand_in_proves_a_moved_flow_while_another_sender_is_down() {
 }
 
 #[test]
+fn a_former_senders_copy_is_fetched_again_before_any_reader_is_refused() {
+    for stand_in_forgets in [false, true] {
+        let (mut cluster, id, backup) = rerun_with_backup();
+        cluster.ok(5, id, Call::Seal);
+        completes(&mut cluster, id);
+        cluster.sleep(SECOND);
+        if stand_in_forgets {
+            cluster.replace(6);
+        }
+        boot_from(&mut cluster, 3, backup);
+        assert_eq!(read_first(&mut cluster, id), Ok(9));
+        assert_eq!(cluster.stored_bytes(3), 2 * FLOW_BYTES);
+    }
+}
+
+#[test]
 fn a_former_receiver_that_wakes_frees_its_copies_and_sends_readers_on() {
     let mut cluster = Cluster::new(8);
     let id = saved_and_open(&mut cluster);

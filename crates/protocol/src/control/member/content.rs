@@ -31,7 +31,9 @@ pub struct Doubts {
     pub unjudged: BTreeSet<FlowId>,
     /// Saved flows that are withheld until they are shown to be those of the verdict.
     pub unproven: BTreeSet<FlowId>,
-    /// When they were found not to be.
+    /// Those of them that were found on the disk, and have been asked for again on that account.
+    pub refetched: BTreeSet<FlowId>,
+    /// When the unproven flows were found not to be the verdict's.
     pub disproved_at: Option<Nanos>,
     /// What senders now say of saved flows, until the flows' digests are known.
     pub claims: BTreeMap<FlowId, (FlowMeta, HostId)>,

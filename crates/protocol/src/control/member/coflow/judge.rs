@@ -205,8 +205,22 @@ impl Member {
         if self.fall_back(cx, all, net) {
             return self.settle(cx, all, net);
         }
-        self.content.doubts().disproved_at.get_or_insert(cx.now());
-        self.refuse_unproven(cx, all, &disproved(cx));
+        if !self.refetch_restored(cx, all, net) {
+            self.content.doubts().disproved_at.get_or_insert(cx.now());
+            self.refuse_unproven(cx, all, &disproved(cx));
+        }
+    }
+
+    /// A copy from an earlier boot says nothing of what its source has now, so each unproven one is
+    /// fetched again once. Returns whether there were any.
+    fn refetch_restored(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) -> bool {
+        let mut flows = self.content.doubts().unproven.clone();
+        flows.retain(|&flow| {
+            self.copy_of(flow).is_some_and(|copy| copy.sender.is_none())
+                && self.content.doubts().refetched.insert(flow)
+        });
+        (flows.iter()).for_each(|&flow| self.set_aside(cx, all, net, flow, true));
+        !flows.is_empty()
     }
 
     pub(super) fn refuse_unproven(&self, cx: &mut Context, all: &mut Resources, error: &Error) {

@@ -227,7 +227,7 @@ impl Member {
             || (old.sums.is_some() && crc(old) != crc(new))
             || (old.digest().is_some() && old.digest() != new.digest());
         let proven = new.meta.stamp.is_vouched_for();
-        if differs && !(unproven && (proven || matches!(old.meta.stamp, Stamp::Doubted(_)))) {
+        if differs && !unproven {
             return false;
         }
         // A coflow of an earlier disk format has nothing better than CRCs.
