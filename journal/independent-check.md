@@ -152,3 +152,16 @@ kill, and received 510 MB after it. The excess is about one segment. The guess i
 but not yet removed when the kill came, so that recovery counted it again. That was not confirmed. The hosts ended empty. The rule is unchanged, and the seed was not run again.
 
 `stalled_senders` stopped at 1 Gbps once more, on 32 cores beside other tests, and finished at the next try.
+
+## Version 0.3.0, at `eec4f6d`
+
+No run showed a wrong byte or a second verdict. The check found two faults of reroutes, both mended: a false `source_changed`, and a false `data_lost`
+after a receiver came back with an old disk. Six machines with 77 power cuts were clean at `bbb677e` and `31e0db8`.
+
+Two findings are open:
+
+- **A restarted receiver gets saved bytes again.** Send one flow of 1 GiB between two hosts at 25 Gbps, kill the receiver when it reports about 512 MiB saved,
+  and start it. In 9 of 9 kills, 141 to 412 MiB of those came again. 0.2.0 resent none in 9. `checks.local --link-gbps 25` fails its rule `resumes` for it, and slow
+  links do not show it. The cause is not known. The store's recovery and its parallel writers are new in this version.
+- **`saved_stays_readable` is stricter than guarantees.md**, where both ends have lost a flow's digest and a sibling flow's source is gone. It takes
+  three hosts that lose their disks at once.
