@@ -162,6 +162,8 @@ Two findings are open:
 
 - **A restarted receiver gets saved bytes again.** Send one flow of 1 GiB between two hosts at 25 Gbps, kill the receiver when it reports about 512 MiB saved,
   and start it. In 9 of 9 kills, 141 to 412 MiB of those came again. 0.2.0 resent none in 9. `checks.local --link-gbps 25` fails its rule `resumes` for it, and slow
-  links do not show it. The cause is not known. The store's recovery and its parallel writers are new in this version.
+  links do not show it. Recovery is not at fault: it keeps exactly the gapless prefix that the status gave. That prefix stops at 113 to 122 MiB while
+  later pieces go on being saved, and no byte is counted as lost. So either one batch is passed over in the store's backlog, or a gap is never granted
+  again because some socket is never found empty (`Sockets::read_up_to`).
 - **`saved_stays_readable` is stricter than guarantees.md**, where both ends have lost a flow's digest and a sibling flow's source is gone. It takes
   three hosts that lose their disks at once.
