@@ -158,12 +158,12 @@ but not yet removed when the kill came, so that recovery counted it again. That 
 No run showed a wrong byte or a second verdict. The check found two faults of reroutes, both mended: a false `source_changed`, and a false `data_lost`
 after a receiver came back with an old disk. Six machines with 77 power cuts were clean at `bbb677e` and `31e0db8`.
 
-Two findings are open:
+Two findings came later:
 
-- **A restarted receiver gets saved bytes again.** Send one flow of 1 GiB between two hosts at 25 Gbps, kill the receiver when it reports about 512 MiB saved,
-  and start it. In 9 of 9 kills, 141 to 412 MiB of those came again. 0.2.0 resent none in 9. `checks.local --link-gbps 25` fails its rule `resumes` for it, and slow
-  links do not show it. Recovery is not at fault: it keeps exactly the gapless prefix that the status gave. That prefix stops at 113 to 122 MiB while
-  later pieces go on being saved, and no byte is counted as lost. So either one batch is passed over in the store's backlog, or a gap is never granted
-  again because some socket is never found empty (`Sockets::read_up_to`).
+- **A restarted receiver got saved bytes again.** Send one flow of 1 GiB between two hosts at 25 Gbps, kill the receiver when it reports about 512 MiB saved,
+  and start it. In 9 of 9 kills, 141 to 412 MiB of those came again, and `checks.local --link-gbps 25` failed its rule `resumes`. A batch in the store kept the rank
+  that its coflow had when its bytes came. Ranks improve as a coflow goes, so behind a standing backlog a flow's newer batches passed its older ones. The bound of 16 passes
+  did not hold either: each batch that joined a write, chosen among those of as good a rank, reset the count. A coflow's waiting batches now take its latest rank,
+  and each counts its own passes. Three kills then resent nothing. The store's tests had given every flow one rank for life.
 - **`saved_stays_readable` is stricter than guarantees.md**, where both ends have lost a flow's digest and a sibling flow's source is gone. It takes
   three hosts that lose their disks at once.

@@ -13,7 +13,7 @@ use crate::volume::VolumeId;
 /// Nobody waits for the middle of a flow, so on a slow link it lingers to share a sync.
 const LINGER: Duration = Duration::from_millis(20);
 
-/// The oldest batch goes next once this many have passed it.
+/// The oldest batch goes next once this many writes have passed it.
 const MOST_PASSES: u32 = 16;
 
 /// About this many flows are remembered, each in the place that it hashes to. Forgetting a flow's
@@ -29,7 +29,6 @@ pub struct Backlog {
     /// Oldest first. At most one for each home is open.
     pub batches: Vec<Batch>,
     begun: u64,
-    passes: u32,
     streaming: bool,
     /// Handles of flows whose last byte has come. What else comes fills a gap, and may end them.
     ended: Vec<Option<u64>>,
@@ -40,7 +39,6 @@ impl Backlog {
         Self {
             batches: Vec::new(),
             begun: 0,
-            passes: 0,
             streaming: false,
             ended: vec![None; REMEMBERED],
         }
@@ -69,16 +67,18 @@ impl Backlog {
         };
         let batch = &mut self.batches[at];
         let gap = batch.push(piece, era);
-        let is_last = gap.bytes() == piece.length as usize;
-        if !batch.is_small() || (is_last && (ended || piece.awaited)) {
+        let hurries = gap.bytes() == piece.length as usize && (ended || piece.awaited);
+        if !batch.is_small() {
             batch.due = batch.due.min(now);
         }
         self.streaming |= batch.data_bytes >= LEAST_STREAMING_BYTES;
-        if is_last && (ended || piece.awaited) {
-            // The flow's earlier bytes may have had another home.
-            let lingering = self.batches.iter_mut().filter(|batch| batch.due > now);
-            for batch in lingering.filter(|batch| batch.tickets.contains(&piece.key.ticket)) {
-                batch.due = now;
+        // A coflow's rank improves as it goes. Its earlier bytes keep up, or its later ones would
+        // pass them. They may also have had another home, and linger there.
+        for batch in &mut self.batches {
+            let due = if hurries { now } else { batch.due };
+            let lags = batch.rank > piece.rank || batch.due > due;
+            if lags && batch.tickets.contains(&piece.key.ticket) {
+                (batch.rank, batch.due) = (batch.rank.min(piece.rank), batch.due.min(due));
             }
         }
         Ok(gap)
@@ -114,8 +114,8 @@ impl Backlog {
             best = Some(best.unwrap_or((batch.rank, at)).min((batch.rank, at)));
         }
         let (oldest, (_, best)) = (oldest?, best?);
-        let passes = best != oldest && self.passes < MOST_PASSES;
-        self.passes = if passes { self.passes + 1 } else { 0 };
+        let passes = self.batches[oldest].passed < MOST_PASSES;
+        self.batches[oldest].passed += 1;
         let batch = self.batches.remove(if passes { best } else { oldest });
         self.streaming = !self.batches.is_empty() || batch.data_bytes >= LEAST_STREAMING_BYTES;
         Some(batch)
@@ -124,25 +124,63 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
+
     use super::*;
     use crate::buffer::Pool;
     use crate::disk::BLOCK;
 
-    #[test]
-    fn the_oldest_batch_goes_once_sixteen_have_passed_it() {
+    /// One batch for each pair of a coflow and its rank at the time.
+    fn backlog_of(pieces: impl Iterator<Item = (u64, u64)>) -> Backlog {
         let (mut backlog, pool, era) = (Backlog::new(), Pool::default(), Arc::default());
         let shape = Shape {
             least_bytes: BLOCK,
             most_bytes: BLOCK,
         };
-        for serial in 0..40 {
-            let buffer = pool.take(BLOCK, false);
-            let mut batch = Batch::new(buffer, serial, (0, shape), &era, Instant::now());
-            batch.rank = u64::from(serial < 3);
-            backlog.batches.push(batch);
+        for (micros, rank) in pieces {
+            let (host, salt, flow) = (0, 0, FlowId { batch: 0, index: 0 });
+            let (ticket, length, stamp) = (Ticket { micros, host, salt }, 1 << 30, Stamp::Quiet(0));
+            let piece = Piece {
+                key: FlowKey { ticket, flow },
+                meta: FlowMeta { length, stamp },
+                offset: 0,
+                length: BLOCK as u32,
+                handle: micros,
+                rank,
+                awaited: false,
+            };
+            let mut spare = Some(pool.take(BLOCK, false));
+            let placed = backlog.place(Instant::now(), (piece, &era), (0, shape), &mut spare);
+            let gap = placed.ok().unwrap();
+            (backlog.filling(gap.serial)).filled(gap, 0, Default::default());
         }
+        backlog
+    }
+
+    #[test]
+    fn the_oldest_batch_goes_once_sixteen_have_passed_it() {
+        let mut backlog = backlog_of((0..40).map(|coflow| (coflow, u64::from(coflow < 3))));
         let ranks = std::iter::from_fn(|| backlog.take(|_| true)).map(|batch| batch.rank);
         let heavy = ranks.enumerate().filter(|&(_, rank)| rank == 1);
         assert_eq!(Vec::from_iter(heavy.map(|(turn, _)| turn)), [16, 33, 39]);
+    }
+
+    #[test]
+    fn batches_that_join_a_write_do_not_put_off_the_oldest() {
+        let mut backlog = backlog_of((0..80).map(|coflow| (coflow, u64::from(coflow == 0))));
+        let mut write = || {
+            let first = backlog.take(|_| true).unwrap();
+            backlog.take(|next| next.rank <= first.rank);
+            first.serial
+        };
+        assert_eq!((0..40).position(|_| write() == 0), Some(16));
+    }
+
+    /// A restart resumes at a flow's first gap, so all that had passed it would come again.
+    #[test]
+    fn a_coflow_whose_rank_improves_goes_in_its_own_order_and_by_its_latest_rank() {
+        let mut backlog = backlog_of([(1, 9), (2, 5), (1, 8), (1, 4), (1, 3)].into_iter());
+        let serials = std::iter::from_fn(|| backlog.take(|_| true)).map(|batch| batch.serial);
+        assert_eq!(Vec::from_iter(serials), [0, 2, 3, 4, 1]);
     }
 }

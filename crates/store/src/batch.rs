@@ -69,6 +69,8 @@ pub struct Batch {
     /// The coflows that its pieces belong to, and the best of their ranks.
     pub tickets: FxHashSet<Ticket>,
     pub rank: u64,
+    /// How many batches went before it while it was the oldest that could.
+    pub passed: u32,
     /// When to write it even if it could grow.
     pub due: Instant,
     /// The workers have been told of that time.
@@ -99,6 +101,7 @@ impl Batch {
             open: true,
             tickets: FxHashSet::default(),
             rank: u64::MAX,
+            passed: 0,
             due,
             timed: false,
         }
