@@ -6,7 +6,7 @@
 use super::Receiver;
 
 use crate::transport::common::Common;
-use crate::transport::outstanding::{Cause, Credit};
+use crate::transport::outstanding::Cause;
 use crate::transport::progress::Side;
 use crate::transport::queue::Pending;
 use crate::transport::reserve::{MOST_AT_ONCE, RESUME};
@@ -66,8 +66,7 @@ impl Receiver {
         common.next_flow(now, Side::Receives, |common, handle| {
             let sender = self.flows[&handle].offerer();
             let has_room = common.paths.limit_of(sender).is_none_or(|limit| {
-                let on_path = |credit: &Credit| credit.sender == sender;
-                let cost = self.outstanding.cost(&common.config, on_path);
+                let cost = self.outstanding.cost_of_sender(sender);
                 let narrow = self.window.narrow_grant(&common.config, Some(limit));
                 cost <= limit.saturating_sub(narrow.unwrap_or(common.config.quantum()))
             });
@@ -144,8 +143,8 @@ impl Receiver {
         downlink.charge(&mut flow.place, length.into());
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
         let issue = self.window.issue(now, length.into());
-        self.outstanding
-            .add(to, &grant, issue, common.paths.patience(to));
+        let patience = common.paths.patience(to);
+        (self.outstanding).add(&common.config, to, &grant, issue, patience);
         self.settle(now, common, handle);
         if to != common.host {
             self.window.book(since, common.config.cost_of(length));
@@ -188,7 +187,10 @@ impl Receiver {
     /// Lets overdue credit lapse, so that a dead or paused sender holds none of the window.
     pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
         let (timeout, read) = (self.timeout.get(), now.min(common.read_up_to));
-        while let Some((credit, cause)) = self.outstanding.poll_overdue(read, timeout) {
+        for _ in 0..MOST_AT_ONCE {
+            let Some((credit, cause)) = self.outstanding.poll_overdue(read, timeout) else {
+                break;
+            };
             // What was overtaken is not dropped with its flow.
             let Some(flow) = self.flows.get_mut(&credit.handle) else {
                 continue;

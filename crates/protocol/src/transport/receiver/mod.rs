@@ -266,7 +266,7 @@ impl Receiver {
     fn settle(&mut self, now: Nanos, common: &mut Common, handle: Handle) {
         let flow = self.flows.get_mut(&handle).expect("the caller found it");
         debug_assert!(flow.received.prefix() <= flow.claimed.prefix());
-        let granted = (self.outstanding).cost(&common.config, |credit| credit.handle == handle);
+        let granted = self.outstanding.cost_of_flow(handle);
         self.window.granted = self.window.granted + granted - flow.granted;
         flow.granted = granted;
         let quantum = common.config.quantum();
