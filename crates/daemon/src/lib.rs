@@ -2,6 +2,7 @@
 //!
 //! Start from [`config::Config`], which says what a host is, and [`Engine`], which runs one.
 
+mod clock;
 pub mod config;
 pub mod engine;
 pub mod http;
@@ -10,9 +11,11 @@ pub mod log;
 mod net;
 pub mod ops;
 pub mod priority;
+mod random;
 mod seal;
 pub mod service;
 mod source;
+mod tuning;
 
 pub use engine::Engine;
 pub use seal::WIRE_VERSION;

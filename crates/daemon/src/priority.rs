@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rustix::time::{ClockId, clock_gettime};
 use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
-use crate::engine::clock;
+use crate::clock;
 
 /// The real-time priority of the threads that move bytes, which is the lowest.
 pub const DATA: u32 = 1;

@@ -10,8 +10,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tagflow_protocol::request::{Code, Error};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::engine::tuning;
 use crate::http::{Server, pool};
+use crate::tuning;
 use crate::{Engine, log};
 
 const RELOAD_PAUSE: Duration = Duration::from_millis(200);

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use aws_lc_rs::agreement::{self, X25519};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid, getgroups};
 
@@ -32,6 +33,21 @@ fn decode(text: &str) -> Result<[u8; 32]> {
     <[u8; 32]>::from_hex(text).map_err(|_| anyhow!("a key is 64 hexadecimal digits"))
 }
 
+pub(crate) fn key_pair(secret: &[u8; 32]) -> (agreement::PrivateKey, [u8; 32]) {
+    let pair = agreement::PrivateKey::from_private_key(&X25519, secret)
+        .ok()
+        .and_then(|private| {
+            let public = private
+                .compute_public_key()
+                .ok()?
+                .as_ref()
+                .try_into()
+                .ok()?;
+            Some((private, public))
+        });
+    pair.expect("any 32 bytes are an X25519 key")
+}
+
 #[derive(Clone)]
 pub struct PrivateKey(pub(crate) [u8; 32]);
 
@@ -49,7 +65,7 @@ impl PrivateKey {
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(crate::seal::key_pair(&self.0).1)
+        PublicKey(key_pair(&self.0).1)
     }
 
     /// Writes a new key file. It never replaces one.

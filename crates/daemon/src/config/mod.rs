@@ -20,6 +20,7 @@ use tagflow_protocol::{HostId, MILLISECOND};
 pub use directories::Directories;
 pub(crate) use hosts::split_rack;
 pub use hosts::{HostEntry, HostList};
+pub(crate) use keys::key_pair;
 pub use keys::{PrivateKey, PrivateKeys, PublicKey};
 pub(crate) use provision::write_host_list;
 pub use provision::{HOSTS_FILE, config_path, provision, provision_as};

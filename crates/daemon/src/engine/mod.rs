@@ -11,7 +11,6 @@
 //! | `store` | Writes and syncs. They exist only while there is work. |
 
 mod bell;
-pub(crate) mod clock;
 mod disk_health;
 mod driver;
 mod hub;
@@ -26,7 +25,6 @@ mod rota;
 mod sizing;
 mod snapshot;
 mod sources;
-pub(crate) mod tuning;
 mod waiters;
 mod worker;
 
@@ -43,11 +41,16 @@ use tagflow_store::{Content, ReadError, Reader, Span};
 use tokio::sync::oneshot;
 
 use crate::config::{Config, HostList, PrivateKeys};
+use crate::random::random;
 use crate::source::{Confined, Roots};
+use crate::{clock, tuning};
 use bell::Bell;
 use driver::Driver;
 pub(crate) use mail::{Mail, Mailer};
-pub use snapshot::{QueueEntry, SealingCounters, Snapshot, Traffic};
+pub use snapshot::{QueueEntry, Snapshot};
+
+pub use crate::net::Traffic;
+pub use crate::seal::SealingCounters;
 
 const RETRY_MS: u64 = 100;
 
@@ -265,11 +268,4 @@ fn load(config_path: &Path) -> Result<(Config, HostList, PrivateKeys)> {
         held.join(" or ")
     );
     Ok((config, hosts, keys))
-}
-
-pub(crate) fn random() -> u64 {
-    let mut bytes = [0; 8];
-    rustix::rand::getrandom(&mut bytes, rustix::rand::GetRandomFlags::empty())
-        .expect("the system has a random source");
-    u64::from_le_bytes(bytes)
 }

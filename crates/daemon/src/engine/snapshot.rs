@@ -5,6 +5,9 @@ use std::time::Duration;
 use tagflow_protocol::transport::{Counters, Queued};
 use tagflow_protocol::{CoflowId, control};
 
+use crate::net::Traffic;
+use crate::seal::SealingCounters;
+
 #[derive(Clone, Debug, Default)]
 pub struct Snapshot {
     pub uptime: Duration,
@@ -33,33 +36,4 @@ pub struct QueueEntry {
     pub queued: Queued,
     /// Time since the coflow was last served on this link.
     pub waited: Duration,
-}
-
-/// UDP payload bytes in one direction since the process started. Flows within a host are left out.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Traffic {
-    pub datagrams: u64,
-    pub bytes: u64,
-    /// Every datagram without flow bytes, whole, and the ID, rank and progress fields of the rest.
-    pub control_bytes: u64,
-    /// Everything but flow bytes.
-    pub overhead_bytes: u64,
-    /// The shares of the link's capacity in the worst 10 s so far.
-    pub control_share_max: f64,
-    pub overhead_share_max: f64,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SealingCounters {
-    /// Peers with a session.
-    pub peers: u64,
-    /// Those of them that do not speak this host's newest wire version.
-    pub older_peers: u64,
-    pub handshakes: u64,
-    /// Datagrams dropped as malformed, forged or from an unknown session.
-    pub rejected: u64,
-    pub replayed: u64,
-    pub wrong_version: u64,
-    /// Messages to or from this host whose receiver did not know them.
-    pub unknown_messages: u64,
 }

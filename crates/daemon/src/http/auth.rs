@@ -1,8 +1,6 @@
 //! Who is calling: a tenant, found from a token or from the socket's peer credentials, and within
 //! it an application, found from its key.
 
-use std::net::IpAddr;
-
 use aws_lc_rs::{constant_time, digest};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -11,28 +9,9 @@ use tagflow_api::{Code, KEY_HEADER};
 use tagflow_protocol::request::Caller;
 
 use super::connections::Connection;
+use super::origin::Origin;
 use super::{App, Refusal};
 use crate::config::{DEFAULT_TENANT, Tenant};
-
-/// The far end of a connection.
-#[derive(Clone, Copy, Debug)]
-pub enum Origin {
-    Socket {
-        uid: u32,
-        pid: Option<i32>,
-        /// The user is root or the daemon's own.
-        owner: bool,
-    },
-    Tcp(IpAddr),
-}
-
-#[cfg(test)]
-impl Origin {
-    pub fn process(uid: u32, pid: i32) -> Self {
-        let (pid, owner) = (Some(pid), uid == 0);
-        Self::Socket { uid, pid, owner }
-    }
-}
 
 /// Any caller that is not a stranger.
 pub struct Known(pub Caller);
@@ -174,6 +153,8 @@ fn key_digest(tenant: &str, key: &[u8]) -> [u8; 16] {
 
 #[cfg(test)]
 mod tests {
+    use std::net::IpAddr;
+
     use super::*;
 
     const OWNER: Origin = Origin::Socket {

@@ -10,14 +10,21 @@ use axum::http::request::Parts;
 use tokio::sync::oneshot;
 
 use super::Refusal;
-use super::auth::Origin;
+use super::origin::Origin;
 use super::shares::{Client, Holdings};
-use super::threads::Seat;
 
 /// Connections that have not yet shown a tenant's token or user.
 const STRANGERS: usize = 2_048;
 /// They go first while they hold over one in this many. They need some, to show a token at all.
 const LOBBY_SHARE: usize = 16;
+
+/// Which of the threads serves a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seat {
+    Raised,
+    Ordinary,
+    Own,
+}
 
 pub struct Connections {
     most: usize,

@@ -3,10 +3,11 @@
 
 use tagflow_api as api;
 use tagflow_protocol::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
-use tagflow_protocol::request::{self, Call, Code, Estimate, Holdup, Trouble, Verdict};
+use tagflow_protocol::request::{self, Call, Estimate, Holdup, Trouble, Verdict};
 use tagflow_protocol::{CoflowId, Run, Ticket};
 
 use super::Refusal;
+use super::problem::problem;
 
 fn bad(message: impl Into<String>) -> Refusal {
     Refusal::new(api::Code::BadManifest, message)
@@ -295,42 +296,6 @@ pub fn inventory(receivers: Vec<request::Inventory>) -> api::Inventory {
     };
     api::Inventory {
         receivers: receivers.into_iter().map(stock).collect(),
-    }
-}
-
-pub fn problem(error: request::Error) -> api::Problem {
-    api::Problem {
-        code: code(error.code),
-        message: error.message,
-        host: error.host,
-        retry_after_ms: error.retry_after_ms,
-    }
-}
-
-pub fn code(code: Code) -> api::Code {
-    match code {
-        Code::BadManifest => api::Code::BadManifest,
-        Code::TooLarge => api::Code::TooLarge,
-        Code::NotFound => api::Code::NotFound,
-        Code::Expired => api::Code::Expired,
-        Code::Forbidden => api::Code::Forbidden,
-        Code::Conflict => api::Code::Conflict,
-        Code::Sealed => api::Code::Sealed,
-        Code::Overloaded => api::Code::Overloaded,
-        Code::NoSpace => api::Code::NoSpace,
-        Code::OverQuota => api::Code::OverQuota,
-        Code::Draining => api::Code::Draining,
-        Code::Unavailable => api::Code::Unavailable,
-        Code::WrongHost => api::Code::WrongHost,
-        Code::SourceMissing => api::Code::SourceMissing,
-        Code::SourceChanged => api::Code::SourceChanged,
-        Code::SourceForbidden => api::Code::SourceForbidden,
-        Code::HostLost => api::Code::HostLost,
-        Code::DataLost => api::Code::DataLost,
-        Code::Cancelled => api::Code::Cancelled,
-        Code::LeaseExpired => api::Code::LeaseExpired,
-        Code::Released => api::Code::Released,
-        Code::Decided => api::Code::Decided,
     }
 }
 

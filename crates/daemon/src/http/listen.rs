@@ -23,10 +23,10 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::JoinHandle;
 
-use super::auth::{Origin, tenant_of};
-use super::connections::Connections;
+use super::auth::tenant_of;
+use super::connections::{Connections, Seat};
+use super::origin::Origin;
 use super::stream::{Stream, watch_for};
-use super::threads::Seat;
 use super::{App, Refusal, Service, socket};
 use crate::Engine;
 

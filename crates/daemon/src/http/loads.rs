@@ -155,14 +155,14 @@ impl Room {
 #[cfg(test)]
 #[test]
 fn only_a_read_of_one_small_load_stays_on_the_raised_thread() {
-    use super::threads::Seat::{Ordinary, Own, Raised};
+    use super::connections::Seat::{Ordinary, Own, Raised};
     for (loads, seat) in [
         (&[SMALL_LOAD_BYTES][..], Raised),
         (&[SMALL_LOAD_BYTES + 1], Ordinary),
         (&[1, 1], Ordinary),
         (&[1, LEAST_APART_BYTES], Own),
     ] {
-        let origin = super::auth::Origin::process(1, 1);
+        let origin = super::origin::Origin::process(1, 1);
         let admitted = super::connections::Connections::new(1).admit(None, origin);
         let connection = admitted.unwrap().0;
         let mut allowance = ReadAhead::default().for_call(connection.clone());

@@ -22,7 +22,7 @@ use tagflow_protocol::request::{Call, Caller, Response};
 
 use super::auth::{Known, Monitor};
 use super::tenants::Tenants;
-use super::{App, Refusal, convert};
+use super::{App, Refusal, problem};
 use crate::engine::Snapshot;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -84,7 +84,7 @@ impl Calls {
                 .observe(time.as_secs_f64());
         }
         if let Response::Error(error) = response {
-            let code = convert::code(error.code).to_string();
+            let code = problem::code(error.code).to_string();
             self.errors.get_or_create(&[("code", code.clone())]).inc();
             let mut errors = self.tenant_errors.lock().unwrap();
             *errors.entry((tenant.into(), code)).or_default() += 1;

@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use tagflow_api::{Code, Problem};
 use tagflow_protocol::request;
 
-use super::convert;
+use super::problem::problem;
 
 const BUSY_MS: u64 = 200;
 
@@ -34,7 +34,7 @@ impl Refusal {
 
 impl From<request::Error> for Refusal {
     fn from(error: request::Error) -> Self {
-        Self(convert::problem(error))
+        Self(problem(error))
     }
 }
 

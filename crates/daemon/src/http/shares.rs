@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::auth::Origin;
+use super::origin::Origin;
 
 /// Three nested groups: a tenant, one of its users or addresses, and one of that user's processes.
 /// So more processes gain nothing against another user, nor more users against another tenant.

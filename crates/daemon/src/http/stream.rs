@@ -160,8 +160,8 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::http::auth::Origin;
     use crate::http::connections::Connections;
+    use crate::http::origin::Origin;
 
     /// That is how the server learns that a stalled reader has left.
     #[tokio::test]

@@ -19,10 +19,10 @@ use tagflow_protocol::{MILLISECOND, Nanos};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 
-use super::connections::Connection;
+use super::connections::{Connection, Seat};
 use super::pool::Pool;
 use super::shares::{Client, Group};
-use crate::engine::clock;
+use crate::clock;
 use crate::priority::{Raised, Ration};
 
 /// The percent of a core that the raised thread may use, and of that one tenant and one process.
@@ -37,13 +37,6 @@ const STEPS_PER_LOOK: u32 = 4;
 thread_local! {
     /// Only the `api` thread has one, and when it is next to be raised again.
     static RAISED: RefCell<Option<(Raised, Option<Nanos>)>> = const { RefCell::new(None) };
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Seat {
-    Raised,
-    Ordinary,
-    Own,
 }
 
 type Serving = Pin<Box<dyn Future<Output = ()> + Send>>;
@@ -212,8 +205,8 @@ mod tests {
     use tokio::task::yield_now;
 
     use super::*;
-    use crate::http::auth::Origin;
     use crate::http::connections::Connections;
+    use crate::http::origin::Origin;
     use crate::http::stream::Stream;
     use crate::priority::cpu_time;
 

@@ -238,9 +238,9 @@ mod tests {
     use futures_util::{StreamExt, stream};
 
     use super::*;
-    use crate::http::auth::Origin;
     use crate::http::connections::Connections;
-    use crate::http::threads::Seat;
+    use crate::http::connections::Seat;
+    use crate::http::origin::Origin;
 
     const MIB: usize = 1 << 20;
 

@@ -4,7 +4,6 @@ use tagflow_protocol::Nanos;
 use tagflow_protocol::meter::{Meter, SPAN, Spent};
 use tagflow_protocol::transport::DataHeader;
 
-use crate::engine::Traffic;
 use crate::seal::DATA_OVERHEAD;
 
 /// Datagrams that were sent or received together.
@@ -32,6 +31,20 @@ impl Count {
         self.spent.control += (news + datagrams * DataHeader::CONTROL_BYTES) as u64;
         self.spent.overhead += (bytes - flow_bytes) as u64;
     }
+}
+
+/// UDP payload bytes in one direction since the process started. Flows within a host are left out.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Traffic {
+    pub datagrams: u64,
+    pub bytes: u64,
+    /// Every datagram without flow bytes, whole, and the ID, rank and progress fields of the rest.
+    pub control_bytes: u64,
+    /// Everything but flow bytes.
+    pub overhead_bytes: u64,
+    /// The shares of the link's capacity in the worst 10 s so far.
+    pub control_share_max: f64,
+    pub overhead_share_max: f64,
 }
 
 /// All the counts of one direction.

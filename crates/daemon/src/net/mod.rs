@@ -2,10 +2,13 @@
 
 mod count;
 mod reader;
+mod route;
 mod shipper;
 mod socket;
 mod steering;
 
+pub use count::Traffic;
 pub use reader::Reader;
-pub use shipper::{Job, Progress, Route, Shipped, Shipper};
+pub use route::Route;
+pub use shipper::{Job, Progress, Shipped, Shipper};
 pub use socket::Sockets;

@@ -8,8 +8,8 @@ use tagflow_protocol::Nanos;
 
 use super::Sockets;
 use super::count::Count;
-use crate::engine::tuning;
 use crate::seal::{Inbound, Keyring};
+use crate::tuning;
 
 /// Room for the datagrams that the kernel joins into one.
 const BUFFER_BYTES: usize = 1 << 16;

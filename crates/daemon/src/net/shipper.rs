@@ -1,6 +1,5 @@
 //! Reads one burst from its source, seals it and sends it.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -8,24 +7,18 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use tagflow_protocol::io::Burst;
 use tagflow_protocol::request::Error;
 
-use super::Sockets;
 use super::count::Count;
 use super::socket::{SEND_BYTES, Unsent};
-use crate::engine::tuning;
-use crate::seal::{DATA_OVERHEAD, Session};
+use super::{Route, Sockets};
+use crate::seal::DATA_OVERHEAD;
 use crate::source::{Cursor, Opened, Roots, Wait};
+use crate::tuning;
 
 pub struct Job {
     pub burst: Burst,
     pub source: Arc<Opened>,
     /// `None` for a flow within this host.
     pub route: Option<Route>,
-}
-
-pub struct Route {
-    pub address: SocketAddr,
-    pub session: Arc<Session>,
-    pub stripe: u8,
 }
 
 /// The bytes of a burst that have left, and whether another thread sends the rest.

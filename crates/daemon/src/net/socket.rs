@@ -14,10 +14,10 @@ use rustix::io::Errno;
 use rustix::net::sockopt;
 use tagflow_protocol::{MILLISECOND, Nanos};
 
-use super::count::{Count, Totals};
+use super::count::{Count, Totals, Traffic};
 use super::{Route, steering};
+use crate::clock;
 use crate::config::{HostList, Link};
-use crate::engine::{Traffic, clock};
 use crate::latch::Latch;
 use crate::seal::STRIPES;
 use crate::source::Wait;

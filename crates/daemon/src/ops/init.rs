@@ -9,7 +9,6 @@ use nix::unistd::User;
 use tagflow_protocol::HostId;
 use tagflow_protocol::control::Roster;
 
-use super::check::header_bytes;
 use super::inherit::{Model, move_listener, set_joins};
 use crate::config::{
     self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, PrivateKeys, Tenant, config_path,
@@ -268,6 +267,11 @@ fn parse(text: &str) -> Result<(Addresses, RackNames)> {
     }
     ensure!(!hosts.is_empty(), "no host is listed");
     Ok((hosts.into_iter().collect(), racks))
+}
+
+/// What IP and UDP add to a datagram.
+pub(super) fn header_bytes(address: &SocketAddr) -> u32 {
+    if address.is_ipv4() { 28 } else { 48 }
 }
 
 /// A stray mark would make two racks of one, and so put too many of a coflow's keepers in it.

@@ -7,6 +7,8 @@ use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 
+use crate::config::key_pair;
+
 const KEY_BYTES: usize = 32;
 
 pub struct Resolver;
@@ -78,21 +80,6 @@ impl Dh for KeyPair {
             Ok(())
         })
     }
-}
-
-pub fn key_pair(secret: &[u8; KEY_BYTES]) -> (PrivateKey, [u8; KEY_BYTES]) {
-    let pair = PrivateKey::from_private_key(&X25519, secret)
-        .ok()
-        .and_then(|private| {
-            let public = private
-                .compute_public_key()
-                .ok()?
-                .as_ref()
-                .try_into()
-                .ok()?;
-            Some((private, public))
-        });
-    pair.expect("any 32 bytes are an X25519 key")
 }
 
 #[cfg(test)]

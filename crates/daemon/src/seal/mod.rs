@@ -11,13 +11,14 @@ mod peers;
 mod refusals;
 mod replay;
 mod session;
+mod settings;
 #[cfg(test)]
 mod tests;
 
-pub use curve::key_pair;
 pub use envelope::{DATA_OVERHEAD, KIND_AT, Kind, STRIPES, WIRE_VERSION};
 pub use handshake::Versions;
 pub use inbound::{Inbound, Item, Signal};
 pub use keyring::Keyring;
-pub use peers::{Peers, Settings};
+pub use peers::{Peers, SealingCounters};
 pub use session::Session;
+pub use settings::Settings;

@@ -12,16 +12,14 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::Kind;
-use super::handshake::{Agreed, Identity, Initiation, Message, Refusal, Versions};
+use super::handshake::{Agreed, Identity, Initiation, Message, Refusal};
 use super::inbound::Signal;
 use super::keyring::Keyring;
 use super::refusals::{Refusals, describe};
 use super::session::Session;
+use super::settings::Settings;
 use crate::config::{HostEntry, HostList, PrivateKeys};
-use crate::engine::SealingCounters;
 
-/// A key is replaced after this much use, and is never used twice as much.
-const ROTATE_BYTES: u64 = 1 << 37;
 /// A peer that has been sent nothing for this long is forgotten.
 const IDLE: Nanos = 600 * SECOND;
 const HELLO_INTERVAL: Nanos = 5 * MILLISECOND;
@@ -37,36 +35,19 @@ const HOLD: Nanos = 2 * SECOND;
 /// The most handshakes a second that unauthenticated datagrams can make this host compute.
 const HANDSHAKES_PER_S: u32 = 4_000;
 
-#[derive(Clone, Copy, Debug)]
-pub struct Settings {
-    pub host: HostId,
-    pub versions: Versions,
-    pub rotate_datagrams: u64,
-    /// How many datagrams may overtake one that is still accepted.
-    pub replay_span: usize,
-}
-
-impl Settings {
-    pub fn new(host: HostId, datagram_bytes: usize, link_bytes_per_s: u64) -> Self {
-        let datagrams_in_100_ms = link_bytes_per_s as usize / 10 / datagram_bytes;
-        Self {
-            host,
-            versions: Versions::OWN,
-            rotate_datagrams: ROTATE_BYTES / datagram_bytes as u64,
-            replay_span: datagrams_in_100_ms.max(448),
-        }
-    }
-
-    fn identity(&self, mut keys: PrivateKeys, hosts: &HostList) -> Identity {
-        if let Some(own) = hosts.get(self.host) {
-            keys.put_first(own.key);
-        }
-        Identity {
-            host: self.host,
-            keys,
-            versions: self.versions,
-        }
-    }
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SealingCounters {
+    /// Peers with a session.
+    pub peers: u64,
+    /// Those of them that do not speak this host's newest wire version.
+    pub older_peers: u64,
+    pub handshakes: u64,
+    /// Datagrams dropped as malformed, forged or from an unknown session.
+    pub rejected: u64,
+    pub replayed: u64,
+    pub wrong_version: u64,
+    /// Messages to or from this host whose receiver did not know them.
+    pub unknown_messages: u64,
 }
 
 #[derive(Default)]

@@ -8,12 +8,24 @@ use std::time::Instant;
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::Nanos;
+use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::Error;
 
 use super::late::Late;
 use super::measure::{Measure, Pins, STINT};
-use super::{Fault, Opened, Roots, Wait, Wanted};
-use crate::engine::clock;
+use super::{Fault, Opened, Roots, Wait};
+use crate::clock;
+
+pub struct Wanted {
+    pub token: u64,
+    pub source: Source,
+    pub parts: u32,
+    pub late: bool,
+    /// Some of it may have been sent before.
+    pub check: bool,
+    /// What the caller who named the source may send.
+    pub roots: Arc<Roots>,
+}
 
 pub(super) type Report = dyn Fn(u64, Result<Opened, Error>) + Send + Sync;
 

@@ -3,6 +3,7 @@
 mod backlog;
 mod confined;
 mod cursor;
+mod filler;
 mod late;
 mod links;
 mod measure;
@@ -17,10 +18,11 @@ mod tests;
 
 use tagflow_protocol::request::{Code, Error};
 
+pub use backlog::Wanted;
 pub use confined::Confined;
 pub use cursor::Cursor;
 pub use opened::{Obstacle, Opened};
-pub use opener::{Opener, Wanted};
+pub use opener::Opener;
 pub use roots::Roots;
 
 /// Whether a call may wait for a disk, or for room in a socket.

@@ -95,7 +95,7 @@ impl Opened {
         SourceInfo {
             lengths: parts.map(|range| range.end - range.start).collect(),
             // Short ones save bytes in every offer.
-            opening: crate::engine::random() >> 32,
+            opening: crate::random::random() >> 32,
             digests: digests.copied().collect(),
         }
     }

@@ -13,14 +13,13 @@ use std::thread;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::Error;
 use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
 
-use super::backlog::{Backlog, Orders, Report};
+use super::backlog::{Backlog, Orders, Report, Wanted};
 use super::measure::{Measure, Pins};
-use super::{Opened, Roots, Wait, quiet};
-use crate::engine::clock;
+use super::{Opened, Wait, quiet};
+use crate::clock;
 use crate::priority::{Raised, Ration};
 
 const MAX_THREADS: usize = 16;
@@ -32,17 +31,6 @@ const AT_ONCE: Nanos = 300 * MICROSECOND;
 const MOST_FILES_AT_ONCE: usize = 8;
 /// The threads' share of a core at a raised priority, in percent, and how much of it at once.
 const RATION: (u64, Nanos) = (20, 50 * MILLISECOND);
-
-pub struct Wanted {
-    pub token: u64,
-    pub source: Source,
-    pub parts: u32,
-    pub late: bool,
-    /// Some of it may have been sent before.
-    pub check: bool,
-    /// What the caller who named the source may send.
-    pub roots: Arc<Roots>,
-}
 
 /// The threads end when this is dropped. Its queues are bounded by the protocol's cap on flows.
 pub struct Opener {

@@ -173,7 +173,7 @@ impl Roots {
             return Err(forbidden("is for a tenant that its host does not list"));
         }
         if path == tagflow_api::FILLER_PATH {
-            return crate::ops::filler::open().map_err(|cause| io_fault(path, cause));
+            return super::filler::open().map_err(|cause| io_fault(path, cause));
         }
         let inside = self.find(Path::new(path));
         let (mut root, mut below) =

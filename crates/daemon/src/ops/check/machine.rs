@@ -7,11 +7,7 @@ use rustix::net::sockopt;
 
 use super::Finding;
 use crate::config::{Config, HostList, Link};
-
-/// What IP and UDP add to a datagram.
-pub fn header_bytes(address: &SocketAddr) -> u32 {
-    if address.is_ipv4() { 28 } else { 48 }
-}
+use crate::ops::init::header_bytes;
 
 pub fn address(address: SocketAddr) -> Finding {
     match UdpSocket::bind((address.ip(), 0)) {

@@ -13,7 +13,6 @@ use anyhow::{Context, Result};
 
 use super::init::is_plain_rack_name;
 use crate::config::{Config, HostEntry, HostList, PrivateKeys};
-pub(super) use machine::header_bytes;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Level {

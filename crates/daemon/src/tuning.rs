@@ -1,4 +1,4 @@
-//! What the engine asks of the kernel's scheduler and of the allocator.
+//! What the daemon asks of the kernel's scheduler and of the allocator.
 
 use std::num::NonZero;
 

@@ -1,0 +1,41 @@
+//! What a host's sessions have in common.
+
+use tagflow_protocol::HostId;
+
+use super::handshake::{Identity, Versions};
+use crate::config::{HostList, PrivateKeys};
+
+/// A key is replaced after this much use, and is never used twice as much.
+const ROTATE_BYTES: u64 = 1 << 37;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub host: HostId,
+    pub versions: Versions,
+    pub rotate_datagrams: u64,
+    /// How many datagrams may overtake one that is still accepted.
+    pub replay_span: usize,
+}
+
+impl Settings {
+    pub fn new(host: HostId, datagram_bytes: usize, link_bytes_per_s: u64) -> Self {
+        let datagrams_in_100_ms = link_bytes_per_s as usize / 10 / datagram_bytes;
+        Self {
+            host,
+            versions: Versions::OWN,
+            rotate_datagrams: ROTATE_BYTES / datagram_bytes as u64,
+            replay_span: datagrams_in_100_ms.max(448),
+        }
+    }
+
+    pub(super) fn identity(&self, mut keys: PrivateKeys, hosts: &HostList) -> Identity {
+        if let Some(own) = hosts.get(self.host) {
+            keys.put_first(own.key);
+        }
+        Identity {
+            host: self.host,
+            keys,
+            versions: self.versions,
+        }
+    }
+}
