@@ -116,6 +116,14 @@ struct OutageArgs {
         conflicts_with = "chaos"
     )]
     pause: Vec<u16>,
+    /// Slow these hosts' links to a tenth, without telling them
+    #[arg(
+        long,
+        value_name = "HOSTS",
+        value_delimiter = ',',
+        conflicts_with = "chaos"
+    )]
+    slow_link: Vec<u16>,
     /// When they stop
     #[arg(long, value_name = "MS", default_value_t = 1000.0, value_parser = positive)]
     outage_at_ms: f64,
@@ -207,6 +215,7 @@ impl Args {
             outage: Outage {
                 killed: self.outage.kill.clone(),
                 paused: self.outage.pause.clone(),
+                slowed: self.outage.slow_link.clone(),
                 at_ms: self.outage.outage_at_ms,
                 for_ms: self.outage.outage_ms,
             },

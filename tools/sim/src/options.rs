@@ -26,18 +26,25 @@ pub enum Grain {
     Chunks(u32),
 }
 
-/// Hosts that stop together, and come back later.
+/// Hosts that stop or slow down together, and come back later.
 #[derive(Clone, Debug, Default)]
 pub struct Outage {
     pub killed: Vec<HostId>,
     pub paused: Vec<HostId>,
+    /// Their links run at a tenth of their rate, and they are not told.
+    pub slowed: Vec<HostId>,
     pub at_ms: f64,
     pub for_ms: f64,
 }
 
 impl Outage {
     pub fn hits(&self, host: HostId) -> bool {
-        self.killed.contains(&host) || self.paused.contains(&host)
+        self.hosts().any(|hit| hit == host)
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = HostId> {
+        let lists = [&self.killed, &self.paused, &self.slowed];
+        lists.into_iter().flatten().copied()
     }
 }
 
@@ -88,9 +95,8 @@ impl Default for Options {
 impl Options {
     /// Names the first value that makes no sense.
     pub fn check(&self, workload: &Workload) -> Result<(), &'static str> {
-        let mut stopped = self.outage.killed.iter().chain(&self.outage.paused);
-        if stopped.any(|&host| usize::from(host) >= workload.hosts) {
-            return Err("a host to kill or pause is not in the workload");
+        if (self.outage.hosts()).any(|host| usize::from(host) >= workload.hosts) {
+            return Err("a host to kill, pause or slow is not in the workload");
         }
         let times = [self.sync_ms, self.outage.at_ms, self.outage.for_ms];
         if workload.hosts > MOST_HOSTS {
@@ -174,12 +180,14 @@ impl Options {
         let Outage {
             killed,
             paused,
+            slowed,
             at_ms,
             for_ms,
         } = self.outage.clone();
-        if killed.len() + paused.len() > 0 {
+        if self.outage.hosts().next().is_some() {
             conditions.set("killed", killed);
             conditions.set("paused", paused);
+            conditions.set("slowed", slowed);
             conditions.set("outage_ms", vec![at_ms, at_ms + for_ms]);
         }
         if let Some(racks) = self.racks {

@@ -54,6 +54,15 @@ impl Link {
         Some(self.latest_arrival + self.backlog_nanos.ceil() as Nanos)
     }
 
+    /// Gives it another rate and queue. What is queued keeps its time of departure.
+    pub fn change(&mut self, bits_per_second: f64, queue_bytes: u64) {
+        (self.nanos_per_byte, self.queue_bytes) = (8e9 / bits_per_second, queue_bytes);
+    }
+
+    pub fn queue_bytes(&self) -> u64 {
+        self.queue_bytes
+    }
+
     /// Bytes that have not left by `now`.
     pub fn depth_bytes(&self, now: Nanos) -> u64 {
         (self.backlog_at(now) / self.nanos_per_byte).round() as u64

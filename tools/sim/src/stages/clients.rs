@@ -152,6 +152,9 @@ impl<'a> Clients<'a> {
                 self.call_again(world, host, stage);
             }
             Alarm::Stop if self.cast.outage.killed.contains(&host) => world.crash(host),
+            Alarm::Stop | Alarm::Return if self.cast.outage.slowed.contains(&host) => {
+                world.set_gray(host, matches!(alarm, Alarm::Stop))
+            }
             Alarm::Stop => world.pause(host),
             Alarm::Return if self.cast.outage.killed.contains(&host) => {
                 world.boot(host);

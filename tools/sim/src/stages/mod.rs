@@ -191,6 +191,7 @@ mod tests {
         let outage = Outage {
             killed: vec![3],
             paused: vec![7],
+            slowed: vec![5],
             at_ms: 5.0,
             for_ms: 300.0,
         };

@@ -17,6 +17,8 @@ use super::{Action, Bug, Input, Origin, World};
 const LOOPBACK: Nanos = MICROSECOND;
 /// A queue's capacity in a coarse run.
 const QUEUE_CHUNKS: u64 = 32;
+/// A gray link's share of its rate.
+const GRAY: f64 = 0.1;
 const DATA_HEADERS: u64 = (ENVELOPE_BYTES + DataHeader::BYTES) as u64;
 
 #[derive(Clone, Debug)]
@@ -101,6 +103,7 @@ pub struct Port {
     pub downlink: Link,
     /// The rack's links to and from the core, on its first host.
     pub rack: Option<Box<[Link; 2]>>,
+    is_gray: bool,
     pub sent: Meter,
     pub received: Meter,
     /// Running means of a credit datagram's size, sent and received.
@@ -119,6 +122,7 @@ impl Port {
             uplink: topology.link(Hop::Uplink(host)),
             downlink: topology.link(Hop::Downlink(host)),
             rack: first.then(|| Box::new(rack_links())),
+            is_gray: false,
             sent: Meter::default(),
             received: Meter::default(),
             credit_bytes: [0.0; 2],
@@ -128,6 +132,11 @@ impl Port {
     pub fn links(&self) -> impl Iterator<Item = &Link> {
         let rack = self.rack.iter().flat_map(|links| links.iter());
         [&self.uplink, &self.downlink].into_iter().chain(rack)
+    }
+
+    /// Whether more than `most` bytes wait for a gray uplink, as a daemon can ask its kernel.
+    pub fn is_backed_up(&self, now: Nanos, most: impl FnOnce() -> u64) -> bool {
+        self.is_gray && self.uplink.depth_bytes(now) > most()
     }
 
     fn meter(&mut self, wire: &Wire, now: Nanos, body: &Body, outward: bool) {
@@ -167,6 +176,17 @@ impl Port {
 }
 
 impl World {
+    /// Slows a host's links without a word to it, or ends that. A slow uplink drops nothing, like `fq`.
+    pub fn set_gray(&mut self, host: HostId, is_gray: bool) {
+        let share = self.setup.mix.speed(host) * if is_gray { GRAY } else { 1.0 };
+        let rate = self.setup.wire.topology.bits_per_second * share;
+        let port = &mut self.node_mut(host).port;
+        let queue = port.downlink.queue_bytes();
+        port.is_gray = is_gray;
+        port.downlink.change(rate, queue);
+        (port.uplink).change(rate, if is_gray { u64::MAX / 2 } else { queue });
+    }
+
     pub(super) fn send_burst(&mut self, from: HostId, burst: Burst, mut origin: Origin) {
         let Burst {
             to,

@@ -390,12 +390,20 @@ impl World {
     /// Does all that the host asks for, then lets it sleep.
     fn drain(&mut self, id: HostId) {
         let index = self.setup.index_of(id);
-        while let Some(process) = &mut self.nodes[index].process {
+        while let Node {
+            process: Some(process),
+            port,
+            ..
+        } = &mut self.nodes[index]
+        {
             if let Some(output) = process.host.poll_output() {
                 self.carry_out(id, output);
                 continue;
             }
             let now = self.now - process.booted;
+            if port.is_backed_up(self.now, || process.host.transport().most_unsent()) {
+                process.host.transport_mut().hold_uplink(now);
+            }
             if let Some((to, bytes)) = process.host.poll_datagram(now) {
                 self.send(id, to, Body::Datagram(bytes));
             } else if let Some(burst) = process.host.poll_burst(now) {
