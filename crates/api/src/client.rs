@@ -1,9 +1,6 @@
 //! An async client for one daemon.
 
-use std::convert::Infallible;
-use std::fmt;
 use std::path::PathBuf;
-use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,47 +13,6 @@ use crate::*;
 
 /// Short enough to renew any sensible lease, since each poll is a call by the owner.
 const POLL: Duration = Duration::from_secs(5);
-
-/// Where a daemon listens.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Endpoint {
-    Unix(PathBuf),
-    /// `host:port`.
-    Tcp(String),
-}
-
-impl Endpoint {
-    pub(crate) fn unreachable(&self, mut error: &dyn std::error::Error) -> Error {
-        while let Some(source) = error.source() {
-            error = source;
-        }
-        Error::Unreachable {
-            endpoint: self.to_string(),
-            cause: error.to_string(),
-        }
-    }
-}
-
-/// Parses `http://host:port`, or else a socket's path.
-impl FromStr for Endpoint {
-    type Err = Infallible;
-
-    fn from_str(text: &str) -> Result<Self, Infallible> {
-        Ok(match text.strip_prefix("http://") {
-            Some(address) => Self::Tcp(address.trim_end_matches('/').into()),
-            None => Self::Unix(text.into()),
-        })
-    }
-}
-
-impl fmt::Display for Endpoint {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Unix(path) => path.display().fmt(f),
-            Self::Tcp(address) => write!(f, "http://{address}"),
-        }
-    }
-}
 
 /// Making a client opens nothing, and clones share their connections, so one process can hold
 /// thousands. Calls need a Tokio runtime with I/O and time enabled.

@@ -3,6 +3,7 @@
 
 mod client;
 mod digest;
+mod endpoint;
 mod error;
 mod fleet;
 pub mod frame;
@@ -13,8 +14,9 @@ mod read;
 mod reroute;
 mod status;
 
-pub use client::{Client, Endpoint};
+pub use client::Client;
 pub use digest::Digest;
+pub use endpoint::Endpoint;
 pub use error::{Code, Error, Problem};
 pub use fleet::*;
 pub use host::*;

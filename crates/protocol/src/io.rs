@@ -1,6 +1,5 @@
 //! What a [`Host`](crate::Host) asks of its driver, and what the driver hands back.
 
-pub use crate::control::Concern;
 use crate::manifest::Source;
 use crate::request::{RequestId, Response};
 pub use crate::transport::{Burst, ENVELOPE_BYTES, FlowCopy, Fresh, Piece, SourceRef, StoredFlow};
@@ -80,4 +79,12 @@ pub struct Boot {
     pub seed: u64,
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
     pub flows: Vec<StoredFlow>,
+}
+
+/// No later piece of what a record concerns is reported saved until the record is synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Concern {
+    Nothing,
+    Coflow(Ticket),
+    All,
 }

@@ -1,10 +1,12 @@
 //! Client calls and their answers, apart from HTTP. Every call is safe to repeat at any host.
 
+mod accounts;
+
 use std::num::{NonZeroU16, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
 
-use crate::control::Accounts;
+pub use self::accounts::{Account, Accounts, Decided, STAGE_CLASSES_MS};
 use crate::manifest::Batch;
 use crate::reroute::Reroute;
 use crate::{CoflowId, FlowId, FlowKey, HostId, Run, Ticket};

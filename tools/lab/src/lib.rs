@@ -3,7 +3,9 @@
 pub mod bench;
 pub mod chaos;
 pub mod cluster;
+mod cpu;
 pub mod links;
+mod pool;
 pub mod replay;
 pub mod testbed;
 pub mod versus;

@@ -17,7 +17,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tagflow_api::CoflowId;
 use tagflow_protocol::SECOND;
-use tagflow_protocol::control::Accounts;
+use tagflow_protocol::request::Accounts;
 use tagflow_protocol::request::{Call, Caller, Response};
 
 use super::auth::{Known, Monitor};

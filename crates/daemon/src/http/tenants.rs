@@ -7,7 +7,7 @@ use std::fmt;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
-use tagflow_protocol::control::{Account, Decided, STAGE_CLASSES_MS};
+use tagflow_protocol::request::{Account, Decided, STAGE_CLASSES_MS};
 
 #[derive(Debug)]
 pub struct Tenants {

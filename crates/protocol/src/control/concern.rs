@@ -1,15 +1,7 @@
 //! Which flow bytes must wait for a record.
 
 use super::disk::Key;
-use crate::Ticket;
-
-/// No later piece of what a record concerns is reported saved until the record is synced.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Concern {
-    Nothing,
-    Coflow(Ticket),
-    All,
-}
+use crate::io::Concern;
 
 impl Concern {
     /// Of the record with this key.

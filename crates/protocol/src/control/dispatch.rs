@@ -1,8 +1,8 @@
 //! Hands each message, timer and link event to the roles that it concerns.
 
 use super::context::{Context, Timer};
-use super::keeper::Payer;
 use super::message::{Answer, Ask, Findings, Message, Op, Route, ToMember};
+use super::payer::Payer;
 use super::steward::{End, Steward};
 use super::{Control, additions, link};
 use crate::request::{Code, Error};

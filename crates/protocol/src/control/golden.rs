@@ -4,10 +4,10 @@
 use serde::Serialize;
 
 use super::clock::Clock;
-use super::keeper::Payer;
 use super::link::Link;
 use super::message::*;
 use super::packed::Packed;
+use super::payer::Payer;
 use super::placement::Digests;
 use super::record::Entry;
 use super::register::{Keepers, Memory};

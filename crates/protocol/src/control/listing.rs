@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 
+use super::Control;
 use super::context::{Clients, Stewardship};
-use super::{Accounts, Control};
 use crate::CoflowId;
+use crate::request::Accounts;
 use crate::request::{Listed, Selection};
 
 impl Control {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::keeper::Payer;
 use super::packed::Packed;
+use super::payer::Payer;
 use super::placement::Digests;
 use super::record::{Entry, Leases, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Memory, Slot, Version};

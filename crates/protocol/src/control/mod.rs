@@ -7,7 +7,6 @@
 //! - a *keeper* holds a copy of the register that makes those decisions stick;
 //! - a *member* sends or receives its share through the transport.
 
-mod accounts;
 mod additions;
 mod audit;
 mod clock;
@@ -26,6 +25,7 @@ mod listing;
 mod member;
 mod message;
 mod packed;
+mod payer;
 mod placement;
 mod plane;
 mod portion;
@@ -43,8 +43,6 @@ mod timers;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub use self::accounts::{Account, Accounts, Decided, STAGE_CLASSES_MS};
-pub use self::concern::Concern;
 pub use self::config::{Config, MAX_BATCH_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, Quota, Stats};
 use self::context::{Clients, Context, Pump, Settings};
 use self::disk::Key;

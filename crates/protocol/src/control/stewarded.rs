@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::iter::Sum;
 
-use super::Decided;
 use super::context::{Context, Stewardship};
+use crate::request::Decided;
 use crate::request::{Code, Error};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -1,6 +1,6 @@
 //! What hosts tell operators.
 
-use tagflow_protocol::control::{Accounts, STAGE_CLASSES_MS};
+use tagflow_protocol::request::{Accounts, STAGE_CLASSES_MS};
 use tagflow_protocol::request::{Call, Code, Interview, Note, Response, Selection};
 use tagflow_protocol::{CoflowId, HostId, MICROSECOND, MILLISECOND, SECOND};
 

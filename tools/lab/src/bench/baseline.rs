@@ -18,9 +18,10 @@ use rustls::{
     ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, StreamOwned,
 };
 
-use super::rig::{Rig, cpu_seconds};
+use super::rig::Rig;
 use super::stage::Part;
 use super::time_threads;
+use crate::cpu::cpu_seconds;
 
 const CONNECTIONS: usize = 4;
 const STEP_BYTES: usize = 256 << 10;

@@ -16,7 +16,6 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 
 pub use figures::Figures;
-pub(crate) use rig::cpu_seconds;
 
 const JUMBO_MTU: u32 = 9000;
 

@@ -12,7 +12,8 @@ use tagflow_api::{Client, HostId};
 
 use super::{Figures, Options, cores};
 use crate::cluster::{self, Cluster};
-use crate::replay::pool::Pool;
+use crate::cpu::cpu_seconds;
+use crate::pool::Pool;
 
 /// IPv4 and UDP headers.
 const HEADER_BYTES: u32 = 28;
@@ -205,9 +206,4 @@ impl Rig {
         }
         Ok(())
     }
-}
-
-pub fn cpu_seconds(process: &Process) -> Result<f64> {
-    let stat = process.stat()?;
-    Ok((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
 }

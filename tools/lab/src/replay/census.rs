@@ -54,7 +54,7 @@ impl Used {
         let process = Process::new(pid as i32).ok()?;
         let status = process.status().ok()?;
         Some(Self {
-            cpu_s: crate::bench::cpu_seconds(&process).ok()?,
+            cpu_s: crate::cpu::cpu_seconds(&process).ok()?,
             peak_mib: status.vmhwm? as f64 / 1024.0,
             threads: status.threads as f64,
             files: process.fd_count().ok()? as f64,

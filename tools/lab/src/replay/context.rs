@@ -10,9 +10,9 @@ use tagflow_measure::history::{Cause, Event, History, Outcome};
 use tagflow_measure::workload::Workload;
 use tokio::time::Instant;
 
-use super::pool::mix;
 use super::sources::Sources;
 use crate::cluster::Cluster;
+use crate::pool::mix;
 
 /// How long a call is repeated, at one host after another, before the run gives it up.
 const PATIENCE: Duration = Duration::from_secs(150);

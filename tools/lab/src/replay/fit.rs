@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use tagflow_measure::report::{bytes, count};
 use tagflow_measure::workload::{Scale, Stage, Workload};
 
-use super::pool::Pool;
+use crate::pool::Pool;
 
 /// Past this mean rate for each core, a replay would measure the machine and not the policy.
 const MOST_BYTES_PER_CORE_S: f64 = 200e6;

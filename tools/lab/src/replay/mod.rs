@@ -9,7 +9,6 @@ mod faults;
 mod fit;
 mod mischief;
 mod observe;
-pub(crate) mod pool;
 mod rendezvous;
 mod run;
 mod sources;
@@ -29,10 +28,10 @@ use tokio::time::Instant;
 
 use crate::chaos::{self, Chaos};
 use crate::cluster::{self, Cluster};
+use crate::pool::{self, Pool};
 use context::{Context, unix_ms};
 pub use faults::{Outage, peak_ms};
 pub use fit::Machine;
-use pool::Pool;
 use run::Run;
 use sources::Sources;
 

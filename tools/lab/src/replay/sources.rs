@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use tagflow_api::{HostId, Receiver, Sender, Shuffle};
 use tagflow_measure::workload::{Group, Stage, Workload};
 
-use super::pool::Pool;
+use crate::pool::Pool;
 
 /// Each sender entry is an index file of offsets into the pool. A late one's is written under
 /// another name, and renamed when its data is due.

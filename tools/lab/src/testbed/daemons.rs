@@ -20,7 +20,7 @@ use super::machine::{deny_realtime, hurry};
 use super::{Flow, Network, PATIENCE, Scratch, Site, Stage, Subject, System, join, sleep_until};
 use crate::cluster::configure::overlay;
 use crate::cluster::process::Process;
-use crate::replay::pool::Pool;
+use crate::pool::Pool;
 
 /// What every pair of hosts exchanges first, so that no timed stage waits for a handshake.
 const GREETING_BYTES: u64 = 1 << 20;

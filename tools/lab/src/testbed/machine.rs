@@ -139,7 +139,7 @@ impl Usage {
         let mut sum = Self::default();
         for &pid in pids {
             let process = Process::new(pid as i32)?;
-            sum.cpu_seconds += crate::bench::cpu_seconds(&process)?;
+            sum.cpu_seconds += crate::cpu::cpu_seconds(&process)?;
             // Some kernels keep no such account.
             sum.disk_read_bytes += process.io().map_or(0, |io| io.read_bytes);
         }

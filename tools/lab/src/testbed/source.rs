@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 
 use super::{Scratch, machine};
-use crate::replay::pool::Pool;
+use crate::pool::Pool;
 
 pub struct Source {
     pub pool: Pool,

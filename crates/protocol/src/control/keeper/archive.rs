@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeBounds;
 
-use super::quota::{Charge, Payer, Usage};
+use super::quota::{Charge, Usage};
 use super::tombstones::Tombstones;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::{self, Key};
 use crate::control::message::{Age, Final, Mark};
+use crate::control::payer::Payer;
 use crate::control::record::Value;
 use crate::control::register::Slot;
 use crate::{CoflowId, MILLISECOND, Nanos, SECOND, Ticket};

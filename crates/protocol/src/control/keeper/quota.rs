@@ -2,21 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
-
 use crate::control::Config;
 use crate::control::message::Full;
-
-/// Stands for a tenant in four bytes. Two that collide only share their room.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Payer([u8; 4]);
-
-impl Payer {
-    pub fn of(tenant: &str) -> Self {
-        Self((xxh3_64(tenant.as_bytes()) as u32).to_le_bytes())
-    }
-}
+use crate::control::payer::Payer;
 
 /// What one register counts as.
 #[derive(Clone, Copy, PartialEq, Eq)]

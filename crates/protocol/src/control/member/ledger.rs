@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Ticket;
-use crate::control::Accounts;
 use crate::control::context::Context;
+use crate::request::Accounts;
 use crate::request::{Code, Error};
 
 /// About what a host spends on knowing of a flow, in memory and in its index. Without this, empty

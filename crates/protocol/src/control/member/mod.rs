@@ -135,7 +135,7 @@ impl Members {
         self.members.len()
     }
 
-    pub fn account(&self, accounts: &mut super::Accounts) {
+    pub fn account(&self, accounts: &mut crate::request::Accounts) {
         self.all.ledger.account(accounts);
     }
 

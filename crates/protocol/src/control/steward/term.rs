@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use crate::control::context::Context;
 use crate::control::earlier;
-use crate::control::keeper::{self, Payer};
+use crate::control::keeper;
 use crate::control::link::Watch;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
+use crate::control::payer::Payer;
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
 use crate::sparse::Sparse;

@@ -19,7 +19,7 @@ use tagflow_fabric::control;
 use super::disk::SlowDisk;
 use super::log::Log;
 use super::{Request, Setup};
-use crate::replay::pool::Pool;
+use crate::pool::Pool;
 use crate::testbed::{Flow, Network, PATIENCE, in_parallel, sleep_until};
 
 /// Opened to each peer before the run. More are opened, and kept, when these are all in use.

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use anyhow::{Result, ensure};
 
-use crate::replay::pool::Pool;
+use crate::pool::Pool;
 
 const CHECK_BYTES: u64 = 1 << 20;
 

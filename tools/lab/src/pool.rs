@@ -1,4 +1,4 @@
-//! The bytes that a replay sends.
+//! The bytes that a replay, a benchmark or a comparison sends.
 //!
 //! Writing every flow's own file would take as long as the run. So all flows are cut from one file
 //! of pseudo-random bytes, each sender entry's from a different place. A flow that is swapped,

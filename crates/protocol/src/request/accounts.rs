@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::Verdict;
 use crate::HostId;
-use crate::request::Verdict;
 
 /// The upper bounds of the classes of stage times, in milliseconds. One more class has the rest.
 pub const STAGE_CLASSES_MS: [u64; 12] = [
@@ -39,13 +39,13 @@ pub struct Decided {
 }
 
 impl Accounts {
-    pub(super) fn of(&mut self, tenant: &str) -> &mut Account {
+    pub(crate) fn of(&mut self, tenant: &str) -> &mut Account {
         self.tenants.entry(tenant.into()).or_default()
     }
 }
 
 impl Decided {
-    pub(super) fn count(&mut self, verdict: &Verdict, micros: u64, bytes: u64) {
+    pub(crate) fn count(&mut self, verdict: &Verdict, micros: u64, bytes: u64) {
         if *verdict != Verdict::Complete {
             return self.failed += 1;
         }
