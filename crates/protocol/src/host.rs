@@ -2,21 +2,11 @@
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
-use std::sync::Arc;
 
-use crate::control::{self, Plane};
+use crate::control::{self, HostConfig, Plane};
 use crate::io::{Boot, Burst, Fresh, Output, Piece, kind};
-use crate::transport::{self, DataHeader, Transport};
+use crate::transport::{DataHeader, Transport};
 use crate::{Checksums, FlowKey, HostId, Nanos};
-
-#[derive(Clone, Debug)]
-pub struct Config {
-    pub host: HostId,
-    /// Every host of the cluster, in ascending order.
-    pub hosts: Arc<[HostId]>,
-    pub transport: transport::Config,
-    pub control: control::Config,
-}
 
 /// One host's protocol state, for a driver with one thread. The daemon runs the two halves apart.
 ///
@@ -49,7 +39,7 @@ impl DerefMut for Host {
 }
 
 impl Host {
-    pub fn new(config: Config, boot: Boot) -> Self {
+    pub fn new(config: HostConfig, boot: Boot) -> Self {
         Self {
             transport: Transport::new(config.host, config.transport.clone(), boot.seed),
             lag: 0,

@@ -23,7 +23,8 @@ mod stamp;
 mod table;
 pub mod transport;
 
-pub use host::{Config, Host};
+pub use control::HostConfig;
+pub use host::Host;
 pub use ids::*;
 pub use runs::Run;
 pub use stamp::{Checksums, Digest, Stamp};

@@ -147,7 +147,7 @@ impl Driver {
         control::check_boot(&found.records, &hosts.ids())?;
         let now = clock::now();
         let mut plane = Plane::new(
-            tagflow_protocol::Config {
+            tagflow_protocol::HostConfig {
                 host: config.host,
                 hosts: hosts.ids(),
                 transport: self.transport.clone(),

@@ -1,9 +1,10 @@
 //! Limits, deadlines and counters.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::Racks;
-use crate::{Nanos, SECOND};
+use crate::{HostId, Nanos, SECOND, transport};
 
 /// The most flows in one coflow.
 pub const MAX_FLOWS: u64 = 4_000_000;
@@ -49,6 +50,16 @@ pub struct Config {
     /// This host was added to a running cluster, or took another's place in it. With an empty disk it
     /// must hear from that cluster, and cannot take silence to mean that there is none.
     pub joins: bool,
+}
+
+/// What both halves of a host are made from.
+#[derive(Clone, Debug)]
+pub struct HostConfig {
+    pub host: HostId,
+    /// Every host of the cluster, in ascending order.
+    pub hosts: Arc<[HostId]>,
+    pub transport: transport::Config,
+    pub control: Config,
 }
 
 impl Default for Config {

@@ -32,7 +32,9 @@ mod portion;
 mod record;
 mod register;
 mod roster;
+mod rulings;
 mod shares;
+mod sizes;
 mod steward;
 mod stewarded;
 mod stored;
@@ -43,7 +45,9 @@ mod timers;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub use self::config::{Config, MAX_BATCH_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, Quota, Stats};
+pub use self::config::{
+    Config, HostConfig, MAX_BATCH_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES, Quota, Stats,
+};
 use self::context::{Clients, Context, Pump, Settings};
 use self::disk::Key;
 use self::front::Front;
@@ -92,7 +96,7 @@ pub(crate) struct Control {
 }
 
 impl Control {
-    pub fn new(config: crate::Config, boot: Boot) -> Self {
+    pub fn new(config: crate::HostConfig, boot: Boot) -> Self {
         let stored = stored::lists(&boot.records);
         let empty_disk = stored.is_none();
         let hosts = Roster::new(config.hosts.clone(), &config.control.racks);

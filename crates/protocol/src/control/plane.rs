@@ -19,7 +19,7 @@ pub struct Plane {
 }
 
 impl Plane {
-    pub fn new(config: crate::Config, boot: Boot) -> Self {
+    pub fn new(config: crate::HostConfig, boot: Boot) -> Self {
         let (mut control, mut port) = (Control::new(config, boot), Port::default());
         port.set_rack(rack_mates(&control));
         control.settle(&mut port);

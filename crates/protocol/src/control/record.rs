@@ -11,7 +11,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::additions::Additions;
 use super::config::MAX_BATCH_BYTES;
 use super::disk;
-use super::message::{Decision, Op};
 use super::packed::Packed;
 use super::tally::ContentSum;
 use crate::manifest::Batch;
@@ -96,49 +95,11 @@ impl Record {
     }
 
     /// Whether it only stands for the release of an ID that was never admitted.
-    fn is_void(&self) -> bool {
+    pub fn is_void(&self) -> bool {
         self.released
             && self
                 .failure()
                 .is_some_and(|error| error.code == Code::NotFound)
-    }
-
-    /// Refuses a call that can never succeed on this coflow.
-    pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
-        if self.is_void() {
-            let submits = matches!(op, Op::Submit { .. });
-            let message = "this ID was released before it was admitted, and cannot be used";
-            return Err(if submits {
-                Error::new(Code::Released, message)
-            } else {
-                not_found()
-            });
-        }
-        permit_owner(caller, &self.tenant, &self.key)?;
-        match op {
-            Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
-                Error::new(Code::Conflict, "this ID is in use with another manifest"),
-            ),
-            Op::Add(_) | Op::Reroute(_) | Op::Locate(..) | Op::Rejoin(_) | Op::Inventory
-                if self.released =>
-            {
-                Err(released())
-            }
-            Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
-            _ => Ok(()),
-        }
-    }
-
-    pub fn decision_for(&self, host: HostId) -> Option<Decision> {
-        fn of<T: Copy>(host: HostId, sums: &[(HostId, T)]) -> Option<T> {
-            let at = sums.binary_search_by_key(&host, |entry| entry.0);
-            at.ok().map(|at| sums[at].1)
-        }
-        Some(Decision {
-            verdict: self.verdict.clone()?,
-            sources: of(host, &self.sources),
-            content: of(host, &self.contents),
-        })
     }
 
     pub fn failure(&self) -> Option<&Error> {
@@ -172,6 +133,13 @@ pub fn permit_owner(caller: &Caller, tenant: &str, key: &[u8; 16]) -> Result<(),
     }
     let message = "this coflow belongs to another application";
     Err(Error::new(Code::Forbidden, message))
+}
+
+pub fn expired() -> Error {
+    Error::new(
+        Code::Expired,
+        "this ID is older than any record that is still kept",
+    )
 }
 
 pub fn not_found() -> Error {

@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::record::Record;
-use super::shares::{self, declared, groups, total};
+use super::sizes::{self, declared, groups, total};
 use crate::manifest::Batch;
 use crate::request::Estimate;
 use crate::transport::{Basis, Line, Load, Profile, Size, Stake};
@@ -46,7 +46,7 @@ impl Survey {
             let mut hosts = Default::default();
             list_hosts(batch, &mut hosts);
             [profile.senders, profile.receivers] = hosts.each_ref().map(|side| side.len() as u32);
-            if shares::bytes(batch).is_some() {
+            if sizes::bytes(batch).is_some() {
                 profile.size = Some(size(&loads(batch)));
                 profile.mesh = is_mesh(batch, &hosts);
             }
@@ -84,7 +84,7 @@ impl Survey {
             let mut line = self.line.take().unwrap_or_else(|| {
                 let first = stretches.iter().copied().fold(0, u64::saturating_add);
                 let estimate =
-                    (self.profile.size).filter(|_| !whole && shares::bytes(batch).is_some());
+                    (self.profile.size).filter(|_| !whole && sizes::bytes(batch).is_some());
                 Line::new(first.max(estimate.map_or(0, |size| size.total)))
             });
             let (span, marks) = line.extend(&stretches);
@@ -182,7 +182,7 @@ fn size(loads: &BTreeMap<HostId, [Load; 2]>) -> Size {
 fn loads(batch: &Batch) -> BTreeMap<HostId, [Load; 2]> {
     let none = Load {
         flows: 0,
-        bytes: shares::bytes(batch).map(|_| 0),
+        bytes: sizes::bytes(batch).map(|_| 0),
     };
     let mut loads = BTreeMap::new();
     // A host's entries in one group, and their bytes: as a sender, then as a receiver.

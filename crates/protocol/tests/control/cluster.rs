@@ -125,7 +125,7 @@ impl Cluster {
 
     pub fn boot(&mut self, host: HostId) {
         self.kill(host);
-        let config = Config {
+        let config = control::HostConfig {
             host,
             hosts: self.list.clone(),
             transport: self.transport.clone(),

@@ -9,7 +9,7 @@ use tagflow_protocol::io::{Boot, Burst, Fresh, Output, SourceInfo};
 use tagflow_protocol::request::{Code, Error, Request, RequestId};
 use tagflow_protocol::transport::Counters;
 use tagflow_protocol::{
-    Checksums, Config, FlowId, FlowKey, Host, HostId, MILLISECOND, Nanos, Ticket,
+    Checksums, FlowId, FlowKey, Host, HostConfig, HostId, MILLISECOND, Nanos, Ticket,
 };
 
 use super::disk::{Append, Disk, Done, Replica, digest_of};
@@ -195,7 +195,7 @@ impl World {
         let mut transport = setup.transport_of(id);
         transport.progress_delay =
             Rng::with_seed(setup.seed ^ u64::from(id)).u64(..=setup.most_stale);
-        let mut config = Config {
+        let mut config = HostConfig {
             host: id,
             hosts: node.list.clone(),
             transport,

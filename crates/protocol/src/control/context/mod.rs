@@ -73,7 +73,7 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(config: crate::Config, placement: Placement, boot: &Boot) -> Self {
+    pub fn new(config: crate::HostConfig, placement: Placement, boot: &Boot) -> Self {
         let mut rng = fastrand::Rng::with_seed(boot.seed);
         let mut link = Link::new(
             boot.now,

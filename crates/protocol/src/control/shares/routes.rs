@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::control::placement::Placement;
 use crate::control::record::Log;
 use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets};
+use crate::control::sizes;
 use crate::manifest::{Batch, Group, Source};
 use crate::request::{Code, Error};
 use crate::reroute::{Move, Reroute, SenderMove};
@@ -91,7 +92,7 @@ impl Routed {
         Self {
             number,
             position,
-            firsts: shares::groups(&batch).map(|(first, _)| first).collect(),
+            firsts: sizes::groups(&batch).map(|(first, _)| first).collect(),
             batch,
             formers: FxHashSet::default(),
             resized: FxHashSet::default(),
@@ -208,7 +209,7 @@ impl Routed {
         for (&entry, &one) in &moving[RECEIVES] {
             let (receiver, to) = (&mut group.receivers[entry], plan.hosts(RECEIVES, one).to);
             let run = shape.run(entry, receiver.bytes.filter(|_| checked));
-            let reserve = shares::declared(receiver.bytes, shape.total.unwrap_or(0), shape.stride);
+            let reserve = sizes::declared(receiver.bytes, shape.total.unwrap_or(0), shape.stride);
             parts.change(std::mem::replace(&mut receiver.host, to), |change| {
                 change.leaving.push((run, to));
                 change.unreserve = change.unreserve.saturating_add(reserve);
@@ -244,7 +245,7 @@ impl Routed {
             let (files, bytes) = (source.clone()).unwrap_or((sender.source.clone(), sender.bytes));
             (sender.source, sender.bytes) = (as_user(files, plan.reroute.user)?, bytes);
             sender.late = *late || (sender.late && source.is_none());
-            let bytes = shares::declared(bytes, shape.total.unwrap_or(0), shape.count);
+            let bytes = sizes::declared(bytes, shape.total.unwrap_or(0), shape.count);
             parts.add(hosts.to, SENDS, shape.load(SENDS, bytes), |part| {
                 let feed = Feed {
                     first,
@@ -324,7 +325,7 @@ impl Shape {
             first,
             stride: group.receivers.len(),
             count: group.senders.len(),
-            total: shares::total(group),
+            total: sizes::total(group),
         }
     }
 

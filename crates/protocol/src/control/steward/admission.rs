@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use super::calls::Hold;
 use super::crew::{Crew, Farewell, Phase};
+use super::quota::check_quota;
 use super::{Asked, Steward};
 use crate::Nanos;
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Full, Op};
 use crate::control::record::{self, Leases, Log, Record, Saved, Tip};
 use crate::control::shares;
-use crate::control::stewarded::check_quota;
+use crate::control::sizes;
 use crate::request::{Code, Error, Verdict};
 use crate::transport::Basis;
 
@@ -42,7 +43,7 @@ impl Steward {
             whole: whole.as_ref().map(|entry| entry.digest),
             tip: log.tip(),
             flows: batch.as_ref().map_or(0, shares::flows),
-            bytes: batch.as_ref().map_or(Some(0), shares::bytes),
+            bytes: batch.as_ref().map_or(Some(0), sizes::bytes),
             sealed: whole.is_some(),
             ..empty_record(cx, ask, *lease)
         };
@@ -78,7 +79,7 @@ impl Steward {
             return;
         };
         let refusal = if self.term.is_too_old() {
-            Some(expired())
+            Some(record::expired())
         } else if self.term.ahead {
             let message = "the time in this ID is over a day ahead of its keepers' clocks";
             Some(Error::new(Code::BadManifest, message))
@@ -196,11 +197,4 @@ fn overloaded(full: Full) -> Error {
         }
     };
     Error::new(Code::Overloaded, message).retry_after(1_000)
-}
-
-pub fn expired() -> Error {
-    Error::new(
-        Code::Expired,
-        "this ID is older than any record that is still kept",
-    )
 }

@@ -4,16 +4,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::admission::expired;
 use super::crew::{Crew, Phase, Stocktaking};
+use super::quota::check_quota;
 use super::{Asked, Steward};
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Ask, Op, Standing};
+use crate::control::record::expired;
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
 use crate::control::shares::routes::{Routed, no_flow, wrong_host};
-use crate::control::stewarded::check_quota;
+use crate::control::sizes;
 use crate::request::{Code, Error, Status, Stock, Troubles, Verdict};
 use crate::{FlowId, HostId, MILLISECOND, Nanos};
 
@@ -202,7 +203,7 @@ impl Steward {
         self.term.log.push(entry);
         self.charge_tenant(cx);
         let tip = self.term.log.tip();
-        let bytes = record.bytes.zip(shares::bytes(&batch));
+        let bytes = record.bytes.zip(sizes::bytes(&batch));
         self.change(|record| {
             (record.tip, record.flows) = (tip, flows);
             record.bytes = bytes.map(|(before, added)| before.saturating_add(added));

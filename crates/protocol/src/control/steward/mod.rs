@@ -9,6 +9,7 @@ mod admission;
 mod calls;
 mod crew;
 mod lease;
+mod quota;
 mod reroute;
 mod term;
 
@@ -452,7 +453,7 @@ impl Steward {
         self.term.end(cx, Some(farewell));
         let answer = match end {
             End::Deposed(by) => Answer::Redirect(*by),
-            End::Expired => Answer::Error(admission::expired()),
+            End::Expired => Answer::Error(super::record::expired()),
             End::Resigned | End::Released(_) => Answer::NotSteward,
         };
         let parked = self.parked.iter().map(|asked| (asked.from, asked.ask.call));

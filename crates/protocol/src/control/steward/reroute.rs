@@ -1,11 +1,11 @@
 //! Adds a reroute to the log. Like a batch, it is chosen first and shared afterwards.
 
 use super::Steward;
+use super::quota::check_quota;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTES};
 use crate::control::context::Context;
 use crate::control::record::{Entry, Record};
 use crate::control::shares::routes;
-use crate::control::stewarded::check_quota;
 use crate::request::{Code, Error};
 
 impl Steward {

@@ -1,0 +1,46 @@
+//! What a record says to a call, and to a member.
+
+use super::message::{Decision, Op};
+use super::record::{Record, not_found, permit_owner, released};
+use crate::HostId;
+use crate::request::{Caller, Code, Error};
+
+impl Record {
+    /// Refuses a call that can never succeed on this coflow.
+    pub fn permit(&self, caller: &Caller, op: &Op) -> Result<(), Error> {
+        if self.is_void() {
+            let submits = matches!(op, Op::Submit { .. });
+            let message = "this ID was released before it was admitted, and cannot be used";
+            return Err(if submits {
+                Error::new(Code::Released, message)
+            } else {
+                not_found()
+            });
+        }
+        permit_owner(caller, &self.tenant, &self.key)?;
+        match op {
+            Op::Submit { whole, .. } if whole.as_ref().map(|e| e.digest) != self.whole => Err(
+                Error::new(Code::Conflict, "this ID is in use with another manifest"),
+            ),
+            Op::Add(_) | Op::Reroute(_) | Op::Locate(..) | Op::Rejoin(_) | Op::Inventory
+                if self.released =>
+            {
+                Err(released())
+            }
+            Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn decision_for(&self, host: HostId) -> Option<Decision> {
+        fn of<T: Copy>(host: HostId, sums: &[(HostId, T)]) -> Option<T> {
+            let at = sums.binary_search_by_key(&host, |entry| entry.0);
+            at.ok().map(|at| sums[at].1)
+        }
+        Some(Decision {
+            verdict: self.verdict.clone()?,
+            sources: of(host, &self.sources),
+            content: of(host, &self.contents),
+        })
+    }
+}
