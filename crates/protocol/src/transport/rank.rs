@@ -45,14 +45,21 @@ const EXCESS_STEPS: f64 = 4.0;
 
 /// The coflows that share a link as one. Only `fifo-tiers` has more than one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Class {
+pub struct Class {
     pub priority: i8,
     pub weight: u16,
     /// It is 0 for all that have no weight.
-    tenant: u32,
+    pub tenant: u32,
 }
 
 impl Class {
+    /// Of a coflow with no priority, whose tenant has no weight.
+    pub const USUAL: Self = Self {
+        priority: 0,
+        weight: 1,
+        tenant: 0,
+    };
+
     fn of(policy: Policy, Profile { basis, tenant, .. }: &Profile) -> Self {
         let tiers = policy == Policy::FifoTiers;
         let weight = basis.weight.filter(|_| tiers);

@@ -1,11 +1,13 @@
 //! Stages that share only a rack's link to the core, and the means on fast links.
 
+use std::num::NonZeroUsize;
+
 use tagflow_fabric::model::Racks;
 use tagflow_measure::report::{Conditions, Report};
 use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
 
 use super::simulate;
-use crate::{Grain, Options, Outage};
+use crate::{Grain, Mix, Options, Outage};
 
 /// Of a rack's link, which is as fast as two of its eight hosts.
 const CORE_BYTES_PER_MS: u64 = 250_000;
@@ -73,6 +75,25 @@ fn a_light_stage_passes_a_heavy_one_that_shares_only_a_link_to_the_core_or_from_
         let (times, again) = times_ms(stages, &in_racks());
         assert!(times[1] < 600.0 && times[0] < 2_700.0, "{times:?}");
         assert!(again < 0.06, "{again}");
+    }
+}
+
+#[test]
+fn a_tenant_keeps_its_share_of_a_racks_link_however_another_splits_its_stages() {
+    let mix = Mix {
+        tenants: NonZeroUsize::new(2),
+        ..Mix::default()
+    };
+    // The pieces meet it on the link to the core, on the one from it, and on its own hosts too.
+    for (large, pieces) in [((0, 8), (4, 16)), ((8, 0), (16, 4)), ((0, 8), (0, 16))] {
+        let mut stages = vec![mesh(large.0, large.1, 0.0, 1_000)];
+        for _ in 0..50 {
+            // Stages are dealt to the tenants in turn, so every second one is empty.
+            stages.extend([40, 0].map(|ms| mesh(pieces.0, pieces.1, 0.0, ms)));
+        }
+        let (times, _) = times_ms(stages, &Options { mix, ..in_racks() });
+        // Half of the link takes 2 s. By rank it would end last, after 3 s, and with the whole link after 1 s.
+        assert!((2_000.0..2_000.0 / 0.8).contains(&times[0]), "{times:?}");
     }
 }
 

@@ -5,7 +5,8 @@ use rustc_hash::FxHashMap;
 
 use super::Rate;
 use super::capacity::Capacity;
-use super::shares::{Claim, Shares, Want};
+use super::parts::{self, MOST_WANTS, Want};
+use super::shares::{Claim, Shares};
 use crate::transport::config::Config;
 use crate::transport::queue::Slot;
 use crate::{HostId, Nanos, SECOND};
@@ -26,9 +27,6 @@ const DELIVERY_ROUNDS: f32 = 5.0;
 const ONE_ROUND: f32 = 0.8;
 /// The least limit, over a host's link.
 const LEAST: f32 = 1.0 / 16.0;
-
-/// A report has room for this many coflows. Any further ones count with the last.
-pub const MOST_WANTS: usize = 4;
 
 /// What a host tells its mates at the end of each round.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,7 +115,7 @@ impl Crossing {
         if self.shares.stale || (self.heard && now >= due) {
             (self.heard, self.divided_at) = (false, now);
             self.forget_silent(now);
-            let wants = self.mates.values().flat_map(|mate| &mate.1.wants);
+            let wants = self.mates.values().flat_map(|mate| mate.1.wants);
             let limit = self.capacity.limit();
             (self.shares).divide(now, limit, wants.flatten());
         }
@@ -172,18 +170,15 @@ impl Crossing {
     pub fn end_round(&mut self, now: Nanos, took: Nanos) -> Option<Usage> {
         self.forget_silent(now);
         self.shares.end_round(now, took);
+        let mut wants = self.shares.wants();
+        wants.retain(|want| want.rate > 0.0);
         let mut own = Usage {
             capacity: self.capacity,
             moved: std::mem::take(&mut self.moved).max(0.0) / took as f32,
             lost: std::mem::take(&mut self.lost) / took as f32,
             held_back: self.shares.is_held_back(),
-            wants: [None; MOST_WANTS],
+            wants: parts::summary(&wants, self.link),
         };
-        let wanting = self.shares.wants().filter(|want| want.rate > 0.0);
-        for (at, want) in wanting.enumerate() {
-            let entry = own.wants[at.min(MOST_WANTS - 1)].get_or_insert(Want { rate: 0.0, ..want });
-            entry.rate = (entry.rate + want.rate).min(self.link);
-        }
         self.judge(now, &own);
         own.capacity = self.capacity;
         let is_idle = own.wants[0].is_none() && own.moved == 0.0 && own.lost == 0.0;
@@ -192,8 +187,8 @@ impl Crossing {
     }
 
     /// What equal shares would have given this host's coflows in the last round, beyond what they had.
-    pub fn shortfalls(&self) -> impl Iterator<Item = (Slot, Rate)> {
-        let wants = self.mates.values().flat_map(|mate| &mate.1.wants);
+    pub fn shortfalls(&self) -> Vec<(Slot, Rate)> {
+        let wants = self.mates.values().flat_map(|mate| mate.1.wants);
         self.shares.shortfalls(self.last_moved, wants.flatten())
     }
 

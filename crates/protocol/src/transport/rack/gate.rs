@@ -32,6 +32,7 @@ impl Common {
             slot,
             key: coflow.rank.key(),
             name: coflow.progress.profile().ticket.salt as u16,
+            class: coflow.rank.class,
             bytes_left: self.coflows.queue(side).bytes_left(slot),
         }
     }

@@ -8,12 +8,13 @@
 mod capacity;
 mod crossing;
 mod gate;
+mod parts;
 mod shares;
 
 pub(super) use self::capacity::Capacity;
 use self::crossing::Crossing;
-pub(super) use self::crossing::{MOST_WANTS, Usage};
-pub(super) use self::shares::Want;
+pub(super) use self::crossing::Usage;
+pub(super) use self::parts::{MOST_WANTS, Want};
 use super::coflows::Coflows;
 use super::config::Config;
 use super::progress::Side;

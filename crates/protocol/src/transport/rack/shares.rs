@@ -1,11 +1,13 @@
-//! Divides a link's rate among coflows by rank, and holds this host's coflows to their parts. The
-//! constants are from `journal/shared-core.md`.
+//! Holds this host's coflows to their parts of a link. The constants are from
+//! `journal/shared-core.md`.
 
 use super::Rate;
+use super::parts::{Demands, Want, part_of};
 use crate::transport::queue::Slot;
+use crate::transport::rank::Class;
 use crate::{MICROSECOND, Nanos};
 
-/// The most coflows that have a share. Worse ones wait.
+/// The most coflows that have a share. The worse ones of the class with the most wait.
 const MOST: usize = 32;
 /// What a coflow may save up, since its flows are not always ready.
 const SAVED_QUANTA: f32 = 3.0;
@@ -20,21 +22,20 @@ pub struct Claim {
     pub slot: Slot,
     pub key: u64,
     pub name: u16,
+    pub class: Class,
     pub bytes_left: u64,
 }
 
-/// What one coflow at one host could use of the link.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Want {
-    /// The coflow's rank, and a few bits of its ticket. Hosts may differ on the first for a moment.
-    pub key: u64,
-    pub name: u16,
-    pub rate: Rate,
+impl Claim {
+    /// Whether its part includes that of a `better` coflow. Another tenant's is beside its own.
+    fn covers(&self, better: &Self) -> bool {
+        better.class.priority > self.class.priority || better.class.is(self.class)
+    }
 }
 
 struct Share {
     claim: Claim,
-    /// What this coflow and this host's better ones may move together, and the bytes in hand.
+    /// What this coflow and the better ones that it covers may move together, and the bytes in hand.
     allowed: Rate,
     balance: f32,
     /// In this round: the bytes moved, those allowed but left unused, and whether it had to wait.
@@ -119,12 +120,26 @@ impl Shares {
             idle_rounds: 0,
         });
         let at = self.all.partition_point(|s| s.claim.key <= claim.key);
-        (at < MOST).then(|| {
-            self.all.insert(at, Share { claim, ..share });
-            self.all.truncate(MOST);
-            self.stale = true;
-            at
-        })
+        self.all.insert(at, Share { claim, ..share });
+        let ousted = (self.all.len() > MOST).then(|| self.oust());
+        if ousted == Some(at) {
+            return None;
+        }
+        self.stale = true;
+        Some(at - usize::from(ousted.is_some_and(|ousted| ousted < at)))
+    }
+
+    /// Ends one share of the lowest priority, and says where it was.
+    fn oust(&mut self) -> usize {
+        let crowd = |class: Class| self.all.iter().filter(|s| s.claim.class.is(class)).count();
+        let last = self.all.len() - 1;
+        let lowest = self.all[last].claim.class.priority;
+        let classes = self.all.iter().map(|share| share.claim.class).enumerate();
+        let worst = (classes.filter(|(_, class)| class.priority == lowest))
+            .max_by_key(|&(_, class)| crowd(class));
+        let at = worst.map_or(last, |(at, _)| at);
+        self.all.remove(at);
+        at
     }
 
     /// When a share will owe no more than `debt` bytes. `None` is not before it is divided again.
@@ -139,7 +154,7 @@ impl Shares {
         (share.allowed > 0.0).then(|| now.saturating_add(wait))
     }
 
-    /// Counts bytes against a coflow and all that are worse, or gives them back.
+    /// Counts bytes against a coflow and all that cover it, or gives them back.
     pub fn charge(&mut self, now: Nanos, slot: Slot, bytes: f32) {
         self.earn(now);
         let mut from = self.all.iter_mut().skip_while(|s| s.claim.slot != slot);
@@ -148,7 +163,7 @@ impl Shares {
         };
         own.moved += bytes;
         own.balance -= bytes;
-        for worse in from {
+        for worse in from.filter(|worse| worse.claim.covers(&own.claim)) {
             // It must be ready as soon as the better one ends.
             worse.balance = (worse.balance - bytes).max(worse.balance.min(-self.quantum));
         }
@@ -176,77 +191,79 @@ impl Shares {
         self.stale = true;
     }
 
-    /// Best first. None wants more than the better ones leave of this host's link.
-    pub fn wants(&self) -> impl Iterator<Item = Want> {
-        let mut left = self.link;
-        self.all.iter().map(move |share| {
-            let Claim { key, name, .. } = share.claim;
-            let most = left.min(share.claim.bytes_left as f32 / self.round);
-            let used = share.used.min(most);
-            left -= used;
-            let rate = if share.hungry { most } else { used };
-            Want { key, name, rate }
-        })
+    /// Best first. None wants more than those that it covers leave of this host's link.
+    pub fn wants(&self) -> Vec<Want> {
+        let (mut wants, mut used) = (Vec::new(), Vec::new());
+        for share in &self.all {
+            let left = self.link - self.covered(share, &used);
+            let most = left.clamp(0.0, share.claim.bytes_left as f32 / self.round);
+            used.push(share.used.min(most));
+            wants.push(Want {
+                key: share.claim.key,
+                name: share.claim.name,
+                class: share.claim.class,
+                rate: if share.hungry {
+                    most
+                } else {
+                    share.used.min(most)
+                },
+            });
+        }
+        wants
+    }
+
+    /// Sums what a share covers of the `rates` of those before it.
+    fn covered(&self, share: &Share, rates: &[Rate]) -> Rate {
+        let better = self.all.iter().zip(rates);
+        let covered = better.filter(|(better, _)| share.claim.covers(&better.claim));
+        covered.map(|(_, rate)| rate).sum()
     }
 
     /// For each coflow that the limit held back, the rate that this host would have had beyond its
-    /// own, if the link's `moved` had gone equally to the coflows, and then to their hosts.
-    pub fn shortfalls<'a>(
-        &self,
-        moved: Rate,
-        others: impl Iterator<Item = &'a Want>,
-    ) -> impl Iterator<Item = (Slot, Rate)> {
-        let own = self.all.iter().filter(|share| share.idle_rounds == 0);
-        let names = own.map(|share| share.claim.name);
-        let mut names = Vec::from_iter(names.chain(others.map(|want| want.name)));
-        names.sort_unstable();
-        let each = moved / names.chunk_by(u16::eq).count() as f32;
+    /// own, if its tenant's part of `moved` had gone equally to the coflows, and then to their hosts.
+    pub fn shortfalls(&self, moved: Rate, others: impl Iterator<Item = Want>) -> Vec<(Slot, Rate)> {
+        let own = self.all.iter().zip(self.wants());
+        let own = own.filter_map(|(share, want)| (share.idle_rounds == 0).then_some(want));
+        let mut all = Vec::from_iter(own.chain(others));
+        all.sort_unstable_by_key(|want| want.name);
+        let demands = Demands::of(all.iter().copied());
+        let shortfall = |share: &Share| {
+            let Claim { name, class, .. } = share.claim;
+            let coflows = all.chunk_by(|a, b| a.name == b.name);
+            let kin = coflows.filter(|hosts| hosts[0].class.is(class)).count();
+            let hosts = all.iter().filter(|want| want.name == name).count();
+            let fair = moved * demands.share(class) / (kin * hosts).max(1) as f32;
+            (
+                share.claim.slot,
+                (fair.min(self.link) - share.used).max(0.0),
+            )
+        };
         let held_back = self.all.iter().filter(|share| share.held_back);
-        held_back.map(move |share| {
-            let hosts = names.iter().filter(|&&name| name == share.claim.name);
-            let fair = (each / hosts.count() as f32).min(self.link);
-            (share.claim.slot, (fair - share.used).max(0.0))
-        })
+        held_back.map(shortfall).collect()
     }
 
     /// Works out what each share is allowed of `limit`, beside what `others` want.
-    pub fn divide<'a>(
-        &mut self,
-        now: Nanos,
-        limit: Rate,
-        others: impl Iterator<Item = &'a Want> + Clone,
-    ) {
+    pub fn divide(&mut self, now: Nanos, limit: Rate, others: impl Iterator<Item = Want> + Clone) {
         self.earn(now);
         self.stale = false;
-        let (wants, mut peers) = (Vec::from_iter(self.wants()), Vec::new());
-        let (mut own_used, mut own_wanted) = (0.0, 0.0);
-        for (share, want) in self.all.iter_mut().zip(wants) {
-            let mut free = limit - own_wanted;
+        let (wants, mut used, mut peers) = (self.wants(), Vec::new(), Vec::new());
+        let demands = Demands::of(others.clone().chain(wants.iter().copied()));
+        for (at, want) in wants.iter().enumerate() {
+            let own = wants[..at].iter().filter(|own| own.class.is(want.class));
+            let mut free = demands.budget(want.class, limit) - own.map(|w| w.rate).sum::<Rate>();
             peers.clear();
-            for other in others.clone() {
+            for other in others.clone().filter(|other| other.class.is(want.class)) {
                 if other.name == want.name {
-                    peers.push(other.rate);
+                    peers.push((other.rate, 1.0));
                 } else if (other.key, other.name) < (want.key, want.name) {
                     free -= other.rate;
                 }
             }
-            let part = part_of(free.max(0.0), &mut peers).min(self.link);
-            share.allowed = if part > 0.0 { own_used + part } else { 0.0 };
-            own_used += share.used.min(part);
-            own_wanted += want.rate;
+            let part = part_of(free.max(0.0), 1.0, &mut peers).min(self.link);
+            let covered = self.covered(&self.all[at], &used);
+            let share = &mut self.all[at];
+            share.allowed = if part > 0.0 { covered + part } else { 0.0 };
+            used.push(share.used.min(part));
         }
     }
-}
-
-/// One host's equal part of `free`, if none of its `peers` takes more than it wants.
-fn part_of(mut free: Rate, peers: &mut [Rate]) -> Rate {
-    peers.sort_unstable_by(Rate::total_cmp);
-    let mut takers = peers.len() as f32 + 1.0;
-    for &wanted in peers.iter() {
-        if wanted * takers > free {
-            break;
-        }
-        (free, takers) = (free - wanted, takers - 1.0);
-    }
-    free / takers
 }

@@ -1,6 +1,7 @@
 //! The bytes of wire format 3. A change to them needs a new `WIRE_VERSION`.
 
 use super::super::rack::{Capacity, Usage, Want};
+use super::super::rank::Class;
 use super::super::wire::{Demand, Grant, More, Offer, Reoffer, Report};
 use super::*;
 
@@ -102,7 +103,13 @@ fn frames_keep_their_bytes() {
     let want = Want {
         key: 0x31,
         name: 0x0506,
+        class: Class::USUAL,
         rate: 0.5,
+    };
+    let class = Class {
+        priority: -1,
+        weight: 7,
+        tenant: 8,
     };
     let usage = Usage {
         capacity: Capacity {
@@ -115,7 +122,7 @@ fn frames_keep_their_bytes() {
         moved: 2.0,
         lost: 1.0,
         held_back: true,
-        wants: [Some(want), None, None, None],
+        wants: [Some(want), Some(Want { class, ..want }), None, None],
     };
     for (frame, expected) in [
         (
@@ -158,7 +165,7 @@ fn frames_keep_their_bytes() {
         (Frame::Blamed { bytes: 300 }, "c0d80400"),
         (
             Frame::Usage(Side::Receives, usage),
-            "d00102018040004103040040803f0101310605003f000000",
+            "d00102018040004103040040803f0101310605003f0001310605003f01ff07080000",
         ),
     ] {
         let mut outbox = Outbox::new(1_000, false);

@@ -35,7 +35,7 @@ const TURN: u8 = 0b100;
 const REPORT_WORDS: u8 = 0b11;
 
 /// No frame encodes to more than this.
-pub const FRAME_BYTES: usize = 96;
+pub const FRAME_BYTES: usize = 128;
 
 struct Writer<'a>(&'a mut [u8; FRAME_BYTES]);
 

@@ -1,8 +1,11 @@
 //! A rack-mate's report as fields on the wire.
 
+use std::num::NonZeroU16;
+
 use serde::{Deserialize, Serialize};
 
 use crate::transport::rack::{Capacity, MOST_WANTS, Rate, Usage, Want};
+use crate::transport::rank::Class;
 
 /// The high half of a rate's bits, which is right to within 0.4%.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,12 +40,24 @@ pub struct Fields {
     moved: Rough,
     lost: Rough,
     held_back: bool,
-    wants: [Option<(u64, [u8; 2], Rough)>; MOST_WANTS],
+    wants: [Option<WantFields>; MOST_WANTS],
 }
+
+/// The rank, the name and the rate. Then the priority, weight and tenant, unless they are the usual.
+type WantFields = (u64, [u8; 2], Rough, Option<(i8, NonZeroU16, u32)>);
 
 impl From<Usage> for Fields {
     fn from(usage: Usage) -> Self {
-        let want = |want: Want| (want.key, want.name.to_le_bytes(), Rough::of(want.rate));
+        let want = |Want {
+                        key,
+                        name,
+                        class,
+                        rate,
+                    }| {
+            let weight = NonZeroU16::new(class.weight).filter(|_| class != Class::USUAL);
+            let class = weight.map(|weight| (class.priority, weight, class.tenant));
+            (key, name.to_le_bytes(), Rough::of(rate), class)
+        };
         Self {
             cuts: usage.capacity.cuts.to_le_bytes(),
             proven: Rough::of(usage.capacity.proven),
@@ -59,9 +74,14 @@ impl From<Usage> for Fields {
 
 impl From<Fields> for Usage {
     fn from(fields: Fields) -> Self {
-        let want = |(key, name, rate): (_, _, Rough)| Want {
+        let want = |(key, name, rate, class): WantFields| Want {
             key,
             name: u16::from_le_bytes(name),
+            class: class.map_or(Class::USUAL, |(priority, weight, tenant)| Class {
+                priority,
+                weight: weight.get(),
+                tenant,
+            }),
             rate: rate.finite(),
         };
         Self {
