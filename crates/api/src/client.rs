@@ -332,6 +332,12 @@ impl Client {
         self.send(Method::GET, "/healthz", None).await.map(drop)
     }
 
+    /// The host's metrics, in the OpenMetrics text format.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        let page = self.send(Method::GET, "/metrics", None).await?.text().await;
+        page.map_err(|error| self.endpoint.unreachable(&error))
+    }
+
     /// Has the host refuse new coflows, or take them again. For operators.
     pub async fn set_draining(&self, draining: bool) -> Result<(), Error> {
         let method = if draining {

@@ -18,6 +18,7 @@ use tagflow_store::{Event, Fill, Store};
 
 use super::node::Node;
 use super::rota::{Outlook, Rota};
+use super::stalls::Stalls;
 use super::waiters::Waiters;
 use super::worker::Errand;
 use super::{Mail, Mailer, clock};
@@ -71,6 +72,7 @@ pub struct State {
     /// When the control plane next has something to do of its own accord.
     pub node_due: Nanos,
     pub stopped: bool,
+    pub stalls: Stalls,
     stripe: u8,
 }
 
@@ -82,6 +84,7 @@ impl State {
             posted: Vec::new(),
             node_due: 0,
             stopped: false,
+            stalls: Stalls::default(),
             stripe: 0,
         }
     }
@@ -167,6 +170,8 @@ impl Hub {
             control: state.control_due(),
         };
         let mut rota = self.rota.lock();
+        let links = state.transport.link_states();
+        state.stalls.note(now..clock::now(), links);
         drop(state);
         rota.outlook = outlook;
         note(&mut rota);

@@ -114,6 +114,7 @@ impl Node {
             state.transport.downlink(limit),
         );
         let (transport, disk_bound) = (state.transport.counters(), state.transport.disk_bound());
+        let stalls = state.stalls;
         drop(state);
         let entry = |queued: Queued| QueueEntry {
             coflow: self.plane.coflow_of(queued.ticket),
@@ -135,6 +136,7 @@ impl Node {
             downlink: downlink.into_iter().map(entry).collect(),
             disk_bound,
             disk_fault: self.disk.fault().cloned(),
+            stalls,
             sent,
             received,
             sealing,

@@ -25,6 +25,7 @@ mod rota;
 mod sizing;
 mod snapshot;
 mod sources;
+mod stalls;
 mod waiters;
 mod worker;
 
@@ -48,6 +49,7 @@ use bell::Bell;
 use driver::Driver;
 pub(crate) use mail::{Mail, Mailer};
 pub use snapshot::{QueueEntry, Snapshot};
+pub use stalls::{Spans, Stalls};
 
 pub use crate::net::Traffic;
 pub use crate::seal::SealingCounters;

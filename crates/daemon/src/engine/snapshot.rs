@@ -23,6 +23,7 @@ pub struct Snapshot {
     pub disk_failures: u64,
     /// Why the host can write no flow bytes.
     pub disk_fault: Option<String>,
+    pub stalls: super::Stalls,
     pub sent: Traffic,
     pub received: Traffic,
     pub sealing: SealingCounters,

@@ -128,8 +128,10 @@ pub async fn metrics(
     Known(caller): Known,
 ) -> Result<impl IntoResponse, Refusal> {
     let mut registry = Registry::with_prefix("tagflow");
+    let snapshot = app.engine.snapshot(0).await?;
+    registry.register_collector(Box::new(snapshot.stalls));
     registry.register_collector(Box::new(Readings {
-        snapshot: app.engine.snapshot(0).await?,
+        snapshot,
         link_bytes_per_s: app.engine.config().link.bytes_per_s(),
     }));
     registry.register_collector(Box::new(tenants(&app, &caller).await?));

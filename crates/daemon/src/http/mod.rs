@@ -22,6 +22,7 @@ mod refusal;
 mod reroute;
 mod shares;
 mod socket;
+mod stalls;
 mod stream;
 mod tenants;
 mod threads;

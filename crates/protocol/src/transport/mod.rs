@@ -256,6 +256,15 @@ impl Transport {
         self.common.coflows.downlink.snapshot(limit)
     }
 
+    /// For the uplink and the downlink: the flow bytes moved so far, and whether it has unfinished flows.
+    pub fn link_states(&self) -> [(u64, bool); 2] {
+        let counters = &self.common.counters;
+        [
+            (counters.bytes_sent, self.sender.has_flows()),
+            (counters.bytes_received, self.receiver.has_flows()),
+        ]
+    }
+
     pub fn counters(&self) -> Counters {
         let Coflows {
             uplink, downlink, ..

@@ -6,6 +6,7 @@ mod bulk;
 mod cold;
 mod disk;
 mod figures;
+mod gaps;
 mod live;
 mod rig;
 mod small;
@@ -33,6 +34,8 @@ pub enum Scenario {
     ColdSource,
     /// 40,000 flows of 64 KiB into one receiver, beside a TLS copy
     SmallFlows,
+    /// The longest that a link stands idle beside a list of 40,000 flows and a shuffle of a million
+    ManyFlows,
     /// A 2-flow stage of 1 MiB, alone and beside a giant
     SmallStage,
     /// The restart of a killed host that holds 100,000 flows
@@ -93,6 +96,7 @@ pub fn run(options: &Options, mut progress: impl FnMut(&Figures)) -> Result<Figu
                     ColdSource => cold::source(bench, &mut figures).await,
                     Limited => bulk::limited(bench, &mut figures).await,
                     SmallFlows => small::flows(bench, &mut figures).await,
+                    ManyFlows => gaps::many_flows(bench, &mut figures).await,
                     SmallStage => small::stage(bench, &mut figures).await,
                     Recovery => small::recovery(bench, &mut figures).await,
                     LiveIds => live::ids(bench, &mut figures).await,

@@ -13,7 +13,7 @@ use super::stage::{READ_STREAMS, Stage};
 use super::{Figures, baseline, gbps};
 
 /// As many as the baseline has connections.
-const SENDERS: [HostId; 4] = [1, 2, 3, 4];
+pub const SENDERS: [HostId; 4] = [1, 2, 3, 4];
 
 const SMALL_FLOWS: u64 = 40_000;
 const SMALL_FLOW_BYTES: u64 = 64 << 10;
@@ -39,7 +39,7 @@ fn milliseconds(took: Duration) -> f64 {
 }
 
 /// The width of a square shuffle with at least this many flows.
-fn width(flows: u64) -> u64 {
+pub fn width(flows: u64) -> u64 {
     (flows as f64).sqrt().ceil() as u64
 }
 

@@ -143,6 +143,11 @@ impl Stage {
         }
     }
 
+    pub fn with_priority(mut self, priority: i32) -> Self {
+        self.submission.priority = Some(priority);
+        self
+    }
+
     pub fn bytes(&self) -> u64 {
         self.parts.iter().map(|part| part.length).sum()
     }

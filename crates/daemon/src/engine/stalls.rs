@@ -1,0 +1,77 @@
+//! How long the transport is held, and how long its links stand still.
+
+use std::ops::Range;
+
+use tagflow_protocol::{MICROSECOND, Nanos};
+
+/// Counts of durations, by their lengths.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spans {
+    /// The last is of those beyond every bound.
+    pub counts: [u64; Self::BOUNDS_MICROS.len() + 1],
+    pub sum: Nanos,
+}
+
+impl Spans {
+    /// Credit covers about 2 ms, so the classes are finest there.
+    pub const BOUNDS_MICROS: [u64; 11] = [
+        250, 500, 1_000, 1_500, 2_000, 3_000, 4_000, 8_000, 16_000, 64_000, 256_000,
+    ];
+
+    fn add(&mut self, span: Nanos) {
+        let beyond = |&&bound: &&u64| span > bound * MICROSECOND;
+        self.counts[Self::BOUNDS_MICROS.iter().take_while(beyond).count()] += 1;
+        self.sum += span;
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stalls {
+    /// Of the transport's latch.
+    pub holds: Spans,
+    /// Between flow bytes on the uplink, and on the downlink, while it had unfinished flows.
+    pub gaps: [Spans; 2],
+    /// What each link had moved, and since when, unless it has had no work meanwhile.
+    moved: [(u64, Option<Nanos>); 2],
+}
+
+impl Stalls {
+    /// Notes a hold of the latch, and the transport's `link_states` at its end.
+    pub fn note(&mut self, hold: Range<Nanos>, links: [(u64, bool); 2]) {
+        self.holds.add(hold.end.saturating_sub(hold.start));
+        for (link, (bytes, has_work)) in links.into_iter().enumerate() {
+            let (before, since) = &mut self.moved[link];
+            if std::mem::replace(before, bytes) != bytes
+                && let Some(since) = since.replace(hold.start)
+            {
+                self.gaps[link].add(hold.start.saturating_sub(since));
+            }
+            since.take_if(|_| !has_work);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagflow_protocol::MILLISECOND;
+
+    use super::*;
+
+    #[test]
+    fn a_gap_counts_only_if_its_link_had_work_all_through_it() {
+        let mut stalls = Stalls::default();
+        let uplink = [
+            (0, 1, true),
+            (1, 1, true),
+            (3, 2, true),
+            (4, 2, false),
+            (90, 3, true),
+        ];
+        for (ms, bytes, has_work) in uplink {
+            let at = ms * MILLISECOND;
+            stalls.note(at..at + 10, [(bytes, has_work), (0, true)]);
+        }
+        assert_eq!(stalls.gaps.map(|gaps| gaps.sum), [3 * MILLISECOND, 0]);
+        assert_eq!((stalls.gaps[0].counts[5], stalls.holds.counts[0]), (1, 5));
+    }
+}
