@@ -36,7 +36,28 @@ claiming another's segments, which it would then remove.
 At a start it looked like a new disk, so the system disk took its place and its flows. To refuse every empty directory would stop a host whose disk was
 replaced, and to ask for a flag would make each replacement a manual step. A device's number or a file system's ID changes with a replacement too.
 What differs is whether anything is mounted. So each directory remembers the mount points of all, and fstab speaks for a host with one disk, or with none mounted.
-A lone disk that fstab does not list is still not noticed: the daemon has no other place to remember it.
+Bind mounts were left out at first, since they need not show as another device. A bind is now made if its point and its source are one inode, and then the
+question is asked of its source. For disks that fstab does not list, the service's state directory remembers. A container has neither.
+
+## Frames that no journal has heard of
+
+A piece is reported when its frame is synced, and the index follows within a second. Recovery reads the segments' ends for the rest, and then
+raises the number below which every piece counts as indexed. A start without one disk raised it too. When the disk returned, its last frames
+looked like second writes of old loads, and were freed. The same start dropped the flow's pieces on the other disks, as lying beyond a gap.
+`tests/store/missing.rs` showed both.
+
+| Option | Verdict |
+|---|---|
+| Report a flow only once another disk has its index | A second sync on every stage, behind another disk's writes, for a double fault |
+| Never raise that number while a disk is missing | Every deletion would stay on record for ever if the disk is dead |
+| Note the segments that could not be read, each with its end and the number at that time | Chosen |
+
+Only the discards of single copies are remembered against those frames, and only while their coflow lives. A released coflow's frames may return, as with an old disk,
+and the owner's inquiry deletes them. A disk that returns to a running store keeps such segments whole until the next start, because the control plane learns of stored
+flows only when it boots. One case is left: a flow that the journal knows in part on the missing disk is dropped when its first bytes come again, though unheard frames might have completed it.
+
+Reading that code showed a second window. Space was freed once one copy of the journal allowed it, so a start from another copy could point at a segment that a compaction had emptied.
+Freeing now waits for every copy that works, which costs each disk a sync for each release.
 
 ## No boot after a failed write
 

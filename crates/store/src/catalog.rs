@@ -3,6 +3,7 @@
 
 use std::borrow::Cow;
 use std::io::Write;
+use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -15,6 +16,7 @@ use crate::index::{Extent, Flow, Index, STEP_ITEMS, SegmentId, Target};
 use crate::recent::Place;
 use crate::records::Records;
 use crate::space::Space;
+use crate::unheard::{Tail, Unheard};
 
 /// A piece in a frame's table. The pieces' bytes lie end to end, in the table's order.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -46,6 +48,24 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Each entry, with its piece's number and place.
+    fn pieces(&self) -> impl Iterator<Item = (u64, &Entry, Extent)> {
+        let mut position = self.start + HEADER_BYTES as u32;
+        (self.first_piece..)
+            .zip(&self.entries)
+            .map(move |(number, entry)| {
+                let extent = Extent {
+                    offset: entry.offset,
+                    segment: self.segment,
+                    position,
+                    length: entry.length,
+                    checksum: entry.checksum,
+                };
+                position += entry.length;
+                (number, entry, extent)
+            })
+    }
+
     pub fn place(&self) -> Place {
         Place {
             segment: self.segment,
@@ -96,6 +116,11 @@ pub enum Change<'a> {
         segment: SegmentId,
         position: u32,
     },
+    /// Only in snapshots.
+    Unheard {
+        segments: Range<SegmentId>,
+        tail: Tail,
+    },
 }
 
 /// Tells which of the journal's copies is the latest.
@@ -139,6 +164,7 @@ pub struct Catalog {
     pub records: Records,
     pub index: Index,
     pub space: Space,
+    pub unheard: Unheard,
     /// Discards that overtook pieces on their way to the disk, and must still catch them.
     tombstones: FxHashMap<Target, u64>,
     /// Every piece with a lower number is indexed, or never will be.
@@ -155,6 +181,7 @@ impl Catalog {
             Change::Record { key, value } => self.records.set(&key, value.as_deref()),
             Change::Discard { target, before } => {
                 self.remove(target);
+                self.unheard.discard(target, before.max(self.next_piece));
                 self.unused_piece = self.unused_piece.max(before);
                 if before > self.next_piece {
                     self.tombstones.insert(target, before);
@@ -177,6 +204,7 @@ impl Catalog {
                 self.tombstones.retain(|_, before| *before > next_piece);
                 self.tombstones.shrink_to(2 * self.tombstones.len());
             }
+            Change::Unheard { segments, tail } => self.unheard.note(segments, tail),
             Change::Version(version) => self.version = version,
             Change::Move {
                 key,
@@ -204,6 +232,14 @@ impl Catalog {
             next_segment: self.next_segment,
         }
         .encode(&mut out);
+        for (segments, &tail) in self.unheard.tails.iter() {
+            let segments = segments.clone();
+            Change::Unheard { segments, tail }.encode(&mut out);
+        }
+        for (&key, &before) in &self.unheard.barred {
+            let target = Target::Flow(key);
+            Change::Discard { target, before }.encode(&mut out);
+        }
         for (&target, &before) in &self.tombstones {
             Change::Discard { target, before }.encode(&mut out);
         }
@@ -262,12 +298,38 @@ impl Catalog {
     /// The most that a snapshot could take, with every integer at its longest.
     pub fn snapshot_bytes(&self) -> u64 {
         let small = 1 + self.records.iter().len() as u64 + self.space.segment_count();
-        let large = self.index.flow_count() + self.tombstones.len() as u64;
+        let notes = self.tombstones.len() + self.unheard.tails.len() + self.unheard.barred.len();
+        let large = self.index.flow_count() + notes as u64;
         self.records.bytes
             + 16 * small
             + 64 * large
             + 32 * self.index.extent_count
             + 64 * self.index.flow_count()
+    }
+
+    /// Notes that these segments, which a start could not read, may have frames past their `ends`.
+    pub fn miss(&mut self, ends: Vec<(SegmentId, u32)>) {
+        let first_piece = self.next_piece;
+        for (id, start) in ends {
+            (self.unheard).note(id..id + 1, Tail { start, first_piece });
+        }
+        for (&target, &before) in &self.tombstones {
+            self.unheard.discard(target, before);
+        }
+    }
+
+    /// Indexes frames that were [unheard](crate::unheard). What has become of their flows since
+    /// stands: a whole copy needs no more, and another version is not replaced.
+    pub fn add_unheard(&mut self, frames: &[Frame]) {
+        let pieces = frames.iter().flat_map(Frame::pieces);
+        let is_wanted = |(number, entry, _): &(u64, &Entry, Extent)| {
+            let lacks = |flow: &Flow| flow.sums.is_none() && flow.meta.joined(entry.meta).is_some();
+            !self.unheard.bars(entry.key, *number) && self.index.get(entry.key).is_none_or(lacks)
+        };
+        for (_, entry, extent) in Vec::from_iter(pieces.filter(is_wanted)) {
+            self.add_piece(entry, extent, None);
+        }
+        (frames.iter()).for_each(|frame| self.extend_segment(frame.segment, frame.end));
     }
 
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {
@@ -285,40 +347,28 @@ impl Catalog {
         self.index.sweep(|extent| self.space.vacate(extent))
     }
 
-    fn add_frame(&mut self, frame: Frame) {
-        let mut partials = frame.partials.into_iter();
+    fn add_frame(&mut self, mut frame: Frame) {
+        let mut partials = std::mem::take(&mut frame.partials).into_iter();
         self.extend_segment(frame.segment, frame.end);
-        let mut position = frame.start + HEADER_BYTES as u32;
-        for (number, entry) in (frame.first_piece..).zip(&frame.entries) {
-            let Entry {
-                key,
-                meta,
-                offset,
-                length,
-                checksum,
-            } = *entry;
-            let extent = Extent {
-                offset,
-                segment: frame.segment,
-                position,
-                length,
-                checksum,
-            };
-            position += length;
+        for (number, entry, extent) in frame.pieces() {
             let partial = partials.next();
-            let extents = (length > 0).then_some(extent);
             let covers = |target| self.tombstones.get(target).is_some_and(|b| number < *b);
-            // A load that was written twice may be found twice, and a snapshot may have the frame.
-            let is_twin = |flow: &Flow| flow.meta.joined(meta).is_some() && flow.has_twin(&extent);
-            if Target::covering(key).iter().any(covers) || self.index.get(key).is_some_and(is_twin)
-            {
-                self.space.note_unused(&extent);
-            } else {
-                self.add_extents(key, meta, extents.as_slice(), partial);
+            match Target::covering(entry.key).iter().any(covers) {
+                true => self.space.note_unused(&extent),
+                false => self.add_piece(entry, extent, partial),
             }
         }
         let after = frame.first_piece + frame.entries.len() as u64;
         self.unused_piece = self.unused_piece.max(after);
+    }
+
+    fn add_piece(&mut self, &Entry { key, meta, .. }: &Entry, at: Extent, sum: Option<Partial>) {
+        // A load that was written twice may be found twice, and a snapshot may have the frame.
+        let is_twin = |flow: &Flow| flow.meta.joined(meta).is_some() && flow.has_twin(&at);
+        match self.index.get(key).is_some_and(is_twin) {
+            true => self.space.note_unused(&at),
+            false => self.add_extents(key, meta, (at.length > 0).then_some(at).as_slice(), sum),
+        }
     }
 
     fn add_extents(

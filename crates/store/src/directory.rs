@@ -17,12 +17,9 @@ use crate::FORMAT_VERSION;
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
 use crate::lock::Lock;
-use crate::mounts::{MOUNT_PREFIX, Mounts};
+use crate::mounts::{FORMAT_PREFIX, MOUNT_PREFIX, Mounts};
 
-/// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
-pub const FORMAT_PREFIX: &str = "format-";
-
-/// So is the number of the host that the directory belongs to.
+/// Starts the name of an empty file, which has the number of the host that the directory belongs to.
 const HOST_PREFIX: &str = "host-";
 
 /// A file system type of `statfs(2)`. It accepts direct I/O, and still copies.

@@ -9,6 +9,7 @@ use crate::catalog::{Change, Entry, Frame};
 use crate::disk::BLOCK;
 use crate::frame::{self, HEADER_BYTES};
 use crate::index::{Extent, Target};
+use crate::unheard::Tail;
 use crate::{Options, Store};
 
 fn hex(bytes: &[u8]) -> String {
@@ -70,6 +71,8 @@ fn changes_keep_their_bytes() {
         crc32c: 25,
         digest: 26.into(),
     };
+    let (segments, start, first_piece) = (27..28, 29, 30);
+    let tail = Tail { start, first_piece };
     for (change, golden) in [
         (record, "00016b010176"),
         (discard(Target::Coflow(ticket)), "010001020308"),
@@ -81,6 +84,7 @@ fn changes_keep_their_bytes() {
         ),
         (Change::Segment { id: 21, end: 22 }, "041516"),
         (counters, "051718"),
+        (Change::Unheard { segments, tail }, "091b1c1d1e"),
         (sums, "060102030405190000000000000000000000000000001a"),
     ] {
         let mut bytes = Vec::new();

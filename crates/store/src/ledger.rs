@@ -30,8 +30,8 @@ pub struct Ledger {
     /// Reports, each with the count of changes that must be synced first.
     tokens: VecDeque<(u64, u64)>,
     held_back: Vec<(u64, Vec<Event>)>,
-    /// Space that a failed commit would have freed.
-    pub reclaims: Vec<(VolumeId, Reclaim)>,
+    /// Space to free, each once every working copy has the version with this count.
+    pub reclaims: VecDeque<(u64, VolumeId, Reclaim)>,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
     /// Unfinished flows that lie partly on a disk that was missing at the start. The owner was not

@@ -17,6 +17,7 @@ mod directory;
 pub mod disk;
 mod era;
 mod error;
+mod event;
 pub mod faults;
 mod fill;
 mod frame;
@@ -29,6 +30,7 @@ mod ledger;
 mod load;
 mod lock;
 mod mounts;
+mod options;
 mod pace;
 mod placement;
 mod queue;
@@ -42,13 +44,16 @@ mod snapshot;
 mod space;
 mod storage;
 mod store;
+mod unheard;
 mod volume;
 
 pub use error::Error;
+pub use event::Event;
 pub use fill::Fill;
+pub use options::Options;
 pub use read::{Content, ReadError, Reader, Span};
 pub use recover::Recovered;
-pub use store::{DiskStats, Event, Options, Stats, Store};
+pub use store::{DiskStats, Stats, Store};
 
 /// The version of the on-disk format. Earlier ones are read too.
 pub const FORMAT_VERSION: u32 = 3;

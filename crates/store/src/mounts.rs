@@ -1,5 +1,5 @@
 //! Tells an empty mount point from a new disk, by where disks are meant to be mounted: the places
-//! that fstab lists, and those that the store's other directories remember.
+//! that fstab lists, and those that the store's other directories or the state directory remember.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -7,8 +7,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use crate::directory::FORMAT_PREFIX;
 use crate::frame;
+
+/// The version is in an empty file's name, where a flipped bit in the data cannot reach it.
+pub const FORMAT_PREFIX: &str = "format-";
 
 /// Starts the name of an empty file that stands for a mount point. A checksum of its path follows.
 pub const MOUNT_PREFIX: &str = "mount-";
@@ -17,16 +19,22 @@ pub const MOUNT_PREFIX: &str = "mount-";
 #[derive(Clone)]
 pub struct Mounts {
     listed: BTreeSet<String>,
+    /// The source and the point of each bind mount in fstab, which need not show as another device.
+    binds: Vec<(PathBuf, PathBuf)>,
     /// Those of all the store's directories, which each of them keeps.
     pub remembered: BTreeSet<String>,
 }
 
 impl Mounts {
-    pub fn survey(directories: &[&Path], fstab: &str) -> Self {
-        let files = directories.iter().flat_map(|directory| names(directory));
+    /// It leaves what it finds in the `state` directory, if it can.
+    pub fn survey(directories: &[&Path], fstab: &str, state: Option<&Path>) -> Self {
+        let files = directories
+            .iter()
+            .chain(&state)
+            .flat_map(|path| names(path));
         let before: BTreeSet<_> = files.collect();
         let mut remembered = BTreeSet::new();
-        for directory in directories.iter().filter(|_| directories.len() > 1) {
+        for directory in (directories.iter()).filter(|_| directories.len() > 1 || state.is_some()) {
             let is_known = has_store(directory);
             for path in spellings(directory) {
                 let nearest = path.ancestors().find(|point| is_mounted(point));
@@ -36,22 +44,60 @@ impl Mounts {
             }
         }
         remembered.remove(&marker("/".as_ref()));
-        let listed = fstab.lines().filter_map(mount_point);
-        let listed = listed.map(|point| marker(&point)).collect();
-        Self { listed, remembered }
+        state.inspect(|state| remember(state, &remembered));
+        let (binds, disks): (Vec<_>, Vec<_>) = fstab.lines().filter_map(parse).partition(|l| l.0);
+        Self {
+            listed: disks.iter().map(|(_, _, point)| marker(point)).collect(),
+            binds: Vec::from_iter(binds.into_iter().map(|(_, source, point)| (source, point))),
+            remembered,
+        }
     }
 
     /// Where a disk must be mounted before a store may be made in `directory`, if anywhere.
     pub fn awaited(&self, directory: &Path) -> Option<PathBuf> {
+        let mut paths = spellings(directory);
+        let awaited = paths.find_map(|path| self.bare_point(&path).or(self.behind_bind(&path)));
+        awaited.filter(|_| !has_store(directory))
+    }
+
+    fn bare_point(&self, path: &Path) -> Option<PathBuf> {
         let is_meant = |point: &&Path| {
             let marker = marker(point);
             self.listed.contains(&marker) || self.remembered.contains(&marker)
         };
-        let awaited = spellings(directory).find_map(|path| {
-            let mut bare = path.ancestors().take_while(|point| !is_mounted(point));
-            bare.find(is_meant).map(Path::to_owned)
-        });
-        awaited.filter(|_| !has_store(directory))
+        let mut bare = path.ancestors().take_while(|point| !is_mounted(point));
+        bare.find(is_meant).map(Path::to_owned)
+    }
+
+    /// A bind mount above `path` that has not been made, or the empty mount point that it shows.
+    fn behind_bind(&self, path: &Path) -> Option<PathBuf> {
+        let identity = |path: &Path| path.metadata().map(|m| (m.dev(), m.ino())).ok();
+        for point in path.ancestors() {
+            let shows =
+                |source: &Path| identity(source).is_some_and(|s| Some(s) == identity(point));
+            match self.binds.iter().rfind(|bind| bind.1 == point) {
+                Some((source, _)) if shows(source) => {
+                    let shown = source.join(path.strip_prefix(point).ok()?);
+                    return spellings(&shown).find_map(|shown| self.bare_point(&shown));
+                }
+                _ if is_mounted(point) => return None,
+                Some(_) => return Some(point.to_owned()),
+                None => {}
+            }
+        }
+        None
+    }
+}
+
+/// A state directory that cannot be written only leaves the other ways to tell.
+fn remember(state: &Path, markers: &BTreeSet<String>) {
+    let kept = BTreeSet::from_iter(names(state).filter(|name| name.starts_with(MOUNT_PREFIX)));
+    for old in kept.difference(markers) {
+        let _ = fs::remove_file(state.join(old));
+    }
+    for new in markers.difference(&kept) {
+        let created = fs::File::create(state.join(new));
+        let _ = created.and_then(|_| fs::File::open(state)?.sync_all());
     }
 }
 
@@ -92,13 +138,13 @@ fn is_mounted(point: &Path) -> bool {
     (point.parent()).is_none_or(|parent| device(point).is_some_and(|d| Some(d) != device(parent)))
 }
 
-/// Of a line of fstab, unless it is a bind mount, which need not show as another device.
-fn mount_point(line: &str) -> Option<PathBuf> {
+/// Whether a line of fstab is a bind mount, its source, and its mount point.
+fn parse(line: &str) -> Option<(bool, PathBuf, PathBuf)> {
     let fields: Vec<_> = line.split_whitespace().collect();
     let mut options = fields.get(3).into_iter().flat_map(|all| all.split(','));
-    let counts = !fields.first()?.starts_with('#') && !options.any(|o| o.ends_with("bind"));
-    let point = fields.get(1).filter(|_| counts)?;
-    Some(point.replace("\\040", " ").into())
+    let path = |at: usize| Some(PathBuf::from(fields.get(at)?.replace("\\040", " ")));
+    let parsed = (options.any(|o| o.ends_with("bind")), path(0)?, path(1)?);
+    (!fields[0].starts_with('#')).then_some(parsed)
 }
 
 #[cfg(test)]
@@ -115,16 +161,36 @@ mod tests {
         let escaped = point.display().to_string().replace(' ', "\\040");
         let awaited = |directory: &Path, line: &str| {
             let fstab = format!("\nLABEL=a / ext4\n{}\n", line.replace("POINT", &escaped));
-            Mounts::survey(&[directory], &fstab).awaited(directory)
+            Mounts::survey(&[directory], &fstab, None).awaited(directory)
         };
         let line = "LABEL=b\tPOINT/  xfs defaults,nofail 0 2";
         assert_eq!(awaited(&directory, line), Some(point.clone()));
         assert!(awaited(&link.join("tagflow"), line).is_some());
-        for other in ["", "#LABEL=b POINT xfs", "/srv POINT none rw,bind"] {
+        for other in ["", "#LABEL=b POINT xfs"] {
             assert_eq!(awaited(&directory, other), None);
         }
         fs::create_dir(&directory).unwrap();
         fs::write(directory.join("format-3"), "").unwrap();
         assert_eq!(awaited(&directory, line), None);
+    }
+
+    /// A link stands for a bind mount that has been made.
+    #[test]
+    fn a_bind_mount_awaits_being_made_and_the_disk_behind_it() {
+        let root = tempfile::tempdir().unwrap();
+        let [disk, point] = ["disk", "point"].map(|name| root.path().join(name));
+        let (source, directory) = (disk.join("data"), point.join("tagflow"));
+        let bind = format!("{} {} none rw,bind\n", source.display(), point.display());
+        let awaited = |fstab: &str| Mounts::survey(&[&directory], fstab, None).awaited(&directory);
+        fs::create_dir(&point).unwrap();
+        assert_eq!(awaited(&bind), Some(point.clone()));
+        fs::create_dir_all(&source).unwrap();
+        assert_eq!(awaited(&bind), Some(point.clone()));
+        fs::remove_dir(&point).unwrap();
+        std::os::unix::fs::symlink(&source, &point).unwrap();
+        assert_eq!(awaited(&bind), None);
+        let both = format!("LABEL=a {} xfs\n{bind}", disk.display());
+        let mounts = Mounts::survey(&[&directory], &both, None);
+        assert_eq!(mounts.behind_bind(&directory), Some(disk));
     }
 }

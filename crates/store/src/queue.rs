@@ -141,6 +141,16 @@ impl Queue {
         due.zip(free)
     }
 
+    /// The count of the version that every working copy of the journal has.
+    pub fn journaled_by_all(&self, now: Instant) -> u64 {
+        let works = |seat: &&Seat| match seat.committing_since {
+            Some(since) => now < since + WRITE_PATIENCE,
+            None => seat.journal.is_some(),
+        };
+        let counts = self.seats.iter().filter(works).map(|seat| seat.journaled);
+        counts.min().unwrap_or(0)
+    }
+
     fn next_catch_up(&self) -> Option<(Instant, VolumeId)> {
         let free = (self.seats.iter().zip(0..)).filter(|(seat, _)| seat.journal.is_some());
         free.filter_map(|(seat, volume)| Some((seat.catch_up_at?, volume)))

@@ -21,11 +21,13 @@ use crate::queue::Queue;
 use crate::seat::{Part, Seat};
 use crate::segment;
 use crate::storage::Storage;
+use crate::unheard::Tail;
 use crate::volume::{Volume, VolumeId};
 use crate::{Event, Options};
 
-/// More than the changes of any one boot, so that a copy that missed a start is the older.
-const VERSIONS_PER_BOOT: u64 = 1 << 40;
+/// More than the changes or the pieces of any one boot. So a copy that missed a start is the older,
+/// and new pieces have higher numbers than any on a missing disk.
+const LEAP: u64 = 1 << 40;
 
 /// A missing disk may have segments that the journal never heard of. New ones skip their numbers.
 const UNHEARD_SEGMENTS: SegmentId = 256;
@@ -50,6 +52,8 @@ struct Opened {
     /// If its copy was replayed.
     catalog: Option<Catalog>,
     readable: bool,
+    /// Its segments could be read.
+    listed: bool,
     fault: Option<Error>,
 }
 
@@ -81,6 +85,12 @@ pub fn recover(
         recovered.damage.push(damage.into());
     }
     let mut listed = list(&disks, &pool, &mut opened, &ledger.catalog)?;
+    let is_missing = |one: &Opened| one.found.version.is_none() || !one.listed;
+    let misses = opened[lead].found.version.is_some() && opened.iter().any(is_missing);
+    if misses {
+        note_unheard(&mut ledger.catalog, &listed, options.segment_bytes);
+    }
+    let hears = (listed.keys()).any(|&id| ledger.catalog.unheard.tail(id).is_some());
     let away = index_tails(&mut ledger, &mut listed, disks.len() > 1);
     let pruned = prune(&mut ledger.catalog, &listed, &away, &mut recovered.damage);
     let is_whole = |key: &FlowKey| {
@@ -88,9 +98,6 @@ pub fn recover(
     };
     let (lost, begun): (Vec<_>, Vec<_>) = away.into_iter().partition(is_whole);
     ledger.absent.extend(begun);
-    if disks.len() > 1 && opened.iter().any(|one| one.found.version.is_none()) {
-        ledger.catalog.next_segment += UNHEARD_SEGMENTS;
-    }
     let catalog = &ledger.catalog;
     let records = catalog.records.iter();
     recovered.records = records.map(|(k, v)| (k.to_vec(), v.to_vec())).collect();
@@ -107,7 +114,7 @@ pub fn recover(
     let mut queue = Queue::new(seats.collect(), lead, catalog.next_piece);
     // This journals what recovery found, and resumes any reclaiming that a crash cut short.
     queue.commit_within(Duration::ZERO);
-    if pruned {
+    if pruned || misses || hears {
         // New pieces must not be found beside what was dropped, so they wait for the snapshot.
         ledger.unjournaled.fill(None);
         let (key, value) = Default::default();
@@ -172,6 +179,7 @@ fn open(disk: &dyn Disk, pool: &Pool, replays: bool) -> Result<Opened, Error> {
         found,
         catalog,
         readable,
+        listed: false,
         fault,
     })
 }
@@ -206,7 +214,7 @@ fn replay(
         lineage: RandomState::new().hash_one(()),
         count: 0,
     });
-    catalog.version.count += VERSIONS_PER_BOOT;
+    catalog.version.count += LEAP;
     let is_current =
         |volume: VolumeId| volume == lead || (latest.is_none() && opened[volume].readable);
     let copies = (0..opened.len()).map(|volume| is_current(volume).then(Vec::new));
@@ -228,6 +236,7 @@ fn list(
         let writable = opened.fault.is_none();
         match list_volume(&**disk, pool, (volume, writable), catalog) {
             Ok(listed) => {
+                opened.listed = true;
                 for (id, file) in listed {
                     // A move to another disk that was cut short leaves a shorter copy there.
                     if all.get(&id).is_none_or(|other| other.size < file.size) {
@@ -255,13 +264,17 @@ fn list_volume(
         };
         let file = disk.open(&name, Access::Read).to("open", &name)?;
         let size = file.size().to("measure", &name)?;
-        let (indexed, mut tail) = (catalog.space.end(id), Vec::new());
-        if size > indexed.into() {
+        let Tail { start, first_piece } = catalog.unheard.tail(id).unwrap_or(Tail {
+            start: catalog.space.end(id),
+            first_piece: catalog.next_piece,
+        });
+        let mut tail = Vec::new();
+        if size > start.into() {
             // What is read next will be reported as durable, and may never have been synced. A disk
             // that cannot be written has no more to sync.
             let synced = file.sync().to("sync", &name);
             synced.or_else(|error| if writable { Err(error) } else { Ok(()) })?;
-            tail = segment::scan(&*file, pool, id, indexed, catalog.next_piece)?;
+            tail = segment::scan(&*file, pool, id, start, first_piece)?;
         }
         let allocated = file.allocated().to("measure", &name)?;
         let file = Listed {
@@ -275,6 +288,19 @@ fn list_volume(
     Ok(listed)
 }
 
+/// Notes the segments to which a missing disk may have been appending: those that were not full,
+/// and those that the journal never heard of.
+fn note_unheard(catalog: &mut Catalog, listed: &BTreeMap<SegmentId, Listed>, full_bytes: u32) {
+    let next = catalog.next_segment;
+    let recent = next.saturating_sub(UNHEARD_SEGMENTS)..next + UNHEARD_SEGMENTS;
+    let unknown = recent.filter(|&id| !catalog.space.knows(id));
+    let short = catalog.space.ends().filter(|&(_, end)| end < full_bytes);
+    let ends = short.chain(unknown.map(|id| (id, 0)));
+    catalog.miss(ends.filter(|(id, _)| !listed.contains_key(id)).collect());
+    catalog.next_segment += UNHEARD_SEGMENTS;
+    catalog.unused_piece += LEAP;
+}
+
 /// Indexes what the journal lacks. Returns the flows that have bytes on a missing disk.
 fn index_tails(
     ledger: &mut Ledger,
@@ -283,12 +309,16 @@ fn index_tails(
 ) -> BTreeSet<FlowKey> {
     let mut tails: Vec<_> = (listed.values_mut().flat_map(|file| file.tail.drain(..))).collect();
     tails.sort_by_key(|frame| frame.first_piece);
+    let is_unheard = |frame: &Frame| ledger.catalog.unheard.tail(frame.segment).is_some();
+    let (unheard, tails): (Vec<_>, Vec<_>) = tails.into_iter().partition(is_unheard);
     for frame in tails {
         ledger.record(Change::Frame(frame));
     }
     let catalog = &mut ledger.catalog;
     while catalog.sweep() {}
+    catalog.add_unheard(&unheard);
     for (&id, file) in &*listed {
+        catalog.unheard.hear(id);
         catalog.extend_segment(id, 0);
         catalog.space.adopt(id, file.volume, &file.allocated);
     }
@@ -339,7 +369,7 @@ fn prune(
     }));
     // A flow resumes at its first gap, so what lies beyond would be stored twice.
     catalog.index.retain(|_, durable, extent| {
-        let kept = extent.offset < durable;
+        let kept = extent.offset < durable || catalog.unheard.may_complete(extent.segment);
         if !kept {
             catalog.space.vacate(extent);
         }

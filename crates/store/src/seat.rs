@@ -41,6 +41,8 @@ pub struct Seat {
     /// Its copy of the journal, unless a job has it or it has failed.
     pub journal: Option<Journal>,
     pub committing_since: Option<Instant>,
+    /// The count of the version that it is known to have.
+    pub journaled: u64,
     /// When that copy must catch up, though nobody waits for it.
     pub catch_up_at: Option<Instant>,
 
@@ -70,6 +72,7 @@ impl Seat {
             silent_tidyings: 0,
             journal,
             committing_since: None,
+            journaled: 0,
             catch_up_at: None,
             reclaims: Vec::new(),
             reclaiming: false,

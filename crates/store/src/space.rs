@@ -33,6 +33,8 @@ struct Segment {
     end: u32,
     /// More frames may follow, so the file must stay even if all of it is unused.
     open: bool,
+    /// It has frames that only a start can index, so none of its space may be freed.
+    pinned: bool,
     /// The bytes that the index points at.
     live: RangeSet<u32>,
     live_bytes: u64,
@@ -152,6 +154,12 @@ impl Space {
         self.close(id);
     }
 
+    pub fn pin(&mut self, id: SegmentId) {
+        self.segments.entry(id).or_default().pinned = true;
+        self.thinned.remove(&id);
+        self.sparse.remove(&id);
+    }
+
     pub fn close(&mut self, id: SegmentId) {
         self.segments.entry(id).or_default().open = false;
         self.changed.insert(id);
@@ -215,7 +223,9 @@ impl Space {
         let mut reclaims = Vec::new();
         for id in take(&mut self.changed) {
             let segment = &self.segments[&id];
-            if segment.live.is_empty() && !segment.open {
+            if segment.pinned {
+                continue;
+            } else if segment.live.is_empty() && !segment.open {
                 reclaims.extend(segment.volume.map(|volume| (volume, Reclaim::Remove(id))));
                 self.forget(id);
             } else {

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tagflow_protocol::io::{Concern, Piece};
-use tagflow_protocol::{Checksums, FlowKey, HostId, Ticket};
+use tagflow_protocol::{FlowKey, Ticket};
 
 use crate::buffer::BUFFER_BYTES;
 use crate::catalog::Change;
@@ -21,69 +21,10 @@ use crate::mounts::Mounts;
 use crate::queue::Queue;
 use crate::seat::Part;
 use crate::storage::Storage;
-use crate::{Error, Reader, Recovered, crew, faults, recover};
+use crate::{Error, Event, Options, Reader, Recovered, crew, faults, recover};
 
 /// How long a record or discard that nobody waits for may stay unsynced.
 const RECORD_LINGER: Duration = Duration::from_millis(100);
-
-/// How a store may use its disks and memory.
-#[derive(Clone, Debug)]
-pub struct Options {
-    /// The most disk space that flow data may take in all. `None` leaves it to the file systems.
-    pub capacity_bytes: Option<u64>,
-    /// The space to leave to each file system's other users. `None` is about a tenth.
-    pub keep_free_bytes: Option<u64>,
-    /// The host whose directories they must be.
-    pub host: HostId,
-    /// Obey each directory's [`faults::Switches`], which can destroy data.
-    pub fault_switches: bool,
-    /// The most memory for bytes that are not yet synced. See [`Store::has_room`].
-    pub buffer_bytes: usize,
-    /// A write starts at the latest once this much has gathered.
-    pub batch_bytes: usize,
-    /// Bypass the page cache where the file system can.
-    pub direct_io: bool,
-    /// The size at which a segment ends and the next begins. At most 1 GiB is used.
-    pub segment_bytes: u32,
-    /// Called first by each of the store's threads, which would else inherit the priority of
-    /// whichever thread happened to start it.
-    pub on_thread_start: fn(),
-}
-
-impl Default for Options {
-    fn default() -> Self {
-        Self {
-            capacity_bytes: None,
-            keep_free_bytes: None,
-            host: 0,
-            fault_switches: false,
-            buffer_bytes: 96 << 20,
-            batch_bytes: BUFFER_BYTES,
-            direct_io: true,
-            segment_bytes: 128 << 20,
-            on_thread_start: || {},
-        }
-    }
-}
-
-/// News from the disk.
-#[derive(Debug)]
-pub enum Event {
-    /// An appended piece, or several adjacent ones joined, is synced and can be read.
-    Saved(Piece),
-    /// All of a flow is stored, and has these sums. It comes before the last piece's `Saved`,
-    /// or first of all for a flow that recovery found.
-    Whole(FlowKey, Checksums),
-    /// The record with this token is synced, with every record and discard before it.
-    Persisted(u64),
-    /// [`Store::free_bytes`] changed much.
-    FreeSpace(u64),
-    /// Some bytes of these flows were on a disk that has failed, or was missing at the start.
-    /// Nothing of them is deleted.
-    Lost(Vec<FlowKey>),
-    /// For the log: a disk has failed, or works again.
-    Notice(String),
-}
 
 /// Counters and gauges, for metrics.
 #[derive(Clone, Debug, Default)]
@@ -143,7 +84,8 @@ impl Store {
     ) -> Result<(Self, Recovered), Error> {
         let paths: Vec<_> = directories.iter().map(AsRef::as_ref).collect();
         let fstab = std::fs::read("/etc/fstab").unwrap_or_default();
-        let mounts = Mounts::survey(&paths, &String::from_utf8_lossy(&fstab));
+        let state = options.state_directory.as_deref();
+        let mounts = Mounts::survey(&paths, &String::from_utf8_lossy(&fstab), state);
         let disk = |path: &Path| {
             let disk = Directory::new(path, options.host, options.direct_io, mounts.clone());
             match options.fault_switches {

@@ -125,6 +125,8 @@ impl Driver {
             keep_free_bytes: config.storage.keep_free_bytes,
             direct_io: config.storage.direct_io,
             host: config.host,
+            // systemd sets it.
+            state_directory: std::env::var_os("STATE_DIRECTORY").map(Into::into),
             fault_switches: self.environment.fault_switches,
             on_thread_start: match self.realtime {
                 true => || _ = tuning::be_prompt(true),

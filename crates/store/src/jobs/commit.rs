@@ -1,6 +1,5 @@
 //! Brings one volume's copy of the journal up to date, and reports what waited for that.
 
-use std::mem::take;
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -9,6 +8,7 @@ use super::HOLE_TIDYINGS;
 use crate::catalog::Change;
 use crate::journal::{Journal, Update};
 use crate::ledger::Ledger;
+use crate::queue::Queue;
 use crate::seat::Part;
 use crate::space::Reclaim;
 use crate::storage::Storage;
@@ -61,8 +61,9 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     // Taken now, because only what is unused in the state being synced may go.
     let punch = ledger.holes_age >= HOLE_TIDYINGS
         || ledger.catalog.space.vacated_bytes >= free_bytes / HOLE_SHARE;
-    let mut reclaims = take(&mut ledger.reclaims);
-    reclaims.extend(ledger.catalog.space.take_reclaims(punch));
+    for (of, reclaim) in ledger.catalog.space.take_reclaims(punch) {
+        ledger.reclaims.push_back((version.count, of, reclaim));
+    }
     if !ledger.catalog.space.may_have_holes() {
         ledger.holes_age = 0;
     }
@@ -74,14 +75,13 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
         }
     };
     let written = update.map_or(Ok(()), |mut update| {
-        write(storage, volume, &mut journal, &mut update, &reclaims)
+        write(storage, volume, &mut journal, &mut update)
     });
 
     let mut ledger = storage.ledger.lock();
     let oversized = journal.is_oversized(&ledger.catalog);
     if let Err(error) = written {
         ledger.unjournaled[volume] = None;
-        ledger.reclaims.extend(reclaims);
         let mut queue = storage.settle(ledger);
         queue.seats[volume].committing_since = None;
         queue.commit_within(Duration::ZERO);
@@ -89,16 +89,30 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     }
     storage.post(ledger.synced(count));
     let sweeps = ledger.catalog.sweep();
-    let mut queue = storage.settle(ledger);
+    let (now, mut queue) = (Instant::now(), storage.queue.lock());
     queue.sweep_wanted |= sweeps;
     queue.changes.note_synced(count);
     let seat = &mut queue.seats[volume];
     (seat.journal, seat.committing_since) = (Some(journal), None);
+    seat.journaled = version.count;
     if oversized {
-        seat.catch_up_at = Some(Instant::now() + Duration::from_secs(1));
+        seat.catch_up_at = Some(now + Duration::from_secs(1));
     }
-    for (volume, reclaim) in reclaims {
-        queue.seats[volume].reclaims.push(reclaim);
+    release_reclaims(now, &mut ledger, &mut queue);
+    drop(queue);
+    drop(storage.settle(ledger));
+}
+
+/// A start may use any copy of the journal, so none that works may still point at what is freed.
+pub fn release_reclaims(now: Instant, ledger: &mut Ledger, queue: &mut Queue) {
+    let known = queue.journaled_by_all(now);
+    while let Some((_, of, reclaim)) = ledger.reclaims.pop_front_if(|first| first.0 <= known) {
+        queue.seats[of].reclaims.push(reclaim);
+    }
+    if let Some(&(awaited, ..)) = ledger.reclaims.back() {
+        let behind = (queue.seats.iter_mut()).filter(|seat| seat.journaled < awaited);
+        behind.for_each(|seat| seat.catch_up_at = Some(now));
+        queue.tidy_soon();
     }
 }
 
@@ -109,15 +123,17 @@ fn write(
     volume: VolumeId,
     journal: &mut Journal,
     update: &mut Update,
-    reclaims: &[(VolumeId, Reclaim)],
 ) -> Result<(), Error> {
     let start = Instant::now();
     match journal.write(update) {
         Err(error) if error.is_full() => {
-            for (_, reclaim) in reclaims.iter().filter(|(of, _)| *of == volume) {
-                if let Reclaim::Remove(id) = reclaim {
-                    let _ = storage.volumes[volume].disk.remove(&segment::name(*id));
-                }
+            let emptied = |(_, of, reclaim): &(u64, VolumeId, Reclaim)| match reclaim {
+                Reclaim::Remove(id) if *of == volume => Some(*id),
+                _ => None,
+            };
+            let ids = Vec::from_iter(storage.ledger.lock().reclaims.iter().filter_map(emptied));
+            for id in ids {
+                let _ = storage.volumes[volume].disk.remove(&segment::name(id));
             }
             journal.write(update)?
         }

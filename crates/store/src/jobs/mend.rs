@@ -113,7 +113,7 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         |used: &&(SegmentId, u32)| !(listed.contains(&used.0) && (trusted || can_read(used)));
     let lost: BTreeSet<_> = in_use.iter().filter(is_lost).map(|(id, _)| *id).collect();
 
-    let mut has_any = lost.len() < in_use.len();
+    let (mut has_any, mut pinned) = (lost.len() < in_use.len(), false);
     for id in listed.into_iter().filter(|id| !lost.contains(id)) {
         if storage.ledger.lock().catalog.space.volume_of(id).is_some() {
             continue;
@@ -132,8 +132,18 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         storage
             .next_segment
             .fetch_max(id.saturating_add(1), Relaxed);
-        (storage.ledger.lock().catalog.space).adopt(id, volume, &allocated);
+        let catalog = &mut storage.ledger.lock().catalog;
+        catalog.space.adopt(id, volume, &allocated);
+        let end = allocated.last().map_or(0, |last| last.end);
+        if (catalog.unheard.tail(id)).is_some_and(|tail| end > tail.start.into()) {
+            catalog.space.pin(id);
+            pinned = true;
+        }
         has_any = true;
+    }
+    if pinned {
+        let what = "has bytes from just before a crash, which can be read after a restart";
+        storage.notice(volume, format_args!("{what}"));
     }
     if !lost.is_empty() {
         let mut ledger = storage.ledger.lock();

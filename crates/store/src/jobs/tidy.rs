@@ -94,5 +94,6 @@ fn retire(storage: &Storage) -> Vec<Writer> {
         queue.tidy_soon();
     }
     queue.compaction_wanted = compacting;
+    super::commit::release_reclaims(Instant::now(), &mut ledger, &mut queue);
     retired
 }

@@ -283,3 +283,30 @@ fn a_start_leaves_an_empty_mount_point_alone_and_takes_the_disk_that_is_mounted_
     fs::remove_dir_all(&paths[1]).unwrap();
     assert_eq!(fault(&open()), None);
 }
+
+#[test]
+fn a_lone_disk_that_fstab_does_not_list_is_awaited_if_the_state_directory_has_seen_it() {
+    let root = tempfile::tempdir().unwrap();
+    let [old, new] = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+    let device = |path: &std::path::Path| path.metadata().unwrap().dev();
+    if device(root.path()) == device(old.path()) {
+        return;
+    }
+    let point = root.path().join("disk");
+    let options = Options {
+        state_directory: Some(root.path().into()),
+        ..Options::default()
+    };
+    let open = || Host::in_directory(&point.join("tagflow"), options.clone());
+    std::os::unix::fs::symlink(&old, &point).unwrap();
+    drop(open().unwrap());
+    fs::remove_file(&point).unwrap();
+    fs::create_dir(&point).unwrap();
+    for _ in 0..2 {
+        let refusal = open().err().unwrap().to_string();
+        assert!(refusal.contains("nothing is mounted"), "{refusal}");
+    }
+    fs::remove_dir(&point).unwrap();
+    std::os::unix::fs::symlink(&new, &point).unwrap();
+    open().unwrap();
+}

@@ -5,6 +5,7 @@ mod crashes;
 mod damage;
 mod directory;
 mod memory;
+mod missing;
 mod ordering;
 mod recent;
 mod several;

@@ -152,6 +152,17 @@ impl MemoryDisk {
         state.durable_names.clone_from(&state.names);
     }
 
+    pub fn contents(&self, name: &str) -> Vec<u8> {
+        let state = self.state();
+        state.files[state.names[name]].durable.clone()
+    }
+
+    /// Whether these bytes have been synced to any file.
+    pub fn holds(&self, wanted: &[u8]) -> bool {
+        let has = |file: &Contents| file.durable.windows(wanted.len()).any(|at| at == wanted);
+        self.state().files.iter().any(has)
+    }
+
     /// Changes a file behind the store's back.
     pub fn edit(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
         let state = &mut *self.state();

@@ -1,0 +1,23 @@
+//! What a store tells its owner.
+
+use tagflow_protocol::io::Piece;
+use tagflow_protocol::{Checksums, FlowKey};
+
+/// News from the disk.
+#[derive(Debug)]
+pub enum Event {
+    /// An appended piece, or several adjacent ones joined, is synced and can be read.
+    Saved(Piece),
+    /// All of a flow is stored, and has these sums. It comes before the last piece's `Saved`,
+    /// or first of all for a flow that recovery found.
+    Whole(FlowKey, Checksums),
+    /// The record with this token is synced, with every record and discard before it.
+    Persisted(u64),
+    /// [`crate::Store::free_bytes`] changed much.
+    FreeSpace(u64),
+    /// Some bytes of these flows were on a disk that has failed, or was missing at the start.
+    /// Nothing of them is deleted.
+    Lost(Vec<FlowKey>),
+    /// For the log: a disk has failed, or works again.
+    Notice(String),
+}

@@ -1,0 +1,50 @@
+//! What an owner may choose.
+
+use std::path::PathBuf;
+
+use tagflow_protocol::HostId;
+
+use crate::buffer::BUFFER_BYTES;
+
+/// How a store may use its disks and memory.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The most disk space that flow data may take in all. `None` leaves it to the file systems.
+    pub capacity_bytes: Option<u64>,
+    /// The space to leave to each file system's other users. `None` is about a tenth.
+    pub keep_free_bytes: Option<u64>,
+    /// The host whose directories they must be.
+    pub host: HostId,
+    /// A directory on the system's own disk, which remembers where the others are mounted.
+    pub state_directory: Option<PathBuf>,
+    /// Obey each directory's [`Switches`](crate::faults::Switches), which can destroy data.
+    pub fault_switches: bool,
+    /// The most memory for bytes that are not yet synced. See [`crate::Store::has_room`].
+    pub buffer_bytes: usize,
+    /// A write starts at the latest once this much has gathered.
+    pub batch_bytes: usize,
+    /// Bypass the page cache where the file system can.
+    pub direct_io: bool,
+    /// The size at which a segment ends and the next begins. At most 1 GiB is used.
+    pub segment_bytes: u32,
+    /// Called first by each of the store's threads, which would else inherit the priority of
+    /// whichever thread happened to start it.
+    pub on_thread_start: fn(),
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            capacity_bytes: None,
+            keep_free_bytes: None,
+            host: 0,
+            state_directory: None,
+            fault_switches: false,
+            buffer_bytes: 96 << 20,
+            batch_bytes: BUFFER_BYTES,
+            direct_io: true,
+            segment_bytes: 128 << 20,
+            on_thread_start: || {},
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! A crash, and then a start without a disk whose latest frames no other disk has heard of.
+
+use super::*;
+
+fn open(disks: &[MemoryDisk]) -> Host {
+    Host::on_all(disks, Options::default()).unwrap()
+}
+
+/// Saves a piece on one of two disks, by making the other look full.
+fn save_on(host: &mut Host, disks: &[MemoryDisk], disk: usize, flow: Flow, range: Range<u64>) {
+    disks[disk].state().capacity = None;
+    disks[1 - disk].state().capacity = Some(4 << 20);
+    host.store.free_bytes();
+    host.set("measured", None);
+    let before = host.store.stats().disks[disk].bytes_written;
+    host.append(flow, range);
+    host.wait_for_pieces();
+    assert!(host.store.stats().disks[disk].bytes_written > before);
+    disks[1 - disk].state().capacity = None;
+}
+
+/// Two disks. The second's journal lacks all that `work` did, as if that took under a second.
+fn crash_after(work: impl FnOnce(&mut Host, &[MemoryDisk])) -> Vec<MemoryDisk> {
+    let disks = vec![MemoryDisk::default(), MemoryDisk::default()];
+    let mut host = open(&disks);
+    save_on(&mut host, &disks, 0, Flow::new(9, 0, 10), 0..10);
+    host.set("key", Some(b"indexed"));
+    eventually("both have the journal", || {
+        disks.iter().all(|disk| disk.holds(b"indexed"))
+    });
+    let names = ["journal-0", "journal-1"];
+    let journals = names.map(|name| disks[1].contents(name));
+    work(&mut host, &disks);
+    drop(host);
+    for (name, before) in names.into_iter().zip(journals) {
+        disks[1].edit(name, |bytes| *bytes = before);
+    }
+    disks
+}
+
+/// Runs on the second disk until its journal is the later, and has frames of its own.
+fn run_without_the_first(disks: &[MemoryDisk], work: impl FnOnce(&mut Host)) -> Host {
+    disks[0].state().dead = true;
+    let mut host = open(disks);
+    (0..5).for_each(|index| host.save(Flow::new(8, index, 10)));
+    work(&mut host);
+    host.set("key", None);
+    disks[0].state().dead = false;
+    host
+}
+
+#[test]
+fn what_a_missing_disk_saved_last_is_found_when_it_returns() {
+    let (alone, spread) = (Flow::new(1, 0, 30_000), Flow::new(1, 1, 30_000));
+    let disks = crash_after(|host, disks| {
+        save_on(host, disks, 0, alone, 0..30_000);
+        save_on(host, disks, 0, spread, 0..10_000);
+        save_on(host, disks, 1, spread, 10_000..30_000);
+    });
+    for _ in 0..2 {
+        let host = run_without_the_first(&disks, |_| ());
+        assert_eq!(host.durable_at_boot(alone), None);
+    }
+    for _ in 0..2 {
+        let mut host = open(&disks);
+        for flow in [alone, spread] {
+            assert_eq!(host.durable_at_boot(flow), Some(30_000));
+            host.assert_holds(flow);
+        }
+        host.set("key", None);
+    }
+}
+
+#[test]
+fn a_disk_that_returns_to_a_running_store_keeps_them_for_the_next_start() {
+    let flow = Flow::new(1, 0, 30_000);
+    let disks = crash_after(|host, disks| save_on(host, disks, 0, flow, 0..30_000));
+    let mut host = run_without_the_first(&disks, |_| ());
+    host.wait(|host| host.notices.iter().any(|n| n.contains("works again")));
+    assert!(host.notices.iter().any(|n| n.contains("restart")));
+    // This leaves nothing in the segment that the store knows of.
+    host.store.discard(Flow::new(9, 0, 0).key.ticket);
+    host.save(Flow::new(7, 0, 10));
+    host.store.discard(Flow::new(7, 0, 0).key.ticket);
+    host.store.discard(Flow::new(8, 0, 0).key.ticket);
+    host.store.commit();
+    eventually("the other segments are removed", || {
+        disks[1].state().names.len() == 2
+    });
+    drop(host);
+    open(&disks).assert_holds(flow);
+}
+
+#[test]
+fn a_disk_that_returns_brings_back_no_copy_that_was_discarded_or_replaced() {
+    let [discarded, replaced] = [0, 1].map(|index| Flow::new(1, index, 30_000));
+    let disks = crash_after(|host, disks| {
+        save_on(host, disks, 0, discarded, 0..30_000);
+        save_on(host, disks, 0, replaced, 0..30_000);
+    });
+    let mut newer = replaced;
+    newer.meta.stamp = Stamp::Quiet(77);
+    drop(run_without_the_first(&disks, |host| {
+        host.store.discard_flow(discarded.key);
+        host.save(newer);
+    }));
+    drop(run_without_the_first(&disks, |_| ()));
+    let host = open(&disks);
+    assert_eq!(host.durable_at_boot(discarded), None);
+    host.assert_holds(newer);
+}
+
+/// Otherwise a start from the other copy would look for moved bytes where they no longer are.
+#[test]
+fn space_is_freed_only_once_every_working_journal_knows_that_it_may_be() {
+    let disks = vec![MemoryDisk::default(), MemoryDisk::default()];
+    let mut host = open(&disks);
+    for round in 0..3 {
+        let flow = Flow::new(round, 0, 30_000);
+        save_on(&mut host, &disks, 0, flow, 0..30_000);
+        let witness = [b'a' + round as u8; 20];
+        host.store.persist("key".into(), Some(witness.into()), None);
+        host.store.discard(flow.key.ticket);
+        host.store.commit();
+        eventually("it is removed", || disks[0].state().names.len() == 2);
+        assert!(disks.iter().all(|disk| disk.holds(&witness)));
+    }
+    let flow = Flow::new(5, 0, 30_000);
+    save_on(&mut host, &disks, 0, flow, 0..30_000);
+    disks[1].hold_syncs(Some("journal"));
+    host.store.discard(flow.key.ticket);
+    host.store.commit();
+    eventually("a hung disk holds up nothing", || {
+        disks[0].state().names.len() == 2
+    });
+    disks[1].hold_syncs(None);
+}
