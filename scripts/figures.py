@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the tables of docs/performance.md and docs/performance/ragged.md."""
+"""Prints the tables of simulated figures in docs/performance.md and docs/performance/."""
 
 import argparse
 import itertools
@@ -16,6 +16,7 @@ POLICIES = ["fair", "fifo-lm", "fifo-tiers"]
 SEEDS = {
     "trace": [0],
     "fleet": [201],
+    "hall": [201, 202, 203],
     "crowd": [201, 202, 203],
     "rack": [201, 202, 203, 204, 205, 206],
 }
@@ -35,8 +36,7 @@ class Run:
         return replace(self, system=system)
 
     def ideal(self, scheduler: str) -> "Run":
-        scale = self.flags.partition("--scale-time")
-        return replace(self, system=f"ideal-{scheduler}", flags=scale[1] + scale[2])
+        return replace(self, system=f"ideal-{scheduler}", flags="")
 
 
 def file_name(*words: object) -> str:
@@ -64,6 +64,14 @@ class Reports:
         reports = (json.loads(self.path(run, seed).read_text()) for seed in seeds)
         return [(it | it["summary"] | it["figures"])[key] for it in reports]
 
+    def stages_ms(self, run: Run) -> list[float]:
+        """Every stage's time, seed after seed."""
+        if not self.ready:
+            return self.each(run, "mean_ms")
+        paths = (self.path(run, seed) for seed in SEEDS[run.workload])
+        reports = (json.loads(path.read_text()) for path in paths)
+        return [stage["completion_ms"] for it in reports for stage in it["stages"]]
+
     def seconds(self, run: Run, key: str = "mean_ms") -> float:
         return mean(self.each(run, key)) / 1e3
 
@@ -88,8 +96,7 @@ class Reports:
     def make(self, run: Run, seed: int) -> None:
         large = run.workload == "fleet"
         if run.system.startswith("ideal-"):
-            step = "--step-ms 50" if large and not run.flags else ""
-            step = "--step-ms 5" if large and run.flags else step
+            step = "--step-ms 50" if large else ""
             line = f"ideal --scheduler {run.system.removeprefix('ideal-')} {step}"
         else:
             line = f"sim --policy {run.system} --threads {4 if large else 1}"
@@ -142,14 +149,14 @@ def loads(reports: Reports, workload: str) -> Iterator[Row]:
 def control(reports: Reports, workload: str) -> Iterator[Row]:
     """Workload | `fair` | `fifo-lm` | `fifo-tiers`"""
 
-    def worst(name: str, forms: list[Run]) -> Row:
+    def row(name: str, forms: list[Run]) -> Row:
         def share(policy: str) -> float:
             runs = (form.under(policy) for form in forms)
             return max(max(reports.each(it, "control_share_max")) for it in runs)
 
         return [name, *(f"{share(policy):.2%}" for policy in POLICIES)]
 
-    yield worst(workload, [Run(workload)])
+    yield row(workload, [Run(workload)])
     for gbps in [0.1, 0.2, 0.5, 1] if workload == "rack" else []:
         flags = "--datagram-bytes 1472 --batches 4 --chunk-kib 0"
         shape = f"--link-gbps {gbps} --seconds {4 / gbps:g}"
@@ -157,7 +164,7 @@ def control(reports: Reports, workload: str) -> Iterator[Row]:
             Run(workload, flags=flags, shape=shape + more) for more in ("", " --ragged")
         ]
         name = f"rack at {gbps * 1e3:,.0f} Mbit/s, MTU 1500, in four batches"
-        yield worst(name, forms if gbps == 0.1 else forms[:1])
+        yield row(name, forms if gbps == 0.1 else forms[:1])
 
 
 def stale(reports: Reports, workload: str) -> Iterator[Row]:
@@ -185,22 +192,50 @@ def ragged(reports: Reports, workload: str) -> Iterator[Row]:
 
 def paths(reports: Reports, workload: str) -> Iterator[Row]:
     """Round trip | Mean, ms | Ideal Sincronia | Ratio | Control"""
-    for ms in [1, 2] if workload == "fleet" else []:
-        flags = f"--chunk-kib 256 --round-trip-us {ms}000 --scale-time 0.1"
-        run = Run(workload, flags=flags)
-        own, ideal = (reports.seconds(it) * 1e3 for it in (run, run.ideal("sincronia")))
+    for ms in [0.1, 1, 2] if workload == "hall" else []:
+        run = Run(workload, flags=f"--chunk-kib 256 --round-trip-us {ms * 1e3:.0f}")
+        ideal = run.ideal("sincronia")
+        times = (f"{reports.seconds(it) * 1e3:.0f}" for it in (run, ideal))
         share = max(reports.each(run, "control_share_max"))
-        yield [
-            f"{ms} ms",
-            f"{own:.0f}",
-            f"{ideal:.0f}",
-            f"{own / ideal:.2f}",
-            f"{share:.2%}",
-        ]
+        yield [f"{ms} ms", *times, spread(reports.ratios(run, ideal)), f"{share:.2%}"]
+
+
+def worst(reports: Reports, workload: str) -> Iterator[Row]:
+    """Workload | Worst stage | Worst of those over 1 s under `fair` | Stages over twice"""
+    run = Run(workload)
+    times = list(zip(reports.stages_ms(run), reports.stages_ms(run.under("fair"))))
+    own, fair = max(times, key=lambda pair: pair[0] / pair[1])
+    long = max((a / b for a, b in times if b > 1e3), default=None)
+    yield [
+        workload,
+        f"{own / fair:.2f} ({own:,.0f} ms against {fair:,.0f})",
+        f"{long:.2f}" if long else "",
+        f"{sum(a > 2 * b for a, b in times)} of {len(times):,}",
+    ]
+
+
+def tenants(reports: Reports, workload: str) -> Iterator[Row]:
+    """Workload | 2 tenants | 4 | 16 | `fair`, for comparison"""
+    runs = [Run(workload, flags=f"--tenants {count}") for count in (2, 4, 16)]
+    runs.append(Run(workload, "fair"))
+    alone = reports.seconds(Run(workload))
+    yield [workload, *(f"{reports.seconds(run) / alone:.2f}" for run in runs)]
+
+
+def speeds(reports: Reports, workload: str) -> Iterator[Row]:
+    """Workload | Slow hosts | `fair` | `fifo-tiers` | Gain | Disagreement"""
+    shape = {"rack": "--link-gbps 0.25 --load 0.3", "hall": ""}
+    for every in [16, 4] if workload in shape else []:
+        run = Run(workload, flags=f"--slow-host-every {every}", shape=shape[workload])
+        fair, own = (reports.seconds(it) * 1e3 for it in (run.under("fair"), run))
+        differ = max(reports.each(run, "order_disagreement_share"))
+        figures = f"{fair:,.0f}", f"{own:,.0f}", f"{fair / own:.1f}", f"{differ:.1%}"
+        yield [workload, f"1 in {every}", *figures]
 
 
 Table = Callable[[Reports, str], Iterator[Row]]
 TABLES: list[Table] = [means, guards, loads, control, stale, ragged, paths]
+TABLES += [worst, tenants, speeds]
 
 
 def markdown(table: Table, reports: Reports) -> str:
