@@ -7,7 +7,7 @@ use tagflow_api::HostId;
 pub const SHORT_ROUND_TRIP: Duration = Duration::from_micros(100);
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 
-/// Host 0 sends to host 1 in every case.
+/// Host 0 sends to host 1, unless the case has racks.
 #[derive(Clone, Copy, Debug)]
 pub enum Case {
     RoundTrip(Duration),
@@ -19,8 +19,21 @@ pub enum Case {
         greedy: (HostId, HostId),
         queue_ms: f64,
     },
+    /// So many hosts of one rack each send to as many of another, beside a greedy cubic flow between
+    /// two of their mates. A rack's link is as fast as one host's.
+    BesideInCore {
+        width: HostId,
+        queue_ms: f64,
+    },
+    /// A switch's port has half the rate. It may give ECN marks, and a greedy cubic flow that asks
+    /// for none may share it.
+    Switch {
+        marks: bool,
+        greedy: bool,
+    },
+    Dscp,
     TwoPaths {
-        flows: u64,
+        flows: usize,
     },
     /// Every link has half the rate that the hosts are told.
     HalfLink,
@@ -47,10 +60,24 @@ pub fn all() -> Vec<(String, Case)> {
             add(&format!("beside-{link}-{queue_ms}"), case);
         }
     }
+    for (name, width) in [("core", 1), ("mesh", 3)] {
+        for queue_ms in [1.0, 5.0, 20.0] {
+            let case = Case::BesideInCore { width, queue_ms };
+            add(&format!("beside-{name}-{queue_ms}"), case);
+        }
+    }
+    for (name, marks, greedy) in [
+        ("off", false, false),
+        ("on", true, false),
+        ("beside", true, true),
+    ] {
+        add(&format!("ecn-{name}"), Case::Switch { marks, greedy });
+    }
     add("paths-1", Case::TwoPaths { flows: 1 });
     add("paths-8", Case::TwoPaths { flows: 8 });
     add("half-link", Case::HalfLink);
     add("half-downlink", Case::HalfDownlink);
+    add("dscp", Case::Dscp);
     cases
 }
 

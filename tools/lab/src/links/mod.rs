@@ -11,9 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use tagflow_api::HostId;
+use tagflow_fabric::model::Racks;
 
 use crate::testbed::{
-    self, Conditions, Contender, Links, Network, Site, Source, Subject, System, machine,
+    self, Conditions, Contender, Links, Network, Queue, Seen, Site, Source, Subject, System,
+    machine,
 };
 use cases::{Case, SHORT_ROUND_TRIP};
 use greedy::Greedy;
@@ -23,6 +26,15 @@ use transfer::{Moment, Progress, Transfer};
 const HEAD_START: Duration = Duration::from_millis(500);
 /// Ethernet's usual MTU, and the least that IPv6 allows.
 const NARROW_MTUS: [u32; 2] = [1_500, 1_280];
+const RACKS: Racks = Racks {
+    hosts_per_rack: 4,
+    oversubscription: 4.0,
+};
+/// What the switch's port holds, and marks from.
+const PORT_BYTES: u64 = 384 << 10;
+const MARKED_BYTES: u64 = 128 << 10;
+/// Expedited forwarding.
+const DSCP: usize = 46;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Options {
@@ -53,6 +65,9 @@ pub struct Row {
     pub slowdown: Option<f64>,
     pub recovery_s: Option<f64>,
     pub greedy_share: Option<f64>,
+    pub marked_packets: Option<u64>,
+    /// The share of UDP packets that had the DSCP which the hosts were given.
+    pub dscp_share: Option<f64>,
 }
 
 /// Runs the cases in turn, each on a new network with new hosts, and shows `progress` each row.
@@ -102,7 +117,7 @@ impl Options {
     fn transfer(&self, share: f64) -> Transfer {
         Transfer {
             bytes: self.bytes(share),
-            flows: 1,
+            flows: vec![(0, 1)],
             limit: Duration::from_secs_f64(self.seconds * 2.5),
         }
     }
@@ -131,9 +146,21 @@ impl Trial<'_> {
             Case::MtuShrinks => self.with_shrinking_mtu(),
             Case::Beside { greedy, queue_ms } => {
                 let network = Network::switched(3, Links { queue_ms, ..links })?;
-                self.beside(&network, greedy)
+                self.beside(&network, &half, greedy, links)
             }
+            Case::BesideInCore { width, queue_ms } => {
+                let size = RACKS.hosts_per_rack;
+                let network =
+                    Network::in_racks(2 * size, Links { queue_ms, ..links }, Some(RACKS))?;
+                let flows = (0..width * width).map(|at| (at / width, size + at % width));
+                let flows = flows.collect();
+                let greedy = (size - 1, 2 * size - 1);
+                self.beside(&network, &Transfer { flows, ..half }, greedy, links)
+            }
+            Case::Switch { marks, greedy } => self.through_switch(slow, marks, greedy),
+            Case::Dscp => self.with_dscp(),
             Case::TwoPaths { flows } => {
+                let flows = vec![(0, 1); flows];
                 let transfer = Transfer { flows, ..whole };
                 self.on(&Network::two_paths(links)?, &transfer, links)
             }
@@ -151,7 +178,7 @@ impl Trial<'_> {
         machine::warm(&options.data_root, options.bytes(1.0))?;
         let site = Site {
             network,
-            hosts: 2,
+            hosts: network.racks.map_or(2, |racks| 2 * racks.hosts_per_rack),
             told_gbps: options.link_gbps,
             source: self.source,
             data_root: &options.data_root,
@@ -211,21 +238,66 @@ impl Trial<'_> {
         })
     }
 
-    fn beside(&self, network: &Network, (from, to): (u16, u16)) -> Result<Row> {
+    fn through_switch(&self, port: Links, marks: bool, greedy: bool) -> Result<Row> {
+        let (network, wire) = Network::wired(self.options.links())?;
+        wire.set(Conditions {
+            queue: Some(Queue {
+                gbps: port.gbps,
+                bytes: PORT_BYTES,
+                marks_from: marks.then_some(MARKED_BYTES),
+            }),
+            ..delay(SHORT_ROUND_TRIP)
+        });
+        let row = match greedy {
+            true => self.beside(&network, &self.options.transfer(0.25), (0, 1), port)?,
+            false => self.on(&network, &self.options.transfer(0.5), port)?,
+        };
+        let Seen {
+            dropped, marked, ..
+        } = wire.seen();
+        Ok(Row {
+            queue_drops: row.queue_drops + dropped,
+            marked_packets: Some(marked),
+            ..row
+        })
+    }
+
+    fn with_dscp(&self) -> Result<Row> {
+        let mut options = self.options.clone();
+        options.subject.settings.push(format!("link.dscp = {DSCP}"));
+        let (options, links) = (&options, options.links());
+        let (network, wire) = Network::wired(links)?;
+        let row = Trial { options, ..*self }.on(&network, &options.transfer(1.0), links)?;
+        let counts = wire.seen().udp_by_dscp;
+        let all: u64 = counts.iter().sum();
+        Ok(Row {
+            dscp_share: (all > 0).then(|| counts[DSCP] as f64 / all as f64),
+            ..row
+        })
+    }
+
+    /// The greedy flow runs between the two hosts. Shares are of the `shared` link.
+    fn beside(
+        &self,
+        network: &Network,
+        transfer: &Transfer,
+        (from, to): (HostId, HostId),
+        shared: Links,
+    ) -> Result<Row> {
         let system = self.start(network)?;
         let greedy = Greedy::start(network, from, to)?;
         std::thread::sleep(HEAD_START);
         let (before, mut taken) = (greedy.received_bytes(), 0);
-        let progress = self.options.transfer(0.5).run(&*system, |moment| {
+        let progress = transfer.run(&*system, |moment| {
             if moment == Moment::End {
                 taken = greedy.received_bytes() - before;
                 greedy.stop();
             }
         })?;
-        let capacity = network.links.bytes_per_s() * progress.end().seconds;
+        let capacity = shared.bytes_per_s() * progress.end().seconds;
         Ok(Row {
             greedy_share: Some(taken as f64 / capacity),
-            ..Row::of(&progress, network, network.links)?
+            ..Row::of(&progress, network, shared)?
         })
     }
 }
@@ -259,6 +331,9 @@ impl fmt::Display for Row {
             (self.slowdown).map(|times| format!("{times:.2} times as long as without loss")),
             (self.recovery_s).map(|seconds| format!("recovers in {seconds:.2} s")),
             (self.greedy_share).map(|share| format!("the greedy flow gets {}", percent(share))),
+            (self.marked_packets).map(|packets| format!("{packets} packets marked")),
+            (self.dscp_share)
+                .map(|share| format!("{} of the packets have the DSCP", percent(share))),
             self.cut_short.then(|| "cut short".into()),
         ];
         let line = format!(

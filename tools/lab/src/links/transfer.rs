@@ -1,8 +1,10 @@
-//! One timed transfer from host 0 to host 1, watched as it goes.
+//! One timed transfer between some hosts, watched as it goes.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use tagflow_api::HostId;
 
 use crate::testbed::{Flow, Stage, System, join};
 
@@ -10,7 +12,8 @@ const WATCH_PERIOD: Duration = Duration::from_millis(10);
 
 pub struct Transfer {
     pub bytes: u64,
-    pub flows: u64,
+    /// The sender and the receiver of each flow.
+    pub flows: Vec<(HostId, HostId)>,
     /// After this long, it is judged by what it has saved so far.
     pub limit: Duration,
 }
@@ -40,10 +43,13 @@ pub struct Progress {
 
 impl Transfer {
     pub fn run(&self, system: &dyn System, mut tell: impl FnMut(Moment)) -> Result<Progress> {
-        let length = self.bytes / self.flows;
-        let flows = (0..self.flows).map(|number| Flow {
-            from: 0,
-            to: 1,
+        let length = self.bytes / self.flows.len() as u64;
+        let receivers = BTreeSet::from_iter(self.flows.iter().map(|flow| flow.1));
+        let saved_bytes =
+            || -> Result<u64> { receivers.iter().map(|&to| system.saved_bytes(to)).sum() };
+        let flows = (0..).zip(&self.flows).map(|(number, &(from, to))| Flow {
+            from,
+            to,
             offset: number * length,
             length,
         });
@@ -53,12 +59,12 @@ impl Transfer {
             midway: None,
             cut_short: false,
         };
-        let (before, start) = (system.saved_bytes(1)?, SystemTime::now());
+        let (before, start) = (saved_bytes()?, SystemTime::now());
         let took = std::thread::scope(|scope| {
             let moving = scope.spawn(|| system.run(&stages, start));
             while !moving.is_finished() && !progress.cut_short {
-                // If the receiver is gone, the run says why.
-                let Ok(saved) = system.saved_bytes(1) else {
+                // If a receiver is gone, the run says why.
+                let Ok(saved) = saved_bytes() else {
                     break;
                 };
                 let elapsed = start.elapsed().unwrap_or_default();

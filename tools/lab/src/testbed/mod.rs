@@ -12,6 +12,7 @@ mod namespace;
 mod network;
 mod scratch;
 mod source;
+mod switch;
 pub mod tcp;
 pub(crate) mod thief;
 mod wire;
@@ -29,6 +30,7 @@ pub(crate) use network::{Links, Network};
 pub use network::{STANDARD_MTU, STANDARD_QUEUE_MS};
 pub(crate) use scratch::Scratch;
 pub(crate) use source::Source;
+pub(crate) use switch::{Queue, Seen};
 pub(crate) use wire::{Conditions, Wire};
 
 /// A stage that takes this long has hung.

@@ -16,6 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::machine::hurry;
 use super::namespace::Namespace;
+use super::switch::{Port, Queue, Seen};
 
 const ETHERNET_HEADER_BYTES: usize = 14;
 const LARGEST_FRAME_BYTES: usize = 1 << 16;
@@ -32,10 +33,11 @@ pub struct Conditions {
     pub loss: f64,
     /// Larger packets vanish, with no word to their sender.
     pub mtu: Option<u32>,
+    pub queue: Option<Queue>,
 }
 
 /// It carries frames until it is dropped.
-pub struct Wire(Arc<Mutex<Conditions>>);
+pub struct Wire(Arc<Mutex<(Conditions, Seen)>>);
 
 impl Wire {
     /// Makes a device of the given name in each namespace.
@@ -50,36 +52,43 @@ impl Wire {
         let (near, far) = (near?, far?);
         let wire = Self(Arc::default());
         for (from, to) in [(near.clone(), far.clone()), (far, near)] {
-            let conditions = Arc::downgrade(&wire.0);
-            std::thread::spawn(move || carry(&from, &to, &conditions));
+            let shared = Arc::downgrade(&wire.0);
+            std::thread::spawn(move || carry(&from, &to, &shared));
         }
         Ok(wire)
     }
 
     pub fn set(&self, conditions: Conditions) {
-        *self.0.lock().expect("no holder panics") = conditions;
+        self.0.lock().expect("no holder panics").0 = conditions;
+    }
+
+    /// Since it was laid, in both directions.
+    pub fn seen(&self) -> Seen {
+        self.0.lock().expect("no holder panics").1
     }
 }
 
 /// What is in flight is bounded by the delay and the rate of the link before `from`.
-fn carry(mut from: &File, mut to: &File, conditions: &Weak<Mutex<Conditions>>) {
+fn carry(mut from: &File, mut to: &File, shared: &Weak<Mutex<(Conditions, Seen)>>) {
     hurry();
     let mut buffer = vec![0; LARGEST_FRAME_BYTES];
     // By time and not in order, so a shorter delay overtakes a longer one, as a new route does.
     let mut in_flight = BTreeMap::<(Instant, u64), Vec<u8>>::new();
-    let mut frames = 0;
-    while let Some(shared) = conditions.upgrade() {
-        let now = *shared.lock().expect("no holder panics");
-        drop(shared);
+    let (mut frames, mut port, laid) = (0, Port::default(), Instant::now());
+    while let Some(shared) = shared.upgrade() {
         let read = from.read(&mut buffer);
+        let mut held = shared.lock().expect("no holder panics");
+        let (now, seen) = &mut *held;
         if let Ok(length) = read
             && (now.mtu).is_none_or(|mtu| length <= mtu as usize + ETHERNET_HEADER_BYTES)
             && fastrand::f64() >= now.loss
+            && let Some(wait) = port.admit(laid.elapsed(), now.queue, &mut buffer[..length], seen)
         {
             frames += 1;
-            let due = Instant::now() + now.round_trip / 2;
+            let due = Instant::now() + wait + now.round_trip / 2;
             in_flight.insert((due, frames), buffer[..length].to_vec());
         }
+        drop(held);
         while let Some(first) = in_flight.first_entry()
             && first.key().0 <= Instant::now()
         {
