@@ -77,6 +77,10 @@ struct ConditionArgs {
     /// Move chunks of this size, or with 0 single datagrams [default: by the workload's size]
     #[arg(long, value_name = "KIB", value_parser = value_parser!(u32).range(..=65_536))]
     chunk_kib: Option<u32>,
+    /// Give the switches' queues this size, and move single datagrams [default: 1.3 ms of its link, and at least 256]
+    #[arg(long, value_name = "KIB", conflicts_with = "chunk_kib")]
+    #[arg(value_parser = value_parser!(u64).range(64..=1 << 20))]
+    queue_kib: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -200,7 +204,7 @@ impl Args {
             policy: Policy::default(),
             seed: self.chaos.unwrap_or(self.seed),
             threads: self.threads.map_or(threads, usize::from),
-            grain: match conditions.chunk_kib {
+            grain: match conditions.chunk_kib.or(conditions.queue_kib.and(Some(0))) {
                 None => Grain::Auto,
                 Some(0) => Grain::Datagrams,
                 Some(kib) => Grain::Chunks(kib << 10),
@@ -220,6 +224,7 @@ impl Args {
                 for_ms: self.outage.outage_ms,
             },
             racks: conditions.racks.racks(),
+            queue_bytes: conditions.queue_kib.map(|kib| kib << 10),
             mix: Mix {
                 slow_hosts: (self.mix.slow_host_every).map(|every| (every, self.mix.slow_ratio)),
                 tenants: self.mix.tenants,

@@ -67,6 +67,8 @@ pub struct Options {
     pub disk_ratio: f64,
     pub sync_ms: f64,
     pub racks: Option<Racks>,
+    /// The size of the switches' queues, if not the standard one. Hosts keep theirs.
+    pub queue_bytes: Option<u64>,
     pub outage: Outage,
     pub mix: Mix,
 }
@@ -86,6 +88,7 @@ impl Default for Options {
             disk_ratio: 1.0,
             sync_ms: 1.0,
             racks: None,
+            queue_bytes: None,
             outage: Outage::default(),
             mix: Mix::default(),
         }
@@ -105,6 +108,8 @@ impl Options {
             return Err("the times of a sync and of an outage can be a day at most");
         } else if matches!(self.grain, Grain::Chunks(bytes) if bytes < self.datagram_bytes) {
             return Err("a chunk must be no smaller than a datagram");
+        } else if self.queue_bytes.is_some() && self.grain != Grain::Datagrams {
+            return Err("a queue's size can be set only for single datagrams");
         } else if !(0.01..=100.0).contains(&self.mix.speed(0)) {
             return Err("the slow hosts' ratio must be between 0.01 and 100");
         }
@@ -133,6 +138,7 @@ impl Options {
             in_step: false,
             window,
             wire,
+            switch_queue_bytes: self.queue_bytes,
             disk: DiskSpeed {
                 bytes_per_s: ((link as f64 * self.disk_ratio) as u64).max(1),
                 sync: nanos(self.sync_ms),
@@ -168,7 +174,7 @@ impl Options {
         let standard = standard_queue_bytes(topology.bits_per_second);
         conditions.datagram_bytes = self.datagram_bytes;
         conditions.round_trip_us = 2e3 * millis(setup.window);
-        conditions.queue_bytes = topology.queue_bytes.unwrap_or(standard);
+        conditions.queue_bytes = (self.queue_bytes.or(topology.queue_bytes)).unwrap_or(standard);
         conditions.loss = self.loss;
         conditions.set("seed", self.seed);
         conditions.set("chunk_bytes", setup.wire.packet_bytes);

@@ -43,6 +43,8 @@ pub struct Setup {
     /// The delay between any two hosts, and so the span that shards can run without each other.
     pub window: Nanos,
     pub wire: Wire,
+    /// In place of the size that the wire gives them.
+    pub switch_queue_bytes: Option<u64>,
     pub disk: DiskSpeed,
     pub transport: transport::Config,
     pub control: control::Config,
@@ -185,10 +187,13 @@ impl World {
             let (rng, mine) = (rng.fork(), setup.shard_of(host) == shard);
             indices.push(if mine { nodes.len() as u16 } else { u16::MAX });
             if mine {
-                let (mut port, mut disk) = (Port::new(&setup.wire.topology, host), setup.disk);
+                let mut switch = setup.wire.topology;
+                switch.queue_bytes = setup.switch_queue_bytes.or(switch.queue_bytes);
+                let (mut port, mut disk) = (Port::new(&switch, host), setup.disk);
                 let (speed, mut own) = (setup.mix.speed(host), setup.wire.topology);
                 own.bits_per_second *= speed;
                 port.uplink = own.link(Hop::Uplink(host));
+                own.queue_bytes = switch.queue_bytes;
                 port.downlink = own.link(Hop::Downlink(host));
                 disk.bytes_per_s = (disk.bytes_per_s as f64 * speed).ceil() as u64;
                 nodes.push(Node::new(
