@@ -6,7 +6,6 @@ mod clock;
 pub mod config;
 pub mod engine;
 pub mod http;
-mod latch;
 pub mod log;
 mod net;
 pub mod ops;
@@ -16,6 +15,8 @@ mod seal;
 pub mod service;
 mod source;
 mod tuning;
+
+use tagflow_store::latch;
 
 pub use engine::Engine;
 pub use seal::WIRE_VERSION;

@@ -16,7 +16,6 @@ use crate::disk::BLOCK;
 use crate::era::Era;
 use crate::frame::HEADER_BYTES;
 use crate::index::STRIDE;
-use crate::load::Table;
 use crate::volume::VolumeId;
 
 /// Room for the count that leads an encoded table.
@@ -50,6 +49,11 @@ struct Sum {
     range: Range<u32>,
     crc32c: u32,
     partial: Partial,
+}
+
+pub struct Table {
+    pub entries: Vec<Entry>,
+    pub partials: Vec<Partial>,
 }
 
 pub struct Batch {

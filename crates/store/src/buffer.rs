@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use memmap2::{Advice, MmapMut, MmapRaw};
 
-use crate::lock::Lock;
+use crate::latch::Latch;
 
 /// One huge page: the main part of a pooled buffer, and so the largest frame of flow data.
 pub const BUFFER_BYTES: usize = 2 << 20;
@@ -25,8 +25,8 @@ const SPARE_LIMIT: usize = 64;
 /// memory only for what is touched. The kinds are kept apart so that each serves its own use.
 #[derive(Default)]
 pub struct Pool {
-    huge: Arc<Lock<Spares>>,
-    small: Arc<Lock<Spares>>,
+    huge: Arc<Latch<Spares>>,
+    small: Arc<Latch<Spares>>,
 }
 
 #[derive(Default)]
@@ -105,7 +105,7 @@ impl Map {
 /// Page-aligned memory that returns to its pool when dropped.
 pub struct Buffer {
     map: Option<Map>,
-    spares: Arc<Lock<Spares>>,
+    spares: Arc<Latch<Spares>>,
 }
 
 impl Buffer {

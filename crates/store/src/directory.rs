@@ -16,7 +16,7 @@ use tagflow_protocol::HostId;
 use crate::FORMAT_VERSION;
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
-use crate::lock::Lock;
+use crate::latch::Latch;
 use crate::mounts::{FORMAT_PREFIX, MOUNT_PREFIX, Mounts};
 
 /// Starts the name of an empty file, which has the number of the host that the directory belongs to.
@@ -30,9 +30,9 @@ pub(crate) struct Directory {
     host: HostId,
     wants_direct: bool,
     mounts: Mounts,
-    attached: Lock<Option<Arc<Attached>>>,
+    attached: Latch<Option<Arc<Attached>>>,
     /// The other file systems on its path, which show through if its own is unmounted.
-    beneath: Lock<Vec<u64>>,
+    beneath: Latch<Vec<u64>>,
 }
 
 /// An open directory, which is locked against other processes.
@@ -52,8 +52,8 @@ impl Directory {
             host,
             wants_direct,
             mounts,
-            attached: Lock::default(),
-            beneath: Lock::default(),
+            attached: Latch::default(),
+            beneath: Latch::default(),
         }
     }
 

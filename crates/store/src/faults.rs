@@ -12,7 +12,7 @@ use rustix::io::Errno;
 
 use crate::Error;
 use crate::disk::{Access, Disk, File};
-use crate::lock::Lock;
+use crate::latch::Latch;
 
 const FOLDER: &str = "faults";
 const FAIL_SYNC: &str = "fail-sync";
@@ -105,7 +105,7 @@ pub(crate) fn wrap(directory: &Path, disk: impl Disk + 'static) -> Box<dyn Disk>
     let folder = directory.join(FOLDER);
     let faults = Faults {
         switches: Switches { folder },
-        busy_until: Lock::new(Instant::now()),
+        busy_until: Latch::new(Instant::now()),
     };
     Box::new(FaultyDisk {
         disk,
@@ -115,7 +115,7 @@ pub(crate) fn wrap(directory: &Path, disk: impl Disk + 'static) -> Box<dyn Disk>
 
 struct Faults {
     switches: Switches,
-    busy_until: Lock<Instant>,
+    busy_until: Latch<Instant>,
 }
 
 impl Faults {
@@ -183,7 +183,7 @@ impl<D: Disk> Disk for FaultyDisk<D> {
             name: name.into(),
             file: self.disk.open(name, access)?,
             faults: self.faults.clone(),
-            unsynced: Lock::default(),
+            unsynced: Latch::default(),
         }))
     }
 
@@ -220,7 +220,7 @@ struct FaultyFile {
     name: String,
     file: Box<dyn File>,
     faults: Arc<Faults>,
-    unsynced: Lock<Vec<Range<u64>>>,
+    unsynced: Latch<Vec<Range<u64>>>,
 }
 
 impl File for FaultyFile {

@@ -7,13 +7,11 @@ use std::sync::Arc;
 
 use tagflow_protocol::io::Piece;
 
-use crate::batch::Batch;
+use crate::batch::{Batch, Table};
 use crate::buffer::{Buffer, Pool};
-use crate::catalog::Entry;
-use crate::digest::Partial;
 use crate::frame::{self, HEADER_BYTES, Header};
 use crate::index::SegmentId;
-use crate::lock::Lock;
+use crate::latch::Latch;
 
 /// What a write is given.
 pub enum Cargo {
@@ -39,7 +37,7 @@ pub struct Load {
     pub memory_bytes: usize,
     pub images: Vec<Image>,
     /// Taken by the first write to end.
-    pub contents: Lock<Option<Contents>>,
+    pub contents: Latch<Option<Contents>>,
 }
 
 pub struct Contents {
@@ -47,11 +45,6 @@ pub struct Contents {
     pub tables: Vec<Table>,
     /// With those that were discarded, which their owner still counts as unsynced.
     pub pieces: Vec<Piece>,
-}
-
-pub struct Table {
-    pub entries: Vec<Entry>,
-    pub partials: Vec<Partial>,
 }
 
 /// A frame in memory. Its header names its segment, and is put in by whoever writes it.
@@ -84,7 +77,7 @@ impl Load {
             awaits: taken.awaits,
             memory_bytes,
             images,
-            contents: Lock::new(Some(Contents { tables, pieces })),
+            contents: Latch::new(Some(Contents { tables, pieces })),
         }
     }
 

@@ -15,8 +15,8 @@ use crate::error::{Context, Error};
 use crate::index::SegmentId;
 use crate::jobs::HOLE_TIDYINGS;
 use crate::journal::{Found, Journal};
+use crate::latch::Latch;
 use crate::ledger::Ledger;
-use crate::lock::Lock;
 use crate::queue::Queue;
 use crate::seat::{Part, Seat};
 use crate::segment;
@@ -126,11 +126,12 @@ pub fn recover(
         options,
         volumes: disks.into_iter().map(Volume::new).collect(),
         next_segment: ledger.catalog.next_segment.into(),
-        ledger: Lock::new(ledger),
-        era: Lock::default(),
-        queue: Lock::new(queue),
-        outbox: Lock::default(),
-        recent: Lock::default(),
+        ledger: Latch::new(ledger),
+        era: Latch::default(),
+        queue: Latch::new(queue),
+        outbox: Latch::default(),
+        notified: false.into(),
+        recent: Latch::default(),
         pool,
         notify,
         stopped: false.into(),

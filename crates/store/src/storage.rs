@@ -1,13 +1,14 @@
 //! The state that a store's handle, its readers and its workers share.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
 use crate::buffer::Pool;
 use crate::era::Era;
+use crate::latch::Latch;
 use crate::ledger::Ledger;
-use crate::lock::Lock;
 use crate::queue::Queue;
 use crate::recent::Recent;
 use crate::seat::Part;
@@ -48,8 +49,6 @@ pub struct Outbox {
     pub events: Vec<Event>,
     /// The free space that the owner last heard of.
     pub free_bytes: u64,
-    /// The owner has been notified, and has not polled since.
-    pub notified: bool,
 }
 
 /// The disks, with all that is known of them or waits for them. Locks are taken in the order of
@@ -57,12 +56,14 @@ pub struct Outbox {
 pub struct Storage {
     pub options: Options,
     pub volumes: Vec<Volume>,
-    pub ledger: Lock<Ledger>,
+    pub ledger: Latch<Ledger>,
+    pub queue: Latch<Queue>,
     /// Only appends and discards take it, which their caller orders anyway.
-    pub era: Lock<Arc<Era>>,
-    pub queue: Lock<Queue>,
-    pub outbox: Lock<Outbox>,
-    pub recent: Lock<Recent>,
+    pub era: Latch<Arc<Era>>,
+    pub outbox: Latch<Outbox>,
+    /// The owner has been notified, and has not polled since.
+    pub notified: AtomicBool,
+    pub recent: Latch<Recent>,
     pub pool: Pool,
     pub notify: Box<dyn Fn() + Send + Sync>,
     pub next_segment: AtomicU32,
@@ -155,16 +156,14 @@ impl Storage {
     /// Notifies the owner of what was posted, and of the free space if that has changed much. Call
     /// it with no lock held.
     pub fn announce(&self) {
-        let mut outbox = self.outbox.lock();
-        let free = self.free_bytes();
+        let (free, mut outbox) = (self.free_bytes(), self.outbox.lock());
         if free.abs_diff(outbox.free_bytes) > free.min(outbox.free_bytes) / REPORTED_SHARE {
             outbox.free_bytes = free;
             outbox.events.push(Event::FreeSpace(free));
         }
-        let news = !outbox.notified && !outbox.events.is_empty();
-        outbox.notified |= news;
+        let news = !outbox.events.is_empty();
         drop(outbox);
-        if news && !self.stopped.load(Relaxed) {
+        if news && !self.notified.swap(true, SeqCst) && !self.stopped.load(Relaxed) {
             (self.notify)();
         }
     }

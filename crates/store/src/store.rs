@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use tagflow_protocol::io::{Concern, Piece};
@@ -151,10 +151,11 @@ impl Store {
     }
 
     fn queue_discard(&self, target: Target) {
-        let (mut era, mut queue) = (self.storage.era.lock(), self.storage.queue.lock());
+        let (mut queue, mut era) = (self.storage.queue.lock(), self.storage.era.lock());
         Era::end(&mut era, target);
-        let (before, concern) = (queue.next_piece, Concern::Coflow(target.ticket()));
         queue.era = era.number;
+        drop(era);
+        let (before, concern) = (queue.next_piece, Concern::Coflow(target.ticket()));
         (queue.changes).push(Change::Discard { target, before }, concern, None);
         self.count_change(&mut queue, 0, false);
     }
@@ -177,11 +178,11 @@ impl Store {
         crew::help(&self.storage, self.storage.queue.lock());
     }
 
-    /// Takes the waiting events.
+    /// Takes the waiting events. It never waits: if another thread has them, that one notifies again.
     pub fn poll(&self) -> Vec<Event> {
-        let mut outbox = self.storage.outbox.lock();
-        outbox.notified = false;
-        take(&mut outbox.events)
+        self.storage.notified.swap(false, SeqCst);
+        let outbox = self.storage.outbox.try_lock();
+        outbox.map_or_else(Vec::new, |mut outbox| take(&mut outbox.events))
     }
 
     /// Bytes of flow data that the disks can still take. It asks the file systems afresh.

@@ -4,11 +4,10 @@ use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use super::HOLE_TIDYINGS;
+use super::tidy::{HOLE_TIDYINGS, release_reclaims};
 use crate::catalog::Change;
 use crate::journal::{Journal, Update};
 use crate::ledger::Ledger;
-use crate::queue::Queue;
 use crate::seat::Part;
 use crate::space::Reclaim;
 use crate::storage::Storage;
@@ -101,19 +100,6 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     release_reclaims(now, &mut ledger, &mut queue);
     drop(queue);
     drop(storage.settle(ledger));
-}
-
-/// A start may use any copy of the journal, so none that works may still point at what is freed.
-pub fn release_reclaims(now: Instant, ledger: &mut Ledger, queue: &mut Queue) {
-    let known = queue.journaled_by_all(now);
-    while let Some((_, of, reclaim)) = ledger.reclaims.pop_front_if(|first| first.0 <= known) {
-        queue.seats[of].reclaims.push(reclaim);
-    }
-    if let Some(&(awaited, ..)) = ledger.reclaims.back() {
-        let behind = (queue.seats.iter_mut()).filter(|seat| seat.journaled < awaited);
-        behind.for_each(|seat| seat.catch_up_at = Some(now));
-        queue.tidy_soon();
-    }
 }
 
 /// If even the journal's own space is too small, removes emptied segments ahead of the sync.

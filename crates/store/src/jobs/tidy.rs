@@ -3,6 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use crate::ledger::Ledger;
+use crate::queue::Queue;
 use crate::segment::{self, Writer};
 use crate::space::Reclaim;
 use crate::storage::Storage;
@@ -18,6 +20,19 @@ const LOW_SPACE: u64 = 64 << 20;
 /// A volume hangs if no write of it ends in this many tidyings. They are counted, and not the time,
 /// so that a paused process does not blame its disks.
 const HUNG_TIDYINGS: u32 = 10;
+
+/// A start may use any copy of the journal, so none that works may still point at what is freed.
+pub fn release_reclaims(now: Instant, ledger: &mut Ledger, queue: &mut Queue) {
+    let known = queue.journaled_by_all(now);
+    while let Some((_, of, reclaim)) = ledger.reclaims.pop_front_if(|first| first.0 <= known) {
+        queue.seats[of].reclaims.push(reclaim);
+    }
+    if let Some(&(awaited, ..)) = ledger.reclaims.back() {
+        let behind = (queue.seats.iter_mut()).filter(|seat| seat.journaled < awaited);
+        behind.for_each(|seat| seat.catch_up_at = Some(now));
+        queue.tidy_soon();
+    }
+}
 
 pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
     let disk = &*storage.volumes[volume].disk;
@@ -94,6 +109,6 @@ fn retire(storage: &Storage) -> Vec<Writer> {
         queue.tidy_soon();
     }
     queue.compaction_wanted = compacting;
-    super::commit::release_reclaims(Instant::now(), &mut ledger, &mut queue);
+    release_reclaims(Instant::now(), &mut ledger, &mut queue);
     retired
 }
