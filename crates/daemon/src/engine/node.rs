@@ -8,6 +8,7 @@ use tagflow_protocol::control::Plane;
 use tagflow_protocol::io::Output;
 use tagflow_protocol::manifest::Source;
 use tagflow_protocol::request::{RequestId, Response};
+use tagflow_protocol::transport::Port;
 use tagflow_protocol::{FlowKey, MILLISECOND, Nanos};
 use tagflow_store::Event;
 use tokio::sync::oneshot;
@@ -46,7 +47,7 @@ pub struct Node {
 impl Node {
     /// Takes what the transport and the workers have left for it.
     pub fn collect(&mut self, now: Nanos, state: &mut State) {
-        (self.plane.port).exchange(now, &mut state.transport, usize::MAX);
+        (self.plane.port).exchange(now, &mut state.transport, intake::STEPS_PER_HOLD);
         self.posted = std::mem::take(&mut state.posted);
         state.node_due = Nanos::MAX;
     }
@@ -186,18 +187,19 @@ impl Node {
         }
         // A source that was opened at once has its member report.
         sizes.extend(self.speak(hub));
-        let mut fills = Vec::new();
-        while self.plane.port.has_requests() || !sizes.is_empty() {
+        let owes_charge = !sizes.is_empty();
+        let mut hold = |port: &mut Port| {
             let (mut state, now) = (hub.lock(), clock::now());
             (sizes.drain(..)).for_each(|bytes| state.transport.charge(now, bytes));
-            let (ends, port) = ((&hub.store, &mut state.transport), &mut self.plane.port);
-            fills.extend(intake::exchange(ends, now, port, &mut after_commands));
+            let is_done = port.exchange(now, &mut state.transport, intake::STEPS_PER_HOLD);
             hub.release(now, state);
+            is_done
+        };
+        let port = &mut self.plane.port;
+        if owes_charge && !port.has_requests() {
+            hold(port);
         }
-        drop(fills);
-        for work in after_commands {
-            intake::queue(&hub.store, work);
-        }
+        intake::hand_over(&hub.store, port, after_commands, hold);
         self.sources.flush();
         hub.store.commit();
     }

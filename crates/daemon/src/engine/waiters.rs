@@ -141,7 +141,7 @@ impl Shared {
         if ordered {
             let mut state = hub.lock();
             for (token, paused) in desk.lines.orders.drain(..) {
-                state.transport.set_stalled(now, token, paused);
+                state.transport.set_stalled(token, paused);
             }
             // The control plane's pass sets the time of the next look.
             state.node_due = 0;

@@ -32,6 +32,7 @@ mod reserve;
 mod sender;
 mod shape;
 mod silence;
+mod stint;
 #[cfg(test)]
 mod tests;
 mod timing;
@@ -82,6 +83,8 @@ pub struct Transport {
     /// Coflows whose totals may have changed since the [`Port`] last took them.
     touched: FxHashSet<Ticket>,
     loss: RecentLoss,
+    /// Coflows that the [`Port`] has told only part of its news. Their offers wait, like early ones.
+    unready: FxHashSet<Ticket>,
 }
 
 impl Transport {
@@ -95,6 +98,7 @@ impl Transport {
             bars: Bars::default(),
             touched: FxHashSet::default(),
             loss: RecentLoss::default(),
+            unready: FxHashSet::default(),
             common: Common {
                 host,
                 coflows: Coflows::new(host, config.clone()),
@@ -170,9 +174,12 @@ impl Transport {
     }
 
     /// Sets how many bytes a coflow may store here. Flows that have begun go on regardless.
-    pub fn allow(&mut self, now: Nanos, ticket: Ticket, bytes: u64) {
+    pub fn allow(&mut self, ticket: Ticket, bytes: u64) {
         if let Some(slot) = self.common.coflows.slot(ticket) {
-            self.receiver.allow(now, &mut self.common, slot, bytes);
+            self.common.coflows.all[slot].allowance = bytes;
+            if !self.unready.contains(&ticket) {
+                self.receiver.unhold(&mut self.common, slot);
+            }
         }
     }
 
@@ -182,6 +189,25 @@ impl Transport {
             let flows = coflow.saved.len() + coflow.incoming.len();
             (flows as u64, coflow.offered_bytes)
         })
+    }
+
+    /// Drops up to `most` of a coflow's unfinished flows, and counts them.
+    fn shed(&mut self, ticket: Ticket, most: usize) -> usize {
+        self.common.coflows.slot(ticket).map_or(0, |slot| {
+            let sent = self.sender.shed(&mut self.common, slot, most);
+            sent + self.receiver.shed(&mut self.common, slot, most - sent)
+        })
+    }
+
+    /// Takes offers for every coflow again.
+    fn make_ready(&mut self) {
+        for ticket in self.unready.drain() {
+            if let Some(slot) = self.common.coflows.slot(ticket) {
+                self.early.admit(ticket);
+                self.receiver.unhold(&mut self.common, slot);
+            }
+        }
+        self.unready.shrink_to(port::KEPT);
     }
 
     /// Drops all state of a coflow.
@@ -276,9 +302,8 @@ impl Transport {
     }
 
     /// Sets the flows of a source aside while a read of it hangs, so that they hold no link.
-    pub fn set_stalled(&mut self, now: Nanos, token: u64, stalled: bool) {
-        self.sender
-            .set_stalled(now, &mut self.common, token, stalled);
+    pub fn set_stalled(&mut self, token: u64, stalled: bool) {
+        self.sender.set_stalled(token, stalled);
     }
 
     /// Names the other hosts of this one's rack, in ascending order. Only `fifo-tiers` keeps its order
@@ -333,7 +358,9 @@ impl Transport {
             ..
         } = self;
         match frame {
-            Frame::Offer(offer) => match common.coflows.slot(offer.key.ticket) {
+            Frame::Offer(offer) => match (common.coflows.slot(offer.key.ticket))
+                .filter(|_| !self.unready.contains(&offer.key.ticket))
+            {
                 Some(slot) if !self.bars.has(offer.key, from) => {
                     self.touched.insert(offer.key.ticket);
                     receiving.handle_offer(now, common, slot, from, offer)

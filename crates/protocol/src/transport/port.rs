@@ -14,9 +14,11 @@ use super::types::{Counters, Event, Outgoing, Profile, Stake};
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Room that the queues keep while they are empty.
-const KEPT: usize = 64;
+pub(super) const KEPT: usize = 64;
 /// A table of more flows than this is not freed within an exchange: a million take 20 ms.
 const MOST_FREED: usize = 4_096;
+/// So many events take as long as a command about one flow.
+const EVENTS_PER_STEP: usize = 8;
 
 /// Each stands for the method of [`Transport`] that has its name.
 enum Command {
@@ -43,6 +45,20 @@ enum Subject {
 }
 
 impl Command {
+    fn ticket(&self) -> Option<Ticket> {
+        match *self {
+            Self::Open(ref profile) => Some(profile.ticket),
+            Self::Extend(ticket, _) | Self::Allow(ticket, _) | Self::Close(ticket) => Some(ticket),
+            Self::Restore(StoredFlow { key, .. })
+            | Self::Send(Outgoing { key, .. })
+            | Self::Cancel(key)
+            | Self::Bar(key, _)
+            | Self::Forget(key)
+            | Self::Keep(key, _) => Some(key.ticket),
+            Self::StrainedTimeout(_) | Self::Rack(_) => None,
+        }
+    }
+
     fn outdates(&self) -> Option<Subject> {
         match *self {
             Self::Send(Outgoing { key, .. }) | Self::Cancel(key) => Some(Subject::Outgoing(key)),
@@ -106,7 +122,13 @@ struct Links {
 
 #[derive(Default)]
 pub struct Port {
+    /// A coflow takes no offers between the first of these that concerns it and the last of all.
     commands: VecDeque<Command>,
+    /// Those about outgoing flows. They go after the others, and hold up no offer.
+    sends: VecDeque<Command>,
+    /// Whether offers are to wait even after the last command, and whether any may be waiting.
+    defers_offers: bool,
+    has_deferred: bool,
     /// How many of the commands outdate each subject. An event from before them is dropped.
     outdated: FxHashMap<Subject, u32>,
     /// The commands close a coflow, and they drop flows that may come again at once.
@@ -126,10 +148,14 @@ pub struct Port {
 
 impl Port {
     fn command(&mut self, command: Command) {
-        if let Some(subject) = command.outdates() {
+        let subject = command.outdates();
+        if let Some(subject) = subject {
             *self.outdated.entry(subject).or_default() += 1;
         }
-        self.commands.push_back(command);
+        match subject {
+            Some(Subject::Outgoing(_)) => self.sends.push_back(command),
+            _ => self.commands.push_back(command),
+        }
     }
 
     pub fn open(&mut self, profile: Profile) {
@@ -198,6 +224,12 @@ impl Port {
             },
         };
         (self.saved.extract_if(key(0)..=key(u32::MAX), |_, _| true)).for_each(drop);
+        self.sends.retain(|send| {
+            send.ticket() != Some(ticket) || {
+                uncount(&mut self.outdated, send.outdates());
+                false
+            }
+        });
         self.closes = true;
         self.command(Command::Close(ticket));
     }
@@ -267,17 +299,25 @@ impl Port {
     /// Whether commands or questions wait for an exchange.
     #[inline]
     pub fn has_requests(&self) -> bool {
-        !self.commands.is_empty() || !self.questions.is_empty()
+        let has_commands = !self.commands.is_empty() || !self.sends.is_empty();
+        has_commands || !self.questions.is_empty() || self.has_deferred
     }
 
     pub fn has_notices(&self) -> bool {
-        !self.notices.is_empty() || !self.litter.is_empty()
+        let is_swollen = self.commands.capacity() + self.sends.capacity() > MOST_FREED;
+        !self.notices.is_empty() || !self.litter.is_empty() || is_swollen
     }
 
     /// Whether the commands drop flows that may come again. The discards that go with them must
-    /// then reach the disk's queue after the exchange, and before the transport takes more data.
+    /// then reach the disk's queue after the commands, and before those coflows take offers.
     pub fn reopens(&self) -> bool {
         self.reopens
+    }
+
+    /// While this is on, the coflows that commands concern take no offers, and hold back the flows
+    /// that lacked room. So no byte that the commands allow can come.
+    pub fn defer_offers(&mut self, on: bool) {
+        self.defers_offers = on;
     }
 
     pub fn poll(&mut self) -> Option<Notice> {
@@ -287,6 +327,11 @@ impl Port {
             }
         }
         self.notices.shrink_to(KEPT);
+        if !self.has_requests() {
+            self.commands.shrink_to(KEPT);
+            self.sends.shrink_to(KEPT);
+            self.outdated.shrink_to(KEPT);
+        }
         self.litter.clear();
         if !self.links.places.is_empty() {
             self.links.places = FxHashMap::default();
@@ -294,10 +339,12 @@ impl Port {
         None
     }
 
-    /// Hands over the commands, and takes the events. It stops early after `most_flows` commands
-    /// about outgoing flows, and then returns false: call it again before [`Port::poll`].
-    pub fn exchange(&mut self, now: Nanos, net: &mut Transport, mut most_flows: usize) -> bool {
-        while let Some(event) = net.poll_event() {
+    /// Takes the events, and hands over the commands, in at most so many `steps` of one flow each.
+    /// Returns whether all commands have gone, but for those about outgoing flows. While
+    /// [`Port::has_requests`], call it again before [`Port::poll`].
+    pub fn exchange(&mut self, now: Nanos, net: &mut Transport, mut steps: usize) -> bool {
+        let events = std::iter::from_fn(|| net.poll_event());
+        for event in events.take(steps.saturating_mul(EVENTS_PER_STEP)) {
             if is_current(&Notice::Event(event), &self.outdated) {
                 if let Event::Saved { key, copy } = event {
                     self.saved.insert(key, copy);
@@ -305,32 +352,41 @@ impl Port {
                 self.notices.push_back(Notice::Event(event));
             }
         }
-        while let Some(command) = self.commands.pop_front() {
-            let subject = command.outdates();
-            self.apply(now, net, command);
-            if let Some(subject) = subject {
-                let count = self.outdated.get_mut(&subject).expect("it was counted");
-                *count -= 1;
-                if *count == 0 {
-                    self.outdated.remove(&subject);
-                }
+        // An event that is left behind could not be told from those that follow the commands.
+        if net.has_events() {
+            steps = 0;
+        }
+        while steps > 0
+            && let Some(command) = self.commands.front()
+        {
+            net.unready.extend(command.ticket());
+            if let Command::Close(ticket) = *command {
+                steps -= net.shed(ticket, steps);
             }
-            // A coflow's other commands must take effect together, before it hears any offer.
-            if let Some(Subject::Outgoing(_)) = subject {
-                most_flows = most_flows.saturating_sub(1);
-                if most_flows == 0 && !self.commands.is_empty() {
-                    return false;
-                }
+            if let Some(command) = self.commands.pop_front_if(|_| steps > 0) {
+                self.apply(now, net, command);
+                steps -= 1;
             }
         }
+        let is_done = self.commands.is_empty();
+        self.has_deferred = !is_done || self.defers_offers;
+        if !self.has_deferred {
+            net.make_ready();
+        }
+        if !is_done {
+            return false;
+        }
         (self.closes, self.reopens) = (false, false);
-        self.commands.shrink_to(KEPT);
-        self.outdated.shrink_to(KEPT);
+        for _ in 0..steps.min(self.sends.len()) {
+            let send = self.sends.pop_front().expect("they were counted");
+            self.apply(now, net, send);
+        }
         self.look_at(now, net);
         true
     }
 
     fn apply(&mut self, now: Nanos, net: &mut Transport, command: Command) {
+        uncount(&mut self.outdated, command.outdates());
         match command {
             Command::Open(profile) => net.open(now, *profile),
             Command::Extend(ticket, stake) => net.extend(ticket, &stake),
@@ -346,7 +402,7 @@ impl Port {
                 net.keep(key, *copy);
                 self.recount(net, key.ticket);
             }
-            Command::Allow(ticket, bytes) => net.allow(now, ticket, bytes),
+            Command::Allow(ticket, bytes) => net.allow(ticket, bytes),
             Command::Close(ticket) => {
                 let coflows = &mut net.common.coflows;
                 if let Some(slot) = coflows.slot(ticket)
@@ -393,6 +449,16 @@ impl Port {
         self.links.unheard = net.common.paths.unheard(now).collect();
         self.links.suspects = net.common.silence.peers().collect();
         self.links.suspects.sort_unstable();
+    }
+}
+
+fn uncount(outdated: &mut FxHashMap<Subject, u32>, subject: Option<Subject>) {
+    if let Some(subject) = subject {
+        let count = outdated.get_mut(&subject).expect("it was counted");
+        *count -= 1;
+        if *count == 0 {
+            outdated.remove(&subject);
+        }
     }
 }
 

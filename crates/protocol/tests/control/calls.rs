@@ -230,8 +230,8 @@ fn status_names_a_source_whose_read_hangs() {
     let id = cluster.submit(0, shuffle(&[1], &[2]));
     let first_token = 1;
     for (stalled, holdup) in [(true, Holdup::BlockedSource), (false, Holdup::Transferring)] {
-        cluster.on(1, |host, now| {
-            host.transport_mut().set_stalled(now, first_token, stalled)
+        cluster.on(1, |host, _| {
+            host.transport_mut().set_stalled(first_token, stalled)
         });
         cluster.sleep(100 * MILLISECOND);
         assert_eq!(cluster.ok(5, id, Call::Status).holdups[0], (1, holdup));

@@ -1,15 +1,15 @@
-//! Where the transport meets the store. The caller holds the transport's latch, and drops what it
-//! gets back once that is free.
+//! Where the transport meets the store.
 
 use tagflow_protocol::io::{Concern, Fresh, Output};
 use tagflow_protocol::transport::{DataHeader, Port, Transport};
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Fill, Store};
 
-/// The transport takes this many flows in one hold of the latch, which lasts about 30 us.
-const FLOWS_PER_HOLD: usize = 64;
+/// The transport takes or drops this many flows in one hold of the latch, which lasts about 30 us.
+pub const STEPS_PER_HOLD: usize = 64;
 
-/// Data that the store has no memory for is dropped unseen, and so is granted again.
+/// Data that the store has no memory for is dropped unseen, and so is granted again. The caller
+/// holds the latch, and drops the result once that is free.
 pub fn take_data<'a>(
     (store, transport): (&Store, &mut Transport),
     now: Nanos,
@@ -23,20 +23,22 @@ pub fn take_data<'a>(
     Some(store.append(piece, &new[..piece.length as usize]))
 }
 
-/// Gives the transport some of control's commands. If `work` discards flows that may come again, or
-/// has a record that bytes must wait for, it is queued before the transport can take a new byte.
-pub fn exchange(
-    (store, transport): (&Store, &mut Transport),
-    now: Nanos,
+/// Gives the transport control's commands, and then the store the `work` that must follow them. If that
+/// discards flows that may come again, or has a record that bytes must wait for, it is queued before
+/// the transport can take such bytes. `exchange` is one hold of the latch.
+pub fn hand_over(
+    store: &Store,
     port: &mut Port,
-    work: &mut Vec<Output>,
-) -> Vec<Fill<'static>> {
-    if !port.reopens() && !work.iter().any(precedes_bytes) {
-        port.exchange(now, transport, FLOWS_PER_HOLD);
-        return Vec::new();
+    work: Vec<Output>,
+    mut exchange: impl FnMut(&mut Port) -> bool,
+) {
+    port.defer_offers(port.reopens() || work.iter().any(precedes_bytes));
+    while port.has_requests() && !exchange(port) {}
+    work.into_iter().for_each(|work| drop(queue(store, work)));
+    port.defer_offers(false);
+    while port.has_requests() {
+        exchange(port);
     }
-    port.exchange(now, transport, usize::MAX);
-    (work.drain(..).filter_map(|work| queue(store, work))).collect()
 }
 
 fn precedes_bytes(work: &Output) -> bool {
@@ -56,10 +58,11 @@ pub fn queue(store: &Store, work: Output) -> Option<Fill<'static>> {
 
 #[cfg(test)]
 mod tests {
+    use std::rc::Rc;
     use std::sync::mpsc::{Receiver, channel};
     use std::time::Duration;
 
-    use tagflow_protocol::io::SourceRef;
+    use tagflow_protocol::io::{Burst, SourceRef};
     use tagflow_protocol::transport::{Config, Outgoing, Policy, Profile};
     use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
     use tagflow_store::{Event, Options, Span};
@@ -78,7 +81,7 @@ mod tests {
 
     /// A host that sends a flow to itself.
     struct Host {
-        store: Store,
+        store: Rc<Store>,
         transport: Transport,
         wakes: Receiver<()>,
         _dir: tempfile::TempDir,
@@ -101,9 +104,9 @@ mod tests {
                 mesh: false,
             };
             transport.open(0, profile);
-            transport.allow(0, KEY.ticket, u64::MAX);
+            transport.allow(KEY.ticket, u64::MAX);
             Self {
-                store,
+                store: store.into(),
                 transport,
                 wakes,
                 _dir: dir,
@@ -125,9 +128,23 @@ mod tests {
             while let Some((_, bytes)) = self.transport.poll_datagram(0) {
                 self.transport.handle_datagram(0, 0, &bytes);
             }
-            let header = self.transport.poll_burst(0).unwrap().header;
+            let Some(Burst { header, .. }) = self.transport.poll_burst(0) else {
+                return false;
+            };
             let bytes = [byte; LENGTH as usize];
             take_data((&self.store, &mut self.transport), 0, 0, header, &bytes).is_some()
+        }
+
+        /// Hands over, while another worker tries to take new bytes after each hold. Returns
+        /// whether it could, each time.
+        fn race(&mut self, port: &mut Port, work: Vec<Output>) -> Vec<bool> {
+            let (store, mut taken) = (self.store.clone(), Vec::new());
+            hand_over(&store, port, work, |port| {
+                let is_done = port.exchange(0, &mut self.transport, STEPS_PER_HOLD);
+                taken.push(self.send(2));
+                is_done
+            });
+            taken
         }
 
         fn wait_for(&self, wanted: impl Fn(&Event) -> bool) {
@@ -144,13 +161,9 @@ mod tests {
         assert!(host.send(1));
         host.wait_for(is_saved);
         port.forget(KEY);
-        let mut work = vec![Output::DiscardFlow(KEY)];
-        exchange((&host.store, &mut host.transport), 0, &mut port, &mut work);
-        // Another worker takes the new bytes before control can go on.
-        assert!(host.send(2));
+        let taken = host.race(&mut port, vec![Output::DiscardFlow(KEY)]);
+        assert_eq!(taken, [false, true]);
         host.wait_for(is_saved);
-        work.into_iter()
-            .for_each(|work| drop(queue(&host.store, work)));
         host.store.persist(Vec::new(), None, Some(0));
         host.store.commit();
         host.wait_for(|event| matches!(event, Event::Persisted(_)));
@@ -173,9 +186,8 @@ mod tests {
             value: Some(Vec::new()),
             token: None,
         };
-        let mut work = vec![Output::DiscardFlow(KEY.with_copy(1)), record];
-        exchange((&host.store, &mut host.transport), 0, &mut port, &mut work);
-        assert!(work.is_empty(), "another worker can now take bytes");
+        let work = vec![Output::DiscardFlow(KEY.with_copy(1)), record];
+        assert_eq!(host.race(&mut port, work), [false, true]);
     }
 
     #[test]

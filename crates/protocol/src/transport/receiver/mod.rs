@@ -17,6 +17,7 @@ use super::progress::Side;
 use super::queue::{Place, Slot};
 use super::ranges::Ranges;
 use super::reserve::Reserve;
+use super::stint::Returning;
 use super::timing::Timeout;
 use super::types::Event;
 use super::window::Window;
@@ -75,6 +76,8 @@ pub(super) struct Receiver {
     /// The flows whose next bytes go to another copy than their first.
     copies: BTreeMap<FlowKey, u8>,
     reserve: Reserve,
+    /// Flows that were held, and now have room.
+    allowed: Returning,
     pub window: Window,
     pub timeout: Timeout,
     pub last_served: Slot,
@@ -91,6 +94,7 @@ impl Receiver {
             answers: Vec::new(),
             copies: BTreeMap::new(),
             reserve: Reserve::default(),
+            allowed: Returning::default(),
             window: Window::new(config),
             timeout: Timeout::new(config),
             last_served: 0,
@@ -241,17 +245,20 @@ impl Receiver {
         }
     }
 
-    pub fn allow(&mut self, now: Nanos, common: &mut Common, slot: Slot, bytes: u64) {
+    /// Lets a coflow's held flows have credit, if its allowance covers them.
+    pub fn unhold(&mut self, common: &mut Common, slot: Slot) {
         let coflow = &mut common.coflows.all[slot];
-        coflow.allowance = bytes;
-        if coflow.offered_bytes <= bytes {
-            for handle in coflow.held.take() {
-                if let Some(flow) = self.flows.get_mut(&handle) {
-                    flow.held = false;
-                    self.settle(now, common, handle);
-                }
-            }
+        if coflow.offered_bytes <= coflow.allowance {
+            self.allowed.add(coflow.held.take());
         }
+    }
+
+    /// Drops up to `most` of a coflow's unfinished flows, and counts them.
+    pub fn shed(&mut self, common: &mut Common, slot: Slot, most: usize) -> usize {
+        let flows = common.coflows.all[slot].incoming.values();
+        let handles = Vec::from_iter(flows.take(most).copied());
+        (handles.iter()).for_each(|&handle| _ = self.remove(common, handle));
+        handles.len()
     }
 
     pub fn close(&mut self, common: &mut Common, slot: Slot, ticket: Ticket) {
@@ -260,9 +267,7 @@ impl Receiver {
             flow: FlowId { batch: n, index: n },
         };
         (self.copies.extract_if(key(0)..=key(u32::MAX), |_, _| true)).for_each(drop);
-        for &handle in std::mem::take(&mut common.coflows.all[slot].incoming).values() {
-            self.remove(common, handle);
-        }
+        self.shed(common, slot, usize::MAX);
         self.reserve.close(slot);
     }
 
@@ -291,8 +296,14 @@ impl Receiver {
         }
     }
 
-    /// Wakes the flows of the reserve whose turn has come.
+    /// Wakes the flows that have been allowed room, and those of the reserve whose turn has come.
     fn call_up(&mut self, now: Nanos, common: &mut Common) {
+        while let Some(handle) = self.allowed.poll(now) {
+            if let Some(flow) = self.flows.get_mut(&handle) {
+                flow.held = false;
+                self.settle(now, common, handle);
+            }
+        }
         while let Some((party, handle)) = self.reserve.poll() {
             if !self.flows.get(&handle).is_some_and(|f| f.is_from(party.0)) {
                 self.reserve.left(party, handle);
@@ -310,7 +321,12 @@ impl Receiver {
 
     pub fn deadline(&self) -> Option<Nanos> {
         let overdue = self.outstanding.deadline(self.timeout.get());
-        let all = [overdue, self.next_grant, self.rack_opens];
+        let all = [
+            overdue,
+            self.next_grant,
+            self.rack_opens,
+            self.allowed.deadline(),
+        ];
         all.into_iter().flatten().min()
     }
 }

@@ -9,7 +9,7 @@ mod recent;
 mod spending;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
@@ -21,7 +21,8 @@ use super::hand::Hand;
 use super::handles::Handles;
 use super::progress::Side;
 use super::queue::{Key, Place, Slot};
-use super::reserve::{MOST_AT_ONCE, RESUME, Reserve};
+use super::reserve::{RESUME, Reserve};
+use super::stint::{Returning, Stint};
 use super::timing::{Pacer, RoundTrip, Timeout};
 use super::types::{Event, Outgoing};
 use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer, Report};
@@ -38,7 +39,12 @@ const SAMPLING_QUANTA: u64 = 1000;
 const LOCAL_QUANTA: u8 = 4;
 
 /// An offer that has stood this long with no credit is made again, in case the receiver forgot it.
+/// Offers are looked at together, at the multiples of this time.
 const REFRESH: Nanos = 10 * SECOND;
+
+fn refresh_after(time: Nanos) -> Nanos {
+    (time + REFRESH).next_multiple_of(REFRESH)
+}
 
 struct Flow {
     spec: Outgoing,
@@ -55,6 +61,8 @@ struct Flow {
     offered_at: Option<Nanos>,
     /// When it was last offered or granted.
     active_at: Nanos,
+    /// Its place in [`Sender::standing`].
+    refresh_at: Option<Nanos>,
     /// It was offered because its coflow starves, so its next credit is spent first.
     turn: bool,
     /// `Later` answers in a row.
@@ -101,7 +109,8 @@ struct Unanswered {
 }
 
 pub(super) struct Sender {
-    flows: SmallMap<Handle, Flow>,
+    /// Boxed, so that a table which grows has little to move.
+    flows: SmallMap<Handle, Box<Flow>>,
     pub handles: Handles,
     hand: Hand,
     /// Credit from this host itself, which needs no link.
@@ -111,7 +120,11 @@ pub(super) struct Sender {
     stalled: FxHashMap<u64, Vec<Handle>>,
     reserve: Reserve,
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
-    next_refresh: Option<Nanos>,
+    /// Flows that have been offered, by when to see whether the offer has gone stale.
+    standing: BTreeSet<(Nanos, Handle)>,
+    /// Flows whose source can be read again.
+    unstalled: Returning,
+    offering: Stint,
     pub timeout: Timeout,
     /// From an offer to another host's answer.
     round_trip: RoundTrip,
@@ -135,7 +148,9 @@ impl Sender {
             stalled: FxHashMap::default(),
             reserve: Reserve::default(),
             retries: BinaryHeap::new(),
-            next_refresh: None,
+            standing: BTreeSet::new(),
+            unstalled: Returning::default(),
+            offering: Stint::default(),
             timeout: Timeout::new(config),
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
             recent: Recent::default(),
@@ -178,7 +193,7 @@ impl Sender {
         let demand = Demand { epoch, quanta: 0 };
         self.flows.insert(
             handle,
-            Flow {
+            Box::new(Flow {
                 spec,
                 place,
                 sent,
@@ -187,18 +202,19 @@ impl Sender {
                 local: spec.to == common.host,
                 offered_at: None,
                 active_at: now,
+                refresh_at: None,
                 turn: false,
                 refusals: 0,
                 receiver: None,
                 told: None,
-            },
+            }),
         );
-        self.next_refresh.get_or_insert(now + REFRESH);
         self.park(now, common, handle);
     }
 
     fn remove(&mut self, common: &mut Common, handle: Handle) -> Option<Flow> {
-        let mut flow = self.flows.remove(&handle)?;
+        let mut flow = *self.flows.remove(&handle)?;
+        (flow.refresh_at).inspect(|&at| _ = self.standing.remove(&(at, handle)));
         self.stirred = true;
         self.reserve.left((flow.spec.to, flow.place.slot), handle);
         common
@@ -209,7 +225,7 @@ impl Sender {
         self.hand.discard(handle, 0..u64::MAX);
         self.unanswered.retain(|offer| offer.handle != handle);
         if self.flows.is_empty() {
-            (self.flows, self.retries, self.next_refresh) = Default::default();
+            (self.flows, self.retries) = Default::default();
             self.handles.retire_all();
         }
         Some(flow)
@@ -221,10 +237,16 @@ impl Sender {
         }
     }
 
+    /// Drops up to `most` of a coflow's flows, and counts them.
+    pub fn shed(&mut self, common: &mut Common, slot: Slot, most: usize) -> usize {
+        let flows = common.coflows.all[slot].outgoing.iter();
+        let flows = Vec::from_iter(flows.take(most).map(|(&flow, _)| flow));
+        (flows.iter()).for_each(|&flow| self.cancel(common, slot, flow));
+        flows.len()
+    }
+
     pub fn close(&mut self, common: &mut Common, slot: Slot) {
-        for &handle in std::mem::take(&mut common.coflows.all[slot].outgoing).values() {
-            self.remove(common, handle);
-        }
+        self.shed(common, slot, usize::MAX);
         self.reserve.close(slot);
     }
 
@@ -259,6 +281,9 @@ impl Sender {
         };
         (flow.offered_at, flow.active_at) = (Some(now), now);
         flow.turn |= turn;
+        if flow.refresh_at.is_none() {
+            (self.standing).insert((*flow.refresh_at.insert(refresh_after(now)), handle));
+        }
         flow.unsettled = common.config.quantum_bytes - common.config.burst_bytes;
         let frame = flow.offer(common);
         common.outbox.push(flow.spec.to, frame);
@@ -299,11 +324,14 @@ impl Sender {
             self.offer(now, common, (u64::MAX, 0, 0), handle, true);
             self.stirred = true;
         }
+        while let Some(handle) = self.unstalled.poll(now) {
+            self.wake(now, common, handle);
+        }
         let resumes = self.resume_at.take_if(|at| *at <= now).is_some();
         if !(std::mem::take(&mut self.stirred) || resumes) {
             return;
         }
-        for _ in 0..MOST_AT_ONCE {
+        loop {
             self.call_up(now, common);
             if self.unanswered.len() >= MOST_UNANSWERED {
                 return;
@@ -326,10 +354,12 @@ impl Sender {
             if in_sight >= common.config.quanta(common.config.margins().offer_below) + unfilled {
                 return;
             }
+            if !self.offering.take(now) {
+                self.resume_at = Some(now + RESUME);
+                return;
+            }
             self.offer(now, common, key, handle, false);
         }
-        self.call_up(now, common);
-        self.resume_at = Some(now + RESUME);
     }
 
     /// Parks the flows of the reserve whose turn has come.
@@ -450,30 +480,29 @@ impl Sender {
                 .outgoing
                 .push(handle);
         }
+        let mut stint = Stint::default();
         while let Some(&Reverse((due, handle))) = self.retries.peek()
             && due <= now
+            && stint.take(now)
         {
             self.retries.pop();
-            if self
-                .flows
-                .get(&handle)
-                .is_some_and(|flow| flow.refusals > 0)
-            {
+            if (self.flows.get(&handle)).is_some_and(|flow| flow.refusals > 0) {
                 self.withdraw(now, common, handle);
             }
         }
-        if self.next_refresh.is_some_and(|due| due <= now) {
-            self.next_refresh = Some(now + REFRESH);
-            let stale = |flow: &&Flow| flow.demand.quanta > 0 && flow.active_at + REFRESH <= now;
-            let handles: Vec<Handle> = self
-                .flows
-                .values()
-                .filter(stale)
-                .map(|flow| flow.place.handle)
-                .collect();
-            handles
-                .into_iter()
-                .for_each(|handle| self.withdraw(now, common, handle));
+        while let Some(&(due, handle)) = self.standing.first()
+            && due <= now
+            && stint.take(now)
+        {
+            self.standing.pop_first();
+            let flow = self.flows.get_mut(&handle).expect("an offered flow exists");
+            let (stands, due) = (flow.demand.quanta > 0, refresh_after(flow.active_at));
+            flow.refresh_at = (stands && due > now).then_some(due);
+            match flow.refresh_at {
+                Some(due) => _ = self.standing.insert((due, handle)),
+                None if stands => self.withdraw(now, common, handle),
+                None => {}
+            }
         }
     }
 
@@ -488,13 +517,10 @@ impl Sender {
         }
     }
 
-    pub fn set_stalled(&mut self, now: Nanos, common: &mut Common, token: u64, stalled: bool) {
-        if stalled {
-            self.stalled.entry(token).or_default();
-        } else {
-            for handle in self.stalled.remove(&token).unwrap_or_default() {
-                self.wake(now, common, handle);
-            }
+    pub fn set_stalled(&mut self, token: u64, stalled: bool) {
+        match stalled {
+            true => _ = self.stalled.entry(token).or_default(),
+            false => (self.unstalled).add(self.stalled.remove(&token).unwrap_or_default()),
         }
     }
 
@@ -506,12 +532,13 @@ impl Sender {
         self.timeout.get()
     }
 
-    pub fn deadlines(&self) -> [Option<Nanos>; 4] {
+    pub fn deadlines(&self) -> [Option<Nanos>; 5] {
         [
             self.resume_at,
             self.unanswered.iter().map(|offer| offer.due).min(),
             self.retries.peek().map(|retry| retry.0.0),
-            self.next_refresh,
+            self.standing.first().map(|first| first.0),
+            self.unstalled.deadline(),
         ]
     }
 }

@@ -92,7 +92,7 @@ impl Sender {
     /// Returns stranded credit, so that its receiver can give it to a sender that is free.
     fn hand_back(&mut self, now: Nanos, common: &mut Common) {
         while let Some((grant, kept)) = self.hand.take_stranded(&common.config) {
-            let Flow { place, spec, .. } = &self.flows[&grant.sender];
+            let Flow { place, spec, .. } = &*self.flows[&grant.sender];
             common.pass(
                 now,
                 Side::Sends,

@@ -101,10 +101,10 @@ fn a_brief_offer_that_names_no_flow_of_its_sender_is_refused() {
 fn a_refused_brief_offer_is_made_again_in_full() {
     let (mut net, _, grant) = granted();
     let (sender, token) = (&mut net.hosts[0], net.flows[0].source.token);
-    sender.set_stalled(0, token, true);
+    sender.set_stalled(token, true);
     sender.handle_frame(0, 1, Frame::Grant(grant));
     assert!(sender.poll_burst(0).is_none());
-    sender.set_stalled(0, token, false);
+    sender.set_stalled(token, false);
     let [Frame::Return(_), Frame::Reoffer(offer)] = sent(sender)[..] else {
         panic!("not a return and a brief offer")
     };

@@ -271,7 +271,7 @@ fn under_limited_multiplexing_only_so_many_heavy_coflows_share_a_link() {
 fn an_offer_that_its_receiver_forgot_is_made_again() {
     let mut net = Net::new(Policy::FifoTiers, 2, 1);
     let profile = net.start(&[0], &[1], 1000);
-    net.hosts[1].allow(0, profile.ticket, 0);
+    net.hosts[1].allow(profile.ticket, 0);
     net.run_until(SECOND);
     net.hosts[1] = Transport::new(1, net.config.clone(), 99);
     net.hosts[1].open(net.now, profile);
@@ -443,11 +443,11 @@ fn a_turn_passes_all_credit_even_its_own_flows() {
 fn flows_past_the_allowance_store_nothing_until_it_grows() {
     let mut net = Net::new(Policy::ALL[0], 4, 1);
     let ticket = net.start(&[0, 1, 2], &[3], 100_000).ticket;
-    net.hosts[3].allow(0, ticket, 150_000);
+    net.hosts[3].allow(ticket, 150_000);
     net.run_until(3 * SECOND);
     assert_eq!(net.stored.len(), 1);
     assert_eq!(net.hosts[3].offered(ticket), (3, 300_000));
-    net.hosts[3].allow(net.now, ticket, 300_000);
+    net.hosts[3].allow(ticket, 300_000);
     net.run_until(net.now + 50 * MILLISECOND);
     net.assert_each_byte_stored_once();
 }

@@ -77,9 +77,40 @@ fn many_flows_are_handed_over_a_few_at_a_time() {
     let ((mut net, piece), mut port) = (saved_and_untold(), Port::default());
     (1..=100).for_each(|index| port.send(outgoing(piece, index)));
     for (flows, done) in [(64, false), (100, true)] {
-        assert_eq!(port.exchange(0, &mut net.hosts[0], 64), done);
+        port.exchange(0, &mut net.hosts[0], 64);
+        assert_eq!(port.has_requests(), !done);
         assert_eq!(net.hosts[0].uplink(1)[0].flows, flows);
     }
+    port.send(outgoing(piece, 101));
+    port.close(piece.key.ticket);
+    assert!(!port.exchange(0, &mut net.hosts[0], 64));
+    assert_eq!(net.hosts[0].uplink(1)[0].flows, 36, "they also go so");
+    assert!(port.exchange(0, &mut net.hosts[0], 64) && !port.has_requests());
+    assert!(net.hosts[0].uplink(1).is_empty());
+}
+
+#[test]
+fn a_coflow_takes_no_offer_until_all_of_its_stored_flows_are_restored() {
+    let (mut net, mut port) = (Net::new(Policy::FifoTiers, 2, 1), Port::default());
+    net.start(&[0], &[1], 1_000);
+    let Outgoing { key, meta, .. } = net.flows[0];
+    for index in (0..100).rev() {
+        let (mut key, sums) = (key, None);
+        key.flow.index += index;
+        port.restore(StoredFlow {
+            key,
+            meta,
+            durable: meta.length,
+            sums,
+        });
+    }
+    let offer = brief::sent(&mut net.hosts[0])[0];
+    let host = &mut net.hosts[1];
+    assert!(!port.exchange(0, host, 64));
+    host.handle_frame(0, 0, offer);
+    assert!(matches!(brief::sent(host)[..], [Frame::Later { .. }]));
+    assert!(port.exchange(0, host, 64));
+    assert!(matches!(brief::sent(host)[..], [Frame::Saved { .. }]));
 }
 
 #[test]

@@ -136,13 +136,13 @@ fn a_late_offer_of_an_old_handle_does_not_park_the_flow() {
 fn a_stalled_source_gives_up_both_links_until_it_can_be_read() {
     let (mut net, stalled) = one_flow();
     net.run_until(100 * MILLISECOND);
-    net.hosts[0].set_stalled(net.now, net.flows[0].source.token, true);
+    net.hosts[0].set_stalled(net.flows[0].source.token, true);
     net.token += 1;
     let heavier = net.start(&[0], &[1], 2 * GIGABIT);
     net.run_until(3 * SECOND);
     assert!(net.finish_ms(heavier) < 100 + 2_050);
     assert!(net.hosts[1].saved(stalled.ticket).1 < GIGABIT / 9);
-    net.hosts[0].set_stalled(net.now, net.flows[0].source.token, false);
+    net.hosts[0].set_stalled(net.flows[0].source.token, false);
     net.run_until(4 * SECOND);
     net.assert_each_byte_stored_once();
 }

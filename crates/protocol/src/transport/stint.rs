@@ -1,0 +1,47 @@
+//! Spreads work on many flows over time, since the links stand still while the transport works.
+
+use super::reserve::{MOST_AT_ONCE, RESUME};
+use super::wire::Handle;
+use crate::Nanos;
+
+/// Counts the flows that are handled at one instant, however often the driver polls in it.
+#[derive(Default)]
+pub(super) struct Stint {
+    at: Nanos,
+    flows: usize,
+}
+
+impl Stint {
+    /// Whether one more may be handled.
+    pub fn take(&mut self, now: Nanos) -> bool {
+        if self.at != now {
+            *self = Self { at: now, flows: 0 };
+        }
+        self.flows += 1;
+        self.flows <= MOST_AT_ONCE
+    }
+}
+
+/// Flows that were set aside together, and return to their queue a stint at a time.
+#[derive(Default)]
+pub(super) struct Returning {
+    lots: Vec<std::vec::IntoIter<Handle>>,
+    stint: Stint,
+}
+
+impl Returning {
+    pub fn add(&mut self, lot: Vec<Handle>) {
+        self.lots.extend((!lot.is_empty()).then(|| lot.into_iter()));
+    }
+
+    pub fn poll(&mut self, now: Nanos) -> Option<Handle> {
+        let lot = self.lots.last_mut().filter(|_| self.stint.take(now))?;
+        let handle = lot.next();
+        self.lots.pop_if(|lot| lot.len() == 0);
+        handle
+    }
+
+    pub fn deadline(&self) -> Option<Nanos> {
+        self.lots.last().map(|_| self.stint.at + RESUME)
+    }
+}
