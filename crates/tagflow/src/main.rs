@@ -105,6 +105,8 @@ subcommands! {
     Versus => testbed::versus,
     /// Measure one transfer on long, lossy, shared and split links (needs root)
     Links => testbed::links,
+    /// Measure what a dead, paused or slow host costs other stages (needs root)
+    BadHost => testbed::bad_host,
     #[command(hide = true)]
     TcpHost => testbed::tcp_host,
     /// Print a seeded, uneven workload

@@ -1,5 +1,6 @@
 //! The commands that measure Tagflow and plain TCP on links that the kernel enforces.
 
+pub mod bad_host;
 pub mod links;
 pub mod tcp_host;
 pub mod versus;

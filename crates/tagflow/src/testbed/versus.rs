@@ -149,7 +149,7 @@ fn cases() -> String {
     Vec::from_iter(values.map(|value| value.get_name().to_owned())).join(", ")
 }
 
-fn load(file: &Path) -> Result<Workload> {
+pub fn load(file: &Path) -> Result<Workload> {
     let loaded = Workload::load(file);
     match file.exists() {
         true => Ok(loaded?),

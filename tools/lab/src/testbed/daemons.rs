@@ -1,5 +1,7 @@
 //! Tagflow on a testbed, set up as an operator would and called as a client would.
 
+mod watching;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -15,6 +17,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use toml::Table;
 
+pub use self::watching::Watched;
 use super::group::Group;
 use super::machine::{deny_realtime, hurry};
 use super::{Flow, Network, PATIENCE, Scratch, Site, Stage, Subject, System, join, sleep_until};
@@ -36,7 +39,8 @@ pub struct Daemons {
     source: String,
     pool: Pool,
     unchecked: Mutex<Vec<(CoflowId, Vec<Flow>)>>,
-    _files: [Scratch; 2],
+    _homes: Scratch,
+    data: Scratch,
 }
 
 impl Daemons {
@@ -97,7 +101,8 @@ impl Daemons {
             source: source.path().display().to_string(),
             pool: source.pool,
             unchecked: Mutex::default(),
-            _files: [homes, data],
+            _homes: homes,
+            data,
         };
         daemons.greet(hosts)?;
         Ok(daemons)
@@ -162,11 +167,24 @@ impl Daemons {
     }
 
     async fn read_back(&self, stages: Vec<(CoflowId, Vec<Flow>)>) -> Result<()> {
+        self.read_flows(&stages, None).await?;
+        let clients: Vec<_> = self.sockets.iter().map(Client::unix).collect();
+        for (id, flows) in stages {
+            clients[usize::from(flows[0].from)].release(id).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_flows(
+        &self,
+        stages: &[(CoflowId, Vec<Flow>)],
+        dead: Option<HostId>,
+    ) -> Result<()> {
         // A connection belongs to the runtime that opened it.
         let clients: Vec<_> = self.sockets.iter().map(Client::unix).collect();
         let (mut reads, permits) = (JoinSet::new(), Arc::new(Semaphore::new(CHECKS_AT_ONCE)));
-        for (id, flows) in &stages {
-            for (index, &flow) in (0..).zip(flows) {
+        for (id, flows) in stages {
+            for (index, &flow) in (0..).zip(flows).filter(|(_, flow)| Some(flow.to) != dead) {
                 let client = clients[usize::from(flow.to)].clone();
                 let read = check_flow(client, *id, index, flow, self.pool);
                 let permit = Arc::clone(&permits).acquire_owned().await?;
@@ -177,11 +195,7 @@ impl Daemons {
                 });
             }
         }
-        reads.join_all().await.into_iter().collect::<Result<()>>()?;
-        for (id, flows) in stages {
-            clients[usize::from(flows[0].from)].release(id).await?;
-        }
-        Ok(())
+        reads.join_all().await.into_iter().collect()
     }
 }
 

@@ -25,6 +25,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tagflow_api::HostId;
 
+pub(crate) use daemons::{Daemons, Watched};
 pub use namespace::check_machine;
 pub(crate) use network::{Links, Network};
 pub use network::{STANDARD_MTU, STANDARD_QUEUE_MS};
@@ -110,6 +111,10 @@ impl Stage {
             arrival: Duration::ZERO,
             flows,
         }
+    }
+
+    pub fn has(&self, host: HostId) -> bool {
+        (self.flows.iter()).any(|flow| [flow.from, flow.to].contains(&host))
     }
 
     pub fn bytes(&self) -> u64 {

@@ -1,6 +1,7 @@
 //! One workload on plain TCP and on Tagflow, over the same kernel-enforced links, and in the fluid
 //! model.
 
+pub mod bystanders;
 mod cases;
 mod outage;
 mod plan;

@@ -31,30 +31,34 @@ pub struct Outage {
     during: Range<Duration>,
 }
 
+/// The host with the median bytes.
+pub fn median_host(hosts: HostId, stages: &[Stage]) -> HostId {
+    let mut bytes: Vec<_> = (0..hosts).map(|host| (0, host)).collect();
+    for flow in stages.iter().flat_map(|stage| &stage.flows) {
+        for host in [flow.from, flow.to] {
+            bytes[usize::from(host)].0 += flow.length;
+        }
+    }
+    bytes.sort();
+    bytes[bytes.len() / 2].1
+}
+
 impl Outage {
     /// It hits the host with the median bytes, for the middle half of the arrivals.
     pub fn plan(fault: Fault, hosts: HostId, stages: &[Stage]) -> Self {
-        let mut bytes: Vec<_> = (0..hosts).map(|host| (0, host)).collect();
-        for flow in stages.iter().flat_map(|stage| &stage.flows) {
-            for host in [flow.from, flow.to] {
-                bytes[usize::from(host)].0 += flow.length;
-            }
-        }
-        bytes.sort();
         let quarter = stages
             .last()
             .map_or(Duration::ZERO, |last| last.arrival / 4);
         Self {
             fault,
-            host: bytes[bytes.len() / 2].1,
+            host: median_host(hosts, stages),
             during: quarter..quarter + LONGEST.min(2 * quarter),
         }
     }
 
     /// Whether a stage that arrives during the fault has a flow of its host.
     pub fn involves(&self, stage: &Stage) -> Option<bool> {
-        let has_host = (stage.flows.iter()).any(|flow| [flow.from, flow.to].contains(&self.host));
-        self.during.contains(&stage.arrival).then_some(has_host)
+        (self.during.contains(&stage.arrival)).then(|| stage.has(self.host))
     }
 
     pub fn in_the_model(&self) -> Slump {
