@@ -1,4 +1,4 @@
-//! `tagflow versus` and `tagflow links`, at sizes that show only that they work. Without root, or
+//! `tagflow versus`, `links` and `bad-host`, at sizes that show only that they work. Without root, or
 //! without network namespaces, only their refusal is tested.
 
 use std::fs;
@@ -59,6 +59,17 @@ fn both_systems_run_the_workload_beside_other_traffic() {
     let gain = figure("cubic", "mean_ms") / figure("tagflow", "mean_ms");
     assert!((figure("ratios", "mean") - gain).abs() < 1e-9);
     assert_eq!(report["ratios"]["worst"], run["ratios"]);
+}
+
+#[test]
+fn stages_go_on_without_a_killed_host_and_no_saved_byte_moves_again() {
+    if !can_run() {
+        return;
+    }
+    let report = report("bad-host laptop --scale 0.05 --faults kill --spare --source-root .");
+    let killed = &report["trials"][0]["rows"][1];
+    assert!(killed["told"].as_u64() > Some(0), "{killed}");
+    assert_eq!(killed["bytes_saved_again"], 0);
 }
 
 /// Only lower bounds on times, which a slow machine cannot break.
