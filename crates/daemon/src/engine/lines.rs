@@ -320,4 +320,25 @@ mod tests {
         // It takes a quarter of a second to tell.
         assert!(served[1] >= 740, "{served:?}");
     }
+
+    #[test]
+    fn a_quick_disk_that_has_been_idle_does_not_count_as_stalled() {
+        let (mut lines, later) = (Lines::new(2, BURST), 100 * BURST);
+        lines.push(0, Obstacle::Disk(0), (1, 1), ());
+        let (task, ()) = lines.take(0).unwrap();
+        lines.finish(BURST, task);
+        (0..3).for_each(|_| lines.push(later, Obstacle::Disk(0), (1, 1), ()));
+        assert!(lines.full_until() > later && lines.orders.is_empty());
+    }
+
+    #[test]
+    fn a_source_whose_one_read_hangs_is_paused_once() {
+        let mut lines = Lines::new(2, BURST);
+        lines.push(0, Obstacle::Disk(0), (1, 7), ());
+        lines.take(0).unwrap();
+        for now in [SECOND, 2 * SECOND] {
+            lines.look(now);
+        }
+        assert_eq!(lines.orders, [(7, true)]);
+    }
 }

@@ -294,4 +294,12 @@ mod tests {
         let taken = [overdue - 1, overdue, overdue].map(|now| rota.take_abandoned(now));
         assert_eq!(taken, [None, Some("held"), None]);
     }
+
+    #[test]
+    fn while_work_keeps_coming_the_stand_in_naps_and_is_not_woken_by_each_datagram() {
+        let (mut rota, _) = quiet(false);
+        rota.outlook.timer = Some(9_000);
+        assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(9_000));
+        assert_eq!(rota.sleep(1, 2_100, false), Sleep::Nap(2_100 + PATIENCE));
+    }
 }

@@ -77,3 +77,19 @@ pub fn describe(peer: HostId, cause: Refusal, own: Versions) -> String {
         ),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lasting_failures_are_logged_but_only_so_often() {
+        let mut refusals = Refusals::default();
+        let logs = |&second: &Nanos| {
+            let before = refusals.next_log;
+            refusals.note(second * SECOND, 1, Refusal::Keys, Versions::OWN);
+            refusals.next_log != before
+        };
+        assert_eq!(Vec::from_iter((0..25).filter(logs)), [3, 13, 23]);
+    }
+}

@@ -395,3 +395,43 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_congestion_mark_counts_only_beside_authentic_data_of_its_host() {
+    let mut batch = Inbound::new(1 << 16);
+    batch.mark(0, 100);
+    assert_eq!(batch.marked, []);
+
+    let mut pair = Pair::new(1_000);
+    pair.burst(0, 5);
+    let session = pair.hosts[0].keyring().sealing(pair.now, 1).unwrap();
+    let sealed = session.seal_data(
+        data_header(105),
+        5,
+        &[7; 100],
+        DATAGRAM_BYTES,
+        &mut batch.plain,
+    );
+    let length = sealed.unwrap().0.len();
+    (pair.hosts[1].keyring()).open(std::iter::once(0..length), &mut batch, |_, _| {});
+    batch.mark(0, 100);
+    batch.mark(2, 100);
+    assert_eq!(batch.marked, [(0, 100)]);
+}
+
+#[test]
+fn an_overlong_greeting_is_dropped_before_it_is_copied_or_computed_on() {
+    let mut pair = Pair::new(1_000);
+    pair.queue(0, b"text");
+    let (_, hello) = pair.hosts[0].poll().unwrap();
+    for (length, is_taken) in [
+        (hello.len(), true),
+        (handshake::MAX_MESSAGE_BYTES + 1, false),
+    ] {
+        let mut batch = Inbound::new(1 << 16);
+        batch.plain[..hello.len()].copy_from_slice(&hello);
+        (pair.hosts[1].keyring()).open(std::iter::once(0..length), &mut batch, |_, _| {});
+        let is_greeting = |item: &Item| matches!(item, Item::Signal(Signal::Handshake(..)));
+        assert_eq!(batch.items.iter().any(is_greeting), is_taken);
+    }
+}

@@ -73,3 +73,20 @@ impl Reserve {
         self.vacant.retain(|party| party.1 != slot);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scout_that_is_set_aside_again_keeps_the_others_waiting() {
+        let (mut reserve, party) = (Reserve::default(), (1, 0));
+        let (scout, other) = (1, 2);
+        assert!(reserve.set_aside(party, 0, scout) && !reserve.set_aside(party, 0, other));
+        reserve.left(party, scout);
+        assert!(reserve.set_aside(party, 0, scout));
+        assert_eq!(reserve.poll(), None);
+        reserve.left(party, scout);
+        assert_eq!(reserve.poll(), Some((party, other)));
+    }
+}
