@@ -75,7 +75,8 @@ impl Sizing {
 }
 
 pub fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> transport::Config {
-    let mut config = transport::Config::new(link.policy, link.bytes_per_s(), link.datagram_bytes);
+    let datagram_bytes = Sockets::datagram_bytes(link.datagram_bytes);
+    let mut config = transport::Config::new(link.policy, link.bytes_per_s(), datagram_bytes);
     config.as_next_version = link.as_next_version;
     config.receive_buffer_bytes = sockets.data_buffer_bytes() as u64;
     // A buffer that held a single grant would leave the link idle for every round trip.

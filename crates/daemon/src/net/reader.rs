@@ -8,6 +8,7 @@ use tagflow_protocol::Nanos;
 
 use super::Sockets;
 use super::count::Count;
+use super::socket::LINE_BYTES;
 use crate::seal::{Inbound, Keyring};
 use crate::tuning;
 
@@ -32,7 +33,7 @@ impl Reader {
         Self {
             sockets: sockets.clone(),
             keyring: keyring.clone(),
-            batch: Inbound::new(BATCH_BYTES + BUFFERS * BUFFER_BYTES),
+            batch: Inbound::new(BATCH_BYTES + LINE_BYTES + BUFFERS * BUFFER_BYTES),
         }
     }
 
@@ -49,7 +50,9 @@ impl Reader {
     }
 
     fn receive(&mut self, socket: usize) -> usize {
-        let (start, mut meta) = (self.batch.bytes(), [RecvMeta::default(); BUFFERS]);
+        let used = self.batch.bytes();
+        let start = used + self.batch.plain[used..].as_ptr().align_offset(LINE_BYTES);
+        let mut meta = [RecvMeta::default(); BUFFERS];
         let mut chunks = self.batch.plain[start..].chunks_mut(BUFFER_BYTES);
         let mut buffers: [_; BUFFERS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));

@@ -1,5 +1,6 @@
 //! Reads one burst from its source, seals it and sends it.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -8,11 +9,14 @@ use tagflow_protocol::io::Burst;
 use tagflow_protocol::request::Error;
 
 use super::count::Count;
-use super::socket::{SEND_BYTES, Unsent};
+use super::socket::{LINE_BYTES, SEND_BYTES, Unsent};
 use super::{Route, Sockets};
 use crate::seal::DATA_OVERHEAD;
 use crate::source::{Cursor, Opened, Roots, Wait};
 use crate::tuning;
+
+/// Sends that follow each other closely wake their receiver once (`journal/workers.md`).
+const SENDS_PER_LOAD: usize = 2;
 
 pub struct Job {
     pub burst: Burst,
@@ -71,7 +75,7 @@ impl Shipper {
             cursor: Cursor::new(roots.clone(), wait),
             plain: Vec::new(),
             read: 0,
-            sealed: vec![0; SEND_BYTES].into(),
+            sealed: vec![0; SENDS_PER_LOAD * SEND_BYTES + LINE_BYTES].into(),
         }
     }
 
@@ -99,7 +103,7 @@ impl Shipper {
         &self.plain[..self.read]
     }
 
-    /// Reads and seals about what one call sends at a time, so that each step finds it in the cache.
+    /// Reads and seals a load at a time, so that each step finds it in the cache.
     fn send(
         &mut self,
         job: &Job,
@@ -107,38 +111,43 @@ impl Shipper {
         progress: &Progress,
         counted: &mut Count,
     ) -> Result<(), Shipped> {
-        let (mut header, length) = (job.burst.header, job.burst.length as usize);
-        let size = job.burst.shape.datagram_bytes as usize;
+        let (length, size) = (
+            job.burst.length as usize,
+            job.burst.shape.datagram_bytes as usize,
+        );
         let per_call = match job.burst.shape.batched {
             true => self.sockets.batch_datagrams(size),
             false => 1,
         };
-        let per_read = SEND_BYTES / size * (size - DATA_OVERHEAD);
-        let (mut sent, mut unsent) = (0, 0..0);
-        while sent < length && !progress.taken_over.load(Relaxed) {
-            if unsent.is_empty() {
-                unsent = 0..(length - sent).min(per_read - header.news_bytes());
-                self.read(job, sent, unsent.len())?;
-            }
-            let (rest, out) = (
-                &self.plain[unsent.clone()],
-                &mut self.sealed[..per_call * size],
-            );
+        let per_load = SENDS_PER_LOAD * (SEND_BYTES / size) * (size - DATA_OVERHEAD);
+        let (mut header, mut sent) = (job.burst.header, 0);
+        while sent < length {
+            let mut news = header.news_bytes();
+            self.read(job, sent, (length - sent).min(per_load - news))?;
+            let skipped = self.sealed.as_ptr().align_offset(LINE_BYTES);
+            let (plain, out) = (&self.plain[..self.read], &mut self.sealed[skipped..]);
             // A key that is worn out loses the burst.
-            let Some((batch, flow_bytes)) =
-                (route.session).seal_data(header, route.stripe, rest, size, out)
+            let Some((load, _)) = (route.session).seal_data(header, route.stripe, plain, size, out)
             else {
                 break;
             };
-            match self.sockets.send_data(route, batch, size, self.wait) {
-                Ok(()) => counted.data(batch.len().div_ceil(size), batch.len(), flow_bytes),
-                // The protocol finds a smaller size, as it does where a switch drops them.
-                Err(Unsent::TooLarge) => break,
-                Err(Unsent::NoRoom) => return Err(Shipped::NotReady),
+            for batch in load.chunks(per_call * size) {
+                if progress.taken_over.load(Relaxed) {
+                    return Ok(());
+                }
+                match self.sockets.send_data(route, batch, size, self.wait) {
+                    Ok(()) => {}
+                    // The protocol finds a smaller size, as it does where a switch drops them.
+                    Err(Unsent::TooLarge) => return Ok(()),
+                    Err(Unsent::NoRoom) => return Err(Shipped::NotReady),
+                }
+                let datagrams = batch.len().div_ceil(size);
+                let flow_bytes = batch.len() - datagrams * DATA_OVERHEAD - take(&mut news);
+                counted.data(datagrams, batch.len(), flow_bytes);
+                sent += flow_bytes;
+                progress.sent.store(sent as u32, Relaxed);
             }
-            (sent, unsent.start) = (sent + flow_bytes, unsent.start + flow_bytes);
-            progress.sent.store(sent as u32, Relaxed);
-            header = header.after(flow_bytes);
+            header = header.after(plain.len());
         }
         Ok(())
     }

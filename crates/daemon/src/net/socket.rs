@@ -24,6 +24,9 @@ use crate::source::Wait;
 
 /// The most that one send may carry: an IP packet, less its headers.
 pub const SEND_BYTES: usize = 65_000;
+/// The kernel copies faster between places that are alike within their cache lines, so buffers and
+/// datagrams keep to multiples of this (`journal/workers.md`).
+pub const LINE_BYTES: usize = 64;
 /// How long a thread waits for room in the send buffer before it gives up a batch as lost.
 const SEND_PATIENCE: Timespec = Timespec {
     tv_sec: 0,
@@ -187,6 +190,12 @@ impl Sockets {
     /// and checksum, the preamble and the gap.
     pub fn framing_bytes(address: SocketAddr) -> u32 {
         8 + if address.is_ipv4() { 20 } else { 40 } + 38
+    }
+
+    /// The size for datagrams of at most `most` bytes: whole cache lines, if that costs under 1%.
+    pub fn datagram_bytes(most: u32) -> u32 {
+        let over = most % LINE_BYTES as u32;
+        if over < most / 100 { most - over } else { most }
     }
 
     /// What one socket can hold.
