@@ -1,5 +1,7 @@
 //! Spreads work on many flows over time, since the links stand still while the transport works.
 
+use std::collections::VecDeque;
+
 use super::reserve::{MOST_AT_ONCE, RESUME};
 use super::wire::Handle;
 use crate::Nanos;
@@ -22,22 +24,29 @@ impl Stint {
     }
 }
 
-/// Flows that were set aside together, and return to their queue a stint at a time.
+/// Flows that were set aside, and return to their queue a stint at a time.
 #[derive(Default)]
 pub(super) struct Returning {
-    lots: Vec<std::vec::IntoIter<Handle>>,
+    lots: Vec<VecDeque<Handle>>,
     stint: Stint,
 }
 
 impl Returning {
     pub fn add(&mut self, lot: Vec<Handle>) {
-        self.lots.extend((!lot.is_empty()).then(|| lot.into_iter()));
+        self.lots.extend((!lot.is_empty()).then(|| lot.into()));
+    }
+
+    pub fn push(&mut self, handle: Handle) {
+        match self.lots.last_mut() {
+            Some(lot) => lot.push_back(handle),
+            None => self.add(vec![handle]),
+        }
     }
 
     pub fn poll(&mut self, now: Nanos) -> Option<Handle> {
         let lot = self.lots.last_mut().filter(|_| self.stint.take(now))?;
-        let handle = lot.next();
-        self.lots.pop_if(|lot| lot.len() == 0);
+        let handle = lot.pop_front();
+        self.lots.pop_if(|lot| lot.is_empty());
         handle
     }
 

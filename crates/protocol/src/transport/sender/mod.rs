@@ -1,26 +1,29 @@
 //! The sending side: offers flows in rank order while the uplink has room. [`spending`] has what
 //! becomes of their credit.
 //!
-//! A flow is *parked* in the uplink's queue, or *offered*, or asleep. Whichever end has it waiting
+//! A flow waits in one of the [`lines`], or is *parked* in the uplink's queue, or *offered*, or asleep. Whichever end has it waiting
 //! watches it for starvation. The receiver grants lost bytes again, so nothing here waits for an
 //! acknowledgement of data.
 
+mod lines;
 mod recent;
 mod spending;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::mem::take;
 
 use rustc_hash::FxHashMap;
 
+use self::lines::{Lines, MOST_FORWARD, Position};
 use self::recent::Recent;
 use super::coflows::unlist;
 use super::common::Common;
-use super::config::{Config, PATIENCE};
+use super::config::{Config, PATIENCE, Policy};
 use super::hand::Hand;
 use super::handles::Handles;
 use super::progress::Side;
-use super::queue::{Key, Place, Slot};
+use super::queue::{Key, Pending, Place, Slot};
 use super::reserve::{RESUME, Reserve};
 use super::stint::{Returning, Stint};
 use super::timing::{Pacer, RoundTrip, Timeout};
@@ -34,6 +37,9 @@ const MOST_UNANSWERED: usize = 64;
 
 /// The span in which the least round trip of an offer is taken. Offers are few.
 const SAMPLING_QUANTA: u64 = 1000;
+
+/// The pause before a refused offer is made again doubles so many times.
+const MOST_DOUBLINGS: u8 = 8;
 
 /// The demand of a flow within one host, which only has to keep a thread busy.
 const LOCAL_QUANTA: u8 = 4;
@@ -49,6 +55,7 @@ fn refresh_after(time: Nanos) -> Nanos {
 struct Flow {
     spec: Outgoing,
     place: Place,
+    position: Position,
     /// The end of the furthest bytes sent, or skipped because the receiver had them.
     sent: u64,
     /// No grants while it is parked or asleep.
@@ -112,6 +119,7 @@ pub(super) struct Sender {
     /// Boxed, so that a table which grows has little to move.
     flows: SmallMap<Handle, Box<Flow>>,
     pub handles: Handles,
+    lines: Lines,
     hand: Hand,
     /// Credit from this host itself, which needs no link.
     local: VecDeque<Grant>,
@@ -122,8 +130,8 @@ pub(super) struct Sender {
     retries: BinaryHeap<Reverse<(Nanos, Handle)>>,
     /// Flows that have been offered, by when to see whether the offer has gone stale.
     standing: BTreeSet<(Nanos, Handle)>,
-    /// Flows whose source can be read again.
-    unstalled: Returning,
+    /// Flows whose source can be read again, or that have come forward in their line.
+    returning: Returning,
     offering: Stint,
     pub timeout: Timeout,
     /// From an offer to another host's answer.
@@ -142,6 +150,7 @@ impl Sender {
         Self {
             flows: SmallMap::default(),
             handles,
+            lines: Lines::default(),
             hand: Hand::default(),
             local: VecDeque::new(),
             unanswered: Vec::new(),
@@ -149,7 +158,7 @@ impl Sender {
             reserve: Reserve::default(),
             retries: BinaryHeap::new(),
             standing: BTreeSet::new(),
-            unstalled: Returning::default(),
+            returning: Returning::default(),
             offering: Stint::default(),
             timeout: Timeout::new(config),
             round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
@@ -191,11 +200,20 @@ impl Sender {
             .place(slot, handle, spec.key.flow, spec.meta.length - sent);
         common.coflows.uplink.join(&place, spec.meta.length - sent);
         let demand = Demand { epoch, quanta: 0 };
+        // Under `fair` each flow has its own share of the link, so none may wait for another.
+        let has_line = common.config.policy != Policy::Fair
+            && common.coflows.all[slot].outgoing.len() > MOST_FORWARD;
+        let position = has_line.then(|| {
+            let key =
+                (common.coflows.uplink).key(&place, sent, spec.meta.length, Pending::default());
+            self.lines.join((spec.to, slot), key.2, handle)
+        });
         self.flows.insert(
             handle,
             Box::new(Flow {
                 spec,
                 place,
+                position: position.unwrap_or_default(),
                 sent,
                 demand,
                 unsettled: 0,
@@ -209,10 +227,25 @@ impl Sender {
                 told: None,
             }),
         );
-        self.park(now, common, handle);
+        if !matches!(position, Some(Position::Behind(_))) {
+            self.park(now, common, handle);
+        }
+    }
+
+    /// Gives a flow's position to the next in its line.
+    fn step_aside(&mut self, handle: Handle) {
+        if let Some(flow) = self.flows.get_mut(&handle)
+            && let (party, position) = ((flow.spec.to, flow.place.slot), take(&mut flow.position))
+            && let Some(next) = self.lines.leave(party, position, handle)
+        {
+            let flow = self.flows.get_mut(&next).expect("a flow in a line exists");
+            flow.position = Position::Forward;
+            self.returning.push(next);
+        }
     }
 
     fn remove(&mut self, common: &mut Common, handle: Handle) -> Option<Flow> {
+        self.step_aside(handle);
         let mut flow = *self.flows.remove(&handle)?;
         (flow.refresh_at).inspect(|&at| _ = self.standing.remove(&(at, handle)));
         self.stirred = true;
@@ -273,7 +306,8 @@ impl Sender {
         }
         self.reserve.left(party, handle);
         if let Some(set_aside) = self.stalled.get_mut(&flow.spec.source.token) {
-            return set_aside.push(handle);
+            set_aside.push(handle);
+            return self.step_aside(handle);
         }
         flow.demand = Demand {
             epoch: flow.demand.epoch.wrapping_add(1),
@@ -324,11 +358,11 @@ impl Sender {
             self.offer(now, common, (u64::MAX, 0, 0), handle, true);
             self.stirred = true;
         }
-        while let Some(handle) = self.unstalled.poll(now) {
+        while let Some(handle) = self.returning.poll(now) {
             self.wake(now, common, handle);
         }
         let resumes = self.resume_at.take_if(|at| *at <= now).is_some();
-        if !(std::mem::take(&mut self.stirred) || resumes) {
+        if !(take(&mut self.stirred) || resumes) {
             return;
         }
         loop {
@@ -413,6 +447,10 @@ impl Sender {
                 common.coflows.uplink.served(now, flow.place.slot, 0);
             }
             (common.coflows).hear(now, &mut flow.place, from, Side::Receives, report);
+            // An empty flow now only awaits its sync.
+            if flow.spec.meta.length == 0 {
+                self.step_aside(handle);
+            }
         }
     }
 
@@ -422,9 +460,13 @@ impl Sender {
             return;
         };
         if flow.demand.epoch == epoch && flow.demand.quanta > 0 {
-            let due = now + (timeout << flow.refusals.min(8)).min(2 * PATIENCE);
+            let due = now + (timeout << flow.refusals.min(MOST_DOUBLINGS)).min(2 * PATIENCE);
             flow.receiver = None;
             flow.refusals = flow.refusals.saturating_add(1);
+            // The receiver may be turning away this flow alone.
+            if flow.refusals > MOST_DOUBLINGS {
+                self.step_aside(handle);
+            }
             self.retries.push(Reverse((due, handle)));
         }
     }
@@ -520,7 +562,7 @@ impl Sender {
     pub fn set_stalled(&mut self, token: u64, stalled: bool) {
         match stalled {
             true => _ = self.stalled.entry(token).or_default(),
-            false => (self.unstalled).add(self.stalled.remove(&token).unwrap_or_default()),
+            false => (self.returning).add(self.stalled.remove(&token).unwrap_or_default()),
         }
     }
 
@@ -538,7 +580,7 @@ impl Sender {
             self.unanswered.iter().map(|offer| offer.due).min(),
             self.retries.peek().map(|retry| retry.0.0),
             self.standing.first().map(|first| first.0),
-            self.unstalled.deadline(),
+            self.returning.deadline(),
         ]
     }
 }

@@ -187,6 +187,10 @@ impl Sender {
             .coflows
             .advance(&mut flow.place, Side::Sends, to, new_bytes);
         common.counters.bytes_sent += u64::from(grant.length);
+        let (slot, is_last) = (flow.place.slot, grant.end() == flow.spec.meta.length);
+        if is_last {
+            self.step_aside(grant.sender);
+        }
         Burst {
             to,
             header: DataHeader::new(grant.receiver, grant.offset),
@@ -195,7 +199,7 @@ impl Sender {
             length: grant.length,
             shape: Shape::at(&common.config, 0),
             rank: match common.config.policy {
-                Policy::FifoTiers if !grant.turn => common.coflows.uplink.rank_of(flow.place.slot),
+                Policy::FifoTiers if !grant.turn => common.coflows.uplink.rank_of(slot),
                 _ => 0,
             },
         }

@@ -228,3 +228,20 @@ fn the_senders_of_a_mesh_start_on_different_receivers() {
     let firsts = BTreeSet::from_iter(net.hosts.iter_mut().filter_map(first_offer));
     assert!(firsts.len() >= 8, "{firsts:?}");
 }
+
+#[test]
+fn a_long_line_to_a_busy_receiver_is_not_all_offered_before_other_work() {
+    let mut net = Net::new(Policy::FifoTiers, 4, 1);
+    net.basis.priority = 1;
+    let urgent = net.start(&[3], &[1], RATE / 4);
+    net.basis.priority = 0;
+    let many = net.start(&[0], &[1; 5_000], 1_000);
+    net.basis.priority = -1;
+    let other = net.start(&[0], &[2], RATE / 10);
+    net.run_until(200 * MILLISECOND);
+    let queued = net.hosts[1].downlink(2)[1];
+    assert!(queued.ticket == many.ticket && queued.flows <= 512);
+    net.run_until(2_000 * MILLISECOND);
+    assert!(net.finish_ms(other) < 120);
+    assert!(net.finish_ms(many) < net.finish_ms(urgent) + 700);
+}
