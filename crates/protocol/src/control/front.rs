@@ -381,6 +381,10 @@ impl Control {
             again: call.hops > 1,
             caller: call.caller.clone(),
             op: call.op.clone(),
+            waits_until: match call.origin {
+                Origin::Waiter(_, until) => until,
+                _ => 0,
+            },
         };
         self.cx.send(target, Message::Ask(call.id, ask));
     }

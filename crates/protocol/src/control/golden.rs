@@ -65,6 +65,7 @@ fn calls() -> [(&'static str, String); 4] {
             label: "job".into(),
         },
         op: Op::Seal,
+        waits_until: 0,
     };
     let avoid = Some(BALLOT);
     let asks = [Route::Steward, Route::Keeper { avoid }].map(|r| Message::Ask(ID, ask(r)));

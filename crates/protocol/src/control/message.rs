@@ -120,6 +120,9 @@ pub struct Ask {
     pub again: bool,
     pub caller: Caller,
     pub op: Op,
+    /// Until then its client wants no answer but a verdict. Only the front's own host is told.
+    #[serde(skip)]
+    pub waits_until: Nanos,
 }
 
 /// What the asked host should do if it is not the coflow's steward.

@@ -49,3 +49,31 @@ fn a_wide_shuffle_is_admitted_in_a_few_bytes_a_flow() {
     let sent = cluster.hosts[&0].stats().bytes_sent - before;
     assert!(sent < 6 * 100 * 100, "{sent} bytes");
 }
+
+#[test]
+fn a_short_stage_whose_client_waits_takes_one_write_and_no_other_call_waits_for_that() {
+    let start = |cluster: &mut Cluster, wait_ms, late| {
+        let mut batch = shuffle(&[1], &[2]);
+        if late {
+            batch.groups[0].senders[0].late = true;
+            cluster.files.insert("data-1".into(), None);
+        }
+        let (id, first) = (cluster.id(), Box::new(whole(batch)));
+        (id, cluster.start(0, id, Call::ThenWait { first, wait_ms }))
+    };
+    let sent = |wait_ms| {
+        let mut cluster = Cluster::new(20);
+        let (id, request) = start(&mut cluster, wait_ms, false);
+        cluster.finish(request);
+        assert!(cluster.ok(0, id, Call::Wait).verdict.is_some());
+        cluster.hosts[&0].stats().bytes_sent
+    };
+    assert!(sent(1_000) + 5 * 100 < sent(0));
+
+    let mut cluster = Cluster::new(20);
+    let (id, _) = start(&mut cluster, 1_000, true);
+    cluster.sleep(4 * HOP + 2 * SYNC);
+    let asked = cluster.now;
+    cluster.ok(0, id, Call::Seal);
+    assert!(cluster.now - asked <= 2 * HOP + SYNC);
+}

@@ -229,11 +229,18 @@ impl<'a> Job<'a> {
             bottleneck_bytes: total_bytes / 2,
         };
         match ask {
-            Ask::Submit => Call::Submit {
-                whole: self.whole.then(|| batch(0)),
-                estimate: (!self.whole && self.stage.declared).then_some(estimate),
-                lease_ms: None,
-            },
+            Ask::Submit => {
+                let first = Box::new(Call::Submit {
+                    whole: self.whole.then(|| batch(0)),
+                    estimate: (!self.whole && self.stage.declared).then_some(estimate),
+                    lease_ms: None,
+                });
+                // Some wait a little, so that their verdict may share the admission's write.
+                match self.whole && self.senders.len().is_multiple_of(2) {
+                    true => Call::ThenWait { first, wait_ms: 50 },
+                    false => *first,
+                }
+            }
             Ask::Add(part) => Call::Add {
                 number: self.batches[part].number,
                 batch: batch(part),

@@ -16,6 +16,10 @@ use crate::control::sizes;
 use crate::request::{Code, Error, Verdict};
 use crate::transport::Basis;
 
+/// A client that waits for the verdict has its admission written after at most this fraction of the
+/// link's patience, which is 20 ms as a rule: `journal/short-stages.md`.
+const QUIET_DIVISOR: u64 = 50;
+
 /// A coflow whose bytes may be moving, but that no keeper has been told of.
 pub struct Draft {
     asked: Asked,
@@ -23,6 +27,8 @@ pub struct Draft {
     pub log: Log,
     /// Members that have not answered by then cannot hold up admission.
     pub until: Nanos,
+    /// Until then its caller can do without word of the admission.
+    quiet_until: Nanos,
 }
 
 impl Steward {
@@ -55,7 +61,9 @@ impl Steward {
         }
         self.crew = Some(crew);
         let until = cx.now() + cx.link().patience();
+        let quiet_until = (cx.now() + cx.link().patience() / QUIET_DIVISOR).min(ask.waits_until);
         self.draft = Some(Box::new(Draft {
+            quiet_until,
             asked,
             record,
             log,
@@ -112,8 +120,17 @@ impl Steward {
             self.term.log = draft.log;
             self.term.value = Some(Arc::new(draft.record));
             self.take_charge(cx);
-            self.hold(cx, from, call, Hold::Status);
+            let until = draft.quiet_until;
+            self.hold(cx, from, call, Hold::Admission { until });
         }
+    }
+
+    /// Whether the admission's write can wait, so that a short stage takes one write and not two.
+    /// To the keepers that is only a slow message. Any other call, and any verdict, ends the wait.
+    pub(super) fn awaits_quick_verdict(&self, cx: &Context) -> bool {
+        let may_complete = |record: &Arc<Record>| record.sealed && record.verdict.is_none();
+        matches!(&self.held[..], [only] if only.can_wait(cx.now()))
+            && self.term.value.as_ref().is_some_and(may_complete)
     }
 
     /// Releases an ID that is not admitted, so that a submission which is still on its way cannot

@@ -29,6 +29,10 @@ pub struct Held {
 pub enum Hold {
     Error(Error),
     Status,
+    /// The same for a submission, whose write may wait until then for a verdict to share it.
+    Admission {
+        until: Nanos,
+    },
     /// For members to say how far they are.
     Progress {
         until: Nanos,
@@ -61,6 +65,10 @@ impl Held {
         matches!(self.hold, Hold::Verdict { watch: Some(_), .. })
     }
 
+    pub fn can_wait(&self, now: Nanos) -> bool {
+        matches!(self.hold, Hold::Admission { until } if now < until)
+    }
+
     pub fn awaits_checks(&self) -> bool {
         matches!(self.hold, Hold::Added { .. })
     }
@@ -77,6 +85,7 @@ impl Held {
             Hold::Progress { until } | Hold::Added { until, .. } | Hold::Verdict { until, .. } => {
                 (self.write <= chosen).then_some(until)
             }
+            Hold::Admission { until } => Some(until),
             Hold::Inventory(Some(ref round)) => Some(round.until),
             _ => None,
         }

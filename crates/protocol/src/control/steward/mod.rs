@@ -282,7 +282,9 @@ impl Steward {
         if self.end.is_none() && self.term.is_prepared() {
             self.direct_crew(cx);
             self.judge(cx);
-            self.term.flush(cx);
+            if !self.awaits_quick_verdict(cx) {
+                self.term.flush(cx);
+            }
             self.conclude(cx);
         }
         if self.end.is_none() {
