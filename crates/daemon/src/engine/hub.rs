@@ -168,6 +168,7 @@ impl Hub {
             burst: (state.transport.next_burst()).map(|at| at.max(self.waiters.full_until())),
             timer: state.transport.next_deadline(),
             control: state.control_due(),
+            has_much_left: state.transport.has_much_left(),
         };
         let mut rota = self.rota.lock();
         let links = state.transport.link_states();

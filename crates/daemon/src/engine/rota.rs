@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Sends bulk data | Nobody watches. Workers wake one by one, a tick apart | The next in turn |
 //! | Does less | The worker that last had work watches the messages and the bell | One naps, and looks after `patience` |
-//! | Is quiet | The same | A second one watches, or none while no flow moves on a slow link |
+//! | Is quiet | The same | A second one watches, or none while a slow link has little to move |
 //!
 //! See `journal/workers.md`.
 
@@ -40,7 +40,7 @@ pub struct Timing {
     /// The most that take turns under bulk data. More would take the cores of the threads that they
     /// wait for. The rest replace those that have lost theirs.
     pub most_active: usize,
-    /// Whether a stand-in is kept while no flow moves.
+    /// Whether a stand-in is kept while there is little to move.
     pub always_covered: bool,
 }
 
@@ -51,6 +51,8 @@ pub struct Outlook {
     pub timer: Option<Nanos>,
     /// `None` while a worker runs the control plane.
     pub control: Option<Nanos>,
+    /// For less, a stand-in's wake-ups would cost more than the work: `journal/short-stages.md`.
+    pub has_much_left: bool,
 }
 
 /// `T` is work that another worker can take over.
@@ -98,6 +100,7 @@ impl<T> Rota<T> {
             burst,
             timer,
             control,
+            ..
         } = self.outlook;
         // Under bulk data the next turn is soon enough for the transport's timers.
         let timer = timer.filter(|_| !self.is_polling(now));
@@ -119,6 +122,7 @@ impl<T> Rota<T> {
             burst,
             timer,
             control,
+            ..
         } = self.outlook;
         let due = [burst, timer.filter(|_| timers), control]
             .into_iter()
@@ -128,7 +132,7 @@ impl<T> Rota<T> {
     }
 
     fn wants_stand_in(&self) -> bool {
-        self.timing.always_covered || self.outlook.burst.or(self.outlook.timer).is_some()
+        self.timing.always_covered || self.outlook.has_much_left
     }
 
     pub fn note_bulk(&mut self, now: Nanos) {
@@ -251,7 +255,7 @@ mod tests {
     #[test]
     fn a_worker_that_stays_in_its_turn_is_replaced_as_the_watcher() {
         let (mut rota, _) = quiet(false);
-        rota.outlook.timer = Some(9_000);
+        (rota.outlook.timer, rota.outlook.has_much_left) = (Some(9_000), true);
         rota.begin_turn(0, 2_000, None);
         assert_eq!((rota.call(2_000), rota.call(2_000)), (Some(1), None));
         assert_eq!(rota.sleep(1, 2_010, false), Sleep::Nap(2_010 + PATIENCE));
@@ -261,7 +265,7 @@ mod tests {
     #[test]
     fn a_timer_whose_watcher_has_lost_its_core_has_a_stand_in() {
         let (mut rota, _) = quiet(false);
-        rota.outlook.timer = Some(9_000);
+        (rota.outlook.timer, rota.outlook.has_much_left) = (Some(9_000), true);
         assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(9_000));
         assert_eq!(rota.sleep(1, 3_000, false), Sleep::Watch(9_000 + PATIENCE));
         rota.outlook.control = Some(4_000);
@@ -300,6 +304,8 @@ mod tests {
         let (mut rota, _) = quiet(false);
         rota.outlook.timer = Some(9_000);
         assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(9_000));
+        assert_eq!(rota.sleep(1, 2_100, false), Sleep::Rest, "for little work");
+        rota.outlook.has_much_left = true;
         assert_eq!(rota.sleep(1, 2_100, false), Sleep::Nap(2_100 + PATIENCE));
     }
 }

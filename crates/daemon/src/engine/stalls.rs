@@ -29,7 +29,7 @@ impl Spans {
 pub struct Stalls {
     /// Of the transport's latch.
     pub holds: Spans,
-    /// Between flow bytes on the uplink, and on the downlink, while it had unfinished flows.
+    /// Between flow bytes on the uplink, and on the downlink, while it had more to move.
     pub gaps: [Spans; 2],
     /// What each link had moved, and since when, unless it has had no work meanwhile.
     moved: [(u64, Option<Nanos>); 2],
@@ -37,16 +37,16 @@ pub struct Stalls {
 
 impl Stalls {
     /// Notes a hold of the latch, and the transport's `link_states` at its end.
-    pub fn note(&mut self, hold: Range<Nanos>, links: [(u64, bool); 2]) {
+    pub fn note(&mut self, hold: Range<Nanos>, links: [(u64, u64); 2]) {
         self.holds.add(hold.end.saturating_sub(hold.start));
-        for (link, (bytes, has_work)) in links.into_iter().enumerate() {
+        for (link, (bytes, left)) in links.into_iter().enumerate() {
             let (before, since) = &mut self.moved[link];
             if std::mem::replace(before, bytes) != bytes
                 && let Some(since) = since.replace(hold.start)
             {
                 self.gaps[link].add(hold.start.saturating_sub(since));
             }
-            since.take_if(|_| !has_work);
+            since.take_if(|_| left == 0);
         }
     }
 }
@@ -60,16 +60,10 @@ mod tests {
     #[test]
     fn a_gap_counts_only_if_its_link_had_work_all_through_it() {
         let mut stalls = Stalls::default();
-        let uplink = [
-            (0, 1, true),
-            (1, 1, true),
-            (3, 2, true),
-            (4, 2, false),
-            (90, 3, true),
-        ];
-        for (ms, bytes, has_work) in uplink {
+        let uplink = [(0, 1, 1), (1, 1, 1), (3, 2, 1), (4, 2, 0), (90, 3, 1)];
+        for (ms, bytes, left) in uplink {
             let at = ms * MILLISECOND;
-            stalls.note(at..at + 10, [(bytes, has_work), (0, true)]);
+            stalls.note(at..at + 10, [(bytes, left), (0, 1)]);
         }
         assert_eq!(stalls.gaps.map(|gaps| gaps.sum), [3 * MILLISECOND, 0]);
         assert_eq!((stalls.gaps[0].counts[5], stalls.holds.counts[0]), (1, 5));

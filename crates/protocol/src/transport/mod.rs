@@ -282,13 +282,21 @@ impl Transport {
         self.common.coflows.downlink.snapshot(limit)
     }
 
-    /// For the uplink and the downlink: the flow bytes moved so far, and whether it has unfinished flows.
-    pub fn link_states(&self) -> [(u64, bool); 2] {
-        let counters = &self.common.counters;
+    /// For the uplink and the downlink: the flow bytes moved so far, and those that its flows have left.
+    pub fn link_states(&self) -> [(u64, u64); 2] {
+        let Common {
+            counters, coflows, ..
+        } = &self.common;
         [
-            (counters.bytes_sent, self.sender.has_flows()),
-            (counters.bytes_received, self.receiver.has_flows()),
+            (counters.bytes_sent, coflows.uplink.all_bytes_left()),
+            (counters.bytes_received, coflows.downlink.all_bytes_left()),
         ]
+    }
+
+    /// Whether either link has work for longer than a short stage takes to set up.
+    pub fn has_much_left(&self) -> bool {
+        let much = 2 * self.common.config.quantum();
+        self.link_states().iter().any(|&(_, left)| left > much)
     }
 
     pub fn counters(&self) -> Counters {

@@ -98,6 +98,8 @@ pub(super) struct Queue {
     turn_interval: Nanos,
     next_turn: Nanos,
     longest_wait: Nanos,
+    /// Of all unfinished flows.
+    bytes_left: u128,
 }
 
 impl Queue {
@@ -114,6 +116,7 @@ impl Queue {
             turn_interval: config.turn_interval(),
             next_turn: 0,
             longest_wait: 0,
+            bytes_left: 0,
         }
     }
 
@@ -148,6 +151,7 @@ impl Queue {
         let unfinished = backlog.unfinished.get_or_insert_default();
         unfinished.flows += 1;
         unfinished.bytes_left += u128::from(bytes_left);
+        self.bytes_left += u128::from(bytes_left);
         if unfinished.flows == 1 {
             let lineup = self.classes.join(backlog.rank.class);
             backlog.fair_share -= lineup.fair_share() as i64;
@@ -161,6 +165,7 @@ impl Queue {
         let backlog = opened(&mut self.backlogs, place.slot);
         backlog.busy().flows -= 1;
         backlog.busy().bytes_left -= u128::from(bytes_left);
+        self.bytes_left -= u128::from(bytes_left);
         if backlog.unfinished.take_if(|all| all.flows == 0).is_some() {
             let lineup = self.classes.get(backlog.rank.class);
             lineup.set_due(place.slot, backlog.due(), None);
@@ -378,6 +383,7 @@ impl Queue {
         backlog.last_served = now;
         backlog.busy().bytes_left -= u128::from(new_bytes);
         backlog.bytes_moved += new_bytes;
+        self.bytes_left -= u128::from(new_bytes);
     }
 
     /// A flow of the coflow that has starved longest, if it is time for a turn. Should the turn
@@ -429,8 +435,9 @@ impl Queue {
 
     /// The best-ranked `limit` coflows with unfinished flows.
     pub fn snapshot(&self, limit: usize) -> Vec<Queued> {
-        let mut backlogs: Vec<&Backlog> = self
-            .backlogs
+        // Metrics ask for none, and need not look at tens of thousands of idle ones.
+        let all = if limit > 0 { &self.backlogs[..] } else { &[] };
+        let mut backlogs: Vec<&Backlog> = all
             .iter()
             .flatten()
             .filter(|backlog| backlog.is_busy())
@@ -453,6 +460,11 @@ impl Queue {
     /// What the coflow's unfinished flows on this link have left.
     pub fn bytes_left(&self, slot: Slot) -> u64 {
         self.backlog(slot).bytes_left()
+    }
+
+    /// The same for all coflows.
+    pub fn all_bytes_left(&self) -> u64 {
+        u64::try_from(self.bytes_left).unwrap_or(u64::MAX)
     }
 
     pub fn is_waiting(&self, slot: Slot) -> bool {
