@@ -1,6 +1,6 @@
 //! Measures the store alone, with no network or protocol in front of it.
 //!
-//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY`
+//! `cargo run --release -p tagflow-store --example measure -- DIRECTORY [bulk|paced|many|latency]`
 
 use std::error::Error;
 use std::path::Path;
@@ -32,6 +32,19 @@ fn key(index: u64) -> FlowKey {
             batch: 0,
             index: index as u32,
         },
+    }
+}
+
+fn piece(flow: u64, length: u64, offset: u64) -> Piece {
+    let stamp = tagflow_protocol::Stamp::Quiet(0);
+    Piece {
+        key: key(flow),
+        meta: FlowMeta { length, stamp },
+        offset,
+        length: PIECE_BYTES.min(length - offset) as u32,
+        handle: flow,
+        rank: 0,
+        awaited: false,
     }
 }
 
@@ -76,25 +89,12 @@ impl Host {
 
     /// Saves flows from `first` on, of which `senders` at a time alternate piece by piece.
     fn save(&mut self, first: u64, flows: u64, length: u64, senders: u64) {
-        let meta = FlowMeta {
-            length,
-            stamp: tagflow_protocol::Stamp::Quiet(0),
-        };
         for group in (first..first + flows).step_by(senders as usize) {
             for offset in (0..length).step_by(PIECE_BYTES as usize) {
-                for handle in group..group + senders {
-                    let length = PIECE_BYTES.min(length - offset) as u32;
-                    let piece = Piece {
-                        key: key(handle),
-                        meta,
-                        offset,
-                        length,
-                        handle,
-                        rank: 0,
-                        awaited: false,
-                    };
-                    self.store.append(piece, &self.bytes[..length as usize]);
-                    self.unsaved += u64::from(length);
+                for flow in group..group + senders {
+                    let piece = piece(flow, length, offset);
+                    (self.store).append(piece, &self.bytes[..piece.length as usize]);
+                    self.unsaved += u64::from(piece.length);
                     self.wait(|host| host.unsaved < 48 << 20);
                 }
             }
@@ -156,6 +156,59 @@ fn throughput(directory: &Path, name: &str, flows: u64, length: u64, senders: u6
     );
 }
 
+/// Three threads take turns at bursts of flows that come at 25 Gbps with pauses, as receivers do.
+fn paced(directory: &Path) {
+    const THREADS: u64 = 3;
+    const BURST_BYTES: u64 = 4 * PIECE_BYTES;
+    const PERIOD: Duration = Duration::from_millis(6);
+    let mut host = Host::open(directory);
+    let mut rng = fastrand::Rng::with_seed(1);
+    let lengths = Vec::from_iter((0..300).map(|_| rng.u64(1 << 20..12 << 20)));
+    let start = Instant::now() + PERIOD;
+    let comes_at = |flow: u64, offset: u64| {
+        start + PERIOD * flow as u32 + Duration::from_nanos(offset * 8 / 25)
+    };
+    let receive = |thread: u64, store: &Store, bytes: &[u8]| {
+        for (flow, &length) in (0..).zip(&lengths) {
+            let turns = (thread * BURST_BYTES..length).step_by((THREADS * BURST_BYTES) as usize);
+            for burst in turns {
+                let end = length.min(burst + BURST_BYTES);
+                thread::sleep(comes_at(flow, end).saturating_duration_since(Instant::now()));
+                for offset in (burst..end).step_by(PIECE_BYTES as usize) {
+                    let piece = piece(flow, length, offset);
+                    store.append(piece, &bytes[..piece.length as usize]);
+                }
+            }
+        }
+    };
+    let mut waits = Vec::new();
+    let (store, bytes, wakes) = (&host.store, &host.bytes, &mut host.wakes);
+    let (_, cpu) = time(|| {
+        thread::scope(|scope| {
+            for thread in 0..THREADS {
+                scope.spawn(move || receive(thread, store, bytes));
+            }
+            while waits.len() < lengths.len() {
+                wakes.recv().unwrap();
+                for event in store.poll() {
+                    if let Event::Whole(key, _) = event {
+                        let flow = key.flow.index as usize;
+                        waits.push(comes_at(flow as u64, lengths[flow]).elapsed());
+                    }
+                }
+            }
+        })
+    });
+    waits.sort();
+    let (bytes, syncs) = (lengths.iter().sum::<u64>(), store.stats().syncs);
+    let [p50, p90] = [50, 90].map(|rank| waits[waits.len() * rank / 100].as_secs_f64() * 1e3);
+    println!(
+        "at 25 Gbps     write {:.2} s/GB in {} KiB a sync, last byte to saved p50 {p50:.2} p90 {p90:.2} ms",
+        cpu / (bytes as f64 * 1e-9),
+        bytes / syncs / 1024
+    );
+}
+
 /// Each of `stores` stores syncs a record and then a small flow, over and over.
 fn latency(directory: &Path, stores: usize) {
     let run = |number: usize| {
@@ -194,7 +247,7 @@ fn latency(directory: &Path, stores: usize) {
 /// journal starts again from snapshots.
 fn hold_up(directory: &Path) {
     let mut host = Host::open(directory);
-    host.save(0, 250_000, 100, 1);
+    host.save(0, 1_000_000, 100, 1);
     let longest = |host: &mut Host, flows: std::ops::Range<u64>, discards: usize| {
         let wait = |flow| {
             (0..discards).for_each(|_| host.store.discard(Ticket { salt: 1, ..TICKET }));
@@ -204,8 +257,10 @@ fn hold_up(directory: &Path) {
     };
     let snapshots = longest(&mut host, 1 << 32..(1 << 32) + 12_000, 400);
     host.store.discard(TICKET);
-    let release = longest(&mut host, 2 << 32..(2 << 32) + 3_000, 0);
-    println!("250,000 flows  hold up others for {snapshots:.1} ms, and {release:.1} when released");
+    let release = longest(&mut host, 2 << 32..(2 << 32) + 30_000, 0);
+    println!(
+        "1,000,000 flows hold up others for {snapshots:.1} ms, and {release:.1} when released"
+    );
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -213,11 +268,21 @@ fn main() -> Result<(), Box<dyn Error>> {
         .nth(1)
         .ok_or("name a directory to measure in")?;
     let fresh = || tempfile::tempdir_in(&root);
-    throughput(fresh()?.path(), "1 sender", 8, BULK_BYTES / 8, 1);
-    throughput(fresh()?.path(), "32 senders", 32, BULK_BYTES / 32, 32);
-    throughput(fresh()?.path(), "100,000 flows", 100_000, 16 << 10, 4);
-    hold_up(fresh()?.path());
-    latency(fresh()?.path(), 1);
-    latency(fresh()?.path(), 48);
+    let wants = |part: &str| std::env::args().nth(2).is_none_or(|only| only == part);
+    if wants("bulk") {
+        throughput(fresh()?.path(), "1 sender", 8, BULK_BYTES / 8, 1);
+        throughput(fresh()?.path(), "32 senders", 32, BULK_BYTES / 32, 32);
+        throughput(fresh()?.path(), "100,000 flows", 100_000, 16 << 10, 4);
+    }
+    if wants("paced") {
+        paced(fresh()?.path());
+    }
+    if wants("many") {
+        hold_up(fresh()?.path());
+    }
+    if wants("latency") {
+        latency(fresh()?.path(), 1);
+        latency(fresh()?.path(), 48);
+    }
     Ok(())
 }
