@@ -11,7 +11,7 @@ use tagflow_protocol::io::Piece;
 use crate::buffer::Buffer;
 use crate::catalog::Entry;
 use crate::crc;
-use crate::digest::Partial;
+use crate::digest::{self, Partial};
 use crate::disk::BLOCK;
 use crate::era::Era;
 use crate::frame::HEADER_BYTES;
@@ -48,7 +48,18 @@ impl Gap {
 struct Sum {
     range: Range<u32>,
     crc32c: u32,
+    /// Of its whole blocks.
     partial: Partial,
+}
+
+/// The start or the end of a gap, which is part of a digest's block. The block's other parts are
+/// as a rule in the same batch, so they are put together only when that is finished.
+struct Cut {
+    /// Which of the batch's pieces it is in, and which of the frame's entries.
+    piece: usize,
+    entry: usize,
+    offset: u64,
+    place: Range<usize>,
 }
 
 pub struct Table {
@@ -191,19 +202,32 @@ impl Batch {
     pub fn finish(&mut self, era: u64) -> (Table, usize) {
         let discards = self.oldest_era.discards(era);
         self.sums.sort_unstable_by_key(|sum| sum.range.start);
-        let mut sums = self.sums.drain(..).peekable();
+        let mut sums = std::mem::take(&mut self.sums).into_iter().peekable();
         let (mut entries, mut partials) = (Vec::new(), Vec::new());
+        let mut cuts = Vec::with_capacity(2 * sums.len());
         let (mut end, mut kept_end) = (HEADER_BYTES, HEADER_BYTES);
-        for (piece, &era) in self.pieces.iter().zip(&self.eras) {
+        for (at, (piece, &era)) in self.pieces.iter().zip(&self.eras).enumerate() {
             let start = end;
             end += piece.length as usize;
+            let own = std::iter::from_fn(|| sums.next_if(|sum| sum.range.end as usize <= end));
+            if discards.cover(piece.key, era) {
+                own.for_each(drop);
+                continue;
+            }
             let (mut checksum, mut partial) = (0, Partial::default());
-            while let Some(sum) = sums.next_if(|sum| sum.range.end as usize <= end) {
+            for sum in own {
                 checksum = crc::join(checksum, sum.crc32c, sum.range.len() as u32);
                 partial.merge(sum.partial);
-            }
-            if discards.cover(piece.key, era) {
-                continue;
+                let (skip, bytes) = (sum.range.start as usize - start, sum.range.len());
+                let (offset, place) = (piece.offset + skip as u64, kept_end + skip);
+                let blocks = digest::whole_blocks(piece.meta.length, offset, bytes);
+                let ends = [0..blocks.start, blocks.end..bytes].into_iter();
+                cuts.extend(ends.filter(|cut| !cut.is_empty()).map(|cut| Cut {
+                    piece: at,
+                    entry: entries.len(),
+                    offset: offset + cut.start as u64,
+                    place: place + cut.start..place + cut.end,
+                }));
             }
             if kept_end < start {
                 self.buffer.copy_within(start..end, kept_end);
@@ -218,7 +242,25 @@ impl Batch {
                 checksum,
             });
         }
+        self.digest_cuts(cuts, &mut partials);
         (Table { entries, partials }, kept_end - HEADER_BYTES)
+    }
+
+    /// Each block counts for the entry with its first part. A flow's entries of one era are
+    /// indexed or discarded together.
+    fn digest_cuts(&self, mut cuts: Vec<Cut>, partials: &mut [Partial]) {
+        let flow = |cut: &Cut| {
+            let piece = &self.pieces[cut.piece];
+            (piece.handle, piece.key, piece.meta, self.eras[cut.piece])
+        };
+        cuts.sort_unstable_by_key(|cut| (self.pieces[cut.piece].handle, cut.offset));
+        let are_one =
+            |a: &Cut, b: &Cut| digest::share_block(a.offset, b.offset) && flow(a) == flow(b);
+        for block in cuts.chunk_by(are_one) {
+            let parts = (block.iter()).map(|cut| (cut.offset, &self.buffer[cut.place.clone()]));
+            let length = self.pieces[block[0].piece].meta.length;
+            partials[block[0].entry].add_parts(length, parts);
+        }
     }
 }
 

@@ -15,6 +15,20 @@ pub fn of(bytes: &[u8]) -> Digest {
     Partial::of(bytes.len() as u64, 0, bytes).sum
 }
 
+/// The part of `bytes` at `offset` that is whole blocks, in a flow of `length` bytes.
+pub(crate) fn whole_blocks(length: u64, offset: u64, bytes: usize) -> Range<usize> {
+    let start = bytes.min((offset.wrapping_neg() % BLOCK_BYTES) as usize);
+    match offset + bytes as u64 == length {
+        true => start..bytes,
+        false => start..bytes - (bytes - start) % BLOCK_BYTES as usize,
+    }
+}
+
+/// Whether two offsets of a flow lie in one block.
+pub(crate) fn share_block(a: u64, b: u64) -> bool {
+    a / BLOCK_BYTES == b / BLOCK_BYTES
+}
+
 /// What some pieces of one flow give towards its digest. No two of them may overlap.
 #[derive(Debug, Default)]
 pub struct Partial {
@@ -57,6 +71,24 @@ impl Partial {
                 self.add_edge(Edge::new(number, size, skip..skip + bytes.len(), bytes));
             }
         }
+    }
+
+    /// Adds parts of one block, in order. If they make it up, it takes no memory.
+    pub(crate) fn add_parts<'a>(
+        &mut self,
+        length: u64,
+        parts: impl Iterator<Item = (u64, &'a [u8])>,
+    ) {
+        let (mut run, mut start, mut end) = ([0; BLOCK_BYTES as usize], 0, 0);
+        for (offset, part) in parts {
+            if offset != end {
+                self.add(length, start, &run[..(end - start) as usize]);
+                (start, end) = (offset, offset);
+            }
+            run[(end - start) as usize..][..part.len()].copy_from_slice(part);
+            end += part.len() as u64;
+        }
+        self.add(length, start, &run[..(end - start) as usize]);
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -10,7 +10,7 @@ use tagflow_protocol::io::Piece;
 use crate::backlog::WantsBuffer;
 use crate::batch::Gap;
 use crate::buffer::BUFFER_BYTES;
-use crate::digest::Partial;
+use crate::digest::{self, Partial};
 use crate::era::Era;
 use crate::placement::Placement;
 use crate::storage::Storage;
@@ -57,7 +57,9 @@ impl<'a> Fill<'a> {
         let (storage, piece) = (&self.storage, &self.piece);
         (storage.meters.buffered_bytes).fetch_add(gap.memory_bytes, Relaxed);
         let crc32c = frame::checksum(bytes);
-        let partial = Partial::of(piece.meta.length, piece.offset, bytes);
+        let (length, offset) = (piece.meta.length, piece.offset);
+        let blocks = digest::whole_blocks(length, offset, bytes.len());
+        let partial = Partial::of(length, offset + blocks.start as u64, &bytes[blocks]);
         // SAFETY: a gap's place is its holder's alone, and its batch stays until the gap is back.
         copy_past_cache(unsafe { &mut *gap.place }, bytes);
 
