@@ -17,6 +17,8 @@ const SPAN: Nanos = 10 * MILLISECOND;
 const PRESSED_SHARE: u64 = 3;
 /// With less, a disk would idle during each grant's round trip.
 const LEAST_QUANTA: u64 = 3;
+/// On a slow link, this leaves room to gather a write that is worth its sync before credit waits.
+const LEAST_BUFFER_BYTES: f64 = (512 << 10) as f64;
 /// The most that pauses count for, in time of the link and in memory.
 const MOST_BUFFER: Nanos = 50 * MILLISECOND;
 const MOST_BUFFER_BYTES: u64 = 24 << 20;
@@ -65,7 +67,7 @@ impl Unsynced {
     /// The most that may be granted or unsynced, on a link that needs a `window` of credit.
     pub fn limit(&self, window: u64) -> u64 {
         let paused = PAUSES * self.longest_pause as f64 * self.link_bytes_per_nano;
-        let buffer = (self.share * paused).min(self.most_buffer as f64);
+        let buffer = (self.share * paused.max(LEAST_BUFFER_BYTES)).min(self.most_buffer as f64);
         let window = self.share * window as f64;
         self.least.max((window + buffer.max(window / 2.0)) as u64)
     }
@@ -153,6 +155,13 @@ mod tests {
         press(&mut unsynced, &mut now, 1_000_000, 40, 1);
         assert!(press(&mut unsynced, &mut now, 1_000_000, 1, 200) > 3 * usual);
         assert!(press(&mut unsynced, &mut now, 1_000_000, 1, 5_000) <= usual);
+    }
+
+    #[test]
+    fn a_slow_link_gathers_a_whole_write_before_credit_waits_for_it() {
+        let config = Config::new(Policy::FifoTiers, 12_500_000, 8_972);
+        let window = 8 * config.quantum();
+        assert!(!Unsynced::new(&config).add(SECOND, 200_000, window));
     }
 
     #[test]
