@@ -11,7 +11,7 @@ use crate::era::Era;
 use crate::volume::VolumeId;
 
 /// Nobody waits for the middle of a flow, so on a slow link it lingers to share a sync.
-const LINGER: Duration = Duration::from_millis(20);
+pub const LINGER: Duration = Duration::from_millis(20);
 
 /// The oldest batch goes next once this many writes have passed it.
 const MOST_PASSES: u32 = 16;

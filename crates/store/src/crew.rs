@@ -10,6 +10,7 @@ use std::sync::{Arc, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use crate::backlog::LINGER;
 use crate::jobs;
 use crate::queue::{Queue, TIDY_PERIOD};
 use crate::storage::Storage;
@@ -145,7 +146,9 @@ fn work(storage: &Arc<Storage>) {
         }
         let watch = queue.next_due(now).filter(|due| !queue.crew.looks_by(*due));
         let spare_until = Some(last_job + TIDY_PERIOD).filter(|until| *until > now);
-        let until = watch.into_iter().chain(spare_until).min();
+        // In a trickle of writes, this spares the wake-up that would set the next batch's timer.
+        let lingered = Some(last_job + LINGER).filter(|at| *at > now && !queue.crew.looks_by(*at));
+        let until = [watch, spare_until, lingered].into_iter().flatten().min();
         if until.is_none() && !queue.crew.sleepers.is_empty() {
             break;
         }

@@ -30,6 +30,19 @@ pub struct Header {
 }
 
 impl Header {
+    /// For [`Header::for_stream`].
+    pub fn new(sequence: u64, data_bytes: usize, table_bytes: usize, table_checksum: u32) -> Self {
+        Self {
+            magic: MAGIC,
+            stream: 0.into(),
+            sequence: sequence.into(),
+            data_bytes: (data_bytes as u64).into(),
+            table_bytes: (table_bytes as u64).into(),
+            table_checksum: table_checksum.into(),
+            checksum: 0.into(),
+        }
+    }
+
     fn expected_checksum(&self) -> u32 {
         checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<U32>()])
     }
@@ -70,15 +83,7 @@ pub fn frame_bytes(data_bytes: usize, table_bytes: usize) -> usize {
 /// its header for [`Header::for_stream`].
 pub fn lay_out(buffer: &mut [u8], sequence: u64, data_bytes: usize, table_bytes: usize) -> Header {
     let table = &buffer[HEADER_BYTES + data_bytes..][..table_bytes];
-    let header = Header {
-        magic: MAGIC,
-        stream: 0.into(),
-        sequence: sequence.into(),
-        data_bytes: (data_bytes as u64).into(),
-        table_bytes: (table.len() as u64).into(),
-        table_checksum: checksum(table).into(),
-        checksum: 0.into(),
-    };
+    let header = Header::new(sequence, data_bytes, table_bytes, checksum(table));
     buffer[HEADER_BYTES + data_bytes + table_bytes..header.frame_bytes()].fill(0);
     header
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -137,6 +138,17 @@ impl Target {
         [Self::Coflow(key.ticket), Self::Flow(key)]
     }
 
+    pub fn keys(self) -> RangeInclusive<FlowKey> {
+        let key = |ticket, n| FlowKey {
+            ticket,
+            flow: FlowId { batch: n, index: n },
+        };
+        match self {
+            Self::Flow(key) => key..=key,
+            Self::Coflow(ticket) => key(ticket, 0)..=key(ticket, u32::MAX),
+        }
+    }
+
     pub fn ticket(self) -> Ticket {
         match self {
             Self::Coflow(ticket) | Self::Flow(FlowKey { ticket, .. }) => ticket,
@@ -168,6 +180,10 @@ impl Index {
         self.discarded.contains(&ticket)
     }
 
+    pub fn has_discarded(&self) -> bool {
+        !self.discarded.is_empty()
+    }
+
     pub fn set_sums(&mut self, key: FlowKey, crc32c: u32, digest: Digest) {
         if let Some(flow) = self.flows.get_mut(&key) {
             if flow.sums.is_none() {
@@ -188,9 +204,19 @@ impl Index {
 
     /// In key order, from the start or after a key.
     pub fn flows_after(&self, key: Option<FlowKey>) -> impl Iterator<Item = (FlowKey, &Flow)> {
-        let later = (self.flows).range((key.map_or(Unbounded, Excluded), Unbounded));
-        let kept = later.filter(|(key, _)| !self.is_discarded(key.ticket));
-        kept.map(|(key, flow)| (*key, &**flow))
+        let after =
+            |key: Option<_>| (self.flows).range((key.map_or(Unbounded, Excluded), Unbounded));
+        let mut later = after(key);
+        std::iter::from_fn(move || {
+            loop {
+                match later.next()? {
+                    (key, _) if self.is_discarded(key.ticket) => {
+                        later = after(Some(*Target::Coflow(key.ticket).keys().end()));
+                    }
+                    (key, flow) => return Some((*key, &**flow)),
+                }
+            }
+        })
     }
 
     /// Points a flow at another copy of one of its extents. Returns whether it had that extent.
@@ -244,15 +270,8 @@ impl Index {
     /// Removes the target's flows, and shows each of their extents to `freed`. Of a large coflow
     /// it only begins to, and [`Index::sweep`] goes on.
     pub fn remove(&mut self, target: Target, mut freed: impl FnMut(&Extent)) {
-        let [first, last] = match target {
-            Target::Flow(key) => [key; 2],
-            Target::Coflow(ticket) => [0, u32::MAX].map(|n| FlowKey {
-                ticket,
-                flow: FlowId { batch: n, index: n },
-            }),
-        };
         let mut count = 0;
-        for (_, flow) in self.flows.extract_if(first..=last, |_, _| true) {
+        for (_, flow) in self.flows.extract_if(target.keys(), |_, _| true) {
             self.extent_count -= flow.extents.len() as u64;
             self.edge_count -= flow.edge_count();
             flow.extents.iter().for_each(&mut freed);

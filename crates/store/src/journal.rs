@@ -2,16 +2,19 @@
 //! frame of changes at each sync. When it is full, a new snapshot starts the other.
 //!
 //! Both files are allocated ahead and overwritten in place. So a sync changes no metadata, and
-//! deletions can be recorded on a full disk.
+//! deletions can be recorded on a full disk. A large snapshot is first written as a *draft*, while
+//! frames go on in the current file.
 
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Write};
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use crate::buffer::{Buffer, Pool};
+use crate::buffer::Pool;
 use crate::catalog::{Catalog, Change, Version};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error, is_full};
-use crate::frame::{self, HEADER_BYTES, Scanner};
+use crate::frame::{self, Scanner};
+use crate::update::Update;
 
 const NAMES: [&str; 2] = ["journal-0", "journal-1"];
 
@@ -21,64 +24,8 @@ const LEAST_CAPACITY: u64 = 128 << 10;
 /// A file holds at least this many times its snapshot, which spreads the snapshot's cost.
 const SNAPSHOTS_PER_FILE: u64 = 3;
 
-/// What one sync adds to the journal, encoded where its frame will be.
-pub struct Update {
-    buffer: Buffer,
-    table_bytes: usize,
-    is_snapshot: bool,
-}
-
-impl Update {
-    /// The `encoded` changes bring the copy to `version`.
-    pub fn changes(pool: &Pool, version: Version, encoded: &[u8]) -> Self {
-        let mut update = Self::snapshot(pool, version, encoded.len());
-        update.add(pool, encoded);
-        update.is_snapshot = false;
-        update
-    }
-
-    /// An empty one, with room for `bytes`.
-    pub fn snapshot(pool: &Pool, version: Version, bytes: usize) -> Self {
-        let mut update = Self {
-            buffer: pool.take(frame::frame_bytes(0, Version::BYTES + bytes), false),
-            table_bytes: 0,
-            is_snapshot: true,
-        };
-        Change::Version(version).encode(update.writer(pool));
-        update
-    }
-
-    pub fn add(&mut self, pool: &Pool, encoded: &[u8]) {
-        let (end, table_bytes) = (
-            HEADER_BYTES + self.table_bytes,
-            self.table_bytes + encoded.len(),
-        );
-        if frame::frame_bytes(0, table_bytes) > self.buffer.len() {
-            let mut larger = pool.take(frame::frame_bytes(0, 2 * table_bytes), false);
-            larger[..end].copy_from_slice(&self.buffer[..end]);
-            self.buffer = larger;
-        }
-        self.buffer[end..][..encoded.len()].copy_from_slice(encoded);
-        self.table_bytes = table_bytes;
-    }
-
-    pub fn writer<'a>(&'a mut self, pool: &'a Pool) -> impl Write + 'a {
-        Table(self, pool)
-    }
-}
-
-struct Table<'a>(&'a mut Update, &'a Pool);
-
-impl Write for Table<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.add(self.1, bytes);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
+/// Up to this size a journal starts again within a commit, in about a millisecond.
+const MOST_SMALL_CAPACITY: u64 = 1 << 20;
 
 /// What a copy was found to hold.
 #[derive(Default)]
@@ -89,9 +36,40 @@ pub struct Found {
     pub corrupt: bool,
 }
 
+/// The file that is not the current one.
+pub struct Spare {
+    file: Arc<dyn File>,
+    /// What it should take, or has been made to.
+    size: u64,
+    failed: bool,
+}
+
+/// Work on the spare file.
+pub struct Renewal {
+    pub spare: Arc<Mutex<Spare>>,
+    /// Otherwise it only needs the current one's size.
+    pub drafts: bool,
+}
+
+impl Spare {
+    /// After a failure there are no more drafts until a commit's own snapshot, which meets the cause.
+    pub fn draft(&mut self, pool: &Pool, snapshot: Update) -> Option<Update> {
+        self.size = capacity_for(&snapshot);
+        let draft = resize(&*self.file, self.size).and_then(|()| snapshot.draft(pool, &*self.file));
+        self.failed = draft.is_err();
+        draft.ok()
+    }
+
+    pub fn fit(&mut self) {
+        self.failed = resize(&*self.file, self.size).is_err();
+    }
+}
+
 pub struct Journal {
-    files: [Box<dyn File>; 2],
+    files: [Arc<dyn File>; 2],
     current: usize,
+    /// Its holder may write to that file.
+    spare: Arc<Mutex<Spare>>,
     /// The generation in the upper half. The lower is random, which tells apart two attempts at
     /// the same generation.
     stream: u64,
@@ -110,9 +88,16 @@ impl Journal {
         mut catalog: Option<&mut Catalog>,
     ) -> Result<(Self, Found), Error> {
         let [first, second] = NAMES.map(|name| open(disk, name, access));
+        let files: [Arc<dyn File>; 2] = [first?.into(), second?.into()];
+        let spare = Spare {
+            file: files[0].clone(),
+            size: LEAST_CAPACITY,
+            failed: false,
+        };
         let mut journal = Self {
-            files: [first?, second?],
+            files,
             current: 1,
+            spare: Arc::new(Mutex::new(spare)),
             stream: 0,
             sequence: 0,
             offset: 0,
@@ -138,6 +123,7 @@ impl Journal {
             // Appending here could join up with the frames beyond the damage.
             (journal.stream, journal.capacity) = (stream, 0);
         }
+        journal.spare().file = journal.files[1 - journal.current].clone();
         Ok((journal, found))
     }
 
@@ -211,32 +197,79 @@ impl Journal {
         self.capacity > LEAST_CAPACITY.max(16 * catalog.snapshot_bytes())
     }
 
-    /// Writes and syncs. It can be repeated after it fails for lack of space.
-    pub fn write(&mut self, update: &mut Update) -> Result<(), Error> {
+    /// Whether a commit of so many bytes should start again from a snapshot. A large journal
+    /// rather grows until its draft is ready.
+    pub fn wants_snapshot(&self, catalog: &Catalog, change_bytes: usize) -> bool {
+        let is_due =
+            self.is_oversized(catalog) || (change_bytes > 0 && !self.has_room(change_bytes));
+        is_due && !self.uses_drafts(catalog)
+    }
+
+    /// The last quarter of a file is for the changes that come while a draft is written.
+    pub fn wants_draft(&self, catalog: &Catalog) -> bool {
+        let is_due = self.is_oversized(catalog) || self.offset > self.capacity / 4 * 3;
+        is_due && self.uses_drafts(catalog)
+    }
+
+    fn uses_drafts(&self, catalog: &Catalog) -> bool {
+        let is_large = self.capacity.max(catalog.snapshot_bytes()) > MOST_SMALL_CAPACITY;
+        is_large && self.capacity > 0 && !self.spare.try_lock().is_ok_and(|spare| spare.failed)
+    }
+
+    pub fn renewal(&self, drafts: bool) -> Renewal {
+        let spare = self.spare.clone();
+        Renewal { spare, drafts }
+    }
+
+    fn spare(&self) -> MutexGuard<'_, Spare> {
+        self.spare.lock().expect("no holder panics")
+    }
+
+    /// Writes and syncs. It can be repeated after it fails for lack of space. A snapshot calls
+    /// `void_draft` once it has the spare file to itself.
+    pub fn write(&mut self, update: &mut Update, void_draft: impl FnOnce()) -> Result<(), Error> {
         if update.is_snapshot {
-            return self.start_generation(update);
+            return self.start_generation(update, void_draft);
         }
-        let place = (self.current, self.offset);
-        self.offset += self.write_frame(place, self.stream, self.sequence, update)?;
+        self.write_frame(
+            (self.current, self.offset),
+            self.stream,
+            self.sequence,
+            update,
+        )?;
+        self.offset += update.frame_bytes();
         self.sequence += 1;
         Ok(())
     }
 
-    fn start_generation(&mut self, snapshot: &mut Update) -> Result<(), Error> {
-        let least = SNAPSHOTS_PER_FILE * frame::frame_bytes(0, snapshot.table_bytes) as u64;
-        let wanted = least.next_power_of_two().max(LEAST_CAPACITY);
-        let next = 1 - self.current;
-        for file in [next, self.current] {
-            reserve(&*self.files[file], wanted).to("grow", NAMES[file])?;
+    fn start_generation(
+        &mut self,
+        snapshot: &mut Update,
+        void_draft: impl FnOnce(),
+    ) -> Result<(), Error> {
+        let (spare, next) = (self.spare.clone(), 1 - self.current);
+        let mut spare = spare.lock().expect("no holder panics");
+        void_draft();
+        // A draft's own file has its size, and the other gets it later.
+        let resized = if snapshot.is_draft() {
+            &[][..]
+        } else {
+            &[next, self.current]
+        };
+        if !snapshot.is_draft() {
+            spare.size = capacity_for(snapshot);
+        }
+        for &file in resized {
+            reserve(&*self.files[file], spare.size).to("grow", NAMES[file])?;
         }
         let salt = RandomState::new().hash_one(()) >> 32;
         let stream = ((self.stream >> 32) + 1) << 32 | salt;
-        self.offset = self.write_frame((next, 0), stream, 0, snapshot)?;
+        self.write_frame((next, 0), stream, 0, snapshot)?;
+        (spare.file, spare.failed) = (self.files[self.current].clone(), false);
         (self.current, self.stream, self.sequence) = (next, stream, 1);
-        for (file, name) in self.files.iter().zip(NAMES) {
-            if file.size().to("measure", name)? > wanted {
-                file.truncate(wanted).to("shrink", name)?;
-            }
+        self.offset = snapshot.frame_bytes();
+        for &file in resized {
+            resize(&*self.files[file], spare.size).to("shrink", NAMES[file])?;
         }
         self.capacity = self.files[next].size().to("measure", NAMES[next])?;
         Ok(())
@@ -248,15 +281,23 @@ impl Journal {
         stream: u64,
         sequence: u64,
         update: &mut Update,
-    ) -> Result<u64, Error> {
-        let frame = frame::seal(&mut update.buffer, stream, sequence, 0, update.table_bytes);
-        self.files[file]
-            .write_at(frame, offset)
-            .to("write", NAMES[file])?;
+    ) -> Result<(), Error> {
+        (update.write(&*self.files[file], offset, stream, sequence)).to("write", NAMES[file])?;
         self.files[file]
             .sync()
-            .map_err(|cause| Error::sync(NAMES[file], cause))?;
-        Ok(frame.len() as u64)
+            .map_err(|cause| Error::sync(NAMES[file], cause))
+    }
+}
+
+fn capacity_for(snapshot: &Update) -> u64 {
+    let least = SNAPSHOTS_PER_FILE * snapshot.frame_bytes();
+    least.next_power_of_two().max(LEAST_CAPACITY)
+}
+
+fn resize(file: &dyn File, size: u64) -> io::Result<()> {
+    match file.size()? > size {
+        true => file.truncate(size),
+        false => reserve(file, size),
     }
 }
 

@@ -8,18 +8,32 @@ use tagflow_protocol::FlowKey;
 
 use crate::Event;
 use crate::catalog::{Catalog, Change, Frame};
+use crate::disk::BLOCK;
 use crate::index::{STEP_ITEMS, Target};
 use crate::space::Reclaim;
+use crate::update::Update;
 use crate::volume::VolumeId;
 
 /// A copy that is further behind than this gets a snapshot instead.
 const MOST_UNJOURNALED_BYTES: usize = 16 << 20;
+
+/// A snapshot that is being written beside a volume's commits.
+#[derive(Default)]
+pub struct Draft {
+    /// Once all but its ends is on the disk.
+    pub update: Option<Update>,
+    /// The encoded changes that it lacks, unless they are too many.
+    pub since: Option<Vec<u8>>,
+}
 
 #[derive(Default)]
 pub struct Ledger {
     pub catalog: Catalog,
     /// For each volume, the encoded changes that its copy lacks, or `None` if it needs a snapshot.
     pub unjournaled: Vec<Option<Vec<u8>>>,
+    pub drafts: Vec<Draft>,
+    /// Room to encode one change.
+    encoded: Vec<u8>,
     /// The bytes of the frames that no copy has, which recovery would have to read.
     pub unjournaled_data_bytes: u64,
     /// Records and discards that have left the queue and are not yet in the catalog, with their tokens.
@@ -50,15 +64,14 @@ impl Ledger {
 
     fn journal(&mut self, change: &Change) {
         self.catalog.version.count += 1;
-        let mut copies = self.unjournaled.iter_mut().flatten();
-        if let Some(first) = copies.next() {
-            let start = first.len();
-            change.encode(&mut *first);
-            copies.for_each(|copy| copy.extend_from_slice(&first[start..]));
-        }
-        for copy in &mut self.unjournaled {
+        change.encode(&mut self.encoded);
+        let drafts = self.drafts.iter_mut().map(|draft| &mut draft.since);
+        for copy in self.unjournaled.iter_mut().chain(drafts) {
+            (copy.iter_mut()).for_each(|copy| copy.extend_from_slice(&self.encoded));
             copy.take_if(|copy| copy.len() > MOST_UNJOURNALED_BYTES);
         }
+        self.encoded.clear();
+        self.encoded.shrink_to(16 * BLOCK);
     }
 
     /// Gives the catalog a step's worth of the unapplied changes.

@@ -45,6 +45,7 @@ mod space;
 mod storage;
 mod store;
 mod unheard;
+mod update;
 mod volume;
 
 pub use error::Error;

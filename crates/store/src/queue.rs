@@ -10,7 +10,7 @@ use crate::batch::{Batch, Shape};
 use crate::buffer::BUFFER_BYTES;
 use crate::changes::Changes;
 use crate::crew::Crew;
-use crate::journal::Journal;
+use crate::journal::{Journal, Renewal};
 use crate::ledger::Ledger;
 use crate::load::{Cargo, Load, Taken};
 use crate::placement::Placement;
@@ -36,6 +36,7 @@ pub enum Job {
     Write(VolumeId, Option<Writer>, Cargo),
     /// With the number below which every piece is indexed.
     Commit(VolumeId, Journal, u64),
+    Renew(VolumeId, Renewal),
     Reclaim(VolumeId, Vec<Reclaim>),
     /// With the volume's open segments.
     Mend(VolumeId, Vec<Writer>),
@@ -123,7 +124,7 @@ impl Queue {
         self.backlog.batches.retain(Batch::is_filling);
         self.flights.clear();
         for seat in &mut self.seats {
-            (seat.journal, seat.writers) = (None, Vec::new());
+            (seat.journal, seat.renewal, seat.writers) = (None, None, Vec::new());
         }
     }
 
@@ -207,8 +208,9 @@ impl Queue {
     /// When the next job can start, unless a running one ends first.
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
         let commits = [self.next_commit(), self.next_catch_up()].map(|c| c.map(|(due, _)| due));
-        let upkeep = (self.seats.iter())
-            .flat_map(|seat| [seat.mend_due(), Self::can_reclaim(seat).then_some(now)]);
+        let has_chore = |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some();
+        let upkeep =
+            (self.seats.iter()).flat_map(|seat| [seat.mend_due(), has_chore(seat).then_some(now)]);
         let compaction = self.next_compaction(now).map(|_| now);
         let others = [
             self.next_write(now),
@@ -234,13 +236,14 @@ impl Queue {
         if let Some((_, volume)) = self.next_commit().filter(|(due, _)| *due <= now) {
             let journal = self.seats[volume].journal.as_ref()?;
             let behind = ledger.unjournaled[volume].as_ref()?.len() + unapplied.bytes;
-            let appends = journal.has_room(behind) && !journal.is_oversized(&ledger.catalog);
-            let snapshot_bytes = if appends {
-                0
-            } else {
+            let snapshots = journal.wants_snapshot(&ledger.catalog, behind);
+            let snapshot_bytes = if snapshots {
                 ledger.catalog.snapshot_bytes()
+            } else {
+                0
             };
-            let is_quick = behind + snapshot_bytes as usize <= QUICK_BYTES;
+            let is_quick = behind + snapshot_bytes as usize <= QUICK_BYTES
+                && ledger.drafts[volume].update.is_none();
             return is_quick.then(|| self.take_job(now))?;
         }
         // In a stream of writes the workers are awake, and let pieces share a frame.
@@ -268,6 +271,8 @@ impl Queue {
             if reached(seat.mend_due()) {
                 (seat.mend_at, seat.mending, seat.journal) = (None, true, None);
                 return Some(Job::Mend(volume, take(&mut seat.writers)));
+            } else if let Some(renewal) = seat.renewal.take() {
+                return Some(Job::Renew(volume, renewal));
             } else if Self::can_reclaim(seat) {
                 seat.reclaiming = true;
                 return Some(Job::Reclaim(volume, take(&mut seat.reclaims)));

@@ -221,6 +221,7 @@ fn replay(
     let copies = (0..opened.len()).map(|volume| is_current(volume).then(Vec::new));
     let mut ledger = Ledger::default();
     (ledger.catalog, ledger.unjournaled) = (catalog, copies.collect());
+    ledger.drafts.resize_with(opened.len(), Default::default);
     ledger.holes_age = HOLE_TIDYINGS;
     Ok(ledger)
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use crate::Error;
 use crate::disk::Disk;
-use crate::journal::Journal;
+use crate::journal::{Journal, Renewal};
 use crate::pace::Pace;
 use crate::segment::Writer;
 use crate::space::Reclaim;
@@ -45,6 +45,9 @@ pub struct Seat {
     pub journaled: u64,
     /// When that copy must catch up, though nobody waits for it.
     pub catch_up_at: Option<Instant>,
+    /// Work on its spare file that is to be done, and whether any is or is being.
+    pub renewal: Option<Renewal>,
+    pub renewing: bool,
 
     pub reclaims: Vec<Reclaim>,
     pub reclaiming: bool,
@@ -74,6 +77,8 @@ impl Seat {
             committing_since: None,
             journaled: 0,
             catch_up_at: None,
+            renewal: None,
+            renewing: false,
             reclaims: Vec::new(),
             reclaiming: false,
             faults: [None, None],
@@ -121,7 +126,8 @@ impl Seat {
 
     /// A mend may take up another directory, so it waits for the jobs on the old one.
     pub fn mend_due(&self) -> Option<Instant> {
-        let busy = self.mending || self.writing > 0 || self.committing_since.is_some();
+        let busy =
+            self.mending || self.renewing || self.writing > 0 || self.committing_since.is_some();
         self.mend_at.filter(|_| !busy)
     }
 }

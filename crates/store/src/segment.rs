@@ -14,6 +14,9 @@ use crate::pace::Timing;
 
 const PREFIX: &str = "segment-";
 
+/// A punch holds up the writes to its file, and tmpfs frees this much in a millisecond.
+const PUNCH_BYTES: u32 = 4 << 20;
+
 pub fn name(id: SegmentId) -> String {
     format!("{PREFIX}{id:08}")
 }
@@ -138,7 +141,13 @@ fn check(header: &Header, frame: &[u8], name: &str) -> Result<Option<Vec<Entry>>
 /// Returns how many of the holes it could punch. Some file systems can punch none.
 pub fn punch(disk: &dyn Disk, id: SegmentId, holes: &[Range<u32>]) -> usize {
     disk.open(&name(id), Access::Write).map_or(0, |file| {
-        let punch = |hole: &&Range<u32>| file.punch(hole.start.into(), hole.len() as u64).is_ok();
+        let punch = |hole: &&Range<u32>| {
+            let mut starts = (hole.start..hole.end).step_by(PUNCH_BYTES as usize);
+            starts.all(|at| {
+                file.punch(at.into(), PUNCH_BYTES.min(hole.end - at).into())
+                    .is_ok()
+            })
+        };
         holes.iter().take_while(punch).count()
     })
 }

@@ -5,36 +5,34 @@
 
 use std::sync::MutexGuard;
 
-use crate::journal::Update;
 use crate::ledger::Ledger;
 use crate::storage::Storage;
-use crate::volume::VolumeId;
+use crate::update::Update;
 
-/// It has at least the state that `ledger` has now, and claims no more.
+/// It has at least the state that `ledger` has now, and claims no more. The changes that it lacks
+/// gather in `since`.
 pub fn take<'a>(
     storage: &'a Storage,
     mut ledger: MutexGuard<'a, Ledger>,
-    volume: VolumeId,
+    since: impl Fn(&mut Ledger) -> &mut Option<Vec<u8>>,
 ) -> Update {
-    let (pool, mut pauses) = (&storage.pool, true);
-    loop {
-        ledger.unjournaled[volume] = Some(Vec::new());
-        let catalog = &ledger.catalog;
+    let pool = &storage.pool;
+    'afresh: loop {
+        *since(&mut ledger) = Some(Vec::new());
+        let (catalog, mut meanwhile) = (&ledger.catalog, Vec::new());
         let mut update = Update::snapshot(pool, catalog.version, catalog.snapshot_bytes() as usize);
-        let mut next = Some(catalog.begin_snapshot(update.writer(pool)));
-        while let Some(step) = next {
-            next = ledger.catalog.continue_snapshot(step, update.writer(pool));
-            if pauses && next.is_some() {
-                drop(ledger);
-                ledger = storage.ledger.lock_last();
-            }
-        }
-        // Too many changes meanwhile are not kept.
-        if let Some(since) = ledger.unjournaled[volume].replace(Vec::new()) {
+        let mut step = catalog.begin_snapshot(update.writer(pool));
+        while let Some(next) = ledger.catalog.continue_snapshot(step, update.writer(pool)) {
             drop(ledger);
-            update.add(pool, &since);
-            return update;
+            (step, ledger) = (next, storage.ledger.lock_last());
+            // Too many changes at once are not kept.
+            let Some(changes) = since(&mut ledger).replace(Vec::new()) else {
+                continue 'afresh;
+            };
+            meanwhile.push(changes);
         }
-        pauses = false;
+        drop(ledger);
+        (meanwhile.iter()).for_each(|changes| update.add(pool, changes));
+        return update;
     }
 }

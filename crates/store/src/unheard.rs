@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
-use tagflow_protocol::{FlowId, FlowKey};
+use tagflow_protocol::FlowKey;
 
 use crate::index::{SegmentId, Target};
 
@@ -62,12 +62,8 @@ impl Unheard {
         match target {
             _ if self.tails.is_empty() => {}
             Target::Flow(key) => drop(self.barred.insert(key, before)),
-            Target::Coflow(ticket) => {
-                let [first, last] = [0, u32::MAX].map(|n| FlowKey {
-                    ticket,
-                    flow: FlowId { batch: n, index: n },
-                });
-                (self.barred.extract_if(first..=last, |_, _| true)).for_each(drop);
+            Target::Coflow(_) => {
+                (self.barred.extract_if(target.keys(), |_, _| true)).for_each(drop)
             }
         }
     }

@@ -1,16 +1,18 @@
 //! Brings one volume's copy of the journal up to date, and reports what waited for that.
 
+use std::mem::{replace, take};
 use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::tidy::{HOLE_TIDYINGS, release_reclaims};
 use crate::catalog::Change;
-use crate::journal::{Journal, Update};
+use crate::journal::Journal;
 use crate::ledger::Ledger;
 use crate::seat::Part;
 use crate::space::Reclaim;
 use crate::storage::Storage;
+use crate::update::Update;
 use crate::volume::VolumeId;
 use crate::{Error, segment, snapshot};
 
@@ -53,9 +55,15 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
         });
     }
     let (count, version) = (ledger.changes_applied, ledger.catalog.version);
-    let shrinks = journal.is_oversized(&ledger.catalog) && count == was_awaited;
     let encoded = ledger.unjournaled[volume].replace(Vec::new());
-    let encoded = encoded.filter(|e| !shrinks && (e.is_empty() || journal.has_room(e.len())));
+    // A small journal that is only oversized shrinks when nobody waits for it.
+    let goes_on = |e: &Vec<u8>| {
+        let may_stay = count > was_awaited && journal.has_room(e.len());
+        may_stay || !journal.wants_snapshot(&ledger.catalog, e.len())
+    };
+    let encoded = encoded.filter(goes_on);
+    let draft = &mut ledger.drafts[volume];
+    let draft = (draft.update.take()).map(|update| (update, draft.since.take()));
     ledger.unjournaled_data_bytes = 0;
     // Taken now, because only what is unused in the state being synced may go.
     let punch = ledger.holes_age >= HOLE_TIDYINGS
@@ -66,13 +74,15 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     if !ledger.catalog.space.may_have_holes() {
         ledger.holes_age = 0;
     }
-    let update = match encoded {
-        None => Some(snapshot::take(storage, ledger, volume)),
-        Some(encoded) => {
-            drop(ledger);
-            (!encoded.is_empty()).then(|| Update::changes(pool, version, &encoded))
-        }
-    };
+    drop(ledger);
+    let finished = draft.and_then(|(update, since)| update.finish(pool, version, &since?));
+    let switches = finished.is_some();
+    let update = finished.or_else(|| match encoded {
+        None => Some(snapshot::take(storage, storage.ledger.lock(), |ledger| {
+            &mut ledger.unjournaled[volume]
+        })),
+        Some(encoded) => (!encoded.is_empty()).then(|| Update::changes(pool, version, &encoded)),
+    });
     let written = update.map_or(Ok(()), |mut update| {
         write(storage, volume, &mut journal, &mut update)
     });
@@ -87,11 +97,15 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
         return storage.fail(&mut queue, volume, Part::Journal, &error);
     }
     storage.post(ledger.synced(count));
-    let sweeps = ledger.catalog.sweep();
+    let sweeps = ledger.catalog.index.has_discarded();
+    let drafts = journal.wants_draft(&ledger.catalog) && ledger.drafts[volume].update.is_none();
     let (now, mut queue) = (Instant::now(), storage.queue.lock());
     queue.sweep_wanted |= sweeps;
     queue.changes.note_synced(count);
     let seat = &mut queue.seats[volume];
+    if (drafts || switches) && !replace(&mut seat.renewing, true) {
+        seat.renewal = Some(journal.renewal(drafts));
+    }
     (seat.journal, seat.committing_since) = (Some(journal), None);
     seat.journaled = version.count;
     if oversized {
@@ -111,7 +125,8 @@ fn write(
     update: &mut Update,
 ) -> Result<(), Error> {
     let start = Instant::now();
-    match journal.write(update) {
+    let void_draft = || drop(take(&mut storage.ledger.lock().drafts[volume]));
+    match journal.write(update, void_draft) {
         Err(error) if error.is_full() => {
             let emptied = |(_, of, reclaim): &(u64, VolumeId, Reclaim)| match reclaim {
                 Reclaim::Remove(id) if *of == volume => Some(*id),
@@ -121,7 +136,7 @@ fn write(
             for id in ids {
                 let _ = storage.volumes[volume].disk.remove(&segment::name(id));
             }
-            journal.write(update)?
+            journal.write(update, void_draft)?
         }
         other => other?,
     }

@@ -75,8 +75,11 @@ fn renew_journal(storage: &Storage, volume: VolumeId) -> Result<Journal, Error> 
             "the other directories".into(),
         ));
     }
-    let mut snapshot = snapshot::take(storage, storage.ledger.lock(), volume);
-    let written = journal.write(&mut snapshot);
+    let mut snapshot = snapshot::take(storage, storage.ledger.lock(), |ledger| {
+        &mut ledger.unjournaled[volume]
+    });
+    let void_draft = || storage.ledger.lock().drafts[volume] = Default::default();
+    let written = journal.write(&mut snapshot, void_draft);
     if written.is_err() {
         storage.ledger.lock().unjournaled[volume] = None;
     }

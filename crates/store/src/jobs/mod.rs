@@ -3,6 +3,7 @@
 mod commit;
 mod compact;
 mod mend;
+mod renew;
 mod tidy;
 mod write;
 
@@ -17,6 +18,7 @@ pub fn run(storage: &Arc<Storage>, job: Job) {
     match job {
         Job::Write(volume, writer, cargo) => write::write(storage, volume, writer, cargo),
         Job::Commit(volume, journal, floor) => commit::commit(storage, volume, journal, floor),
+        Job::Renew(volume, renewal) => renew::renew(storage, volume, renewal),
         Job::Reclaim(volume, reclaims) => tidy::reclaim(storage, volume, reclaims),
         Job::Mend(volume, writers) => mend::mend(storage, volume, writers),
         Job::Compact(volume) => compact::compact(storage, volume),

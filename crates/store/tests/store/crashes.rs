@@ -35,6 +35,7 @@ struct Model {
     synced: usize,
     /// The coflow of each discard, by its count. Other coflows' pieces do not wait for it.
     discards: BTreeMap<usize, Ticket>,
+    largest_record: usize,
 }
 
 impl Model {
@@ -70,7 +71,11 @@ impl Model {
         let mut flow = Flow::new(rng.u64(..4), rng.u32(..4), 0);
         match rng.u8(..40) {
             0..4 => {
-                let size = if rng.u8(..12) == 0 { 60_000 } else { 40 };
+                let size = if rng.u8(..12) == 0 {
+                    self.largest_record
+                } else {
+                    40
+                };
                 let value = rng.bool().then(|| vec![rng.u8(..); rng.usize(..size)]);
                 self.persist(host, vec![rng.u8(..6)], value, rng.bool());
             }
@@ -160,6 +165,7 @@ impl Model {
 
         let mut next = Self {
             states: vec![records],
+            largest_record: self.largest_record,
             ..Self::default()
         };
         let mut flows = host.found.flows.clone();
@@ -230,7 +236,7 @@ impl Version {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, largest_record: usize) {
     let rng = &mut Rng::with_seed(seed);
     let disks: Vec<_> = (0..[1, 1, 2, 3][seed as usize / 4 % 4])
         .map(|_| MemoryDisk::default())
@@ -242,6 +248,7 @@ fn run(seed: u64) {
     };
     let mut model = Model {
         states: vec![Records::new()],
+        largest_record,
         ..Model::default()
     };
     for boot in 0..8 {
@@ -286,12 +293,21 @@ fn run(seed: u64) {
 
 #[test]
 fn nothing_reported_is_lost_and_nothing_discarded_returns() {
-    let seeds = std::env::var("STORE_SEEDS").map_or(60, |text| text.parse().unwrap());
+    run_seeds(60, 60_000);
+}
+
+#[test]
+fn nothing_reported_is_lost_where_the_journal_is_large_enough_for_drafts() {
+    run_seeds(16, 1_500_000);
+}
+
+fn run_seeds(usual: u64, largest_record: usize) {
+    let seeds = std::env::var("STORE_SEEDS").map_or(usual, |text| text.parse().unwrap());
     std::thread::scope(|scope| {
         for first in 0..4 {
             scope.spawn(move || {
                 for seed in (first..seeds).step_by(4) {
-                    let outcome = std::panic::catch_unwind(|| run(seed));
+                    let outcome = std::panic::catch_unwind(|| run(seed, largest_record));
                     assert!(outcome.is_ok(), "seed {seed} failed");
                 }
             });

@@ -162,3 +162,36 @@ fn snapshots_and_large_discards_that_are_taken_in_steps_lose_nothing_and_bring_n
     host.store.commit();
     eventually("all space is free", || bytes(&host) == 0);
 }
+
+#[test]
+fn records_do_not_wait_for_a_large_snapshot_and_outlast_a_crash_before_or_after_it() {
+    for finishes in [false, true] {
+        let disk = MemoryDisk::default();
+        let mut host = Host::on(&disk, Options::default());
+        let generation = |name| disk.contents(name)[12];
+        let spare = || {
+            ["journal-0", "journal-1"]
+                .into_iter()
+                .min_by_key(|name| generation(name))
+        };
+        let large = Flow::new(1, 0, 0).bytes(0..400_000);
+        host.set("large", Some(&large));
+        let (spare, before) = (spare().unwrap(), generation(spare().unwrap()));
+        disk.hold_syncs(Some(spare));
+        // More than the file has room for.
+        (0..30).for_each(|round| host.set("small", Some(&[round; 100_000])));
+        eventually("the snapshot sticks", || disk.state().holding == 1);
+        host.set("last", Some(b"value"));
+        disk.state().fuse = (!finishes).then_some(0);
+        disk.hold_syncs(None);
+        eventually("it is done", || !finishes || generation(spare) > before);
+        drop(host);
+        disk.state().fuse = None;
+        disk.cut_power(&mut fastrand::Rng::with_seed(1));
+
+        let found = Host::on(&disk, Options::default()).found;
+        let values = Vec::from_iter(found.records.into_iter().map(|(_, value)| value));
+        assert!(values == [large, b"value".into(), vec![29; 100_000]]);
+        assert_eq!(found.damage, [""; 0]);
+    }
+}
