@@ -37,6 +37,7 @@ pub fn run(config_path: &Path, fault_switches: bool) -> Result<()> {
         std::process::abort();
     }));
     tuning::be_prompt(false);
+    tuning::free_in_small_steps();
     // One thread serves the API's long calls: a thousand daemons may share a machine. Those of the
     // pool wait for the disk.
     let runtime = tokio::runtime::Builder::new_current_thread()

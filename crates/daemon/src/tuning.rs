@@ -26,6 +26,14 @@ pub fn be_prompt(realtime: bool) -> bool {
     granted
 }
 
+/// glibc puts off merging small freed blocks, and then merges all of them in one call. After a million
+/// flows that takes tens of milliseconds, under whatever latch its caller holds (`journal/store-threads.md`).
+pub fn free_in_small_steps() {
+    // SAFETY: the call has no preconditions.
+    #[cfg(target_env = "gnu")]
+    let _ = unsafe { libc::mallopt(libc::M_MXFAST, 0) };
+}
+
 /// Returns a buffer's whole pages to the system. They read as zeros afterwards.
 pub fn release(buffer: &mut [u8]) {
     let page = rustix::param::page_size();
