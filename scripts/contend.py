@@ -1,21 +1,24 @@
 #!/usr/bin/env python3
 """Times one large stage on real daemons while other clients keep sending small ones.
 
-It starts a local cluster for each scene, checks every byte, and prints a table.
+It starts a local cluster for each scene, checks every byte, and prints a table. The other
+clients have a process of their own, or Python's lock would add to the time.
 """
 
 import argparse
+import multiprocessing
 import os
 import random
 import subprocess
 import tempfile
-import threading
 import time
-from collections.abc import Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from multiprocessing.synchronize import Event
 from pathlib import Path
+from statistics import mean
 
 from tagflow import Client, Extent, Flow, new_id
 
@@ -54,6 +57,8 @@ SCENES = [
     Scene("core, fair", ACROSS, CORE, 10, policy="fair", racks=True),
     Scene("core", ACROSS, CORE, 10, racks=True),
     Scene("urgent on the core", ACROSS, CORE, 10, priority=1, racks=True),
+    Scene("1:1 on the core", ACROSS, 4 * CORE, weights=(1, 1), racks=True),
+    Scene("3:1 on the core", ACROSS, 4 * CORE, weights=(3, 1), racks=True),
     Scene("1:1 on a downlink", ONE, 4 * DOWNLINK, weights=(1, 1)),
     Scene("1:1 on an uplink", ONE, 4 * UPLINK, weights=(1, 1)),
     Scene("1:1 in a mesh", MESH, 8 * [MESH], weights=(1, 1)),
@@ -66,7 +71,13 @@ SCENES = [
     Scene("a tenth, urgent", MESH, 8 * [MESH], priority=1, part=0.1),
     Scene("a hundredth alone", MESH, [], part=0.01),
     Scene("a hundredth, urgent", MESH, 8 * [MESH], priority=1, part=0.01),
+    Scene("a hundredth on a link, alone", ONE, [], part=0.01),
+    Scene("a hundredth on a link, urgent", ONE, 8 * [MESH], priority=1, part=0.01),
+    Scene("a thousandth alone", MESH, [], part=0.001),
+    Scene("a thousandth, urgent", MESH, 8 * [MESH], priority=1, part=0.001),
 ]
+# A stage that is not of the usual size is timed so often in each run.
+REPEATS = 20
 
 
 @contextmanager
@@ -90,22 +101,25 @@ def cluster(plan: argparse.Namespace, scene: Scene) -> Iterator[list[Path]]:
         subprocess.check_output([*command, "stop"])
 
 
-def run(plan: argparse.Namespace, scene: Scene, sockets: list[Path]) -> float:
-    pool, over = memoryview(plan.pool.read_bytes()), threading.Event()
-    checks: list[Future[None]] = []
+class Tenant:
+    def __init__(self, name: str, pool: Path, sockets: list[Path]) -> None:
+        self.path, self.pool = pool, pool.read_bytes()
+        self.clients = [Client(socket, token=TOKENS[name]) for socket in sockets]
 
-    def move(tenant: str, routes: Routes, size: int, priority: int = 0) -> float:
-        clients = [Client(socket, token=TOKENS[tenant]) for socket in sockets]
-        each = size // sum(to == routes[0][1] for _, to in routes)
+    def move(
+        self, routes: Routes, part: float, priority: int = 0
+    ) -> tuple[float, Callable[[], None]]:
+        """Gives a stage's time, and a function that checks and releases it."""
+        clients, pool = self.clients, self.pool
+        each = int(part * len(pool)) // sum(to == routes[0][1] for _, to in routes)
         starts = [random.randint(0, len(pool) - each) for _ in routes]
         flows = [
-            Flow(a, b, extents=[Extent(plan.pool, start, each)], bytes=each)
+            Flow(a, b, extents=[Extent(self.path, start, each)], bytes=each)
             for (a, b), start in zip(routes, starts, strict=True)
         ]
         coflow, began = new_id(), time.monotonic()
         clients[0].submit(coflow, flows, priority=priority)
         clients[0].wait(coflow)
-        took = time.monotonic() - began
 
         def check() -> None:
             for index, ((_, to), start) in enumerate(zip(routes, starts, strict=True)):
@@ -113,24 +127,43 @@ def run(plan: argparse.Namespace, scene: Scene, sockets: list[Path]) -> float:
                     raise RuntimeError(f"flow {index} of {coflow} is wrong")
             clients[0].release(coflow)
 
-        checks.append(checkers.submit(check))
-        return took
+        return time.monotonic() - began, check
 
-    def crowd(routes: Routes) -> None:
+
+def crowd(pool: Path, scene: Scene, sockets: list[Path], over: Event) -> None:
+    tenant = Tenant("small", pool, sockets)
+
+    def keep_busy(routes: Routes) -> None:
+        checks = []
         while not over.is_set():
-            move("small", routes, len(pool) // scene.pieces)
+            checks.append(checkers.submit(tenant.move(routes, 1 / scene.pieces)[1]))
+        for check in checks:
+            check.result()
 
     with ThreadPoolExecutor(4) as checkers, ThreadPoolExecutor(16) as threads:
-        crowds = [threads.submit(crowd, routes) for routes in scene.small]
+        list(threads.map(keep_busy, scene.small))
+
+
+def run(plan: argparse.Namespace, scene: Scene, sockets: list[Path]) -> float:
+    tenant, times = Tenant("large", plan.pool, sockets), []
+    over = multiprocessing.Event()
+    others = multiprocessing.Process(
+        target=crowd, args=(plan.pool, scene, sockets, over)
+    )
+    others.start()
+    try:
         time.sleep(1)
-        try:
-            size = int(scene.part * len(pool))
-            took = move("large", scene.large, size, scene.priority)
-        finally:
-            over.set()
-    for future in crowds + checks:
-        future.result()
-    return took
+        for _ in range(1 if scene.part == 1 else REPEATS):
+            took, check = tenant.move(scene.large, scene.part, scene.priority)
+            times.append(took)
+            check()
+            time.sleep(0.1)
+    finally:
+        over.set()
+        others.join()
+    if others.exitcode:
+        raise RuntimeError("the other clients failed")
+    return mean(times)
 
 
 def main() -> None:
@@ -149,7 +182,7 @@ def main() -> None:
         for scene in (scene for scene in SCENES if plan.only in scene.name):
             with cluster(plan, scene) as sockets:
                 times = sorted(run(plan, scene, sockets) for _ in range(plan.runs))
-            print(f"{scene.name:24}", *(f"{took:7.3f} s" for took in times), flush=True)
+            print(f"{scene.name:30}", *(f"{took:7.4f} s" for took in times), flush=True)
 
 
 if __name__ == "__main__":
