@@ -73,6 +73,9 @@ pub struct Row {
     pub false_alarms: usize,
     /// What the other hosts saved beyond their flows.
     pub bytes_saved_again: u64,
+    /// Those of the stages that the host was admitting as it died. Bytes move before the admission is
+    /// chosen, and move again under the next one.
+    pub bytes_in_admission: u64,
 }
 
 /// One seed. The first row is of health.
@@ -177,10 +180,10 @@ impl Scene<'_> {
             others.map(|host| daemons.saved_bytes(host)).sum()
         };
         let (before, start) = (saved_by_others()?, SystemTime::now() + LEAD_TIME);
-        let watched = std::thread::scope(|scope| {
+        let (struck, watched) = std::thread::scope(|scope| {
             let played = scope.spawn(|| self.play(fault, network, daemons, start));
             let watched = daemons.watch(&plan.stages, &self.stand_ins(), start);
-            join(played).and(watched)
+            anyhow::Ok((join(played)?, watched?))
         })?;
         let flows = watched.iter().flat_map(|stage| &stage.flows);
         let due: u64 = (flows
@@ -189,7 +192,13 @@ impl Scene<'_> {
         .sum();
         let again = (saved_by_others()? - before).saturating_sub(due);
         daemons.check_watched(&watched, (fault == Mishap::Kill).then_some(self.host))?;
-        Ok(self.row(fault, &watched, again))
+        let cut_off = (plan.stages.iter().zip(&watched))
+            .filter(|(stage, seen)| seen.resubmitted && start + stage.arrival <= struck);
+        Ok(Row {
+            bytes_saved_again: again,
+            bytes_in_admission: cut_off.map(|(stage, _)| stage.bytes()).sum(),
+            ..self.row(fault, &watched)
+        })
     }
 
     fn lasts(fault: Mishap) -> Duration {
@@ -201,13 +210,14 @@ impl Scene<'_> {
         }
     }
 
+    /// Returns when it has done all.
     fn play(
         &self,
         fault: Mishap,
         net: &Network,
         daemons: &Daemons,
         start: SystemTime,
-    ) -> Result<()> {
+    ) -> Result<SystemTime> {
         let pid = daemons.pids()[usize::from(self.host)];
         let pid = Pid::from_raw(pid as i32).context("no process")?;
         machine::hurry();
@@ -217,7 +227,8 @@ impl Scene<'_> {
                 Mishap::None => {}
                 Mishap::Kill => {
                     kill_process(pid, Signal::KILL)?;
-                    return net.set_cut(self.host, true);
+                    net.set_cut(self.host, true)?;
+                    break;
                 }
                 Mishap::Pause => kill_process(pid, if on { Signal::STOP } else { Signal::CONT })?,
                 Mishap::SlowLink => {
@@ -229,10 +240,10 @@ impl Scene<'_> {
                 }
             }
         }
-        Ok(())
+        Ok(SystemTime::now())
     }
 
-    fn row(&self, fault: Mishap, watched: &[Watched], bytes_saved_again: u64) -> Row {
+    fn row(&self, fault: Mishap, watched: &[Watched]) -> Row {
         let all = || self.plan.stages.iter().zip(watched);
         let times = |involved| {
             let these = all().filter(|(stage, _)| self.involves(stage) == Some(involved));
@@ -258,7 +269,8 @@ impl Scene<'_> {
             told: all().filter_map(heard_at).count(),
             longest_untold_ms: ms(involved.map(untold).max().unwrap_or_default()),
             false_alarms: watched.iter().filter(is_misled).count(),
-            bytes_saved_again,
+            bytes_saved_again: 0,
+            bytes_in_admission: 0,
         }
     }
 }

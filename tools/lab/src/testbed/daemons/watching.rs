@@ -19,6 +19,8 @@ pub struct Watched {
     id: CoflowId,
     /// Where they ended up.
     pub flows: Vec<Flow>,
+    /// Its first submission had no answer.
+    pub resubmitted: bool,
     /// From when the stage was due, as is the time of each trouble.
     pub took: Duration,
     pub troubles: Vec<(Trouble, Duration)>,
@@ -76,6 +78,7 @@ async fn see_through(
 ) -> Result<Watched> {
     let (id, mut fronts) = (new_id(), fronts.iter().cycle().peekable());
     let (mut admitted, mut silent, mut known) = (false, None, Vec::new());
+    let mut resubmitted = false;
     let mut troubles: Vec<(Trouble, Duration)> = Vec::new();
     loop {
         let front = fronts.peek().context("a stage has no hosts")?;
@@ -89,6 +92,7 @@ async fn see_through(
         let status = match answer {
             Ok(status) => status,
             Err(error) if error.is_transient() => {
+                resubmitted |= !admitted;
                 fronts.next();
                 continue;
             }
@@ -111,6 +115,7 @@ async fn see_through(
             return Ok(Watched {
                 id,
                 flows,
+                resubmitted,
                 took,
                 troubles,
             });
