@@ -191,9 +191,10 @@ fn damage_in_the_middle_of_a_read_is_mended_or_reported() {
     let mut site = Site::running(4, 1.0);
     let (path, bytes) = site.source("a", 12_000_000);
     let id = site.run(0, "submit --flow 1:0:in/a --wait").unwrap();
-    // A running store may serve a frame that it has just written from memory.
+    // A store may serve a frame that it has written in this run from memory.
     let damage = |site: &mut Site| {
         site.stop(0, rustix::process::Signal::TERM);
+        site.start(0);
         // Pieces are cut at each MiB, so none is cut just after.
         let needle = &bytes[10 << 20..][..8];
         let mut copies = 0;
@@ -211,7 +212,6 @@ fn damage_in_the_middle_of_a_read_is_mended_or_reported() {
             }
         }
         assert!(copies > 0);
-        site.start(0);
     };
     damage(&mut site);
     site.run(0, &format!("read {id} 0 -o out")).unwrap();

@@ -296,7 +296,11 @@ impl<'a> Chaos<'a> {
         }
         let limits = &self.limits;
         if self.jobs.iter().all(|job| job.phase == Phase::Gone) && !self.operator.is_busy() {
-            let expiry = 4 * limits.lease + 5 * limits.retention;
+            // A record whose ID is ahead of the clock is held for up to one retention time more.
+            let made = self.jobs.iter().map(|job| job.id.created_ms()).max();
+            let clock = world.node(0).unix_nanos(world.now);
+            let lead = (made.unwrap_or(0) * MILLISECOND).saturating_sub(clock);
+            let expiry = lead.min(limits.retention) + 4 * (limits.lease + limits.retention);
             let next = if self.unswept && !self.unclaimed().is_empty() {
                 Alarm::Sweep
             } else {
