@@ -46,20 +46,49 @@ Giving up the first would stall about one coflow in five hours on 4,000 hosts wi
 we could. A keeper is sure only once its uptime exceeds the *distance* between the ID and its clock, either way. And the overlap of two stays, so it takes two keepers restored to before the
 submission, a clock that is wrong by more than the restore took, and every keeper that remembers down all the while. Three hosts have no such overlap, so there the first is given up.
 
-That left three hosts a case that they did not have before: the restored keeper's own clock is slow by about the coflow's age. It is no coincidence either, since a
-machine's snapshot takes the clock back with the disk. So among three, an ID must also be new by a peer's clock, which every control datagram carries already.
-Either peer will do, so that a dead host's wild clock holds up nothing. A steward that has just started votes before it has heard from anyone, and
-would be unsure until its next attempt, so that promise waits for the first datagram.
+### Three hosts
 
-This is still less than 0.2.0 gave three hosts, which rested on no clock. A second admission now takes a restore, the keeper that remembers down, and one of these:
+One restored keeper is all that three hosts allow, and there a wrong clock was enough to admit an ID twice. 0.2.0 rested on no clock. The first mend had
+all three vote on an ID from the future, and a peer's clock confirm a new one (ce3f8f3). It left three ways in, such as two clocks that went back with a snapshot. We
+then looked for a design with no wrong answer and no wait. There is none while clients make their own IDs:
 
-- The restored keeper's clock and a peer's are both slow by about the coflow's age.
-- The ID was dated ahead, and both keepers that first admitted it had clocks as fast.
-- The restored keeper's clock is slow, and a peer's datagram reaches it later than the time from the submission to its start, as across a pause.
+- **First history.** Hosts A, B and C run, and A's disk is backed up. C loses power. A and B admit an ID and decide it, as they must with one host down. Both lose power.
+  A is restored, A and C start, and the client repeats its submission.
+- **Second history.** All three lose power at the time of the backup. A and C start, and a client submits that ID for the first time.
 
-The rest can be had only by giving up the second item above for three hosts. A keeper would be sure of an unseen ID only once both peers had sent it their registers in this boot
-(`Want::Restock`), and no clock would be read. After a power cut with one host of three down, no new coflow would then be admitted. It was not built, since
-new coflows must not wait.
+A and C have the same disks in both, get the same call, and may have the same clocks. They must wait for B in the first, so they wait in the second.
+
+So three hosts now choose safety. A keeper that starts asks both peers for their registers (`Want::Recall`), and is then sure of any ID that nobody has a trace of. A new coflow waits only while a
+host has been down since another started, and only until it is back, replaced or removed. IDs dated ahead, which used to need all three, no longer wait.
+
+| Narrower still | Why not |
+|---|---|
+| The two that are up promise each other to form no quorum with the third. They could then restart while it stays down | It does not help after a power cut that finds all three up. And it adds a wait that there is not now: the third returns from a partition, and one of the two dies before the promise is ended |
+| The client says that this is its first try | The first try may lie in a paused host's socket while the second is admitted elsewhere |
+| The ID carries a tag of the keepers' present boots, which the client asks for | It is sound, and gives both. But it changes how every client makes IDs, and a program that follows 0.2.0's documents would still wait. Not built |
+
+The same two histories exist for any size, with all but one of a quorum restored. There the second item stays, since it takes two restored keepers and a wrong clock, and a
+power cut of thousands of hosts always leaves some down.
+
+## Releases that nobody remembers
+
+Where too few keepers are sure, a term went on once all had answered, because one of every quorum remembers. But that one may since have dropped the release, tombstone and all.
+With four keepers it took one that missed the release and one that forgot it. 0.2.0 was safe there, as it called the ID expired at two blanks, and so lost live coflows in the same state:
+
+| | Two blank keepers | Two unsure keepers, with the coflow |
+|---|---|---|
+| It was released | Dropped the tombstone | One missed the release, and one was restored |
+| It is live | One missed the coflow, and one lost its disk | Restarted |
+
+Each row has one forgetful keeper, and the disks are the same. Only tombstones that are kept for ever would tell them apart. So neither answer is given: the coflow is disputed, and waits for
+a release, which is right in both rows. A copy that a peer passes on no longer clears a blank, except on an empty disk, or a stale copy would wear the blanks away.
+
+That did not yet pass the model's case of four keepers. One promises a term, forgets, and is caught up by an older term, which releases. A keeper that held the release would be news to the
+first term, and have it ask again. A blank one was not, so the forgotten promise still counted. Now it is.
+
+A live coflow is disputed only if it is older than a keeper's tombstones, that keeper lacks its copy, and most of the others have restarted. We considered narrowing that with a time in the record, which its
+steward would renew every hour, so that a blank could hide only releases before it. An unchosen write with a fast clock could then outrank the release, so each renewal takes two synced writes. It
+was not built, and would still leave disputes.
 
 ## The model check
 
@@ -77,11 +106,10 @@ It now has boots, unsure votes, second polls and catching up, and no term hears 
 | 4 | 3 | A whole quorum | | No |
 | 4 | 2 | Both think themselves sure, as in 0.2.0 | | No |
 | 3 | 1 | With no second poll | | No |
-| 4 | 1 | And the release has expired on the other two, with no tombstones | | No |
+| 3 | 1 | It recalls from one peer only | | No |
+| 3 | 1 | A release expires, and the word of all keepers counts though one is blank | | No |
 
-Three of six were not searched. The last row was safe before. A blank keeper used to count against a quorum, and now counts as unsure. So a keeper that
-missed a release can bring the coflow back, if another forgot it and the rest have dropped even their tombstones. The old rule makes a live coflow unreadable in the same state, and
-the two cannot be told apart. We chose the side that loses nothing.
+Three of six were not searched.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 //! The hybrid logical clock that tickets are issued from.
 
-use crate::{HostId, MICROSECOND, MILLISECOND, Nanos, SECOND};
+use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
 /// The furthest that this clock runs ahead of the host's own wall clock. A peer that is further
 /// ahead is taken to be wrong, so one wild clock cannot drag the cluster along.
@@ -12,8 +12,6 @@ pub struct Clock {
     /// How far the fastest peer that we believe is ahead of the wall clock.
     lead: Nanos,
     last_issued: u64,
-    /// The last two peers that were heard from, each with its reading minus the monotonic clock.
-    peers: [Option<(HostId, u32)>; 2],
 }
 
 impl Clock {
@@ -22,7 +20,6 @@ impl Clock {
             wall_offset: unix_nanos.wrapping_sub(now),
             lead: 0,
             last_issued: 0,
-            peers: [None; 2],
         }
     }
 
@@ -46,17 +43,7 @@ impl Clock {
         (self.logical(now) / MILLISECOND) as u32
     }
 
-    /// What the last two peers that were heard from would read now.
-    pub fn peers_readings(&self, now: Nanos) -> impl Iterator<Item = u32> {
-        let (peers, ms) = (self.peers.iter().flatten(), (now / MILLISECOND) as u32);
-        peers.map(move |peer| peer.1.wrapping_add(ms))
-    }
-
-    pub fn observe(&mut self, now: Nanos, from: HostId, reading: u32) {
-        if self.peers[0].is_some_and(|peer| peer.0 != from) {
-            self.peers[1] = self.peers[0];
-        }
-        self.peers[0] = Some((from, reading.wrapping_sub((now / MILLISECOND) as u32)));
+    pub fn observe(&mut self, now: Nanos, reading: u32) {
         // Both readings are rounded down, so a peer one ahead may be no faster at all.
         let ahead_ms = reading.wrapping_sub(self.reading(now)) as i32;
         if ahead_ms > 1 {
@@ -93,14 +80,14 @@ mod tests {
     #[test]
     fn follows_a_peer_five_seconds_ahead() {
         let (mut slow, mut fast) = (Clock::new(0, WALL), Clock::new(0, WALL + 5 * SECOND));
-        slow.observe(0, 1, fast.reading(0));
+        slow.observe(0, fast.reading(0));
         assert!(slow.issue(SECOND).abs_diff(fast.issue(SECOND)) <= 2_000);
     }
 
     #[test]
     fn ignores_a_wild_peer() {
         let mut clock = Clock::new(0, WALL);
-        clock.observe(0, 1, Clock::new(0, WALL + 3_600 * SECOND).reading(0));
+        clock.observe(0, Clock::new(0, WALL + 3_600 * SECOND).reading(0));
         assert_eq!(clock.issue(0), WALL / MICROSECOND);
     }
 

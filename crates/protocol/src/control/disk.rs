@@ -33,6 +33,8 @@ pub enum Key {
     Admitted(Ticket),
     /// A numbered page of released tickets whose records have expired.
     Tombstones(u32),
+    /// The disk was empty, and its keeper has neither voted nor been accepted since.
+    Novice,
 }
 
 impl Key {

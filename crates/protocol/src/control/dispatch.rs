@@ -42,6 +42,7 @@ impl Control {
                 self.with_steward(id, |steward, _| steward.stop(End::Released(last)));
             }
             Message::Tombstone(id, ticket) => {
+                self.keeper.on_tombstone(cx, id, ticket);
                 self.members.leave(cx, net, ticket);
                 self.with_steward(id, |steward, _| steward.on_tombstone(ticket));
             }

@@ -138,7 +138,7 @@ fn votes() -> [(&'static str, String); 2] {
             size: 2,
         }],
         poll: 82,
-        memory: [Memory::Unsure { boot: 83 }, Memory::Unreliable][flag],
+        memory: [Memory::Unsure { boot: 83 }, Memory::Sure][flag],
         full: [Some(Full::Coflows), Some(Full::Records)][flag],
         age: [Age::Old, Age::Ahead][flag],
         marked: true,
@@ -258,7 +258,7 @@ fn others() -> [(&'static str, String); 2] {
         Message::Question(140, "how".into()),
         Message::Reply(140, "well".into()),
     ];
-    let wants = [Want::Lists, Want::Restock, Want::Receipt];
+    let wants = [Want::Lists, Want::Restock, Want::Receipt, Want::Recall];
     [("others", all(messages)), ("wants", all(wants))]
 }
 

@@ -78,6 +78,8 @@ pub enum Want {
     Restock,
     /// Only the answer, which shows that the registers sent before the question have arrived.
     Receipt,
+    /// The registers that the asker should keep, because it is one of three hosts and has started.
+    Recall,
 }
 
 /// Ends the answer to `Hello`.

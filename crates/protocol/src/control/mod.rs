@@ -132,11 +132,7 @@ impl Control {
     }
 
     pub fn handle_datagram(&mut self, from: HostId, bytes: &[u8]) {
-        let first = self.cx.peers_ms().next().is_none();
         self.cx.handle_datagram(from, bytes);
-        if first {
-            self.keeper.make_postponed_promises(&mut self.cx);
-        }
     }
 
     pub fn handle_notice(&mut self, net: &mut Port, notice: Notice) {

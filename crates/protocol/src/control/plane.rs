@@ -31,6 +31,12 @@ impl Plane {
         self.control(now, |control, _| control.handle_datagram(from, bytes));
     }
 
+    /// The peer is known to run, but one of the two has yet to get the other's line of the host list.
+    /// Its silence so far fails no coflow.
+    pub fn handle_awaited_list(&mut self, peer: HostId) {
+        self.control.cx.await_list(peer);
+    }
+
     /// Takes in what the last exchange brought.
     pub fn handle_notices(&mut self, now: Nanos) {
         while let Some(notice) = self.port.poll() {

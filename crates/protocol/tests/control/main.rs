@@ -20,6 +20,7 @@ mod racks;
 mod reroutes;
 mod restarts;
 mod restored;
+mod revival;
 mod rivals;
 mod room;
 mod storms;

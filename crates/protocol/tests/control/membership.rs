@@ -224,6 +224,32 @@ fn an_old_host_that_has_lost_its_disk_vouches_for_no_added_one() {
 }
 
 #[test]
+fn nor_does_it_if_released_records_were_handed_to_it_without_the_previous_list() {
+    // The only host with a past dies at each point of its handover.
+    for steps in 0..40 {
+        let mut cluster = Cluster::new(2);
+        let [id, released] = [(); 2].map(|()| cluster.submit(0, shuffle(&[0], &[0])));
+        cluster.ok(0, released, Call::Release);
+        cluster.sleep(10 * SECOND);
+        cluster.list = (0..8).collect();
+        cluster.network.cuts.insert((1, 0));
+        cluster.replace(1);
+        let list = cluster.list.clone();
+        (cluster.on(0, |host, now| host.set_hosts(now, list))).unwrap();
+        (0..steps).for_each(|_| _ = cluster.step(cluster.now + SECOND));
+        cluster.kill(0);
+        cluster.network.cuts.clear();
+        cluster.sleep(100 * SECOND);
+        if steps % 2 == 0 {
+            cluster.boot(1);
+        }
+        cluster.limits.joins = true;
+        (2..8).for_each(|host| cluster.boot(host));
+        assert_eq!(cluster.refusal(2, id, open()).code, Code::Unavailable);
+    }
+}
+
+#[test]
 fn hosts_that_were_added_before_the_cluster_first_ran_join_once_all_have_answered() {
     let mut cluster = Cluster::new(2);
     (cluster.list, cluster.limits.joins) = ((0..20).collect(), true);

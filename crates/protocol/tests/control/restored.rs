@@ -63,19 +63,11 @@ fn an_id_from_the_future_does_not_pass_for_a_new_one() {
     let id = dated(&mut cluster, 10_000);
     forget_verdict(&mut cluster, id, true);
     assert_eq!(cluster.refusal(0, id, Call::Cancel).code, Code::Unavailable);
-
-    // Among three it could, in time, so all must vote on it until then.
-    let mut cluster = Cluster::new(3);
-    cluster.sleep(4_000 * SECOND);
-    let id = dated(&mut cluster, 30_000);
-    cluster.kill(2);
-    assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
-    cluster.ok(0, id, open());
 }
 
 #[test]
 fn new_coflows_do_not_wait_after_a_power_cut_with_a_host_still_down() {
-    for size in [3, 4, 6] {
+    for size in [4, 5, 6] {
         let mut cluster = Cluster::new(size);
         let old = cluster.submit(0, shuffle(&[0], &[1]));
         (0..size).for_each(|host| cluster.kill(host));
@@ -148,12 +140,12 @@ fn word_that_an_earlier_boot_has_caught_up_makes_no_keeper_sure() {
 }
 
 #[test]
-fn among_three_a_restored_keeper_whose_clock_is_slow_admits_no_id_twice() {
-    for front in [0, 2] {
+fn among_three_no_clocks_make_a_restored_keeper_admit_an_id_twice() {
+    // Host 2 may keep running, and is then rightly sure that it has never voted.
+    for (front, slow, power_cut) in [(0, 1, false), (2, 1, false), (2, 3, false), (0, 3, true)] {
         let mut cluster = Cluster::new(3);
         cluster.sleep(4_000 * SECOND);
         let backup = cluster.disks[&0].clone();
-        // Host 2 keeps running, so it is rightly sure that it has never voted.
         let cuts = [(0, 2), (2, 0), (1, 2), (2, 1)];
         cluster.network.cuts.extend(cuts);
         let (id, made) = (cluster.id(), cluster.now);
@@ -165,16 +157,55 @@ fn among_three_a_restored_keeper_whose_clock_is_slow_admits_no_id_twice() {
 
         // As in a machine's snapshot, the clock goes back with the disk.
         cluster.disks.insert(0, backup);
-        cluster
-            .clock_jumps
-            .insert(0, -((cluster.now - made) as i64));
+        let back = -((cluster.now - made) as i64);
+        cluster.clock_jumps = (0..slow).map(|host| (host, back)).collect();
         cluster.network.cuts.clear();
         cluster.boot(0);
+        if power_cut {
+            cluster.boot(2);
+        }
         cluster.sleep(SECOND);
         assert_eq!(cluster.refusal(front, id, open()).code, Code::Unavailable);
         cluster.boot(1);
         let verdict = cluster.ok(front, id, Call::Cancel).verdict;
         assert_eq!(verdict, Some(Verdict::Complete));
+    }
+}
+
+#[test]
+fn among_three_new_coflows_wait_only_for_a_host_that_is_unheard_since_a_start() {
+    let is_prompt = |cluster: &mut Cluster, ahead_ms| {
+        let (id, start) = (dated(cluster, ahead_ms), cluster.now);
+        let answer = cluster.call(0, id, open());
+        matches!(answer, Response::Status(_)) && cluster.now - start < 10 * MILLISECOND
+    };
+    let power_cut = |cluster: &mut Cluster, back: HostId| {
+        (0..3).for_each(|host| cluster.kill(host));
+        (0..back).for_each(|host| cluster.boot(host));
+        cluster.sleep(SECOND / 10);
+    };
+    let mut cluster = Cluster::new(3);
+    power_cut(&mut cluster, 3);
+    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+    cluster.kill(2);
+    assert!(
+        [0, 600_000, -600_000]
+            .iter()
+            .all(|&ms| is_prompt(&mut cluster, ms))
+    );
+
+    let mends: [fn(&mut Cluster); 3] = [
+        |cluster| cluster.boot(2),
+        |cluster| cluster.replace(2),
+        |cluster| crate::membership::change_list(cluster, 0..2),
+    ];
+    for mend in mends {
+        power_cut(&mut cluster, 2);
+        assert!(!is_prompt(&mut cluster, 0));
+        mend(&mut cluster);
+        cluster.sleep(5 * SECOND);
+        assert!(is_prompt(&mut cluster, 0));
+        assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
     }
 }
 

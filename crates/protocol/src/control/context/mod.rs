@@ -117,11 +117,6 @@ impl Context {
         self.clock.wall_ms(self.now)
     }
 
-    /// The time by the last two peers that were heard from, in milliseconds, wrapping.
-    pub fn peers_ms(&self) -> impl Iterator<Item = u32> {
-        self.clock.peers_readings(self.now)
-    }
-
     pub fn config(&self) -> &Config {
         &self.config
     }

@@ -12,6 +12,7 @@ pub trait Pump {
     fn set_wall_clock(&mut self, unix_nanos: u64);
     fn set_config(&mut self, config: Config);
     fn handle_datagram(&mut self, from: HostId, bytes: &[u8]);
+    fn await_list(&mut self, host: HostId);
     fn handle_link_timeout(&mut self);
     fn poll_timer(&mut self) -> Option<Timer>;
     /// The next message from one of this host's roles to another.
@@ -45,8 +46,12 @@ impl Pump for Context {
         if self.placement.contains(from)
             && let Some(reading) = self.link.receive(self.now, from, bytes)
         {
-            self.clock.observe(self.now, from, reading);
+            self.clock.observe(self.now, reading);
         }
+    }
+
+    fn await_list(&mut self, host: HostId) {
+        self.link.await_list(host);
     }
 
     fn handle_link_timeout(&mut self) {

@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Keeper;
-use super::memory::awaits_second_clock;
-use crate::control::context::{Context, Settings, Timer};
+use crate::control::context::{Context, Records, Settings, Timer};
+use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, Prepare, ToKeeper, Want, Welcome};
 use crate::control::register::Ballot;
@@ -33,9 +33,11 @@ pub struct CatchUp {
     restocked: bool,
     /// A host that knows the cluster's past has answered, or else every host has.
     accepted: bool,
+    /// Its records, if it has any, were all passed on to it, perhaps without the previous host list.
+    pub novice: bool,
     /// While this host waits to join: those that have answered, and know no more than it does.
     ignorant: Option<BTreeSet<HostId>>,
-    /// Requests for a promise that came during the repair, or before a second clock was heard.
+    /// Requests for a promise that came during the repair.
     postponed: Vec<Postponed>,
 }
 
@@ -55,13 +57,9 @@ impl CatchUp {
 
     /// Whether a live peer has yet to help repair an empty disk. A promise made meanwhile could be
     /// counted long after, together with that of the next host to be replaced.
-    fn is_under_way(&self, cx: &Context) -> bool {
+    pub fn is_under_way(&self, cx: &Context) -> bool {
         let mut asked = self.asked.range(..(Want::Receipt, 0));
         self.ignorant.is_some() || asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
-    }
-
-    pub fn must_postpone(&self, cx: &Context) -> bool {
-        self.is_under_way(cx) || awaits_second_clock(cx)
     }
 
     pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: Prepare) {
@@ -73,6 +71,12 @@ impl CatchUp {
     pub fn withdraw(&mut self, id: CoflowId, term: Ballot) {
         self.postponed
             .retain(|held| (held.id, held.prepare.ballot) != (id, term));
+    }
+
+    pub fn end_novitiate(&mut self, cx: &mut Context) {
+        if std::mem::take(&mut self.novice) {
+            cx.erase(Key::Novice);
+        }
     }
 
     pub fn unanswered(&self) -> usize {
@@ -114,6 +118,10 @@ impl Keeper {
     pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
         let hosts = cx.placement().current().clone();
         self.catch_up.restocked = !empty_disk;
+        if empty_disk {
+            self.catch_up.novice = true;
+            cx.store(Key::Novice, &());
+        }
         if empty_disk && cx.config().joins && hosts.len() > 1 {
             self.catch_up.ignorant = Some([cx.host()].into());
             cx.set_timer(Timer::Joining, cx.now() + cx.link().patience());
@@ -137,6 +145,15 @@ impl Keeper {
             self.catch_up.ask(cx, Want::Lists, &guides);
         }
         self.store_lists(cx);
+    }
+
+    /// Asks the other two of three hosts for their registers, once in a boot.
+    pub(super) fn recall(&mut self, cx: &mut Context) {
+        for peer in Vec::from_iter(self.boot.unrecalled(cx)) {
+            if !self.catch_up.owes(Want::Restock, peer) && !self.catch_up.owes(Want::Recall, peer) {
+                self.catch_up.ask(cx, Want::Recall, &[peer]);
+            }
+        }
     }
 
     pub(super) fn stop_asking_unlisted(&mut self, cx: &mut Context) {
@@ -176,7 +193,7 @@ impl Keeper {
 
     /// The peer has restarted or come back, so a question to it may have been lost.
     pub fn greet_again(&mut self, cx: &mut Context, peer: HostId) {
-        for want in [Want::Lists, Want::Restock] {
+        for want in [Want::Lists, Want::Restock, Want::Recall] {
             if self.catch_up.owes(want, peer) {
                 self.catch_up.ask(cx, want, &[peer]);
             }
@@ -193,7 +210,7 @@ impl Keeper {
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link().is_suspect(host),
             // In a larger cluster some other keeper has all that this peer has to give.
-            Want::Restock | Want::Receipt => cx.is_lost(host) && cx.placement().current().len() > 3,
+            _ => cx.is_lost(host) && cx.placement().current().len() > 3,
         });
         if was_empty && !self.is_empty_disk() {
             self.store_lists(cx);
@@ -201,8 +218,8 @@ impl Keeper {
         self.make_postponed_promises(cx);
     }
 
-    pub fn make_postponed_promises(&mut self, cx: &mut Context) {
-        if !self.catch_up.postponed.is_empty() && !self.catch_up.must_postpone(cx) {
+    fn make_postponed_promises(&mut self, cx: &mut Context) {
+        if !self.catch_up.postponed.is_empty() && !self.catch_up.is_under_way(cx) {
             for Postponed { from, id, prepare } in std::mem::take(&mut self.catch_up.postponed) {
                 self.handle(cx, from, id, ToKeeper::Prepare(prepare));
             }
@@ -211,7 +228,7 @@ impl Keeper {
 
     pub fn on_hello(&mut self, cx: &mut Context, from: HostId, hello: Hello) {
         match hello.want {
-            Want::Restock => self.supply(cx, Some(from), Some(hello)),
+            Want::Restock | Want::Recall => self.supply(cx, Some(from), Some(hello)),
             Want::Lists | Want::Receipt => self.welcome(cx, from, hello),
         }
     }
@@ -225,14 +242,14 @@ impl Keeper {
             Some(cx.placement().roster())
         };
         let has_tombstones = self.archive.tombstones.to_pass_on(None).is_some();
-        let has_past =
-            self.usage.total.live + self.archive.len() > 0 || has_tombstones || other.is_some();
+        let has_records = self.usage.total.live + self.archive.len() > 0 || has_tombstones;
+        let has_past = (has_records && !self.catch_up.novice) || other.is_some();
         let welcome = Welcome {
             want,
             number,
             list: other.filter(|_| want == Want::Lists).cloned(),
             mark: match want {
-                Want::Restock => self.archive.mark_for_empty_disk(),
+                Want::Restock | Want::Recall => self.archive.mark_for_empty_disk(),
                 _ => self.archive.mark(),
             },
             in_use: self.kept() > 0 || has_tombstones,
@@ -252,11 +269,17 @@ impl Keeper {
                 .iter()
                 .all(|h| ignorant.contains(h));
         }
-        self.catch_up.ignorant.take_if(|_| self.catch_up.accepted);
+        if self.catch_up.accepted {
+            self.catch_up.ignorant = None;
+            self.catch_up.end_novitiate(cx);
+        }
         let question = (welcome.want, from);
         if self.catch_up.asked.get(&question) == Some(&welcome.number) {
             self.catch_up.asked.remove(&question);
             cx.rewatch(Some(from), None, Watch::Loose);
+            if let Want::Restock | Want::Recall = welcome.want {
+                self.boot.recalled.insert(from);
+            }
         }
 
         let hosts = cx.placement().current().clone();

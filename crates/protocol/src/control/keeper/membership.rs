@@ -67,6 +67,7 @@ impl Keeper {
         if !self.is_empty_disk() {
             self.store_setting(cx, Key::Hosts, Some(disk::encode(&lists)));
         }
+        self.recall(cx);
         let wait = cx.config().retention.max(10 * cx.config().host_timeout);
         cx.set_timer(Timer::PreviousList, lists.previous.map(|_| cx.now() + wait));
     }

@@ -21,10 +21,10 @@ pub use self::tombstones::Page as TombstonePage;
 use super::context::{Context, Records, Timer};
 use super::disk::{self, Key};
 use super::link::Watch;
-use super::message::{Final, Message, Prepare, Promise, ToKeeper, ToSteward};
+use super::message::{Final, Message, Prepare, Promise, ToKeeper, ToSteward, Want};
 use super::payer::Payer;
 use super::record::{Entry, Log, Tip, Value};
-use super::register::{Ballot, Version};
+use super::register::{Ballot, Slot, Version};
 use crate::{CoflowId, HostId, Nanos, Ticket};
 
 /// A vote that waits for a sync.
@@ -76,6 +76,7 @@ impl Keeper {
                     let page = disk::decode(&bytes).unwrap_or_default();
                     keeper.archive.tombstones.restore(number, page);
                 }
+                Key::Novice => keeper.catch_up.novice = true,
                 Key::Slot(id) => slots.push((id, disk::decode(&bytes))),
                 Key::Batch(id, chain) => {
                     batches.extend(disk::decode(&bytes).map(|b| ((id, chain), b)))
@@ -180,7 +181,7 @@ impl Keeper {
         }
         let (mut payer, mut slot) = (None, self.archive.empty_slot(cx, id));
         if let ToKeeper::Prepare(prepare) = message {
-            if self.catch_up.must_postpone(cx) {
+            if self.catch_up.is_under_way(cx) {
                 return self.catch_up.postpone(from, id, prepare);
             }
             payer = Some(prepare.payer);
@@ -201,18 +202,7 @@ impl Keeper {
                 entries,
             } => Some(self.accept(cx, id, &mut copy, (version, value), (base, entries))),
             ToKeeper::Copy(slot, entries) => {
-                let newer = slot
-                    .accepted
-                    .as_ref()
-                    .is_some_and(|held| copy.slot.is_behind(held.0));
-                let log = newer.then_some(LogChange { keep: 0, entries });
-                copy.slot.merge(slot);
-                copy.bidders = None;
-                copy.store(cx, id, log, self.next_token());
-                if copy.slot.promised.host == cx.host() {
-                    // The term may be one of an earlier boot, which ended without a word.
-                    cx.send(cx.host(), Message::Check(id, copy.slot.promised));
-                }
+                self.merge(cx, from, id, &mut copy, (slot, entries));
                 None
             }
             ToKeeper::Withdraw(_) | ToKeeper::CaughtUp { .. } => None,
@@ -323,6 +313,7 @@ impl Keeper {
             return ToSteward::Refused { ballot, promised };
         }
         copy.bidders = None;
+        self.catch_up.end_novitiate(cx);
         // A peer's copy of this term's write may have come first, so `same_term` does not tell.
         if self
             .handovers
@@ -344,6 +335,33 @@ impl Keeper {
         ToSteward::Accepted { version, memory }
     }
 
+    /// Takes in a peer's copy.
+    fn merge(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        id: CoflowId,
+        copy: &mut RegisterCopy,
+        (slot, entries): (Slot<Value>, Vec<Entry>),
+    ) {
+        let (before, newer) = (copy.slot.clone(), slot.version() > copy.slot.version());
+        copy.slot.merge(slot);
+        // The peer may have missed a release that this keeper has dropped. An empty disk has dropped none.
+        copy.slot.blank |= before.blank && !self.catch_up.owes(Want::Restock, from);
+        self.boot.review_past(cx, id, copy);
+        if newer && copy.past == Past::Unseen {
+            copy.past = Past::Doubtful;
+        }
+        if copy.bidders.take().is_some() || copy.slot != before {
+            let log = newer.then_some(LogChange { keep: 0, entries });
+            copy.store(cx, id, log, self.next_token());
+        }
+        if copy.slot.promised.host == cx.host() {
+            // The term may be one of an earlier boot, which ended without a word.
+            cx.send(cx.host(), Message::Check(id, copy.slot.promised));
+        }
+    }
+
     fn next_token(&mut self) -> u64 {
         self.last_token += 1;
         self.last_token
@@ -361,9 +379,23 @@ impl Keeper {
         self.forget(cx, id);
     }
 
-    pub fn on_tombstones(&mut self, cx: &mut Context, mut all: TombstonePage) {
-        all.retain(|&(id, _)| self.archive.tombstones.get(id).is_none());
-        self.archive.bury(cx, &all);
+    /// A copy goes only for a tombstone that is kept in its place, as the sender may leave the cluster.
+    pub fn on_tombstone(&mut self, cx: &mut Context, id: CoflowId, ticket: Ticket) {
+        if self.copies.contains_key(&id) {
+            self.on_tombstones(cx, vec![(id, ticket)]);
+        }
+    }
+
+    pub fn on_tombstones(&mut self, cx: &mut Context, all: TombstonePage) {
+        let is_new = |(id, _): &&(CoflowId, Ticket)| self.archive.tombstones.get(*id).is_none();
+        let new = Vec::from_iter(all.iter().filter(is_new).copied());
+        self.archive.bury(cx, &new);
+        for (id, ticket) in all {
+            let held = self.copies.get(&id).and_then(|copy| copy.value());
+            if held.is_some_and(|record| record.ticket == ticket) {
+                self.forget(cx, id);
+            }
+        }
     }
 
     /// Drops the copy of a register that is final, has expired, or is now kept by others.
@@ -396,7 +428,7 @@ impl Keeper {
             Some(record) => Charge {
                 payer: Payer::of(&record.tenant),
                 live: true,
-                unsure: copy.past != Past::Known && !memory::is_unreliable(cx, id),
+                unsure: copy.past != Past::Known,
             },
             None => Charge::record(copy.charge.map(|old| old.payer).unwrap_or_default()),
         };

@@ -96,6 +96,13 @@ impl Link {
         (self.detours.own, self.detours.hosts) = (own, hosts);
     }
 
+    /// The peer runs, and cannot be reached until a host list is out. That is no silence and no cut.
+    pub fn await_list(&mut self, host: HostId) {
+        if let Some(peer) = self.peers.get_mut(&host) {
+            (peer.unexcused, peer.path.cut_ticks) = (0, 0);
+        }
+    }
+
     /// For how long nothing has come back on the direct path, which is the only one for flows.
     pub fn direct_silence(&self, host: HostId) -> Nanos {
         let cut = self.peers.get(&host).map_or(0, |peer| peer.path.cut_ticks);
@@ -163,6 +170,11 @@ impl Link {
                 self.detours.push(other, hop, &bytes);
             }
         }
+        // Repeats show that the detour may have failed too. That causes strain, which puts off the
+        // tick, so the knock must not wait for one.
+        if via.is_some() && self.is_strained() && (repeat || self.peers[&host].got_repeat) {
+            self.detours.push(host, Hop::Knock, &[]);
+        }
         match via {
             Some(via) => (via, hop.before(&bytes)),
             None => (host, bytes),
@@ -203,4 +215,29 @@ impl Link {
             }
         }
     }
+}
+
+#[test]
+fn a_detour_that_leads_nowhere_is_left_though_strain_puts_off_every_tick() {
+    use crate::control::clock::Clock;
+    use crate::{MILLISECOND, SECOND};
+    let mut links = [0, 1].map(|host| {
+        let mut link = Link::new(0, host.into(), 1 << 30, 1_200, 60 * SECOND);
+        link.set_hosts(host, [0, 1, 2].into());
+        link
+    });
+    links[0].peer(0, 1).path.via = Some(2);
+    links[0].strained_tick = 16 * SECOND;
+    links[1].send(0, 0, b"message");
+    for now in (0..2_000).map(|ms| ms * MILLISECOND) {
+        links[1].handle_timeout(now);
+        links[0].schedule(now, 1);
+        for from in [0, 1] {
+            while let Some((to, bytes)) = links[from].poll_transmit(now, &Clock::new(0, 0)) {
+                let to = links.get_mut(usize::from(to));
+                to.and_then(|link| link.receive(now, from as HostId, &bytes));
+            }
+        }
+    }
+    assert_eq!(links[1].backlog, 0);
 }

@@ -113,8 +113,6 @@ pub enum Memory {
     Unsure {
         boot: u32,
     },
-    /// It could forget this vote and still take itself for sure, so catching up is no use.
-    Unreliable,
 }
 
 /// A coflow's keepers under one host list.

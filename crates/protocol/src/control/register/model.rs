@@ -35,6 +35,9 @@ struct Rules {
     replaced: u16,
     /// The new keepers have let later IDs expire, and cannot tell that this one has not.
     old_id: bool,
+    /// A keeper that restarts is sure once each peer has sent it its copy. That is for three hosts,
+    /// so term `t` runs on keeper `t`, which is the first to get its requests.
+    recall: bool,
     /// A part of the protocol to leave out, to show that the search can tell.
     without: Option<Safeguard>,
 }
@@ -45,6 +48,8 @@ enum Safeguard {
     Doubt,
     /// After news, a promise counts only once it has been asked for again.
     SecondPoll,
+    /// A keeper recalls from both peers, and not only from one.
+    BothPeers,
     Floor,
     OldKeepers,
 }
@@ -55,6 +60,9 @@ struct Node {
     backup: Option<Slot<History>>,
     boot: u32,
     sure: bool,
+    /// The peers, as bits, that it has yet to recall from, and an answer that is on its way.
+    unheard: u8,
+    answer: Option<(usize, Slot<History>)>,
 }
 
 impl Node {
@@ -70,6 +78,10 @@ impl Node {
 struct Term {
     proposer: Proposer<History>,
     writes: Vec<History>,
+    /// Its own keeper has had its request for a promise.
+    started: bool,
+    /// Its host has restarted. What it sent may still arrive.
+    dead: bool,
 }
 
 #[derive(Clone)]
@@ -115,6 +127,8 @@ impl Rules {
             Term {
                 proposer,
                 writes: Vec::new(),
+                started: !self.recall,
+                dead: false,
             }
         };
         let node = |k| Node {
@@ -122,6 +136,8 @@ impl Rules {
             backup: None,
             boot: 0,
             sure: !self.power_cut && (k < self.keepers || !self.old_id),
+            unheard: 0,
+            answer: None,
         };
         State {
             nodes: (0..self.keepers + self.replaced).map(node).collect(),
@@ -135,7 +151,8 @@ impl Rules {
     fn prepare(state: &mut State, t: usize, k: usize, request: Request) {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let promised = node.slot.promise(term.proposer.ballot).is_ok();
-        if promised && request != Request::Unanswered && term.writes.is_empty() {
+        term.started = true;
+        if promised && request != Request::Unanswered && term.writes.is_empty() && !term.dead {
             let poll = term
                 .proposer
                 .poll()
@@ -162,12 +179,15 @@ impl Rules {
             _ if releases => before << 4 | RELEASE,
             _ => before << 4 | (t as u32 * self.writes + number),
         });
+        if self.recall {
+            Self::accept(state, t, t, number);
+        }
     }
 
     fn accept(state: &mut State, t: usize, k: usize, write: u32) {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let (ballot, value) = (term.proposer.ballot, term.writes[write as usize - 1]);
-        if node.slot.accept(Version { ballot, write }, value).is_err() {
+        if node.slot.accept(Version { ballot, write }, value).is_err() || term.dead {
             return;
         }
         for (host, boot) in term.proposer.on_accepted(k as HostId, write, node.memory()) {
@@ -189,10 +209,13 @@ impl Rules {
     fn term_steps(self, state: &State, t: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
         let term = &state.terms[t];
         let prepared = !term.writes.is_empty() || self.is_prepared(term);
-        if prepared && (term.writes.len() as u32) < self.writes {
+        if prepared && !term.dead && (term.writes.len() as u32) < self.writes {
             step(&|next| self.write(next, t));
         }
         for k in term.proposer.keepers().map(usize::from) {
+            if !term.started && k != t {
+                continue;
+            }
             for request in [Request::Unanswered, Request::Old, Request::New] {
                 step(&|next| Self::prepare(next, t, k, request));
             }
@@ -210,6 +233,11 @@ impl Rules {
                 backup: None,
                 boot: node.boot + 1,
                 sure: self.without == Some(Safeguard::Doubt),
+                unheard: u8::from(self.recall) * (0b111 ^ 1 << k),
+                answer: None,
+            };
+            if let Some(term) = next.terms.get_mut(k).filter(|_| self.recall) {
+                term.dead = term.started;
             }
         };
         let restarts: u32 = state.nodes.iter().map(|node| node.boot).sum();
@@ -222,9 +250,31 @@ impl Rules {
                 step(&|next| restart(next, backup.clone()));
             }
         }
+        self.recall_steps(state, k, step);
         if let Some(round) = state.released_in {
             let floor = (self.without != Some(Safeguard::Floor)).then_some(round);
             step(&|next| next.nodes[k].slot = Slot::new(floor));
+        }
+    }
+
+    fn recall_steps(self, state: &State, k: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
+        let node = &state.nodes[k];
+        for peer in (0..3).filter(|peer| node.unheard >> peer & 1 == 1) {
+            step(&|next| {
+                next.nodes[k].answer = Some((peer, state.nodes[peer].slot.clone()));
+                // The question is the peer's news of the restart.
+                if let Some(term) = next.terms.get_mut(peer) {
+                    term.proposer.on_restart(k as HostId);
+                }
+            });
+        }
+        if let Some((peer, slot)) = &node.answer {
+            step(&|next| {
+                let node = &mut next.nodes[k];
+                node.slot.merge(slot.clone());
+                (node.unheard, node.answer) = (node.unheard & !(1 << peer), None);
+                node.sure |= node.unheard == 0 || self.without == Some(Safeguard::BothPeers);
+            });
         }
     }
 
@@ -246,9 +296,13 @@ impl Rules {
             };
             let lists = (host < self.keepers, host >= self.replaced);
             let votes = Vec::from_iter(state.terms.iter().map(vote));
-            hash((self.forgetful >> k & 1, lists, node, votes))
+            let part = (self.forgetful >> k & 1, lists, self.recall.then_some(k));
+            hash((part, node, votes))
         };
-        let term = |t: &Term| hash((&t.writes, &t.proposer.latest, &t.proposer.sets));
+        let term = |t: &Term| {
+            let life = (t.started, t.dead);
+            hash((life, &t.writes, &t.proposer.latest, &t.proposer.sets))
+        };
         let keepers = (state.nodes.iter().enumerate())
             .map(keeper)
             .fold(0, u64::wrapping_add);
@@ -329,6 +383,13 @@ fn one_may_forget_and_still_think_itself_sure() {
 }
 
 #[test]
+fn one_of_three_is_sure_once_it_has_heard_from_both_peers() {
+    let recalling = |keeper: u8| rules(3, 1 << keeper).with(|r| r.recall = true);
+    assert!((0..3).all(|keeper| recalling(keeper).holds()));
+    assert!(!recalling(2).without(Safeguard::BothPeers).holds());
+}
+
+#[test]
 fn a_forgotten_promise_is_asked_for_again() {
     assert!(
         !rules(3, 0b1)
@@ -343,6 +404,7 @@ fn a_forgotten_promise_is_asked_for_again() {
 fn an_expired_id_gets_no_second_life() {
     let expiry = |r: &mut Rules| (r.expiry, r.writes) = (true, 2);
     assert!(rules(4, 0).with(expiry).holds());
+    assert!(rules(3, 0b1).with(expiry).holds());
     assert!(!rules(2, 0).with(expiry).without(Safeguard::Floor).holds());
 }
 
@@ -371,8 +433,15 @@ longer_races! {
     six_of_which_two_forget: rules(6, 0b11),
     four_after_a_power_cut: rules(4, 0b11).with(|r| r.power_cut = true),
     four_with_backups: rules(4, 0b11).with(|r| r.backups = true),
+    four_with_three_restarts: rules(4, 0b1).with(|r| (r.restarts, r.backups) = (3, true)),
     four_with_two_writes: rules(4, 0b11).with(|r| r.writes = 2),
+    four_that_expire: rules(4, 0b1).with(|r| (r.expiry, r.writes, r.backups) = (true, 2, true)),
+    four_that_expire_as_two_forget: rules(4, 0b11).with(|r| (r.expiry, r.writes) = (true, 2)),
+    four_with_three_terms: rules(4, 0b1).with(|r| r.terms = 3),
+    six_with_two_writes: rules(6, 0b1).with(|r| r.writes = 2),
     four_that_move: rules(4, 0b100).with(|r| r.replaced = 2),
     three_with_two_restarts: rules(3, 0b1).with(|r| (r.writes, r.restarts) = (2, 2)),
+    three_that_recall: rules(3, 0b1).with(|r| (r.recall, r.writes, r.backups) = (true, 2, true)),
+    three_that_recall_beside_two_terms: rules(3, 0b100).with(|r| (r.recall, r.writes) = (true, 2)),
     three_with_three_terms: rules(3, 0b1).with(|r| r.terms = 3),
 }

@@ -1,6 +1,6 @@
 //! Counts the votes of one term, and finds when a keeper that may have forgotten has caught up.
 //!
-//! A quorum is of sure keepers, or else of all keepers. The hard part is a vote that its keeper
+//! A quorum is of sure keepers, or else of all keepers, none of them blank. The hard part is a vote that its keeper
 //! forgets while the term still counts it. `journal/restored-keepers.md` has the races that each
 //! rule here closes.
 
@@ -14,6 +14,7 @@ use crate::sparse::Sparse;
 pub(super) struct Promised {
     sure: bool,
     blank: bool,
+    empty: bool,
     /// It holds the latest value that the term has heard of.
     latest: bool,
     /// It was asked after the term's last news, and so has outlasted any restart that this showed.
@@ -55,7 +56,7 @@ pub struct Proposer<V> {
     pub(super) votes: Vec<Vote>,
     pub(super) doubts: Sparse<Vec<Doubt>>,
     pub(super) latest: Option<Box<(Version, V)>>,
-    /// Rises with each piece of news: a later value, or a keeper's restart.
+    /// Rises with each piece of news: a later value, a keeper's restart, or a blank that may hide a value.
     poll: u32,
     written: u32,
 }
@@ -122,7 +123,8 @@ impl<V> Proposer<V> {
             return;
         };
         let (version, known) = (slot.version(), self.latest.as_ref().map(|held| held.0));
-        if self.note_doubt(from, memory) || version > known {
+        let turned_blank = slot.blank && !self.votes[at].promised.is_some_and(|old| old.blank);
+        if self.note_doubt(from, memory) || version > known || turned_blank {
             self.poll += 1;
             for promised in self.votes.iter_mut().flat_map(|vote| &mut vote.promised) {
                 promised.informed = false;
@@ -132,6 +134,7 @@ impl<V> Proposer<V> {
         self.votes[at].promised = Some(Promised {
             sure: memory == Memory::Sure && !slot.blank,
             blank: slot.blank,
+            empty: version.is_none(),
             latest: version >= known,
             informed: poll == self.poll,
         });
@@ -140,7 +143,8 @@ impl<V> Proposer<V> {
         }
         for at in 0..self.sets.len() {
             let keepers = &self.sets[at].keepers;
-            self.sets[at].spent |= self.promises(keepers, |p| p.blank) >= keepers.quorum();
+            let blanks = self.promises(keepers, |p| p.blank && p.empty);
+            self.sets[at].spent |= blanks >= keepers.quorum();
         }
     }
 
@@ -158,13 +162,17 @@ impl<V> Proposer<V> {
         let enough = |keepers: &Keepers, remembers: bool| {
             let count = |counts: &dyn Fn(Promised) -> bool| self.promises(keepers, counts);
             let (all, quorum) = (count(&|_| true), keepers.quorum());
-            all == keepers.hosts.len()
+            // The one keeper that remembered a release may have dropped it since. That may be one
+            // under another list, unless these still have the register.
+            let unhidden = self.blank_keeper().is_none()
+                || (count(&|p| p.blank) == 0 && count(&|p| !p.empty) >= quorum);
+            (all == keepers.hosts.len() && unhidden)
                 || (all >= quorum && !remembers)
                 || count(&|p| p.sure && p.latest) >= quorum
                 || (count(&informed) >= quorum
                     && count(&|p| p.sure && informed(p)) >= keepers.witnesses())
         };
-        !self.is_expired() && self.in_every_set(enough)
+        !self.is_spent() && self.in_every_set(enough)
     }
 
     /// The latest value that an earlier term may have had chosen.
@@ -173,10 +181,32 @@ impl<V> Proposer<V> {
         self.latest.take().map(|latest| latest.1)
     }
 
-    /// Whether a quorum under every list is blank. That shows no release: they may never have
-    /// been given the register.
+    /// Whether a quorum under every list is blank, or some keeper is and none has a value. That
+    /// shows no release: they may never have been given the register.
     pub fn is_expired(&self) -> bool {
+        self.is_spent() || (self.latest.is_none() && self.is_at_impasse())
+    }
+
+    fn is_spent(&self) -> bool {
         self.sets.iter().all(|set| set.spent)
+    }
+
+    /// The latest value, if nobody can tell whether it was released, and a keeper that would know
+    /// but is blank.
+    pub fn disputed(&self) -> Option<(&V, HostId)> {
+        let latest = self.latest.as_ref().filter(|_| self.is_at_impasse())?;
+        Some((&latest.1, self.blank_keeper()?))
+    }
+
+    /// Every keeper has promised, and that is not enough.
+    fn is_at_impasse(&self) -> bool {
+        let all = self.votes.iter().all(|vote| vote.promised.is_some());
+        all && !self.is_spent() && !self.is_nearly_prepared()
+    }
+
+    fn blank_keeper(&self) -> Option<HostId> {
+        let is_blank = |vote: &&Vote| vote.promised.is_some_and(|promised| promised.blank);
+        self.votes.iter().find(is_blank).map(|vote| vote.host)
     }
 
     /// Whether the keepers that are `up` include a quorum.
@@ -216,7 +246,6 @@ impl<V> Proposer<V> {
             self.votes[at].sure = match memory {
                 Memory::Sure => true,
                 Memory::Unsure { boot } => caught_up(boot),
-                Memory::Unreliable => false,
             };
             self.votes[at].accepted = write;
         }
@@ -367,6 +396,15 @@ mod tests {
         (0..3).for_each(|host| term.on_promise(host, early, Slot::new(None), Memory::Sure));
         assert!(term.is_nearly_prepared() && !term.is_prepared());
         assert!(promise(&mut term, &[(0..3, Memory::Sure, false)]));
+    }
+
+    #[test]
+    fn a_blank_is_news_as_the_release_that_it_hides_would_be() {
+        let mut term = term(&[0]);
+        let sure = [(0..3, Memory::Sure, false)];
+        promise(&mut term, &sure);
+        promise(&mut term, &[(3..4, Memory::Sure, true)]);
+        assert!(!term.is_prepared() && promise(&mut term, &sure));
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod accounting;
 mod admission;
 mod calls;
 mod crew;
+mod dispute;
 mod lease;
 mod quota;
 mod reroute;
@@ -47,6 +48,8 @@ pub enum End {
     Resigned,
     Deposed(Ballot),
     Expired,
+    /// A disputed coflow with this ticket is released, whether or not it was before.
+    Buried(Ticket),
     Released(Final),
 }
 
@@ -194,6 +197,7 @@ impl Steward {
             }
             Outcome::Deposed(by) => self.stop(End::Deposed(by)),
             Outcome::Expired => self.stop(End::Expired),
+            Outcome::Disputed(record, keeper) => self.on_dispute(cx, &record, keeper),
         }
     }
 
@@ -443,20 +447,21 @@ impl Steward {
         self.scrap_draft(cx);
         if let Some(crew) = self.crew.take() {
             let farewell = match end {
-                End::Released(_) | End::Expired => Farewell::Leave,
+                End::Released(_) | End::Expired | End::Buried(_) => Farewell::Leave,
                 End::Resigned | End::Deposed(_) => Farewell::Vacant,
             };
             crew.dismiss(cx, farewell);
         }
         let farewell = match end {
             End::Released(last) => Message::Final(self.id, last.clone()),
+            End::Buried(ticket) => Message::Tombstone(self.id, *ticket),
             _ => Message::Vacant(self.id, self.ballot()),
         };
         self.term.end(cx, Some(farewell));
         let answer = match end {
             End::Deposed(by) => Answer::Redirect(*by),
             End::Expired => Answer::Error(super::record::expired()),
-            End::Resigned | End::Released(_) => Answer::NotSteward,
+            End::Resigned | End::Released(_) | End::Buried(_) => Answer::NotSteward,
         };
         let parked = self.parked.iter().map(|asked| (asked.from, asked.ask.call));
         for (from, call) in parked.chain(self.held.iter().map(|held| (held.from, held.call))) {

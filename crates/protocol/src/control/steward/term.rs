@@ -1,6 +1,7 @@
 //! One steward's term at a register: it prepares once, then writes as often as it likes.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use crate::control::context::Context;
 use crate::control::earlier;
@@ -8,7 +9,7 @@ use crate::control::keeper;
 use crate::control::link::Watch;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::payer::Payer;
-use crate::control::record::{Entry, Log, Tip, Value};
+use crate::control::record::{Entry, Log, Record, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
 use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos};
@@ -55,6 +56,9 @@ pub enum Outcome {
     },
     Deposed(Ballot),
     Expired,
+    /// Some keepers have this record, and too few are sure of it. This one is blank, and so may have
+    /// dropped its release.
+    Disputed(Arc<Record>, HostId),
 }
 
 pub struct Term {
@@ -334,6 +338,9 @@ impl Term {
             .on_promise(from, promise.poll, slot, promise.memory);
         if self.proposer.is_expired() {
             return Some(Outcome::Expired);
+        } else if let Some((found, keeper)) = self.proposer.disputed() {
+            let unreleased = found.value.clone().filter(|record| !record.released);
+            return Some(unreleased.map_or(Outcome::Expired, |it| Outcome::Disputed(it, keeper)));
         } else if !self.proposer.is_prepared() {
             if self.proposer.is_nearly_prepared() && self.polled != self.proposer.poll() {
                 self.repeat_to_all(cx);

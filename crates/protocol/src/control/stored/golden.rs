@@ -221,6 +221,7 @@ fn records_keep_their_bytes() {
     let found = [
         ("hosts", stored(Key::Hosts, hex(&lists))),
         ("draining", stored(Key::Draining, hex(&()))),
+        ("novice", stored(Key::Novice, hex(&()))),
         ("mark", stored(Key::Mark, hex(&MARK))),
         ("slot", stored(Key::Slot(ID), hex(&slot()))),
         ("batch", stored(Key::Batch(ID, 39), hex(&(40u64, entry())))),

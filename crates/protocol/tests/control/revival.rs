@@ -1,0 +1,111 @@
+//! Keepers that return with a coflow whose release the others have let expire.
+
+use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::{CoflowId, HostId, SECOND};
+
+use crate::cluster::*;
+use crate::membership::change_list;
+use crate::proof::{RETENTION, brisk, complete};
+
+/// Has these hosts drop the tombstones of all that is released so far. An empty disk gets only the latest.
+fn make_blank(cluster: &mut Cluster, hosts: &[HostId]) {
+    cluster.sleep(2 * RETENTION);
+    for _ in 0..4_500 {
+        let id = cluster.id();
+        cluster.call(0, id, Call::Release);
+    }
+    cluster.sleep(2 * RETENTION);
+    for &host in hosts {
+        cluster.replace(host);
+        cluster.sleep(20 * SECOND);
+    }
+}
+
+#[track_caller]
+fn assert_disputed(cluster: &mut Cluster, id: CoflowId) {
+    for call in [Call::Status, Call::Cancel, locate(0, 0), open()] {
+        let error = cluster.refusal(1, id, call);
+        assert_eq!(error.code, Code::Unavailable);
+        assert!(error.message.contains("may have been released"), "{error}");
+    }
+}
+
+#[test]
+fn a_keeper_that_missed_a_release_and_one_that_forgot_it_revive_nothing() {
+    let mut cluster = brisk(4);
+    let id = complete(&mut cluster, 1)[0];
+    let backup = cluster.disks[&1].clone();
+    cluster.kill(3);
+    cluster.ok(0, id, Call::Release);
+    make_blank(&mut cluster, &[0, 1, 2]);
+    cluster.disks.insert(1, backup);
+    [1, 3].into_iter().for_each(|host| cluster.boot(host));
+    cluster.sleep(100 * SECOND);
+    assert_disputed(&mut cluster, id);
+
+    // Only one who may release it can end that.
+    cluster.caller.tenant = "other".into();
+    cluster.refusal(2, id, Call::Release);
+    cluster.caller.tenant = String::new();
+    assert_disputed(&mut cluster, id);
+    assert_eq!(cluster.refusal(2, id, Call::Release).code, Code::Expired);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(cluster.refusal(3, id, Call::Status).code, Code::Expired);
+    let left = cluster.total(|stats| stats.handovers_left + stats.coflows_joined);
+    assert_eq!((left, cluster.stored_bytes(1)), (0, 0));
+}
+
+#[test]
+fn a_live_coflow_that_looks_the_same_is_kept_and_can_be_had_again() {
+    let mut cluster = brisk(4);
+    let id = complete(&mut cluster, 1)[0];
+    make_blank(&mut cluster, &[2]);
+    // Its copy is all that the blank keeper loses in a power cut.
+    (0..4).for_each(|host| cluster.kill(host));
+    let records = &mut cluster.disks.get_mut(&2).unwrap().records;
+    records.retain(|key, _| !key.windows(16).any(|part| part == id.0));
+    (0..4).for_each(|host| cluster.boot(host));
+    cluster.sleep(100 * SECOND);
+    assert_disputed(&mut cluster, id);
+    assert_eq!(cluster.refusal(0, id, Call::Status).host, Some(2));
+    cluster.replace(2);
+    let read = cluster.call(1, id, locate(0, 0));
+    assert!(matches!(read, Response::Located { .. }), "{read:?}");
+}
+
+#[test]
+fn among_three_a_stale_copy_that_is_passed_on_revives_nothing() {
+    let mut cluster = brisk(3);
+    let id = complete(&mut cluster, 1)[0];
+    cluster.kill(2);
+    cluster.ok(0, id, Call::Release);
+    make_blank(&mut cluster, &[]);
+    cluster.replace(1);
+    cluster.sleep(20 * SECOND);
+    // The keeper with the tombstone is out of reach, and the blank one asks for registers.
+    cluster.kill(0);
+    cluster.boot(2);
+    cluster.boot(1);
+    assert_eq!(cluster.refusal(2, id, Call::Status).code, Code::Unavailable);
+    cluster.boot(0);
+    assert_eq!(cluster.refusal(2, id, Call::Status).code, Code::Expired);
+    cluster.sleep(100 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+}
+
+#[test]
+fn a_keeper_that_drops_its_copy_for_a_tombstone_keeps_the_tombstone() {
+    let mut cluster = brisk(2);
+    let id = complete(&mut cluster, 1)[0];
+    let backup = cluster.disks[&0].clone();
+    cluster.ok(0, id, Call::Release);
+    cluster.sleep(2 * RETENTION);
+    // By this clock the ID is not old, so no low-water mark stands for it.
+    cluster.clock_jumps.insert(0, -3_600 * SECOND as i64);
+    cluster.disks.insert(0, backup);
+    cluster.boot(0);
+    cluster.sleep(5 * SECOND);
+    cluster.kill(1);
+    change_list(&mut cluster, 0..1);
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+}
