@@ -78,10 +78,12 @@ On the new code it found these, each in about one seed in 1,000 or fewer. The un
 Two of seeds 0 to 89,999 still broke a promise at 7ce19d4, of which 4133 was a real loss: a wrong replacement deleted the right copy ([content.md](content.md#after-the-verdict)).
 In 73235 a read waits for over 10 s after a corrupt disk and a changed source.
 
+Seeds 1,000,000 to 1,199,999 at d610501 broke seven promises. Four were about sources and copies, and these were the others:
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 1070589 | A keeper dropped its stale copy for a peer's tombstone, with a clock too slow to raise its mark. The peer was removed, and the ID admitted again | It keeps the tombstone |
+| 1131212 | A host with an empty disk was handed released records, but not the previous list. It took them for a past, and vouched for added hosts, which denied a coflow | Records count only once it has voted or been accepted, which it stores |
+| 1176811 | A detour led into a cut link. The repeats that followed looked like strain, which grew faster than time passed, so the tick that knocks on the direct path never came | Under strain a repeat knocks too |
+
 The soak never has several keepers forget while a clock is wrong, since [that is not safe](restored-keepers.md#new-ids). Nor does it pause clients with their hosts, so only a scene shows the lease.
-
-## A replacement that starts too early
-
-Hosts that lack the new list cannot tell a replacement from a stranger, so to them its number is a dead machine, and coflows that name it fail. Giving it the old machine's key as well would
-let both be that host at once. So it only keeps applications from learning its number until a host accepts it. A scheduler that places work there regardless still fails coflows. `/healthz` stays
-200, since a script may wait for it before it rolls out the list.

@@ -80,22 +80,46 @@ impl PrivateKey {
 
 /// A host's key, or two while one replaces the other.
 #[derive(Clone)]
-pub struct PrivateKeys(Vec<PrivateKey>);
+pub struct PrivateKeys {
+    own: Vec<PrivateKey>,
+    /// Those of the machines that this one replaces, latest first. They make no session.
+    former: Vec<PrivateKey>,
+}
+
+/// Begins the line of a former key.
+const FORMER: &str = "former ";
+/// A replacement may itself be replaced before its line has reached every host.
+const MOST_FORMER: usize = 2;
 
 impl From<PrivateKey> for PrivateKeys {
     fn from(key: PrivateKey) -> Self {
-        Self(vec![key])
+        Self::new(vec![key])
     }
 }
 
 #[cfg(test)]
 impl From<[PrivateKey; 2]> for PrivateKeys {
     fn from(keys: [PrivateKey; 2]) -> Self {
-        Self(keys.into())
+        Self::new(keys.into())
     }
 }
 
 impl PrivateKeys {
+    pub(crate) fn new(own: Vec<PrivateKey>) -> Self {
+        let former = Vec::new();
+        Self { own, former }
+    }
+
+    /// The keys of a machine that replaces this one, which is `listed` under one of them.
+    pub(crate) fn succeeded_by(self, key: PrivateKey, listed: PublicKey) -> Self {
+        let listed = self.own.into_iter().filter(|own| own.public() == listed);
+        let former = listed.chain(self.former).take(MOST_FORMER).collect();
+        Self {
+            former,
+            ..key.into()
+        }
+    }
+
     /// Reads a key file, which only its owner may be able to read. One of root's may also be read
     /// by a group of this process, since container platforms mount secrets so.
     pub fn load(path: &Path) -> Result<Self> {
@@ -110,28 +134,33 @@ impl PrivateKeys {
              owns it and its group is the daemon's"
         );
         let lines = (1..).zip(text.lines().map(str::trim));
-        let keys = lines
-            .filter(|(_, line)| !line.is_empty())
-            .map(|(at, line)| {
-                let key = decode(line).with_context(|| format!("{name}: line {at}"));
-                key.map(PrivateKey)
-            });
-        let keys: Vec<_> = keys.collect::<Result<_>>()?;
+        let mut keys = Self::new(Vec::new());
+        for (at, line) in lines.filter(|(_, line)| !line.is_empty()) {
+            let (kind, key) = match line.strip_prefix(FORMER) {
+                Some(key) => (&mut keys.former, key),
+                None => (&mut keys.own, line),
+            };
+            kind.push(PrivateKey(
+                decode(key).with_context(|| format!("{name}: line {at}"))?,
+            ));
+        }
         ensure!(
-            matches!(keys.len(), 1 | 2),
+            matches!(keys.own.len(), 1 | 2),
             "{name} must hold one key, or two on a line each"
         );
-        Ok(Self(keys))
+        Ok(keys)
     }
 
     /// A running host may reload the file at any time, so it must never see half of it.
-    pub(crate) fn replace_file(path: &Path, keys: &[PrivateKey]) -> Result<()> {
+    pub(crate) fn replace_file(&self, path: &Path) -> Result<()> {
         let staged = path.with_extension("new");
         let _ = std::fs::remove_file(&staged);
-        write_private(
-            &staged,
-            &String::from_iter(keys.iter().map(PrivateKey::line)),
-        )?;
+        let former = self
+            .former
+            .iter()
+            .map(|key| FORMER.to_owned() + &key.line());
+        let lines = self.iter().map(PrivateKey::line).chain(former);
+        write_private(&staged, &String::from_iter(lines))?;
         // Where hosts run in place, the file is the daemon's and must stay so.
         if let Ok(old) = path.metadata() {
             std::os::unix::fs::chown(&staged, Some(old.uid()), Some(old.gid()))?;
@@ -140,7 +169,11 @@ impl PrivateKeys {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PrivateKey> {
-        self.0.iter()
+        self.own.iter()
+    }
+
+    pub fn former(&self) -> &[PrivateKey] {
+        &self.former
     }
 
     pub fn has(&self, public: PublicKey) -> bool {
@@ -148,7 +181,7 @@ impl PrivateKeys {
     }
 
     pub(crate) fn put_first(&mut self, public: PublicKey) {
-        self.0.sort_by_key(|key| key.public() != public);
+        self.own.sort_by_key(|key| key.public() != public);
     }
 }
 

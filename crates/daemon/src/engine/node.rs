@@ -126,6 +126,10 @@ impl Node {
             self.handle_mail(now, hub, mail);
         }
         self.peers.handle_timeout(now);
+        (self.peers).announce(now, timeout, || self.plane.stats().joining);
+        while let Some(peer) = self.peers.poll_awaiting_list() {
+            self.plane.handle_awaited_list(peer);
+        }
         self.plane.handle_timeout(now);
         false
     }

@@ -207,17 +207,23 @@ fn adjust(config: &mut Config, plan: &Plan, datagram_bytes: u32) {
 fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses) -> Result<()> {
     let (mut entries, mut keys, mut moves) = (known.to_vec(), Vec::new(), Vec::new());
     for &(host, address) in hosts {
-        let private = PrivateKey::generate();
+        let (private, path) = (PrivateKey::generate(), config_path(dir, host));
+        let key_path = path.with_file_name("host.key");
+        let mut own = PrivateKeys::from(private.clone());
         if let Some(entry) = entries.iter_mut().find(|entry| entry.host == host) {
-            moves.push((config_path(dir, host), entry.address, address));
+            // The old key may be lost, which is a reason to replace it.
+            if let Ok(old) = PrivateKeys::load(&key_path) {
+                own = old.succeeded_by(private.clone(), entry.key);
+            }
+            moves.push((path, entry.address, address));
             (entry.address, entry.key) = (address, private.public());
         }
-        keys.push((config_path(dir, host).with_file_name("host.key"), private));
+        keys.push((key_path, own));
     }
     let list = list_text(&entries, racks);
     list.parse::<HostList>().context("the new host list")?;
-    for (path, private) in keys {
-        PrivateKeys::replace_file(&path, &[private])?;
+    for (path, own) in keys {
+        own.replace_file(&path)?;
     }
     for (path, from, to) in moves {
         move_listener(&path, from, to)?;

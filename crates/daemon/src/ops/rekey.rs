@@ -53,7 +53,7 @@ pub fn rekey(dir: &Path, hosts: &[HostId], step: Step) -> Result<usize> {
         }
     }
     for (path, keys) in &files {
-        PrivateKeys::replace_file(path, keys)?;
+        PrivateKeys::new(keys.clone()).replace_file(path)?;
     }
     if switched > 0 {
         config::write_host_list(dir, &list_text(&entries, list.racks()))?;

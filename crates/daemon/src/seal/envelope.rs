@@ -30,7 +30,7 @@ const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The two messages of the handshake. All other kinds are sealed.
+    /// The two messages of the handshake.
     Hello = 1,
     Welcome,
     /// Flow bytes, then their `DataHeader`.
@@ -39,16 +39,25 @@ pub enum Kind {
     Message,
     /// Ignored. It confirms a session.
     Padding,
+    /// A handshake that makes no session: a machine that replaces another says so, and is answered.
+    Notice,
+    Noted,
 }
 
 impl Kind {
-    const ALL: [Self; 5] = [
+    const ALL: [Self; 7] = [
         Self::Hello,
         Self::Welcome,
         Self::Data,
         Self::Message,
         Self::Padding,
+        Self::Notice,
+        Self::Noted,
     ];
+
+    pub fn is_sealed(self) -> bool {
+        matches!(self, Self::Data | Self::Message | Self::Padding)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +129,6 @@ mod tests {
         assert_eq!(hex::encode(header.encode()), "0201040303931413121124232221");
         let datagram = [&header.encode()[..], &[0; TAG_BYTES]].concat();
         assert_eq!(Header::decode(&datagram), Ok(header));
-        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5]);
+        assert_eq!(Kind::ALL.map(|kind| kind as u8), [1, 2, 3, 4, 5, 6, 7]);
     }
 }

@@ -68,6 +68,8 @@ pub enum Refusal {
     Keys,
     /// It is, and the peer speaks only these.
     Versions(Versions),
+    /// It is, and another machine has taken the place of the one that this host lists.
+    Replaced,
 }
 
 pub struct Identity {
@@ -148,7 +150,7 @@ impl Identity {
         })
     }
 
-    fn header(&self, peer: &HostEntry, kind: Kind, session: u32) -> [u8; HEADER_BYTES] {
+    pub(super) fn header(&self, peer: &HostEntry, kind: Kind, session: u32) -> [u8; HEADER_BYTES] {
         let header = Header {
             from: self.host,
             to: peer.host,
@@ -174,14 +176,12 @@ impl Identity {
             b""
         };
         let payload = [&id.to_le_bytes()[..], &[oldest, newest], added].concat();
-        let mut body = [0; MAX_MESSAGE_BYTES - HEADER_BYTES];
-        let length = state.write_message(&payload, &mut body).ok()?;
-        Some([&header, &body[..length]].concat())
+        write_message(state, &header, &payload)
     }
 }
 
 /// The `Hello`'s header is the prologue, which binds the keys to both hosts.
-fn begin(
+pub(super) fn begin(
     key: &PrivateKey,
     peer: &HostEntry,
     prologue: &[u8],
@@ -198,10 +198,25 @@ fn begin(
     }
 }
 
-fn read(state: &mut HandshakeState, message: &[u8]) -> Option<(u32, Versions)> {
+pub(super) fn write_message(
+    state: &mut HandshakeState,
+    header: &[u8],
+    payload: &[u8],
+) -> Option<Message> {
+    let mut body = [0; MAX_MESSAGE_BYTES - HEADER_BYTES];
+    let length = state.write_message(payload, &mut body).ok()?;
+    Some([header, &body[..length]].concat())
+}
+
+pub(super) fn read_message(state: &mut HandshakeState, message: &[u8]) -> Option<Vec<u8>> {
     let mut payload = [0; MAX_MESSAGE_BYTES];
     let length = state.read_message(&message[HEADER_BYTES..], &mut payload);
-    let (&id, &[oldest, newest, ..]) = payload[..length.ok()?].split_first_chunk()? else {
+    Some(payload[..length.ok()?].to_vec())
+}
+
+fn read(state: &mut HandshakeState, message: &[u8]) -> Option<(u32, Versions)> {
+    let payload = read_message(state, message)?;
+    let (&id, &[oldest, newest, ..]) = payload.split_first_chunk()? else {
         return None;
     };
     Some((u32::from_le_bytes(id), Versions { oldest, newest }))

@@ -125,7 +125,7 @@ impl Inbound {
                 Body::Data(header, start..start + body.len())
             }),
             Kind::Message => Body::Message(start..start + plain.len()),
-            Kind::Padding | Kind::Hello | Kind::Welcome => Body::Padding,
+            _ => Body::Padding,
         };
         if let Body::Data(_, bytes) | Body::Message(bytes) = &body {
             self.used = bytes.end;
@@ -234,7 +234,7 @@ impl Keyring {
             }
             _ => return Err(refused(false)),
         };
-        if let Kind::Hello | Kind::Welcome = header.kind {
+        if !header.kind.is_sealed() {
             if header.counter != 0 || datagram.len() > handshake::MAX_MESSAGE_BYTES {
                 return Err(refused(false));
             }

@@ -12,6 +12,7 @@ mod refusals;
 mod replay;
 mod session;
 mod settings;
+mod succession;
 #[cfg(test)]
 mod tests;
 

@@ -18,6 +18,7 @@ use super::keyring::Keyring;
 use super::refusals::{Refusals, describe};
 use super::session::Session;
 use super::settings::Settings;
+use super::succession::{self, Succession};
 use crate::config::{HostEntry, HostList, PrivateKeys};
 
 /// A peer that has been sent nothing for this long is forgotten.
@@ -83,6 +84,9 @@ pub struct Peers {
     next_sweep: Nanos,
     counters: SealingCounters,
     refusals: Refusals,
+    succession: Succession,
+    /// Peers that have just shown that they run, though one of the two has the other's old line.
+    awaiting_list: Vec<HostId>,
 }
 
 impl Peers {
@@ -91,6 +95,8 @@ impl Peers {
         let host = settings.host;
         Self {
             settings,
+            succession: Succession::new(&keys),
+            awaiting_list: Vec::new(),
             identity: settings.identity(keys, &hosts),
             hosts,
             peers: FxHashMap::default(),
@@ -148,7 +154,27 @@ impl Peers {
     }
 
     pub fn next_deadline(&self) -> Option<Nanos> {
-        (!self.peers.is_empty()).then_some(self.next_sweep)
+        let sweep = (!self.peers.is_empty()).then_some(self.next_sweep);
+        sweep.into_iter().chain(self.succession.due).min()
+    }
+
+    /// Sends the notices that are due, if this machine replaces another.
+    pub fn announce(&mut self, now: Nanos, host_timeout: Nanos, joining: impl Fn() -> bool) {
+        while let Some(peer) = self
+            .succession
+            .next_peer(now, &self.hosts, host_timeout, &joining)
+        {
+            if (self.peers.get(&peer.host)).is_none_or(|known| known.sessions.is_empty()) {
+                let notices = self.succession.notices(&self.identity, &self.hosts, &peer);
+                self.ready
+                    .extend(notices.into_iter().map(|notice| (peer.address, notice)));
+            }
+        }
+    }
+
+    /// A peer that is alive, and out of reach until a host list has been rolled out.
+    pub fn poll_awaiting_list(&mut self) -> Option<HostId> {
+        self.awaiting_list.pop()
     }
 
     pub fn handle_timeout(&mut self, now: Nanos) {
@@ -213,6 +239,9 @@ impl Peers {
             Signal::Handshake(header, message) => {
                 let accepted = match header.kind {
                     Kind::Hello => self.handle_hello(now, header.from, message),
+                    Kind::Notice => self.handle_notice(now, header.from, &message),
+                    Kind::Noted => (self.succession.take_answer(header.from, &message))
+                        .then(|| self.awaiting_list.push(header.from)),
                     _ => self.handle_welcome(now, header.from, header.session, &message),
                 };
                 self.counters.rejected += u64::from(accepted.is_none());
@@ -307,6 +336,16 @@ impl Peers {
             }
         };
         self.ready.push_back((entry.address, welcome));
+        Some(())
+    }
+
+    fn handle_notice(&mut self, now: Nanos, from: HostId, notice: &[u8]) -> Option<()> {
+        let entry = *self.hosts.get(from)?;
+        self.spend_budget(now).then_some(())?;
+        let answer = succession::answer(&self.identity, &entry, notice)?;
+        self.ready.push_back(answer);
+        self.awaiting_list.push(from);
+        (self.refusals).note(now, from, Refusal::Replaced, self.settings.versions);
         Some(())
     }
 

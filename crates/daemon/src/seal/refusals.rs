@@ -71,6 +71,10 @@ pub fn describe(peer: HostId, cause: Refusal, own: Versions) -> String {
             "handshakes that name host {peer} fail: that host or this one lacks the key that the \
              other's host list has for it. Copy the host list to both, and reload them"
         ),
+        Refusal::Replaced => format!(
+            "host {peer} has been replaced, and its coflows wait for this host to list the new \
+             machine. Copy the host list here, and reload"
+        ),
         Refusal::Versions(theirs) => format!(
             "handshakes with host {peer} fail: it speaks wire {theirs}, and this host {own}. \
              Upgrade one release at a time"

@@ -1,5 +1,6 @@
 //! Two hosts joined by a wire that the test controls.
 
+use std::iter::from_fn;
 use std::net::SocketAddr;
 
 use proptest::prelude::*;
@@ -8,7 +9,7 @@ use tagflow_protocol::{HostId, MILLISECOND, Nanos, SECOND};
 
 use super::envelope::HEADER_BYTES;
 use super::*;
-use crate::config::{HostEntry, HostList, PrivateKey};
+use crate::config::{HostEntry, HostList, PrivateKey, PrivateKeys};
 
 const DATAGRAM_BYTES: usize = 8_972;
 
@@ -142,6 +143,35 @@ fn the_first_message_waits_one_round_trip_and_is_unreadable_on_the_wire() {
     assert_eq!(pair.recorded.len(), 4);
     for (_, datagram) in &pair.recorded {
         assert!(!datagram.windows(6).any(|window| window == b"secret"));
+    }
+}
+
+#[test]
+fn only_the_listed_key_announces_a_replacement_and_it_makes_no_session() {
+    for former in [1, 7] {
+        let mut pair = Pair::new(1_000);
+        let keys = PrivateKeys::from(key(former)).succeeded_by(key(2), key(former).public());
+        let settings = Settings::new(1, DATAGRAM_BYTES, 1_000_000);
+        pair.hosts[1] = Peers::new(settings, keys, hosts([0, 2]), 1);
+        // Counts the notices that each end has taken in a minute.
+        let minute = |pair: &mut Pair, joining| {
+            for _ in 0..240 {
+                pair.now += SECOND / 4;
+                pair.hosts[1].announce(pair.now, 60 * SECOND, || joining);
+                pair.settle();
+            }
+            (pair.hosts.each_mut()).map(|host| from_fn(|| host.poll_awaiting_list()).count())
+        };
+        let expected = if former == 1 { [8, 8] } else { [0, 0] };
+        assert_eq!(minute(&mut pair, true), expected);
+        assert_eq!(minute(&mut pair, false), expected);
+        assert!(!pair.say(0, b"hello") && !pair.say(1, b"hello"));
+
+        pair.hosts[0].reload(key(0).into(), hosts([0, 2]));
+        assert_eq!(minute(&mut pair, false), [0, 0]);
+        pair.hosts[1].handle_timeout(pair.now);
+        assert_eq!(pair.hosts[1].next_deadline(), None);
+        assert!(pair.say(0, b"hello"));
     }
 }
 

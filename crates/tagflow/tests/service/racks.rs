@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::ops::Range;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use tagflow_api::HostId;
@@ -65,6 +66,43 @@ fn a_rack_is_replaced_in_one_step() {
     kill(&mut site, 0);
     replace(&mut site, 0);
     load.finish(&site);
+}
+
+#[test]
+fn a_rack_that_gets_work_before_its_host_list_is_out_fails_none() {
+    const HOST_TIMEOUT_MS: u64 = 3_000;
+    let mut site = Site::new(6, 0.05);
+    site.rack_hosts = Some(2);
+    site.init("");
+    site.configure(|config| config.limits.host_timeout_ms = HOST_TIMEOUT_MS);
+    site.start_all();
+    kill(&mut site, 2);
+    // One of the new machines has the old one's address.
+    site.ports.insert(5, 8_405);
+    site.init("--replace-rack r2");
+    for host in hosts_of(&site, 2) {
+        fs::remove_dir_all(site.path(&format!("host-{host}/data"))).unwrap();
+        site.start(host);
+    }
+    let (_, bytes) = site.source("a", 100_000);
+    let submit = |front, flow| {
+        site.run(front, &format!("submit --flow {flow}:in/a"))
+            .unwrap()
+    };
+    let outlast = || thread::sleep(Duration::from_millis(2 * HOST_TIMEOUT_MS));
+    let mut ids = vec![(submit(0, "1:4"), 4), (submit(0, "5:2"), 2)];
+    outlast();
+    // The new machines can now reach the others by way of host 3, but not send them bytes.
+    site.run(3, "reload").unwrap();
+    ids.extend([(submit(3, "5:1"), 1), (submit(3, "2:5"), 5)]);
+    outlast();
+    site.reload();
+    for (id, receiver) in ids {
+        site.run(0, &format!("wait {id}")).unwrap();
+        site.run(receiver, &format!("read {id} 0 -o out-{receiver}"))
+            .unwrap();
+        assert!(fs::read(site.path(&format!("out-{receiver}"))).unwrap() == bytes);
+    }
 }
 
 #[test]
