@@ -81,7 +81,9 @@ impl Host {
                     Event::Saved(piece) => self.unsaved -= u64::from(piece.length),
                     Event::Persisted(_) => self.persisted = true,
                     Event::Whole(..) | Event::FreeSpace(_) => {}
-                    news @ (Event::Lost(_) | Event::Notice(_)) => panic!("{news:?}"),
+                    news @ (Event::Lost(_) | Event::Salvaged(..) | Event::Notice(_)) => {
+                        panic!("{news:?}")
+                    }
                 }
             }
         }

@@ -42,6 +42,13 @@ impl Changes {
         }
     }
 
+    /// Queues a change that changes nothing, and returns the count at which it is synced.
+    pub fn barrier(&mut self, concern: Concern) -> u64 {
+        let (key, value) = Default::default();
+        self.push(Change::Record { key, value }, concern, None);
+        self.queued
+    }
+
     /// How many must be synced before pieces of these coflows are reported.
     pub fn awaited_by<'a>(&self, tickets: impl Iterator<Item = &'a Ticket>) -> u64 {
         let counts = tickets.filter_map(|ticket| self.of_coflows.get(ticket).copied());

@@ -1,5 +1,7 @@
 //! What a store tells its owner.
 
+use std::ops::Range;
+
 use tagflow_protocol::io::Piece;
 use tagflow_protocol::{Checksums, FlowKey};
 
@@ -11,6 +13,9 @@ pub enum Event {
     /// All of a flow is stored, and has these sums. It comes before the last piece's `Saved`,
     /// or first of all for a flow that recovery found.
     Whole(FlowKey, Checksums),
+    /// The copy that this piece went to has taken these ranges from the one that it replaces, which
+    /// lost the rest with a disk. They are synced, and need not be appended.
+    Salvaged(Piece, Vec<Range<u64>>),
     /// The record with this token is synced, with every record and discard before it.
     Persisted(u64),
     /// [`crate::Store::free_bytes`] changed much.

@@ -53,6 +53,8 @@ pub struct Flow {
     pub extents: SmallVec<[Extent; 1]>,
     /// Of all its bytes, once they are here.
     pub sums: Option<Checksums>,
+    /// Its replacement has [had](crate::salvage) what could be had of it.
+    pub salvaged: bool,
     /// Towards its digest, while this boot has seen every byte that it has.
     partial: Option<Box<Partial>>,
 }
@@ -194,6 +196,12 @@ impl Index {
         }
     }
 
+    pub fn mark_salvaged(&mut self, key: FlowKey) {
+        if let Some(flow) = self.flows.get_mut(&key) {
+            flow.salvaged = true;
+        }
+    }
+
     pub fn flow_count(&self) -> u64 {
         self.flows.len() as u64
     }
@@ -239,6 +247,7 @@ impl Index {
             meta,
             extents: SmallVec::new(),
             sums: None,
+            salvaged: false,
             partial: Some(Box::default()),
         };
         let flow = self.flows.entry(key).or_insert_with(|| Box::new(empty()));

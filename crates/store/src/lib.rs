@@ -38,6 +38,7 @@ mod read;
 mod recent;
 mod records;
 mod recover;
+mod salvage;
 mod seat;
 mod segment;
 mod snapshot;

@@ -117,8 +117,7 @@ pub fn recover(
     if pruned || misses || hears {
         // New pieces must not be found beside what was dropped, so they wait for the snapshot.
         ledger.unjournaled.fill(None);
-        let (key, value) = Default::default();
-        (queue.changes).push(Change::Record { key, value }, Concern::All, None);
+        queue.changes.barrier(Concern::All);
     }
     let mut news = ledger.take_completed();
     news.extend((!lost.is_empty()).then_some(Event::Lost(lost)));

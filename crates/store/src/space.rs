@@ -38,6 +38,8 @@ struct Segment {
     /// The bytes that the index points at.
     live: RangeSet<u32>,
     live_bytes: u64,
+    /// How many more extents than one start at each of these positions.
+    shared: BTreeMap<u32, u32>,
     /// The bytes that take disk space.
     held: RangeSet<u32>,
     held_bytes: u64,
@@ -181,12 +183,20 @@ impl Space {
 
     pub fn occupy(&mut self, extent: &Extent) {
         let segment = self.segments.entry(extent.segment).or_default();
+        if segment.live.contains(&extent.position) {
+            *segment.shared.entry(extent.position).or_default() += 1;
+            return;
+        }
         segment.live.insert(extent.place());
         segment.live_bytes += u64::from(extent.length);
     }
 
     pub fn vacate(&mut self, extent: &Extent) {
         if let Some(segment) = self.segments.get_mut(&extent.segment) {
+            if let Some(others) = segment.shared.remove(&extent.position) {
+                (segment.shared).extend((others > 1).then(|| (extent.position, others - 1)));
+                return;
+            }
             segment.live.remove(extent.place());
             segment.live_bytes = segment.live_bytes.saturating_sub(extent.length.into());
             self.note_unused(extent);

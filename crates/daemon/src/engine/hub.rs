@@ -276,6 +276,9 @@ impl Hub {
         for event in events {
             match event {
                 Event::Saved(piece) => state.transport.handle_saved(now, piece),
+                Event::Salvaged(piece, ranges) => {
+                    state.transport.handle_salvaged(now, piece, &ranges)
+                }
                 Event::Whole(key, sums) => state.transport.handle_whole(key, sums),
                 event => state.posted.push(Post::Disk(event)),
             }

@@ -136,7 +136,9 @@ impl Node {
 
     fn handle_disk(&mut self, now: Nanos, event: Event) {
         match event {
-            Event::Saved(_) | Event::Whole(..) => unreachable!("the transport takes these"),
+            Event::Saved(_) | Event::Whole(..) | Event::Salvaged(..) => {
+                unreachable!("the transport takes these")
+            }
             Event::Persisted(token) => self.plane.handle_persisted(now, token),
             Event::FreeSpace(bytes) => self.plane.handle_free_space(now, bytes),
             Event::Lost(keys) => self.handle_damage(now, &keys, "their disk has failed"),

@@ -5,12 +5,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
+use tagflow_protocol::io::{Concern, Piece};
 
 use crate::catalog::Frame;
 use crate::error::Context;
+use crate::ledger::Ledger;
 use crate::load::{Cargo, Contents, Image, Load};
 use crate::pace::Timing;
 use crate::queue::Queue;
+use crate::salvage::salvage;
 use crate::seat::Part;
 use crate::segment::Writer;
 use crate::storage::Storage;
@@ -70,6 +73,7 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
             start = frame.end;
             ledger.index(frame, &mut events);
         }
+        (pieces.iter().rev()).for_each(|&piece| salvage_for(storage, &mut ledger, piece));
         events.extend(pieces.into_iter().map(Event::Saved));
         storage.post(ledger.pass(load.awaits, events));
     }
@@ -101,6 +105,17 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     for (image, place) in images.into_iter().flatten().zip(places) {
         let unwanted = (storage.recent.lock()).offer(Instant::now(), place, image.buffer);
         drop(unwanted);
+    }
+}
+
+/// Only the journal knows what was salvaged, so the report waits for it.
+fn salvage_for(storage: &Storage, ledger: &mut Ledger, piece: Piece) {
+    if let Some(ranges) = salvage(ledger, piece.key) {
+        let mut events = ledger.take_completed();
+        events.push(Event::Salvaged(piece, ranges));
+        let mut queue = storage.queue.lock();
+        queue.commit_within(Duration::ZERO);
+        storage.post(ledger.pass(queue.changes.barrier(Concern::Nothing), events));
     }
 }
 

@@ -88,6 +88,7 @@ struct Host {
     tokens: Vec<u64>,
     free_space: Vec<u64>,
     lost: Vec<FlowKey>,
+    salvaged: Vec<Range<u64>>,
     notices: Vec<String>,
     /// Waits end once no disk works.
     gives_up: bool,
@@ -110,6 +111,7 @@ impl Host {
             tokens,
             free_space,
             lost: Vec::new(),
+            salvaged: Vec::new(),
             notices: Vec::new(),
             gives_up: false,
         })
@@ -141,6 +143,7 @@ impl Host {
                 Event::Persisted(token) => self.tokens.push(token),
                 Event::FreeSpace(bytes) => self.free_space.push(bytes),
                 Event::Lost(keys) => self.lost.extend(keys),
+                Event::Salvaged(_, ranges) => self.salvaged.extend(ranges),
                 Event::Notice(notice) => self.notices.push(notice),
             }
         }

@@ -135,3 +135,72 @@ fn space_is_freed_only_once_every_working_journal_knows_that_it_may_be() {
     });
     disks[1].hold_syncs(None);
 }
+
+/// A flow of which the first disk had bytes 20,000 to 50,000, and has died.
+fn with_a_dead_disk(flow: Flow) -> (Host, Vec<MemoryDisk>) {
+    let disks = vec![MemoryDisk::default(), MemoryDisk::default()];
+    let mut host = open(&disks);
+    for (disk, range) in [(1, 0..20_000), (0, 20_000..50_000), (1, 50_000..900_000)] {
+        save_on(&mut host, &disks, disk, flow, range);
+    }
+    disks[0].state().dead = true;
+    host.set("key", None);
+    host.wait(|host| host.lost == [flow.key]);
+    (host, disks)
+}
+
+#[test]
+fn a_replacement_takes_what_the_other_disks_have_and_keeps_it_when_the_old_copy_goes() {
+    let old = Flow::new(1, 0, 900_000);
+    let digest = tagflow_store::digest::of(&old.bytes(0..900_000));
+    for stamp in [
+        old.meta.stamp,
+        Stamp::Kept(old.opening()),
+        Stamp::Proven(digest),
+    ] {
+        let (mut host, disks) = with_a_dead_disk(old);
+        let (key, meta) = (old.key.with_copy(1), FlowMeta { stamp, ..old.meta });
+        let append = |host: &mut Host, range: Range<u64>| {
+            host.appended_bytes += range.end - range.start;
+            (host.store).append(Flow { key, meta }.piece(range.clone()), &old.bytes(range));
+            host.wait_for_pieces();
+        };
+        append(&mut host, 0..7_000);
+        host.wait(|host| !host.salvaged.is_empty());
+        assert_eq!(host.salvaged, [0..20_000, 50_000..900_000]);
+        append(&mut host, 20_000..50_000);
+        assert_eq!(host.store.reader().reread(key).unwrap().digest, digest);
+        drop(host);
+
+        // A start frees what nothing points at, at once.
+        let mut host = open(&disks);
+        host.store.discard_flow(old.key);
+        host.set("key", None);
+        drop(host);
+        let mut host = open(&disks);
+        (0..2).for_each(|_| host.set("key", None));
+        host.assert_holds(Flow { key, ..old });
+        assert!(host.store.stats().disk_bytes > 900_000);
+        host.store.discard(key.ticket);
+        host.store.commit();
+        eventually("all is freed", || host.store.stats().disk_bytes == 0);
+    }
+}
+
+#[test]
+fn a_replacement_takes_nothing_from_a_copy_that_may_differ_or_has_already_given() {
+    let old = Flow::new(1, 0, 900_000);
+    let (other, doubted) = (Stamp::Quiet(77), Stamp::Doubted(old.opening()));
+    for stamp in [other, doubted, Stamp::Proven(1.into()), old.meta.stamp] {
+        let (mut host, _disks) = with_a_dead_disk(old);
+        let (key, meta) = (old.key.with_copy(1), FlowMeta { stamp, ..old.meta });
+        if stamp == old.meta.stamp {
+            host.append(Flow { key, meta }, 0..7_000);
+            host.wait(|host| !host.salvaged.is_empty());
+            host.store.discard_flow(key);
+        }
+        host.append(Flow { key, meta }, 0..7_000);
+        host.wait_for_pieces();
+        assert!(host.read(Flow { key, meta }, 60_000..70_000).is_err());
+    }
+}

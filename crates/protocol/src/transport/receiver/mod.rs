@@ -3,6 +3,7 @@
 mod arrivals;
 mod granting;
 mod offers;
+mod salvage;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -36,6 +36,8 @@ struct Net {
     tenant: u32,
     flows: Vec<Outgoing>,
     stored: BTreeMap<FlowKey, Vec<(u64, u32)>>,
+    /// What the store finds that it has when the next piece comes.
+    salvaged: Vec<std::ops::Range<u64>>,
     saved_at: BTreeMap<FlowKey, Nanos>,
 }
 
@@ -61,6 +63,7 @@ impl Net {
             basis: Basis::default(),
             tenant: 0,
             flows: Vec::new(),
+            salvaged: Vec::new(),
             stored: BTreeMap::new(),
             saved_at: BTreeMap::new(),
         }
@@ -201,6 +204,9 @@ impl Net {
                         .or_default()
                         .push((piece.offset, piece.length));
                     host.handle_saved(self.now, piece);
+                    if !self.salvaged.is_empty() {
+                        host.handle_salvaged(self.now, piece, &std::mem::take(&mut self.salvaged));
+                    }
                 }
             }
         }
@@ -339,6 +345,26 @@ fn a_restarted_receiver_asks_only_for_what_it_lacks() {
     net.hosts[0].send(net.now, flow);
     net.run_until(1100 * MILLISECOND);
     net.assert_each_byte_stored_once();
+}
+
+#[test]
+fn what_the_store_has_salvaged_is_not_fetched_unless_it_had_credit() {
+    for lost in [RATE / 2..RATE / 2 + RATE / 10, 0..1] {
+        let mut net = Net::new(Policy::FifoTiers, 2, 1);
+        let profile = net.start(&[0], &[1], RATE);
+        net.salvaged = vec![0..lost.start, lost.end..RATE];
+        net.run_until(SECOND);
+        assert!(net.finish_ms(profile) < 130);
+        assert_eq!(net.hosts[1].saved(profile.ticket).1, RATE);
+        let stored = net.stored[&net.flows[0].key].iter();
+        let ranges = stored.map(|&(offset, length)| offset..offset + u64::from(length));
+        let of_lost = ranges.map(|new| {
+            new.end
+                .min(lost.end)
+                .saturating_sub(new.start.max(lost.start))
+        });
+        assert_eq!(of_lost.sum::<u64>(), lost.end - lost.start);
+    }
 }
 
 #[test]
