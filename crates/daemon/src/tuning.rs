@@ -45,19 +45,30 @@ pub fn release(buffer: &mut [u8]) {
 }
 
 /// Returns freed memory to the system once a busy spell has ended. glibc keeps it otherwise.
+/// That can take a second, in which no thread can allocate, so it waits until no flow moves.
 #[derive(Default)]
 pub struct Trimmer {
     passes: u32,
     /// The start of the current second, and the count of passes then.
     mark: (Nanos, u32),
+    /// The links' states at the last pass, and whether they have had work in this second.
+    links: [(u64, u64); 2],
+    links_worked: bool,
 }
 
 impl Trimmer {
+    /// Takes the transport's `link_states`.
+    pub fn note_links(&mut self, links: [(u64, u64); 2]) {
+        let moved = std::mem::replace(&mut self.links, links) != links;
+        self.links_worked |= moved;
+    }
+
     /// Counts a pass of control work. Returns when to call again at the latest.
     pub fn pass(&mut self, now: Nanos) -> Option<Nanos> {
         self.passes = self.passes.saturating_add(1);
         if now >= self.mark.0 + QUIET {
-            let calm = self.passes - self.mark.1 < PASSES_BEFORE_TRIM;
+            let worked = std::mem::take(&mut self.links_worked);
+            let calm = self.passes - self.mark.1 < PASSES_BEFORE_TRIM && !worked;
             if calm && self.mark.1 >= PASSES_BEFORE_TRIM {
                 // SAFETY: the call has no preconditions.
                 #[cfg(target_env = "gnu")]

@@ -18,7 +18,7 @@ impl<K, V> Default for SmallMap<K, V> {
     }
 }
 
-impl<K: Eq + Hash, V> SmallMap<K, V> {
+impl<K: Ord + Hash, V> SmallMap<K, V> {
     pub fn len(&self) -> usize {
         match self {
             Self::Lone(entry) => usize::from(entry.is_some()),
@@ -107,7 +107,7 @@ impl<K: Eq + Hash, V> SmallMap<K, V> {
     }
 }
 
-impl<K: Eq + Hash, V> Index<&K> for SmallMap<K, V> {
+impl<K: Ord + Hash, V> Index<&K> for SmallMap<K, V> {
     type Output = V;
 
     fn index(&self, key: &K) -> &V {

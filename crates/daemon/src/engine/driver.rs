@@ -202,6 +202,7 @@ impl Driver {
             calls: Default::default(),
             trimmer: Default::default(),
             posted: Vec::new(),
+            unpaid: Vec::new(),
         });
         for limit in node.limits_met(&hub) {
             tracing::warn!("{limit}");

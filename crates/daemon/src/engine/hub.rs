@@ -131,6 +131,11 @@ impl Hub {
         self.state.lock()
     }
 
+    /// For the next step of long work.
+    pub fn lock_last(&self) -> MutexGuard<'_, State> {
+        self.state.lock_last()
+    }
+
     /// Lets go of the latch, sends the transport's frames, and makes sure that another worker will
     /// look while this one is busy.
     pub fn release(&self, now: Nanos, state: MutexGuard<State>) {

@@ -1,6 +1,7 @@
 //! The control plane, with all that only it uses. One worker at a time runs it, and the
 //! others move bytes meanwhile.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
@@ -27,6 +28,8 @@ use crate::source::Wanted;
 
 /// The most mail in one pass, so that it starves nothing else.
 const MAIL_PER_PASS: usize = 256;
+/// Less than any control datagram that is full.
+const LONG_DATAGRAM_BYTES: usize = 1_000;
 
 pub struct Node {
     pub environment: Arc<Environment>,
@@ -42,12 +45,15 @@ pub struct Node {
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
     pub trimmer: Trimmer,
     pub posted: Vec<Post>,
+    /// The sizes of datagrams that the uplink has yet to be charged for.
+    pub unpaid: Vec<usize>,
 }
 
 impl Node {
     /// Takes what the transport and the workers have left for it.
     pub fn collect(&mut self, now: Nanos, state: &mut State) {
         (self.plane.port).exchange(now, &mut state.transport, intake::STEPS_PER_HOLD);
+        self.trimmer.note_links(state.transport.link_states());
         self.posted = std::mem::take(&mut state.posted);
         state.node_due = Nanos::MAX;
     }
@@ -80,6 +86,7 @@ impl Node {
             hub.waiters.look(now, hub),
         ];
         let (mut state, now) = (hub.lock(), clock::now());
+        (self.unpaid.drain(..)).for_each(|bytes| state.transport.charge(now, bytes));
         state.node_due = deadlines
             .into_iter()
             .flatten()
@@ -162,24 +169,26 @@ impl Node {
         (keys.iter()).for_each(|&key| self.plane.handle_damage(now, key));
     }
 
-    /// Sends what the control plane has to say. Returns the datagrams' sizes.
-    fn speak(&mut self, hub: &Hub) -> Vec<usize> {
+    /// Sends what the control plane has to say.
+    fn speak(&mut self, hub: &Hub) {
         let now = clock::now();
-        let messages = Vec::from_iter(std::iter::from_fn(|| self.plane.poll_datagram(now)));
-        let sizes = Vec::from_iter(messages.iter().map(|(_, bytes)| bytes.len()));
+        let mut messages = Vec::from_iter(std::iter::from_fn(|| self.plane.poll_datagram(now)));
+        // Each send wakes a peer, which takes tens of microseconds. The long ones have the shares,
+        // which flows wait for. A peer's datagrams stay in order, since only its last is short.
+        messages.sort_by_key(|(_, bytes)| Reverse(bytes.len().min(LONG_DATAGRAM_BYTES)));
         for (to, bytes) in messages {
+            self.unpaid.push(bytes.len());
             self.peers.send(now, to, bytes);
         }
         while let Some((address, bytes)) = self.peers.poll() {
             let address = hub.outside.relay.unwrap_or(address);
             hub.outside.sockets.send_message(now, address, &bytes);
         }
-        sizes
     }
 
     /// Sends what the control plane has to say, and does the work that it asks for.
     pub fn perform(&mut self, hub: &Hub) {
-        let mut sizes = self.speak(hub);
+        self.speak(hub);
         // The disk keeps the order of its work, and a discard must follow the command that stops
         // its flows.
         let mut after_commands = Vec::new();
@@ -191,21 +200,20 @@ impl Node {
                 None => {}
             }
         }
-        // A source that was opened at once has its member report.
-        sizes.extend(self.speak(hub));
-        let owes_charge = !sizes.is_empty();
-        let mut hold = |port: &mut Port| {
-            let (mut state, now) = (hub.lock(), clock::now());
-            (sizes.drain(..)).for_each(|bytes| state.transport.charge(now, bytes));
+        let mut is_first = true;
+        let hold = |port: &mut Port| {
+            let mut state = match std::mem::take(&mut is_first) {
+                true => hub.lock(),
+                false => hub.lock_last(),
+            };
+            let now = clock::now();
             let is_done = port.exchange(now, &mut state.transport, intake::STEPS_PER_HOLD);
             hub.release(now, state);
             is_done
         };
-        let port = &mut self.plane.port;
-        if owes_charge && !port.has_requests() {
-            hold(port);
-        }
-        intake::hand_over(&hub.store, port, after_commands, hold);
+        intake::hand_over(&hub.store, &mut self.plane.port, after_commands, hold);
+        // A source that was opened at once has its member report, which can follow its offers.
+        self.speak(hub);
         self.sources.flush();
         hub.store.commit();
     }
