@@ -50,10 +50,8 @@ pub enum Stamp {
     First(Digest),
     /// The same for a later opening. The digest also covers the bytes that earlier ones sent.
     Again(Digest),
-    /// The same after the verdict, from a sender that knows the digest to be the verdict's.
+    /// The same after the verdict, from a source that makes the sum which the verdict records.
     Proven(Digest),
-    /// After the verdict, the source is still quiet in the opening that the verdict counted.
-    Kept(u64),
     /// It was opened after the verdict, and only the receiver can tell whether it is the same.
     Doubted(u64),
 }
@@ -62,19 +60,24 @@ impl Stamp {
     pub fn digest(self) -> Option<Digest> {
         match self {
             Self::First(digest) | Self::Again(digest) | Self::Proven(digest) => Some(digest),
-            Self::Quiet(_) | Self::Kept(_) | Self::Doubted(_) => None,
+            Self::Quiet(_) | Self::Doubted(_) => None,
         }
     }
 
     /// Whether the sender knows the bytes to be the verdict's.
     pub fn is_vouched_for(self) -> bool {
-        matches!(self, Self::Proven(_) | Self::Kept(_))
+        matches!(self, Self::Proven(_))
+    }
+
+    /// Whether disk format 2 stored it, with a flow that only CRCs had proved.
+    pub fn is_format_2_doubt(self) -> bool {
+        matches!(self, Self::Doubted(opening) if opening >> 24 == FORMAT_2_DOUBT)
     }
 
     /// The number of the opening, if it has no digest.
     pub fn opening(self) -> Option<u64> {
         match self {
-            Self::Quiet(opening) | Self::Kept(opening) | Self::Doubted(opening) => Some(opening),
+            Self::Quiet(opening) | Self::Doubted(opening) => Some(opening),
             _ => None,
         }
     }
@@ -87,19 +90,17 @@ const FIRST: u64 = 1;
 const AGAIN: u64 = 2;
 const PROVEN: u64 = 3;
 const DOUBTED: u64 = 4;
-const KEPT: u64 = 5;
 /// The upper 40 bits by which format 2 marks a doubted flow.
 const FORMAT_2_DOUBT: u64 = 0xd0_0b7e_d5a1;
 
 impl Serialize for Stamp {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
         match *self {
-            Self::Quiet(n) if n > KEPT && n >> 24 != FORMAT_2_DOUBT => (n,).serialize(out),
+            Self::Quiet(n) if n > DOUBTED && n >> 24 != FORMAT_2_DOUBT => (n,).serialize(out),
             Self::Quiet(opening) => (QUIET, opening).serialize(out),
             Self::First(digest) => (FIRST, digest).serialize(out),
             Self::Again(digest) => (AGAIN, digest).serialize(out),
             Self::Proven(digest) => (PROVEN, digest).serialize(out),
-            Self::Kept(opening) => (KEPT, opening).serialize(out),
             Self::Doubted(opening) => (DOUBTED, opening).serialize(out),
         }
     }
@@ -126,7 +127,6 @@ impl<'de> de::Visitor<'de> for Fields {
             FIRST => Stamp::First(next(&mut fields)?),
             AGAIN => Stamp::Again(next(&mut fields)?),
             PROVEN => Stamp::Proven(next(&mut fields)?),
-            KEPT => Stamp::Kept(next(&mut fields)?),
             DOUBTED => Stamp::Doubted(next(&mut fields)?),
             opening if opening >> 24 == FORMAT_2_DOUBT => Stamp::Doubted(opening),
             opening => Stamp::Quiet(opening),
@@ -148,9 +148,8 @@ mod tests {
         let digest = Digest([9; 16]);
         let with_digest = |lead| [&[lead][..], &digest.0].concat();
         for (stamp, bytes) in [
-            (Stamp::Quiet(5), vec![0, 5]),
-            (Stamp::Quiet(6), vec![6]),
-            (Stamp::Kept(7), vec![5, 7]),
+            (Stamp::Quiet(4), vec![0, 4]),
+            (Stamp::Quiet(5), vec![5]),
             (Stamp::First(digest), with_digest(1)),
             (Stamp::Again(digest), with_digest(2)),
             (Stamp::Proven(digest), with_digest(3)),

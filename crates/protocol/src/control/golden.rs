@@ -152,7 +152,7 @@ fn votes() -> [(&'static str, String); 2] {
         opened: TALLY.plus(TALLY),
         content: Some(58.into()),
         reopened: true,
-        opened_again: false,
+        revised: false,
         bytes_saved: 59,
         sending: true,
         holdup: Some(Holdup::Silent),
@@ -166,6 +166,10 @@ fn votes() -> [(&'static str, String); 2] {
         }),
     };
     let (memory, promised) = (Memory::Sure, Default::default());
+    let summands = super::sums::Summands {
+        before: 85.into(),
+        parts: vec![(FLOW, 86.into())],
+    };
     let to_steward = [
         ToSteward::Promise(ballot, promise(0)),
         ToSteward::Promise(ballot, promise(1)),
@@ -175,6 +179,7 @@ fn votes() -> [(&'static str, String); 2] {
         ToSteward::Report(TICKET, report),
         ToSteward::Fetch(TICKET, vec![FLOW]),
         ToSteward::Stock(82, stock()),
+        ToSteward::Summands(TICKET, summands),
     ];
     [
         ("keeper", all(to_keeper.map(|m| Message::Keeper(ID, m)))),
@@ -189,7 +194,7 @@ fn orders() -> [(&'static str, String); 2] {
     let share = |parts| Share { upto: 61, parts };
     let decision = Decision {
         verdict: Verdict::Complete,
-        sources: Some(62),
+        revised: Some(true),
         content: Some(super::tally::ContentSum::Digests(63.into())),
     };
     let brief = Brief {
@@ -214,7 +219,8 @@ fn orders() -> [(&'static str, String); 2] {
     ];
     let orders = [
         Order::Add(share(Vec::new())),
-        Order::Resend(vec![FLOW]),
+        Order::Resend(vec![FLOW], vec![(FLOW, 62.into())]),
+        Order::Retell,
         Order::Confirm([0xee; 16]),
         Order::Decided(decision),
         Order::TakeStock,

@@ -15,6 +15,7 @@ use super::record::{Entry, Leases, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Memory, Slot, Version};
 use super::roster::Roster;
 use super::shares::Part;
+use super::sums::{SourceSum, Summands};
 use super::tally::{ContentSum, Tally};
 use crate::request::{
     Caller, Error, Estimate, Holdup, Inventory, Status, Stock, Troubles, Verdict,
@@ -256,6 +257,7 @@ pub enum ToSteward {
     Fetch(Ticket, Vec<FlowId>),
     /// Answers the order with this serial.
     Stock(u32, Stock),
+    Summands(Ticket, Summands),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -291,8 +293,8 @@ pub struct Report {
     pub content: Option<Digest>,
     /// It has had a flow from a source that was opened twice.
     pub reopened: bool,
-    /// Its receivers may have had flows from an earlier opening of one of its sources.
-    pub opened_again: bool,
+    /// It has, and an earlier boot or receiver may have had another version of that flow.
+    pub revised: bool,
     pub bytes_saved: u64,
     /// It has flows left to send.
     pub sending: bool,
@@ -331,7 +333,8 @@ pub enum ToMember {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     Add(Share),
-    Resend(Vec<FlowId>),
+    /// After the verdict, with what the flows' sources must sum to.
+    Resend(Vec<FlowId>, Vec<SourceSum>),
     /// The ticket is admitted, and this is its owner's key.
     Confirm([u8; 16]),
     Decided(Decision),
@@ -339,6 +342,8 @@ pub enum Order {
     TakeStock,
     /// Open every source again, and have its receivers compare their bytes with it.
     Recheck,
+    /// Send the summands of all received flows again, and no others from now on.
+    Retell,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -364,10 +369,10 @@ pub struct Brief {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Decision {
     pub verdict: Verdict,
-    /// What the member's sources summed to when the coflow completed, if that is known.
-    pub sources: Option<u32>,
-    /// The same for the bytes of the flows that it receives.
+    /// What the bytes of the flows that it receives summed to when the coflow completed.
     pub content: Option<ContentSum>,
+    /// See [`Record::revised`].
+    pub revised: Option<bool>,
 }
 
 /// A member's parts of the log's batches before `upto`.

@@ -12,6 +12,7 @@ use super::additions::Additions;
 use super::config::MAX_BATCH_BYTES;
 use super::disk;
 use super::packed::Packed;
+use super::sums::{SourceSum, SourceSums};
 use super::tally::ContentSum;
 use crate::manifest::Batch;
 use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
@@ -43,12 +44,15 @@ pub struct Record {
     pub saved: Saved,
     /// From the admission to the verdict. Earlier releases did not record it.
     pub duration_micros: Option<NonZeroU64>,
-    /// What each sending host's sources summed to when the coflow completed, in order of host. A
-    /// sender proves against this that the digests which it remembers are the verdict's.
-    pub sources: Vec<(HostId, u32)>,
-    /// The same for the bytes of each receiving host's flows. A receiver that lost some proves
-    /// against this that it has been sent the same bytes again.
+    /// What the bytes of each source summed to when the coflow completed. A sender proves against
+    /// this that a source is unchanged.
+    pub sums: SourceSums,
+    /// The same for each receiving host's flows, in order of host. A receiver proves against this
+    /// that it has the verdict's bytes, with no sender.
     pub contents: Vec<(HostId, ContentSum)>,
+    /// Whether a receiver may have had a flow in another version than the verdict's. Earlier
+    /// releases did not record it.
+    pub revised: Option<bool>,
     pub released: bool,
     pub additions: Additions,
 }
@@ -86,11 +90,12 @@ impl Record {
 
     /// Whether it takes back nothing that a client may have been told of `earlier`.
     pub fn builds_on(&self, earlier: &Self) -> bool {
+        let gains_sums = earlier.sums == SourceSums::Unknown && self.sums != earlier.sums;
         self.ticket == earlier.ticket
             && self.tip.len >= earlier.tip.len
             && (!earlier.sealed || (self.sealed && self.flows == earlier.flows))
             && (earlier.verdict.is_none()
-                || (self.verdict == earlier.verdict && self.tip == earlier.tip))
+                || (self.verdict == earlier.verdict && (self.tip == earlier.tip || gains_sums)))
             && (!earlier.released || self.released)
     }
 
@@ -173,8 +178,10 @@ impl Tip {
 
 /// Added to a reroute's number, to keep it apart from the batches'.
 const REROUTE: u64 = 1 << 32;
+/// The same for a page of [`SourceSums`].
+const SUMS: u64 = 2 << 32;
 
-/// A batch or a reroute as it is stored and sent: encoded and compressed.
+/// A batch, a reroute or a page of sums as it is stored and sent: encoded and compressed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     key: u64,
@@ -189,6 +196,10 @@ impl Entry {
 
     pub fn pack_reroute(number: u32, reroute: &Reroute) -> Result<Self, Error> {
         Self::of(REROUTE + u64::from(number), disk::encode(reroute))
+    }
+
+    pub fn pack_sums(number: u32, page: &[SourceSum]) -> Self {
+        Self::of(SUMS + u64::from(number), disk::encode(&page)).expect("a page is small")
     }
 
     fn of(key: u64, plain: Vec<u8>) -> Result<Self, Error> {
@@ -207,7 +218,7 @@ impl Entry {
         })
     }
 
-    /// `None` for a reroute.
+    /// `None` unless it is a batch.
     pub fn batch_number(&self) -> Option<u32> {
         self.key.try_into().ok()
     }
@@ -217,17 +228,26 @@ impl Entry {
     }
 
     pub fn unpack_reroute(&self) -> Option<Reroute> {
-        (self.key >= REROUTE).then(|| self.body.unpack())?
+        self.is_reroute().then(|| self.body.unpack())?
+    }
+
+    pub fn is_reroute(&self) -> bool {
+        (REROUTE..SUMS).contains(&self.key)
+    }
+
+    fn unpack_sums(&self) -> Option<Vec<SourceSum>> {
+        (self.key >= SUMS).then(|| self.body.unpack())?
     }
 
     /// `None` if it cannot be decoded.
     pub fn expanded_bytes(&self) -> Option<u64> {
         let batch = self.unpack().map(|batch| batch.expanded_bytes());
-        batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes()))
+        (batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes())))
+            .or_else(|| Some(size_of_val(&self.unpack_sums()?[..]) as u64))
     }
 }
 
-/// A coflow's batches and reroutes, in the order that they were added.
+/// A coflow's batches and reroutes, in the order that they were added, and then its pages of sums.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     entries: SmallVec<[(Tip, Entry); 1]>,
@@ -279,14 +299,18 @@ impl Log {
 
     /// Their positions, in order.
     pub fn reroutes(&self) -> Vec<u32> {
-        let first = self
-            .entries
-            .first()
-            .filter(|(_, first)| first.key >= REROUTE);
-        let later = self.later.range(REROUTE..).map(|(_, &position)| position);
+        let first = self.entries.first().filter(|(_, first)| first.is_reroute());
+        let later = self
+            .later
+            .range(REROUTE..SUMS)
+            .map(|(_, &position)| position);
         let mut positions = Vec::from_iter(first.map(|_| 0).into_iter().chain(later));
         positions.sort_unstable();
         positions
+    }
+
+    pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {
+        self.get(self.find(SUMS + u64::from(page))?).unpack_sums()
     }
 
     pub fn since(&self, len: u32) -> Vec<Entry> {

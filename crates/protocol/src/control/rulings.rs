@@ -33,14 +33,11 @@ impl Record {
     }
 
     pub fn decision_for(&self, host: HostId) -> Option<Decision> {
-        fn of<T: Copy>(host: HostId, sums: &[(HostId, T)]) -> Option<T> {
-            let at = sums.binary_search_by_key(&host, |entry| entry.0);
-            at.ok().map(|at| sums[at].1)
-        }
+        let at = self.contents.binary_search_by_key(&host, |entry| entry.0);
         Some(Decision {
             verdict: self.verdict.clone()?,
-            sources: of(host, &self.sources),
-            content: of(host, &self.contents),
+            content: at.ok().map(|at| self.contents[at].1),
+            revised: self.revised,
         })
     }
 }

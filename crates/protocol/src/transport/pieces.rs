@@ -86,10 +86,7 @@ impl FlowCopy {
             meta,
             sums,
             number: key.copy(),
-            original: matches!(
-                meta.stamp,
-                Stamp::Quiet(_) | Stamp::First(_) | Stamp::Kept(_)
-            ),
+            original: matches!(meta.stamp, Stamp::Quiet(_) | Stamp::First(_)),
             sender: None,
         }
     }

@@ -50,6 +50,8 @@ pub struct Cluster {
     pub files: BTreeMap<String, Option<u64>>,
     /// Paths whose next read finds that a writer has been there.
     pub touched: BTreeSet<String>,
+    /// Paths whose checks find other bytes than are sent, as when only another receiver's have changed.
+    pub partly_changed: BTreeSet<String>,
     /// By host and token, each opening's path, and the version that it gives unless it was checked.
     openings: BTreeMap<(HostId, u64), (String, u64, bool)>,
     /// How often sources were read for their digests.
@@ -102,6 +104,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             files: BTreeMap::new(),
             touched: BTreeSet::new(),
+            partly_changed: BTreeSet::new(),
             openings: BTreeMap::new(),
             checks: 0,
             hung_check: None,
@@ -435,7 +438,8 @@ impl Cluster {
                     self.openings
                         .insert((host, token), (path.clone(), version, check));
                     self.checks += u32::from(check);
-                    let digests = sums_of(version)
+                    let other = 100 * u64::from(self.partly_changed.contains(&path));
+                    let digests = sums_of(version + other)
                         .digest
                         .filter(|_| check)
                         .into_iter()

@@ -264,7 +264,8 @@ fn a_flow_that_another_must_prove_is_served_once_that_can_be_read_again() {
     let mut cluster = Cluster::new(6);
     let id = cluster.submit(0, shuffle(&[2, 3], &[1]));
     cluster.sleep(SECOND);
-    // Both ends of the first flow forget its digest. The second's source changes.
+    // The first flow is lost, and its sender cannot vouch for it. The second's source changes.
+    cluster.partly_changed.insert("data-2".into());
     cluster.disks.get_mut(&1).unwrap().flows.pop_first();
     let key = *cluster.disks[&1].flows.first_key_value().unwrap().0;
     cluster.files.insert("data-3".into(), Some(1));

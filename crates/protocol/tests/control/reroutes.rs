@@ -61,7 +61,7 @@ pub fn cut_off(cluster: &mut Cluster, host: HostId) {
 }
 
 #[track_caller]
-fn completes(cluster: &mut Cluster, id: CoflowId) {
+pub fn completes(cluster: &mut Cluster, id: CoflowId) {
     let start = cluster.now;
     assert_eq!(
         cluster.ok(5, id, Call::Wait).verdict,
@@ -75,19 +75,19 @@ fn completes(cluster: &mut Cluster, id: CoflowId) {
 }
 
 #[track_caller]
-fn fails(cluster: &mut Cluster, id: CoflowId) -> Code {
+pub fn fails(cluster: &mut Cluster, id: CoflowId) -> Code {
     match cluster.ok(5, id, Call::Wait).verdict {
         Some(Verdict::Failed(error)) => error.code,
         other => panic!("{other:?}"),
     }
 }
 
-fn flows_received(cluster: &Cluster, host: HostId) -> u64 {
+pub fn flows_received(cluster: &Cluster, host: HostId) -> u64 {
     cluster.hosts[&host].transport().counters().bytes_received / FLOW_BYTES
 }
 
 /// Every copy on any disk: its flow, its host and its version.
-fn copies(cluster: &Cluster) -> Vec<(u32, HostId, u64)> {
+pub fn copies(cluster: &Cluster) -> Vec<(u32, HostId, u64)> {
     let version = |flow: &StoredFlow| (0..10).find(|&version| flow.sums == Some(sums_of(version)));
     let mut copies = Vec::new();
     for (&host, disk) in &cluster.disks {
@@ -105,7 +105,7 @@ fn copies(cluster: &Cluster) -> Vec<(u32, HostId, u64)> {
 }
 
 /// An open coflow from hosts 1 and 2 to hosts 3 and 4, with every flow saved.
-fn saved_and_open(cluster: &mut Cluster) -> CoflowId {
+pub fn saved_and_open(cluster: &mut Cluster) -> CoflowId {
     let (id, batch) = (cluster.id(), shuffle(&[1, 2], &[3, 4]));
     cluster.ok(0, id, open());
     cluster.ok(0, id, Call::Add { number: 0, batch });
@@ -179,170 +179,6 @@ fn a_stand_in_may_be_late_too() {
         cluster.ok(5, id, Call::Wait).verdict,
         Some(Verdict::Complete)
     );
-}
-
-#[test]
-fn flows_that_a_dead_sender_delivered_stay_if_its_stand_in_has_the_same_bytes() {
-    let mut cluster = Cluster::new(8);
-    let id = saved_and_open(&mut cluster);
-    cluster.kill(1);
-    cluster.kill(3);
-    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
-    assert_eq!(
-        cluster.ok(5, id, Call::Watch(Vec::new())).troubles,
-        [(1, Trouble::Silent)]
-    );
-    cluster.ok(5, id, reroute(1, &[(1, 7)], &[]));
-    cluster.ok(5, id, Call::Seal);
-    completes(&mut cluster, id);
-    assert_eq!([4, 6].map(|host| flows_received(&cluster, host)), [2, 2]);
-}
-
-#[test]
-fn other_bytes_replace_them_unless_a_reader_may_have_the_old_ones() {
-    for read in [false, true] {
-        let mut cluster = Cluster::new(8);
-        let id = saved_and_open(&mut cluster);
-        if read {
-            cluster.call(4, id, locate(0, 1));
-        }
-        cluster.files.insert("rerun".into(), Some(9));
-        cluster.call(5, id, rerun(0, 0, 1, 6));
-        cluster.ok(5, id, Call::Seal);
-        if read {
-            assert_eq!(fails(&mut cluster, id), Code::SourceChanged);
-        } else {
-            completes(&mut cluster, id);
-            assert_eq!([3, 4].map(|host| flows_received(&cluster, host)), [3, 3]);
-        }
-    }
-}
-
-#[test]
-fn a_former_senders_copy_on_an_old_disk_is_not_served() {
-    let mut cluster = Cluster::new(8);
-    let id = saved_and_open(&mut cluster);
-    let mut backup = cluster.disks[&3].clone();
-    backup.flows.retain(|key, _| key.flow.index == 0);
-    cluster.files.insert("rerun".into(), Some(9));
-    cluster.ok(5, id, rerun(0, 0, 1, 6));
-    cluster.ok(5, id, Call::Seal);
-    completes(&mut cluster, id);
-    cluster.kill(3);
-    cluster.disks.insert(3, backup);
-    cluster.boot(3);
-    let served = (0..20).find_map(|_| match cluster.call(3, id, locate(0, 0)) {
-        Response::Located { key, .. } => Some(cluster.disks[&3].flows[&key].sums),
-        _ => (cluster.sleep(SECOND), None).1,
-    });
-    assert_eq!(served, Some(Some(sums_of(9))));
-}
-
-/// An open coflow whose first sender was run again with other bytes, and host 3's disk from before.
-fn rerun_with_backup() -> (Cluster, CoflowId, Disk) {
-    let mut cluster = Cluster::new(8);
-    let id = saved_and_open(&mut cluster);
-    let backup = cluster.disks[&3].clone();
-    cluster.files.insert("rerun".into(), Some(9));
-    cluster.ok(5, id, rerun(0, 0, 1, 6));
-    cluster.sleep(SECOND);
-    (cluster, id, backup)
-}
-
-fn boot_from(cluster: &mut Cluster, host: HostId, disk: Disk) {
-    cluster.kill(host);
-    cluster.disks.insert(host, disk);
-    cluster.boot(host);
-}
-
-/// The version of the first flow that host 3 serves.
-fn read_first(cluster: &mut Cluster, id: CoflowId) -> Result<u64, Code> {
-    match cluster.call(3, id, locate(0, 0)) {
-        Response::Located { key, .. } => {
-            let sums = cluster.disks[&3].flows[&key].sums;
-            Ok((0..10).find(|&it| sums == Some(sums_of(it))).unwrap())
-        }
-        Response::Error(error) => Err(error.code),
-        other => panic!("{other:?}"),
-    }
-}
-
-#[test]
-fn nor_is_it_served_by_a_host_that_comes_back_as_the_verdict_is_chosen() {
-    let mut completed = 0;
-    for steps in 0..20 {
-        let (mut cluster, id, backup) = rerun_with_backup();
-        cluster.start(0, id, Call::Seal);
-        (0..steps).for_each(|_| _ = cluster.step(u64::MAX));
-        // The keepers are slow, so host 3 has its share before the verdict is chosen.
-        cluster.network.deaf_to_control.extend([1, 2, 4, 5, 6, 7]);
-        boot_from(&mut cluster, 3, backup);
-        cluster.sleep(100 * MILLISECOND);
-        cluster.network.deaf_to_control.clear();
-        if cluster.ok(5, id, Call::Wait).verdict == Some(Verdict::Complete) {
-            completed += 1;
-            let served = (0..20).find_map(|_| {
-                cluster.sleep(SECOND);
-                read_first(&mut cluster, id).ok()
-            });
-            assert_eq!(served, Some(9), "after {steps} steps");
-        }
-    }
-    assert!(completed > 0);
-}
-
-#[test]
-fn before_the_verdict_a_restarted_receiver_serves_only_what_the_stand_in_has() {
-    for (old, expected) in [(false, Ok(9)), (true, Err(Code::SourceChanged))] {
-        let (mut cluster, id, backup) = rerun_with_backup();
-        assert_eq!(read_first(&mut cluster, id), Ok(9));
-        match old {
-            true => boot_from(&mut cluster, 3, backup),
-            false => cluster.boot(3),
-        }
-        assert_eq!(read_first(&mut cluster, id), expected);
-    }
-}
-
-#[test]
-fn a_stand_in_proves_a_moved_flow_while_another_sender_is_down() {
-    for (old, stand_in_lives) in [(false, true), (true, true), (true, false)] {
-        let mut cluster = Cluster::new(8);
-        let id = saved_and_open(&mut cluster);
-        let mut disk = cluster.disks[&3].clone();
-        let version = if old { 9 } else { 0 };
-        cluster.files.insert("rerun".into(), Some(version));
-        cluster.ok(5, id, rerun(0, 0, 1, 6));
-        cluster.ok(5, id, Call::Seal);
-        completes(&mut cluster, id);
-        cluster.sleep(SECOND);
-        cluster.kill(2);
-        if !stand_in_lives {
-            cluster.kill(6);
-        }
-        disk.flows.retain(|key, _| key.flow.index == 0);
-        boot_from(&mut cluster, 3, disk);
-        // By now the steward answers at once that host 2 is lost.
-        cluster.sleep(100 * SECOND);
-        let expected = stand_in_lives.then_some(version).ok_or(Code::HostLost);
-        assert_eq!(read_first(&mut cluster, id), expected);
-    }
-}
-
-#[test]
-fn a_former_senders_copy_is_fetched_again_before_any_reader_is_refused() {
-    for stand_in_forgets in [false, true] {
-        let (mut cluster, id, backup) = rerun_with_backup();
-        cluster.ok(5, id, Call::Seal);
-        completes(&mut cluster, id);
-        cluster.sleep(SECOND);
-        if stand_in_forgets {
-            cluster.replace(6);
-        }
-        boot_from(&mut cluster, 3, backup);
-        assert_eq!(read_first(&mut cluster, id), Ok(9));
-        assert_eq!(cluster.stored_bytes(3), 2 * FLOW_BYTES);
-    }
 }
 
 #[test]
@@ -652,21 +488,6 @@ fn a_receiver_that_dies_with_all_its_flows_is_trouble() {
         panic!("no news");
     };
     assert_eq!(status.troubles, [(3, Trouble::Silent)]);
-}
-
-#[test]
-fn a_stand_in_does_not_vouch_that_a_reader_began_with_its_copy() {
-    let mut cluster = Cluster::new(8);
-    let id = saved_and_open(&mut cluster);
-    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
-    let read = cluster.call(6, id, locate(0, 0));
-    assert!(matches!(
-        read,
-        Response::Located {
-            original: false,
-            ..
-        }
-    ));
 }
 
 /// Runs the shipped roles with a reroute after each `stride`th event of a coflow's life, and a host

@@ -2,23 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use tagflow_protocol::request::{Call, Code, Response};
+use tagflow_protocol::request::Code;
 use tagflow_protocol::transport::StoredFlow;
 use tagflow_protocol::*;
 
 use crate::cluster::*;
-
-/// The version of the source that a read on host 2 gives.
-fn read(cluster: &mut Cluster, id: CoflowId, index: u32) -> Result<u128, Code> {
-    match cluster.call(2, id, locate(0, index)) {
-        Response::Located { key, .. } => {
-            let sums = cluster.disks[&2].flows[&key].sums;
-            Ok(sums.unwrap().digest.unwrap().into())
-        }
-        Response::Error(error) => Err(error.code),
-        other => panic!("{other:?}"),
-    }
-}
+use crate::content::{complete, read};
 
 fn set_sources(cluster: &mut Cluster, versions: [Option<u64>; 2]) {
     for (host, version) in [1, 3].into_iter().zip(versions) {
@@ -26,22 +15,17 @@ fn set_sources(cluster: &mut Cluster, versions: [Option<u64>; 2]) {
     }
 }
 
-/// A complete coflow of two flows to host 2, which all three members have since forgotten.
-fn forgotten() -> (Cluster, CoflowId) {
-    let mut cluster = Cluster::new(6);
-    let id = cluster.submit(0, shuffle(&[1, 3], &[2]));
-    cluster.ok(0, id, Call::Wait);
-    for host in [1, 3] {
-        cluster.replace(host);
-        cluster.sleep(10 * SECOND);
-    }
+/// A complete coflow of two flows to host 2, for which neither sender can vouch.
+fn unvouched() -> (Cluster, CoflowId) {
+    let (mut cluster, id) = complete(&[1, 3]);
+    (cluster.partly_changed).extend(["data-1".into(), "data-3".into()]);
     (cluster, id)
 }
 
 /// Host 2 cannot read its right copy of the first flow, whose source has changed. It saves a wrong
 /// one, and dies before it has judged that. Also gives the right copy.
 fn crashed_with_two_copies() -> (Cluster, CoflowId, FlowKey) {
-    let (mut cluster, id) = forgotten();
+    let (mut cluster, id) = unvouched();
     cluster.replace(2);
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
     set_sources(&mut cluster, [Some(1), Some(0)]);
@@ -86,6 +70,7 @@ fn nor_does_it_if_the_right_copy_must_be_read_for_its_digest_and_cannot_yet() {
     cluster.boot(2);
     stored(&mut cluster).insert(key, right);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
+    cluster.sleep(10 * SECOND);
     let checks = cluster.checks;
     cluster.sleep(100 * SECOND);
     assert_eq!(cluster.checks, checks, "it is fetched for ever");
@@ -117,7 +102,7 @@ fn the_earlier_copy_is_known_though_the_numbers_have_wrapped() {
 
 #[test]
 fn the_verdict_picks_the_right_copy_of_each_flow_whichever_came_first() {
-    let (mut cluster, id) = forgotten();
+    let (mut cluster, id) = unvouched();
     set_sources(&mut cluster, [Some(0), Some(1)]);
     cluster.replace(2);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
@@ -129,7 +114,7 @@ fn the_verdict_picks_the_right_copy_of_each_flow_whichever_came_first() {
 
 #[test]
 fn while_no_choice_is_right_the_earlier_copies_stay() {
-    let (mut cluster, id) = forgotten();
+    let (mut cluster, id) = unvouched();
     set_sources(&mut cluster, [Some(0), Some(1)]);
     cluster.replace(2);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));

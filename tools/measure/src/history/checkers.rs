@@ -233,11 +233,10 @@ fn resumes(history: &History) -> Breaches {
                 result: Err(cause),
             } if complete.contains(&flow.coflow) && !excuses.left.contains(&flow.coflow) => {
                 let excused = receivers.get(flow).is_some_and(|&(from, to)| {
-                    let no_source = excuses.spoiled.contains(&flow.coflow)
+                    let no_source = excuses.is_spoiled(*flow)
                         || excuses.out_of_reach(at, flow.coflow, Some(from));
                     let no_room = *cause == Cause::NoSpace && excuses.short_of_room;
-                    let no_proof = excuses.lacks_proof(at, flow.coflow, (from, to), cause);
-                    excuses.forgetful.contains(&to) && (no_source || no_room || no_proof)
+                    excuses.forgetful.contains(&to) && (no_source || no_room)
                 });
                 if !excused {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
@@ -341,12 +340,11 @@ struct Excuses {
     cancelled: BTreeSet<Coflow>,
     left: BTreeSet<Coflow>,
     lapsed: BTreeSet<Coflow>,
-    spoiled: BTreeSet<Coflow>,
+    /// With the flows whose sources are spoiled, if that is known.
+    spoiled: BTreeMap<Coflow, Option<BTreeSet<Flow>>>,
     limited: BTreeSet<Coflow>,
     impossible: BTreeSet<Coflow>,
     forgetful: BTreeSet<Host>,
-    /// The senders that have restarted since their sources were written.
-    restarted: BTreeSet<(Coflow, Host)>,
     short_of_room: bool,
     /// The sender and receiver of each flow.
     pairs: BTreeSet<(Coflow, Host, Host)>,
@@ -370,14 +368,16 @@ impl Excuses {
             Event::Written { flow, from, to, .. } => {
                 _ = self.pairs.insert((flow.coflow, *from, *to))
             }
-            Event::Booted { host, .. } => {
-                let sent = self.pairs.iter().filter(|pair| pair.1 == *host);
-                self.restarted.extend(sent.map(|pair| (pair.0, *host)))
-            }
             Event::Lapsing { coflow } => _ = self.lapsed.insert(*coflow),
             Event::Cancelling { coflow } => _ = self.cancelled.insert(*coflow),
             Event::Leaving { coflow } => _ = self.left.insert(*coflow),
-            Event::SourceSpoiled { coflow } => _ = self.spoiled.insert(*coflow),
+            Event::SourceSpoiled { coflow, flows } => {
+                let known = self.spoiled.entry(*coflow).or_insert(Some(BTreeSet::new()));
+                match (known.as_mut(), flows) {
+                    (Some(known), Some(flows)) => known.extend(flows),
+                    _ => *known = None,
+                }
+            }
             Event::Limited { coflow, .. } => _ = self.limited.insert(*coflow),
             Event::Impossible { coflow } => _ = self.impossible.insert(*coflow),
             &Event::Blamed { coflow, host } => {
@@ -402,21 +402,9 @@ impl Excuses {
         self.outages.out_of_reach_ms(now, host, crosses) > self.patience_ms
     }
 
-    /// A sender that has forgotten a flow's digest leaves its receiver to prove it, which takes
-    /// all the flows of the receiver's other senders.
-    fn lacks_proof(
-        &self,
-        now: f64,
-        coflow: Coflow,
-        (from, to): (Host, Host),
-        cause: &Cause,
-    ) -> bool {
-        let &Cause::HostLost(Some(other)) = cause else {
-            return false;
-        };
-        (self.restarted.contains(&(coflow, from)) || self.forgetful.contains(&from))
-            && self.pairs.contains(&(coflow, other, to))
-            && self.out_of_reach(now, coflow, Some(other))
+    fn is_spoiled(&self, flow: Flow) -> bool {
+        let flows = self.spoiled.get(&flow.coflow);
+        flows.is_some_and(|known| known.as_ref().is_none_or(|flows| flows.contains(&flow)))
     }
 
     /// Whether an outage of the host ended so recently that its verdict may still be on the way.
@@ -432,9 +420,8 @@ impl Excuses {
     }
 
     fn may_end(&self, coflow: Coflow) -> bool {
-        [&self.left, &self.lapsed, &self.cancelled, &self.spoiled]
-            .iter()
-            .any(|set| set.contains(&coflow))
+        let sets = [&self.left, &self.lapsed, &self.cancelled];
+        sets.iter().any(|set| set.contains(&coflow)) || self.spoiled.contains_key(&coflow)
     }
 
     fn explain(&self, now: f64, coflow: Coflow, cause: &Cause) -> bool {
@@ -446,8 +433,8 @@ impl Excuses {
             }
             Cause::Source | Cause::NoSpace if self.impossible.contains(&coflow) => true,
             Cause::OverQuota => self.limited.contains(&coflow),
-            Cause::Source => self.spoiled.contains(&coflow),
-            Cause::DataLost => self.spoiled.contains(&coflow) && !self.forgetful.is_empty(),
+            Cause::Source => self.spoiled.contains_key(&coflow),
+            Cause::DataLost => self.spoiled.contains_key(&coflow) && !self.forgetful.is_empty(),
             Cause::NoSpace => self.short_of_room,
             Cause::Withdrawn => left || self.cancelled.contains(&coflow),
             Cause::LeaseExpired => left || self.lapsed.contains(&coflow),

@@ -71,6 +71,8 @@ pub enum Event {
     /// One of the coflow's sources was changed or removed.
     SourceSpoiled {
         coflow: Coflow,
+        /// The flows that it can no longer repair, if that is known.
+        flows: Option<Vec<Flow>>,
     },
     /// The coflow is of the tenant that may hold this much on each host. Record it first of all.
     Limited {

@@ -3,9 +3,10 @@
 use fastrand::Rng;
 use tagflow_fabric::model::Cut;
 use tagflow_measure::history::{Coflow, Disk, Event, Fault};
-use tagflow_protocol::{HostId, MILLISECOND};
+use tagflow_protocol::{FlowId, HostId, MILLISECOND};
 
 use super::job::{Phase, spread};
+use super::recorder::flow;
 use super::{Alarm, Chaos};
 use crate::world::{Image, Input, NEVER, Node, World};
 
@@ -165,10 +166,13 @@ impl Chaos<'_> {
             1 => file.growth += self.rng.u64(..100_000),
             _ => {}
         }
+        let indexes = (first.index..).take(self.jobs[number].receivers.len());
+        let flows = indexes.map(|index| flow(number, FlowId { index, ..first }));
         self.recorder.record(
             world.now,
             Event::SourceSpoiled {
                 coflow: number as Coflow,
+                flows: Some(flows.collect()),
             },
         );
         self.record_file(world.now, number, entry);

@@ -120,9 +120,9 @@ impl Chaos<'_> {
             job.other_files.insert((host, entry), file);
         }
         if differs && !attempt.senders.is_empty() {
-            let coflow = number as Coflow;
-            self.recorder
-                .record(world.now, Event::SourceSpoiled { coflow });
+            // The verdict, if there is one, is of one sender's bytes, and that sender has them.
+            let (coflow, flows) = (number as Coflow, Some(Vec::new()));
+            (self.recorder).record(world.now, Event::SourceSpoiled { coflow, flows });
         }
         job.attempt = Some(attempt);
         self.record_routes(world.now, number);

@@ -19,6 +19,8 @@ pub struct Content {
     pub has_readers: bool,
     /// It has had a flow from a source that was opened twice.
     pub reopened: bool,
+    /// Whether any receiver may have had a flow in two versions, if the verdict says.
+    pub revised: Option<bool>,
     /// Few coflows ever have any.
     pub doubts: Option<Box<Doubts>>,
 }
@@ -31,8 +33,11 @@ pub struct Doubts {
     pub unjudged: BTreeSet<FlowId>,
     /// Saved flows that are withheld until they are shown to be those of the verdict.
     pub unproven: BTreeSet<FlowId>,
-    /// Those of them that were found on the disk, and have been asked for again on that account.
+    /// Those of them that have been fetched again because they failed the verdict's sum.
     pub refetched: BTreeSet<FlowId>,
+    /// Those whose senders have failed to vouch for them, with the error if that was by silence.
+    pub rebuffs: BTreeMap<FlowId, Option<Error>>,
+    pub rebuffed_at: Nanos,
     /// When the unproven flows were found not to be the verdict's.
     pub disproved_at: Option<Nanos>,
     /// What senders now say of saved flows, until the flows' digests are known.
@@ -92,6 +97,10 @@ impl Content {
         (self.doubts.as_ref()).is_some_and(|doubts| doubts.unproven.contains(&flow))
     }
 
+    pub fn rebuff(&self, flow: FlowId) -> Option<Option<&Error>> {
+        Some(self.doubts.as_ref()?.rebuffs.get(&flow)?.as_ref())
+    }
+
     pub fn aside(&self, flow: FlowId) -> Option<Aside> {
         self.doubts.as_ref()?.aside.get(&flow).copied()
     }
@@ -123,11 +132,12 @@ impl Doubts {
     pub fn forget(&mut self, flow: FlowId) -> bool {
         self.unjudged.remove(&flow);
         self.claims.remove(&flow);
+        self.rebuffs.remove(&flow);
         self.disproved_at = None;
         self.unproven.remove(&flow)
     }
 }
 
-fn term(flow: FlowId, copy: FlowCopy) -> Option<Digest> {
+pub fn term(flow: FlowId, copy: FlowCopy) -> Option<Digest> {
     Some(content_term(flow, copy.meta.length, copy.digest()?))
 }

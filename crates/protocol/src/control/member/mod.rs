@@ -21,6 +21,7 @@ mod shortfall;
 mod source;
 mod sources;
 mod state;
+mod summands;
 mod unclaimed;
 
 use std::collections::BTreeMap;
@@ -193,6 +194,7 @@ impl Members {
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
         member.note_admission(cx);
+        member.tell_summands(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {
             let ahead = net.ahead_of(ticket).and_then(|ahead| self.id_of(ahead));

@@ -9,6 +9,7 @@ use crate::control::context::{Context, Flows, Records};
 use crate::control::disk::Key;
 use crate::control::message::ToMember;
 use crate::control::shares::{Feed, Targets};
+use crate::control::sums::MOST_NARROW_FLOWS;
 use crate::control::tally::{Tally, content_term};
 use crate::io::{Output, SourceInfo, SourceRef};
 use crate::request::{Code, Error};
@@ -47,10 +48,7 @@ pub struct Fingerprint {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
     Undecided,
-    /// `known` if this host's fingerprints are those that the verdict counted.
-    Complete {
-        known: bool,
-    },
+    Complete,
 }
 
 /// Which of [`Stamp`]'s variants an opening's flows have.
@@ -59,7 +57,6 @@ enum Kind {
     First,
     Again,
     Proven,
-    Kept,
     Doubted,
 }
 
@@ -75,7 +72,6 @@ impl Opening {
     fn meta(&self, part: usize) -> FlowMeta {
         let stamp = match (self.kind, self.info.digests.get(part).copied()) {
             (Kind::Doubted, _) => Stamp::Doubted(self.info.opening),
-            (Kind::Kept, _) => Stamp::Kept(self.info.opening),
             (_, None) => Stamp::Quiet(self.info.opening),
             (Kind::First, Some(digest)) => Stamp::First(digest),
             (Kind::Again, Some(digest)) => Stamp::Again(digest),
@@ -85,12 +81,8 @@ impl Opening {
         FlowMeta { length, stamp }
     }
 
-    fn is_quiet(&self) -> bool {
-        self.precedes_verdict() && self.info.digests.is_empty()
-    }
-
     fn precedes_verdict(&self) -> bool {
-        matches!(self.kind, Kind::First | Kind::Again | Kind::Kept)
+        matches!(self.kind, Kind::First | Kind::Again)
     }
 }
 
@@ -110,6 +102,10 @@ pub struct Source {
     token: Option<u64>,
     opening: Option<Box<Opening>>,
     pub fingerprint: Option<Fingerprint>,
+    /// Its sum in the register of a complete coflow, once a receiver has asked for it again.
+    pub recorded: Option<Digest>,
+    /// The driver was last asked for its digests too.
+    checked: bool,
     /// A receiver asked for it again, and must hear if it cannot have it.
     asked: bool,
     /// An earlier opening may have sent some of it.
@@ -130,6 +126,8 @@ impl Source {
             token: None,
             opening: None,
             fingerprint: None,
+            recorded: None,
+            checked: false,
             asked: false,
             again: false,
         }
@@ -216,41 +214,42 @@ impl Source {
         }
     }
 
-    /// Whether a flow can be offered as the source is open now.
-    pub fn carry_on(&mut self, part: usize, phase: Phase) -> bool {
-        let Some(opening) = &mut self.opening else {
-            return false;
-        };
-        match phase {
-            Phase::Undecided => true,
-            Phase::Complete { known: true } if opening.is_quiet() => {
-                opening.kind = Kind::Kept;
-                true
-            }
-            // A flow that was delivered may have been wrong, and nothing guards a checked source.
-            Phase::Complete { .. } => !opening.precedes_verdict() && !opening.heard[part],
-        }
+    /// Its sum, if that is known and it is for this host to tell the steward.
+    pub fn wide_sum(&self) -> Option<Digest> {
+        self.content().filter(|_| self.is_wide())
     }
 
-    /// Whether it should stay open with nothing to send. If some receiver did not know its flow's
-    /// digest, only this opening can vouch for the source.
-    pub fn is_worth_keeping(&self) -> bool {
-        self.content().is_none() && self.opening.as_deref().is_some_and(Opening::is_quiet)
+    pub fn is_wide(&self) -> bool {
+        self.parts() > MOST_NARROW_FLOWS
+    }
+
+    /// Whether a flow can be offered as the source is open now.
+    pub fn carries_on(&self, part: usize, phase: Phase) -> bool {
+        // A flow that was delivered may have been wrong, and nothing guards a checked source.
+        let is_fresh = |opening: &Opening| {
+            !opening.precedes_verdict() && !opening.heard[part] && !self.lacks_check()
+        };
+        (self.opening.as_deref()).is_some_and(|it| phase == Phase::Undecided || is_fresh(it))
+    }
+
+    /// Whether it could be proved, but not from what the driver was asked for.
+    fn lacks_check(&self) -> bool {
+        self.recorded.is_some() && !self.checked
     }
 
     /// Asks the driver for the source afresh, unless it is being opened. Before the verdict every
     /// receiver must then compare what it has, so that they all have one version.
     pub fn open(&mut self, cx: &mut Context, tokens: &mut Tokens, net: &mut Port, phase: Phase) {
-        if self.is_opening() {
+        if self.is_opening() && !self.lacks_check() {
             return;
         }
         self.withdraw(cx, tokens, net);
-        let check = match phase {
+        self.checked = match phase {
             Phase::Undecided => {
                 self.want_all();
                 self.again
             }
-            Phase::Complete { known } => known && self.content().is_some(),
+            Phase::Complete => self.recorded.is_some(),
         };
         tokens.last += 1;
         tokens.open.insert(tokens.last, self.first);
@@ -261,7 +260,7 @@ impl Source {
             source: self.files.clone(),
             parts: self.parts() as u32,
             late: self.late && phase == Phase::Undecided && self.fingerprint.is_none(),
-            check,
+            check: self.checked,
         });
     }
 
@@ -281,8 +280,8 @@ impl Source {
         let content = terms.reduce(Digest::plus);
         let same = self.content().map(|before| Some(before) == content);
         let kind = match phase {
-            Phase::Complete { known: true } if same == Some(true) => Kind::Proven,
-            Phase::Complete { .. } => Kind::Doubted,
+            Phase::Complete if content.is_some() && content == self.recorded => Kind::Proven,
+            Phase::Complete => Kind::Doubted,
             Phase::Undecided if same == Some(false) => return Err(changed()),
             Phase::Undecided if self.again => Kind::Again,
             Phase::Undecided => Kind::First,

@@ -7,10 +7,12 @@ use rustc_hash::FxHashSet;
 
 use super::intake::Intake;
 use super::source::{Fingerprint, Phase, Source, Tokens};
+use super::summands::Untold;
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
 use crate::control::earlier;
 use crate::control::shares::{Part, Retarget};
+use crate::control::sums::SourceSum;
 use crate::control::tally::Tally;
 use crate::io::SourceInfo;
 use crate::request::{Code, Error};
@@ -39,11 +41,11 @@ pub struct Sources {
     /// How many have flows to send, and how many the driver is opening for a second time.
     busy: u32,
     reopening: u32,
-    /// Receivers may have had flows from an earlier opening of some source.
-    pub opened_again: bool,
-    complete: bool,
-    /// What the verdict says that `opened` summed to.
-    recorded: Option<u32>,
+    /// How many owe the steward a sum that they do not know yet.
+    unsummed: u32,
+    phase: Phase,
+    /// What the steward has yet to hear, of these sources and of the flows that this host receives.
+    pub untold: Untold,
     /// Sources that may have been written to, and when to open them again.
     shaken: Option<Box<(Vec<FlowId>, Nanos)>>,
 }
@@ -61,9 +63,9 @@ impl Sources {
             opened: Tally::default(),
             busy: 0,
             reopening: 0,
-            opened_again: false,
-            complete: false,
-            recorded: None,
+            unsummed: 0,
+            phase: Phase::Undecided,
+            untold: Untold::default(),
             shaken: None,
         }
     }
@@ -72,25 +74,40 @@ impl Sources {
         self.stored.edit(|all| all.insert(first, fingerprint));
     }
 
-    /// The coflow is complete, and its verdict records this sum for the host's sources.
-    pub fn complete(&mut self, sum: Option<u32>) {
-        (self.complete, self.recorded) = (true, sum);
+    pub fn complete(&mut self) {
+        self.phase = Phase::Complete;
     }
 
-    fn phase(&self) -> Phase {
-        let known = self.has_opened_all() && self.recorded == Some(self.opened.sum);
-        match self.complete {
-            true => Phase::Complete { known },
-            false => Phase::Undecided,
+    /// Takes what the register says that some sources must sum to.
+    pub fn set_recorded(&mut self, sums: Vec<SourceSum>) {
+        for (first, sum) in sums {
+            self.with(first, |source| source.recorded = Some(sum));
+        }
+    }
+
+    /// Whether it knows all the sums that it speaks for.
+    pub fn has_wide_sums(&self) -> bool {
+        self.unsummed == 0 || self.untold.receivers_only
+    }
+
+    /// Lists again the sums that this host speaks for.
+    pub fn retell(&mut self) {
+        for (&first, source) in &self.sources {
+            (source.wide_sum()).inspect(|&sum| self.untold.add_sent(first, sum));
         }
     }
 
     /// Runs an event on one source, and keeps the totals.
     fn with<T>(&mut self, first: FlowId, event: impl FnOnce(&mut Source) -> T) -> Option<T> {
         let source = self.sources.get_mut(&first)?;
-        let before = shares(source);
+        let (before, old_sum) = (shares(source), source.wide_sum());
         let result = event(source);
-        let after = shares(source);
+        let (after, new_sum) = (shares(source), source.wide_sum());
+        self.unsummed = self.unsummed + u32::from(old_sum.is_some()) - u32::from(new_sum.is_some());
+        if new_sum != old_sum && self.phase == Phase::Undecided {
+            let change = (new_sum.unwrap_or_default()).minus(old_sum.unwrap_or_default());
+            self.untold.add_sent(first, change);
+        }
         self.busy = self.busy + after.0 - before.0;
         self.reopening = self.reopening + after.1 - before.1;
         self.opened = self.opened.minus(before.2).plus(after.2);
@@ -204,6 +221,7 @@ impl Sources {
                 };
                 let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
                 self.flows += source.parts() as u32;
+                self.unsummed += u32::from(source.is_wide());
                 if let Some(before) = start {
                     match source.late {
                         true => self.absent.edit(|all| all.insert(flow)),
@@ -230,11 +248,10 @@ impl Sources {
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
-        let (phase, Some(source)) = (self.phase(), self.sources.get(&first)) else {
+        let (phase, Some(source)) = (self.phase, self.sources.get(&first)) else {
             return Ok(());
         };
         let (before, parts) = (source.before, source.parts());
-        self.opened_again |= source.again;
         let doubt = |error: &Error| error.code == Code::SourceChanged;
         if !source.is_opening() && result.as_ref().is_err_and(doubt) {
             self.with(first, |source| source.withdraw(cx, tokens, net));
@@ -273,7 +290,7 @@ impl Sources {
         let Some(shaken) = self.shaken.take_if(|shaken| shaken.1 <= cx.now()) else {
             return;
         };
-        let (firsts, phase) = (shaken.0, self.phase());
+        let (firsts, phase) = (shaken.0, self.phase);
         if phase != Phase::Undecided {
             for first in firsts {
                 self.with(first, |source| source.open(cx, tokens, net, phase));
@@ -303,7 +320,10 @@ impl Sources {
         (net, tokens): Links,
         chosen: impl Fn(&Source) -> bool,
     ) {
-        let sources = self.sources.iter().filter(|_| !self.complete);
+        let sources = self
+            .sources
+            .iter()
+            .filter(|_| self.phase == Phase::Undecided);
         let sources = sources.filter(|(_, source)| source.fingerprint.is_some() && chosen(source));
         for first in sources.map(|(&first, _)| first).collect::<Vec<_>>() {
             self.with(first, |source| {
@@ -320,6 +340,7 @@ impl Sources {
         });
         if let Some(source) = self.sources.remove(&first) {
             self.flows -= source.parts() as u32;
+            self.unsummed -= u32::from(source.is_wide());
             self.checking
                 .edit(|all| all.remove(&(source.before, first)));
             self.absent.edit(|all| all.remove(&first));
@@ -351,13 +372,13 @@ impl Sources {
 
     /// Offers flows again.
     pub fn resend(&mut self, cx: &mut Context, (net, tokens): Links, flows: Vec<FlowId>) {
-        let phase = self.phase();
+        let phase = self.phase;
         for flow in flows {
             let Some((first, part)) = self.find(flow) else {
                 continue;
             };
             self.with(first, |source| {
-                let is_ready = source.carry_on(part, phase);
+                let is_ready = source.carries_on(part, phase);
                 source.want_again(part);
                 match is_ready {
                     true => source.offer(net, part),
@@ -377,7 +398,7 @@ impl Sources {
         if let Some((first, part)) = self.find(flow) {
             self.with(first, |source| {
                 source.on_delivered(cx, part, digest);
-                if !source.is_wanted() && !source.is_opening() && !source.is_worth_keeping() {
+                if !source.is_wanted() && !source.is_opening() {
                     source.close(cx, tokens, net);
                 }
             });

@@ -199,8 +199,9 @@ fn empty_record(cx: &mut Context, ask: &Ask, lease: Leases) -> Record {
         verdict: None,
         saved: Saved::default(),
         duration_micros: None,
-        sources: Vec::new(),
+        sums: Default::default(),
         contents: Vec::new(),
+        revised: None,
         released: false,
         additions: cx.additions(),
     }

@@ -15,6 +15,7 @@ use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
 use crate::control::shares::routes::{Routed, no_flow, wrong_host};
 use crate::control::sizes;
+use crate::control::sums::SourceSums;
 use crate::request::{Code, Error, Status, Stock, Troubles, Verdict};
 use crate::{FlowId, HostId, MILLISECOND, Nanos};
 
@@ -244,9 +245,6 @@ impl Steward {
             }
             let crew = self.crew.as_ref();
             let saved = crew.map(Crew::saved).unwrap_or_default();
-            let sums = crew
-                .filter(|_| verdict == Verdict::Complete)
-                .map(|crew| (crew.sources(), crew.contents()));
             let duration_micros = self.account_for(cx, &verdict, saved.bytes);
             self.change(|record| {
                 record.duration_micros = duration_micros;
@@ -255,8 +253,22 @@ impl Steward {
                     "an open coflow cannot complete"
                 );
                 (record.verdict, record.saved) = (Some(verdict), saved);
-                (record.sources, record.contents) = sums.unwrap_or_default();
             });
+        }
+    }
+
+    /// Completes the coflow in the same write that records what its bytes are, once that is known.
+    pub(super) fn complete(&mut self, cx: &mut Context) {
+        let Some(crew) = &mut self.crew else { return };
+        if let Some(sums) = crew.take_sums(cx) {
+            let (contents, revised) = (crew.contents_beside(&[]), crew.is_revised());
+            let sums = SourceSums::new(sums, &mut self.term.log);
+            let tip = self.term.log.tip();
+            self.change(|record| {
+                (record.sums, record.tip) = (sums, tip);
+                (record.contents, record.revised) = (contents, Some(revised));
+            });
+            self.decide(cx, Verdict::Complete);
         }
     }
 
@@ -270,7 +282,7 @@ impl Steward {
         self.fail(cx, if_undecided);
         self.change(|record| {
             record.released = true;
-            (record.sources, record.contents) = Default::default();
+            (record.sums, record.contents) = Default::default();
         });
     }
 

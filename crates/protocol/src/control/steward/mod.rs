@@ -10,6 +10,7 @@ mod calls;
 mod crew;
 mod dispute;
 mod lease;
+mod old_formats;
 mod quota;
 mod reroute;
 mod term;
@@ -28,6 +29,7 @@ use super::payer::Payer;
 use super::record::{Log, Record};
 use super::register::Ballot;
 use super::stewarded::Holding;
+use super::sums::SourceSums;
 use crate::request::{Code, Error, Verdict};
 use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
@@ -155,6 +157,9 @@ impl Steward {
         match (message, &mut self.crew) {
             (ToSteward::Report(ticket, report), Some(crew)) => {
                 crew.on_report(cx, from, ticket, report)
+            }
+            (ToSteward::Summands(ticket, summands), Some(crew)) => {
+                crew.on_summands(from, ticket, summands)
             }
             (ToSteward::Stock(serial, stock), _) => {
                 let tell = |held: &mut Held| held.on_stock(from, serial, &stock);
@@ -343,7 +348,10 @@ impl Steward {
         while crew.shared < record.tip.len {
             let entry = self.term.log.get(crew.shared);
             let Some(number) = entry.batch_number() else {
-                crew.share_reroutes(cx, &self.term.log, record);
+                match entry.is_reroute() {
+                    true => crew.share_reroutes(cx, &self.term.log, record),
+                    false => crew.shared += 1,
+                }
                 continue;
             };
             match crew.unpack(entry) {
@@ -368,23 +376,15 @@ impl Steward {
                 self.fail(cx, fault.clone());
             } else if record.sealed && crew.shared == record.tip.len {
                 match crew.is_complete(cx) {
-                    true => self.decide(cx, Verdict::Complete),
+                    true => self.complete(cx),
                     false => self
                         .crew
                         .iter_mut()
                         .for_each(|crew| crew.recheck_if_stuck(cx)),
                 }
             }
-        } else if let Some(crew) = &self.crew
-            && record.verdict == Some(Verdict::Complete)
-            && record.sources.len() < crew.senders()
-            && crew.is_complete(cx)
-        {
-            // Senders that were silent at the verdict have since said what they sent.
-            let sources = crew.sources();
-            if sources.len() == crew.senders() {
-                self.change(|record| record.sources = sources);
-            }
+        } else if record.verdict == Some(Verdict::Complete) && record.sums == SourceSums::Unknown {
+            self.record_missing_sums(cx);
         }
     }
 
@@ -425,6 +425,7 @@ impl Steward {
             self.next_look_at_lease(),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
+            self.crew.as_ref().and_then(|crew| crew.gathering.until),
             (self.crew.as_ref()).and_then(|crew| crew.recheck_at.filter(|&at| at > cx.now())),
             (self.crew.as_ref().filter(|_| checking)).and_then(|crew| crew.rumour_deadline(cx)),
         ];

@@ -9,6 +9,7 @@ use super::*;
 use crate::control::Roster;
 use crate::control::record::{Leases, Record, Saved, Tip};
 use crate::control::register::{Ballot, Version};
+use crate::control::sums::SourceSums;
 use crate::control::tally::{ContentSum, Tally};
 use crate::manifest::{Batch, Extent, Group, Receiver, Sender, Source};
 use crate::request::{Estimate, Verdict};
@@ -81,11 +82,12 @@ pub fn record() -> Arc<Record> {
             bytes: 25,
         },
         duration_micros: 141.try_into().ok(),
-        sources: vec![(26, 27)],
+        sums: SourceSums::Inline([(FLOW, 27.into())].into()),
         contents: vec![
             (126, ContentSum::Crcs(127)),
             (128, ContentSum::Digests(129.into())),
         ],
+        revised: Some(true),
         released: false,
         additions: Some(Arc::new(vec![0xad].into())),
     })
@@ -211,6 +213,7 @@ fn records_keep_their_bytes() {
     };
     let digest = Entry::pack(0, &batch()).unwrap().digest;
     let rerouting = Entry::pack_reroute(91, &reroute()).unwrap();
+    let page = Entry::pack_sums(94, &[(FLOW, 95.into())]);
     let mut limited = batch();
     limited.limit_to(41);
     let promise = Promise {
@@ -229,6 +232,8 @@ fn records_keep_their_bytes() {
             "reroute",
             stored(Key::Batch(ID, 89), hex(&(90u64, rerouting))),
         ),
+        ("sums", stored(Key::Batch(ID, 92), hex(&(93u64, page)))),
+        ("paged", hex(&SourceSums::Paged([FLOW].into()))),
         ("final", stored(Key::Final(ID), hex(&last()))),
         ("member", stored(Key::Member(TICKET), hex(&ID))),
         ("stamp", stored(Key::Stamp(TICKET, FLOW), hex(&FINGERPRINT))),

@@ -43,7 +43,7 @@ impl From<Record> for v2::Record {
             sealed: old.sealed,
             verdict: old.verdict,
             saved: old.saved,
-            sources: old.sources,
+            _sources: old.sources,
             contents: Vec::new(),
             released: old.released,
         }

@@ -84,7 +84,8 @@ pub struct Record {
     pub verdict: Option<Verdict>,
     /// Flows and bytes.
     pub saved: (u64, u64),
-    pub sources: Vec<(HostId, u32)>,
+    /// Sums of file times, which prove nothing.
+    pub _sources: Vec<(HostId, u32)>,
     pub contents: Vec<(HostId, u32)>,
     pub released: bool,
 }
@@ -179,10 +180,11 @@ fn record(old: impl Into<Record>) -> Arc<record::Record> {
             bytes: old.saved.1,
         },
         duration_micros: None,
-        sources: old.sources,
+        sums: Default::default(),
         contents: (old.contents.into_iter())
             .map(|(host, sum)| (host, tally::ContentSum::Crcs(sum)))
             .collect(),
+        revised: None,
         released: old.released,
         additions: None,
     })

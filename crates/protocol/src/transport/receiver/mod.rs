@@ -330,9 +330,8 @@ impl Receiver {
 
 /// The event for an offer of a flow that is already saved, if it says anything of the bytes.
 fn claim(key: FlowKey, meta: FlowMeta, sender: HostId) -> Option<Event> {
-    meta.stamp
-        .digest()
-        .map(|_| Event::Claimed { key, meta, sender })
+    let says_nothing = matches!(meta.stamp, crate::Stamp::Quiet(_));
+    (!says_nothing).then_some(Event::Claimed { key, meta, sender })
 }
 
 impl Flow {

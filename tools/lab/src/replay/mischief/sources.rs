@@ -62,7 +62,10 @@ pub async fn change(job: &mut Job<'_>) -> Result<()> {
     } else {
         job.count("mischief_sources_changed");
         let coflow = job.coflow();
-        job.context.record([Event::SourceSpoiled { coflow }]);
+        job.context.record([Event::SourceSpoiled {
+            coflow,
+            flows: None,
+        }]);
     }
     apply(job, change, bytes, map).await?;
     if job.completes().await? {

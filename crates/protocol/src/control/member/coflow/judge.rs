@@ -6,11 +6,13 @@
 
 use super::Member;
 use crate::control::context::{Clients, Context};
+use crate::control::member::content::{Aside, term};
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
+use crate::control::message::Decision;
 use crate::control::tally::{ContentSum, Tally};
 use crate::io::FlowCopy;
-use crate::request::{Code, Error, RequestId, Response};
+use crate::request::{Code, Error, RequestId, Response, Verdict};
 use crate::transport::Port;
 use crate::{Digest, FlowId, FlowMeta, HostId, MILLISECOND, Stamp};
 
@@ -27,6 +29,11 @@ impl Member {
             self.saved = self.saved.plus(Tally::of(flow, new.meta));
             self.room.saved += new.meta.length;
             self.content.add(flow, new);
+        }
+        if !self.is_decided() {
+            let [old, new] = [old, new].map(|copy| copy.and_then(|copy| term(flow, copy)));
+            let change = new.unwrap_or_default().minus(old.unwrap_or_default());
+            self.sources.untold.add_received(flow, change);
         }
         old
     }
@@ -56,6 +63,37 @@ impl Member {
         }
     }
 
+    /// A share has come with the verdict, which may then have counted other copies than this disk's:
+    /// a stand-in's, or those of a source that changed.
+    pub(super) fn doubt_restored(&mut self, decision: &Decision) {
+        if self.is_decided() || decision.verdict != Verdict::Complete {
+            return;
+        }
+        let is_open = |flow: FlowId, copy: FlowCopy| {
+            let may_differ = decision.revised == Some(true) || self.is_inherited(flow);
+            may_differ && !copy.meta.stamp.is_vouched_for()
+        };
+        let saved = self
+            .incoming
+            .iter()
+            .filter_map(|(&flow, &copy)| Some((flow, copy?)));
+        let saved = Vec::from_iter(saved.filter(|&(flow, copy)| is_open(flow, copy)));
+        let aside = self.content.doubts.iter().flat_map(|doubts| &doubts.aside);
+        let aside = aside.filter(|(flow, aside)| is_open(**flow, aside.copy));
+        let aside = Vec::from_iter(aside.map(|(&flow, &aside)| {
+            (
+                flow,
+                Aside {
+                    unproven: true,
+                    ..aside
+                },
+            )
+        }));
+        let doubts = self.content.doubts();
+        doubts.unproven.extend(saved.iter().map(|it| it.0));
+        doubts.aside.extend(aside);
+    }
+
     /// A sender has offered a saved flow, and says what its source now has.
     pub fn on_claim(
         &mut self,
@@ -65,7 +103,9 @@ impl Member {
         flow: FlowId,
         claim: (FlowMeta, HostId),
     ) {
-        if self.copy_of(flow).is_some() {
+        if claim.0.stamp.digest().is_none() {
+            self.on_rebuff(cx, all, flow, None);
+        } else if self.copy_of(flow).is_some() {
             let doubts = self.content.doubts();
             doubts.claims.insert(flow, claim);
             doubts.due.push(flow);
@@ -91,7 +131,7 @@ impl Member {
         if copy.digest().is_none() {
             let must_fit = copy.meta.stamp.digest().is_some() || self.content.aside(flow).is_some();
             let claimed = self.content.doubts().claims.contains_key(&flow);
-            if must_fit || claimed || !self.is_decided() {
+            if must_fit || claimed || self.owes_sum() {
                 self.reread(cx, flow, copy);
             }
             if must_fit {
@@ -150,6 +190,21 @@ impl Member {
         self.content.sum(self.incoming.len())
     }
 
+    /// Whether the register needs its sum: for the verdict, or because an earlier format had none.
+    fn owes_sum(&self) -> bool {
+        self.failure().is_none() && !matches!(self.content.recorded, Some(ContentSum::Digests(_)))
+    }
+
+    /// The sum of its digests, unless its flows may not be those that a verdict counted.
+    pub(super) fn sound_sum(&self) -> Option<Digest> {
+        let in_doubt = (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty());
+        self.content_sum().filter(|_| match self.content.recorded {
+            _ if in_doubt && self.is_complete() => false,
+            Some(ContentSum::Crcs(recorded)) => self.crc_sum() == Some(recorded),
+            _ => true,
+        })
+    }
+
     fn compare_with_verdict(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         let doubts = self.content.doubts.as_deref();
         if doubts.is_some_and(|doubts| !doubts.unjudged.is_empty() || !doubts.rereading.is_empty())
@@ -157,8 +212,14 @@ impl Member {
             return;
         }
         let mut in_doubt = doubts.is_some_and(|doubts| !doubts.unproven.is_empty());
+        // CRCs tell no versions apart. They only let the copies stand that format 2 took by them.
+        let is_old = |flow: &FlowId| {
+            self.copy_of(*flow)
+                .is_some_and(|it| it.meta.stamp.is_format_2_doubt())
+        };
+        let by_crcs = || in_doubt && doubts.is_some_and(|it| it.unproven.iter().all(is_old));
         let found = match self.content.recorded {
-            Some(ContentSum::Crcs(_)) if in_doubt => self.crc_sum().map(ContentSum::Crcs),
+            Some(ContentSum::Crcs(_)) if by_crcs() => self.crc_sum().map(ContentSum::Crcs),
             Some(ContentSum::Digests(_)) => self.content_sum().map(ContentSum::Digests),
             _ if in_doubt => return self.disprove(cx, all, net),
             _ => None,
@@ -180,6 +241,7 @@ impl Member {
             for flow in std::mem::take(&mut self.content.doubts().unproven) {
                 self.serve(cx, all, flow);
             }
+            self.report_at = Some(cx.now());
         } else if found.is_some() && found != self.content.recorded {
             if !in_doubt {
                 // As on a disk from before this host lost a flow, and was sent another version.
@@ -205,31 +267,24 @@ impl Member {
         if self.fall_back(cx, all, net) {
             return self.settle(cx, all, net);
         }
-        if !self.refetch_restored(cx, all, net) {
+        if !self.refetch_unchecked(cx, all, net) {
             self.content.doubts().disproved_at.get_or_insert(cx.now());
-            self.refuse_unproven(cx, all, &disproved(cx));
+            self.refuse_unproven(cx, all, &self.disproved(cx));
         }
     }
 
-    /// A copy from an earlier boot says nothing of what its source has now, so each unproven one is
-    /// fetched again once. Returns whether there were any.
-    fn refetch_restored(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) -> bool {
+    /// Only a copy that its sender has just doubted says what its source has now. So each other unproven
+    /// one is fetched again once. Returns whether there were any.
+    fn refetch_unchecked(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) -> bool {
+        let is_checked =
+            |it: FlowCopy| it.sender.is_some() && matches!(it.meta.stamp, Stamp::Doubted(_));
         let mut flows = self.content.doubts().unproven.clone();
         flows.retain(|&flow| {
-            self.copy_of(flow).is_some_and(|copy| copy.sender.is_none())
+            !self.copy_of(flow).is_some_and(is_checked)
                 && self.content.doubts().refetched.insert(flow)
         });
         (flows.iter()).for_each(|&flow| self.set_aside(cx, all, net, flow, true));
         !flows.is_empty()
-    }
-
-    pub(super) fn refuse_unproven(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
-        for &flow in self.content.doubts.iter().flat_map(|d| &d.unproven) {
-            // A silent sender is asked again, so the readers that are passed over hear next time.
-            if error.code != Code::HostLost || !self.may_yet_be_proved(cx, flow) {
-                all.readers.refuse(cx, self.key_of(flow), error);
-            }
-        }
     }
 
     pub(super) fn copy_of(&self, flow: FlowId) -> Option<FlowCopy> {
@@ -243,7 +298,9 @@ impl Member {
         Some(Response::Located {
             key: self.key_of(flow).with_copy(copy.number),
             length: copy.meta.length,
-            original: copy.original || self.content.first_hand,
+            original: copy.original
+                || self.content.first_hand
+                || self.content.revised == Some(false),
         })
     }
 
@@ -267,12 +324,14 @@ impl Member {
         if let Some(located) = self.located(flow) {
             return cx.reply(request, located);
         }
+        self.forget_old_rebuffs(cx);
+        let needs_claim = self.may_yet_be_proved(flow) || self.awaits_stand_in(flow);
         let aside = self.content.aside(flow).is_some_and(|aside| aside.unproven);
-        let doubts = self.content.doubts.as_deref();
+        let doubts = self.content.doubts.as_deref().filter(|_| !needs_claim);
         let unproven = doubts.filter(|doubts| aside || doubts.unproven.contains(&flow));
         if let Some(at) = unproven.and_then(|doubts| doubts.disproved_at) {
             if cx.now() < at + cx.link().patience() {
-                return cx.reply(request, Response::Error(disproved(cx)));
+                return cx.reply(request, Response::Error(self.disproved(cx)));
             }
             // Their sources may have been put right.
             for flow in self.content.doubts().unproven.clone() {
@@ -290,19 +349,20 @@ impl Member {
             Some(error) => cx.reply(request, Response::Error(error.clone())),
             None => {
                 all.readers.wait(request, self.key_of(flow));
-                if self.awaits_stand_in(flow) {
+                if needs_claim {
                     self.fetch_at.get_or_insert(cx.now());
                 }
                 self.hurry(cx);
             }
         }
     }
-}
 
-pub(super) fn disproved(cx: &Context) -> Error {
-    let host = cx.host();
-    let message = format!(
-        "host {host} lost its copy of the flow, and one of the sources that it needs has changed"
-    );
-    Error::new(Code::DataLost, message).at(host)
+    pub(super) fn disproved(&self, cx: &Context) -> Error {
+        let cause = match self.content.recorded {
+            Some(ContentSum::Digests(_)) => "its source has changed",
+            _ => "the version that completed the coflow recorded no digest to prove another by",
+        };
+        let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
+        Error::new(Code::DataLost, message).at(cx.host())
+    }
 }

@@ -1,5 +1,6 @@
 //! This host's part in one coflow.
 
+mod claims;
 mod judge;
 mod lease;
 mod repair;
@@ -198,10 +199,12 @@ impl Member {
         let again = brief.again || brief.replayed || restarted;
         self.content.first_hand |= fresh && !again;
         self.take_on(cx, all, net, share, undecided.then_some(again));
+        self.retell();
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {
             self.fail(error);
         }
         if let Some(decision) = brief.decision {
+            self.doubt_restored(&decision);
             self.learn(cx, all, net, decision);
         }
         self.settle(cx, all, net);
@@ -252,13 +255,19 @@ impl Member {
                     Err(error) => self.fail(error),
                 }
             }
-            Order::Resend(flows) if self.failure().is_none() => {
+            Order::Resend(flows, sums) if self.failure().is_none() => {
+                self.sources.set_recorded(sums);
                 self.sources.resend(cx, (net, &mut all.tokens), flows);
             }
             Order::Recheck if !self.is_decided() => {
                 (self.sources).check_again(cx, (net, &mut all.tokens), |_| true);
             }
-            Order::Resend(_) | Order::Recheck => {}
+            Order::Resend(..) | Order::Recheck => {}
+            Order::Retell => {
+                self.sources.untold.receivers_only = true;
+                self.retell();
+                self.report_at = Some(cx.now());
+            }
             Order::Confirm(key) => self.admission.hear(key),
             Order::Decided(decision) => self.learn(cx, all, net, decision),
             Order::TakeStock => self.report_stock(cx),
@@ -287,6 +296,7 @@ impl Member {
                 self.content.first_hand &= part.receives.is_empty();
             }
             net.extend(self.ticket, &part.stake);
+            self.sources.untold.take_on(&part);
             let declared = part
                 .receives
                 .iter()
@@ -342,6 +352,9 @@ impl Member {
 
     fn learn(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, decision: Decision) {
         let verdict = decision.verdict;
+        if !self.is_decided() {
+            self.sources.untold.clear();
+        }
         if let Verdict::Failed(error) = &verdict {
             // What was saved can still be read, but nothing more moves.
             self.recharge(cx, all, net);
@@ -349,11 +362,8 @@ impl Member {
             self.sources.close_all(cx, (net, &mut all.tokens));
             all.readers.refuse_all(cx, self.ticket, error);
         } else {
-            self.sources.complete(decision.sources);
-            self.content.recorded = decision.content;
-            if !self.is_complete() {
-                self.doubt_inherited();
-            }
+            self.sources.complete();
+            (self.content.recorded, self.content.revised) = (decision.content, decision.revised);
             if self.lacks_flows() && self.fetch_at.is_none() {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }

@@ -68,7 +68,7 @@ impl Member {
             cx.tell_steward(term.host, self.id, ToSteward::Fetch(self.ticket, flows));
             self.fetching = true;
             // Asking is also how a member that has all its flows hears of a verdict.
-            let repeats = self.note_asking(cx) || self.is_complete();
+            let repeats = self.is_complete() || self.wanted_claims().next().is_some();
             self.fetch_at = repeats.then(|| cx.now() + refetch_interval(cx));
             self.report_at = Some(cx.now());
         }

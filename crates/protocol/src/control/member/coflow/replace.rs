@@ -5,13 +5,11 @@
 //! saved and has been judged or [proved](super::rivals), and it counts again if it can be read before then.
 
 use super::Member;
-use super::judge::disproved;
 use super::repair::refetch_interval;
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::Aside;
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
-use crate::control::tally::ContentSum;
 use crate::io::{FlowCopy, Output, StoredFlow};
 use crate::request::{Code, Error};
 use crate::transport::Port;
@@ -96,6 +94,11 @@ impl Member {
             (None, Some(mut aside), Some(_)) if aside.copy.number == key.copy() => {
                 aside.copy.sums = sums;
                 self.put_back(cx, all, net, flow, aside);
+            }
+            (Some(_), Some(mut aside), Some(_)) if aside.copy.number == key.copy() => {
+                aside.copy.sums = sums;
+                self.content.doubts().aside.insert(flow, aside);
+                self.content.doubts().question(flow);
             }
             (None, Some(aside), None) if aside.copy.number == key.copy() => {
                 if let Some(error) = refusal {
@@ -230,16 +233,13 @@ impl Member {
         if differs && !unproven {
             return false;
         }
-        // A coflow of an earlier disk format has nothing better than CRCs.
-        let by_crc =
-            self.is_complete() && !matches!(self.content.recorded, Some(ContentSum::Digests(_)));
-        let same = !differs && (old.digest().is_some() || (old.sums.is_some() && by_crc));
+        let same = !differs && old.digest().is_some();
         let original = new.original || (same && old.original);
         self.count(flow, Some(FlowCopy { original, ..new }));
         let doubts = self.content.doubts();
         if proven || (same && !unproven) {
             doubts.unproven.remove(&flow);
-        } else if unproven {
+        } else if unproven || doubts.unproven.contains(&flow) {
             doubts.unproven.insert(flow);
             if !same {
                 return true;
@@ -268,7 +268,7 @@ impl Member {
         } else if !self.is_decided() {
             self.blame(source_changed(flow, sender));
         } else if let Some(aside) = self.content.aside(flow) {
-            let error = disproved(cx);
+            let error = self.disproved(cx);
             if aside.readable {
                 self.refuse_readers(cx, all, flow, &error);
             } else {
@@ -331,7 +331,7 @@ impl Member {
         flow: FlowId,
         cause: &Error,
     ) {
-        if !self.is_complete() || self.incoming.get(&flow) != Some(&None) {
+        if !self.is_complete() || !self.incoming.contains_key(&flow) {
             return;
         }
         let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
@@ -343,6 +343,7 @@ impl Member {
         let mut error = Error::new(code, message);
         error.host = cause.host;
         match self.content.aside(flow) {
+            _ if self.copy_of(flow).is_some() => self.on_rebuff(cx, all, flow, Some(error)),
             Some(aside) if aside.readable => {
                 all.readers.refuse(cx, self.key_of(flow), &error);
                 self.put_back(cx, all, net, flow, aside);

@@ -2,12 +2,40 @@
 
 use super::Member;
 use crate::control::context::Context;
+use crate::control::member::content::term;
 use crate::control::message::{Pulse, Report, ToSteward};
 use crate::request::{Holdup, Stock};
 use crate::transport::Port;
 use crate::{CoflowId, Nanos, Run};
 
 impl Member {
+    /// Lists afresh all that it adds to the sums of the sources.
+    pub(super) fn retell(&mut self) {
+        self.sources.untold.clear();
+        if self.is_decided() && !self.sources.untold.receivers_only {
+            return;
+        }
+        self.sources.retell();
+        let saved = self.incoming.iter();
+        let mut parts = Vec::from_iter(saved.filter_map(|(&f, &copy)| Some((f, term(f, copy?)?))));
+        parts.sort_unstable_by_key(|part| part.0);
+        (parts.into_iter()).for_each(|(flow, part)| self.sources.untold.add_received(flow, part));
+    }
+
+    /// Tells the steward of its digests once it has them all, so that a restart seldom finds that
+    /// half done. This goes before the report that the verdict waits for.
+    pub fn tell_summands(&mut self, cx: &mut Context) {
+        let untold = &self.sources.untold;
+        let received = self.incoming.is_empty() || self.content_sum().is_some();
+        if (untold.is_full() || (!untold.is_empty() && received && self.sources.has_wide_sums()))
+            && let Some(term) = self.term()
+            && let Some(summands) = self.sources.untold.take()
+        {
+            let message = ToSteward::Summands(self.ticket, summands);
+            cx.tell_steward(term.host, self.id, message);
+        }
+    }
+
     pub fn is_report_due(&self, now: Nanos) -> bool {
         let checked = self.sources.checked(self.upto);
         let news = self
@@ -23,9 +51,9 @@ impl Member {
             checked: self.sources.checked(self.upto),
             saved: self.saved,
             opened: self.sources.opened(),
-            content: self.content_sum(),
+            content: self.sound_sum(),
             reopened: self.content.reopened,
-            opened_again: self.sources.opened_again,
+            revised: self.content.reopened && !self.content.first_hand,
             bytes_saved: self.room.saved.max(net.saved_bytes(self.ticket)),
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),

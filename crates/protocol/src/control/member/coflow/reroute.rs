@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use super::Member;
-use super::repair::refetch_interval;
 use crate::control::context::{Context, Flows};
 use crate::control::member::resources::Resources;
 use crate::control::member::state::Outcome;
@@ -15,7 +14,7 @@ use crate::control::shares::{self, Change, Part};
 use crate::io::{FlowCopy, Output};
 use crate::request::Error;
 use crate::transport::Port;
-use crate::{FlowId, HostId, Nanos, Stamp};
+use crate::{FlowId, HostId};
 
 /// The reroutes that a member has acted on.
 #[derive(Default)]
@@ -27,8 +26,6 @@ pub struct Rerouted {
     gave_up: bool,
     /// The flows that have had another sender, and whether their first bytes may still be that one's.
     inherited: FxHashMap<FlowId, bool>,
-    /// When their stand-ins were first asked to prove them to be the verdict's.
-    asked_at: Option<Nanos>,
 }
 
 impl Member {
@@ -167,52 +164,21 @@ impl Member {
 
     /// Whether a saved flow is withheld until its stand-in says what it has. A copy that was found
     /// on the disk may be the former sender's, though a reader has had the stand-in's. After the
-    /// verdict its sum settles that, but only for a host that has all its flows.
+    /// verdict it is unproven instead.
     pub(super) fn awaits_stand_in(&self, flow: FlowId) -> bool {
-        let inherited = (self.rerouted.as_ref()).is_some_and(|it| it.inherited.contains_key(&flow));
-        let nameless = |copy: FlowCopy| copy.sender.is_none() && !is_proven(copy);
+        let nameless = |it: FlowCopy| it.sender.is_none() && !it.meta.stamp.is_vouched_for();
+        self.is_inherited(flow) && !self.is_decided() && self.copy_of(flow).is_some_and(nameless)
+    }
+
+    pub(super) fn is_inherited(&self, flow: FlowId) -> bool {
+        (self.rerouted.as_ref()).is_some_and(|it| it.inherited.contains_key(&flow))
+    }
+
+    pub(super) fn awaiting_stand_ins(&self) -> impl Iterator<Item = FlowId> {
+        let inherited = self.rerouted.iter().flat_map(|it| it.inherited.keys());
         inherited
-            && match self.outcome {
-                Outcome::Failed(_) => false,
-                Outcome::Complete => self.lacks_flows() && self.content.is_unproven(flow),
-                _ => self.copy_of(flow).is_some_and(nameless),
-            }
-    }
-
-    /// Whether a flow's stand-in has yet to be asked for its proof, or to have had time to give it.
-    pub(super) fn may_yet_be_proved(&self, cx: &Context, flow: FlowId) -> bool {
-        let asked_at = self.rerouted.as_ref().and_then(|it| it.asked_at);
-        self.awaits_stand_in(flow)
-            && asked_at.is_none_or(|at| cx.now() < at + refetch_interval(cx) / 2)
-    }
-
-    /// Notes that [`Self::wanted_claims`] are being asked for. Returns whether there are any.
-    pub(super) fn note_asking(&mut self, cx: &Context) -> bool {
-        let (any, complete) = (self.wanted_claims().next().is_some(), self.is_complete());
-        if let Some(rerouted) = self.rerouted.as_mut().filter(|_| any && complete) {
-            rerouted.asked_at.get_or_insert(cx.now());
-        }
-        any
-    }
-
-    /// The saved flows that their stand-ins should offer again, for the sake of readers.
-    pub(super) fn wanted_claims(&self) -> impl Iterator<Item = FlowId> {
-        let rerouted = self.rerouted.iter().filter(|_| self.content.has_readers);
-        let inherited = rerouted.flat_map(|it| it.inherited.keys().copied());
-        inherited.filter(|&flow| self.awaits_stand_in(flow))
-    }
-
-    /// An old disk may have a former sender's copy, so these flows must make the verdict's sum.
-    pub(super) fn doubt_inherited(&mut self) {
-        for flow in self.rerouted.iter().flat_map(|it| it.inherited.keys()) {
-            let copy = self.copy_of(*flow);
-            if copy.is_some_and(|copy| !is_proven(copy)) {
-                self.content.doubts().unproven.insert(*flow);
-            }
-            if let Some(aside) = self.content.doubts().aside.get_mut(flow) {
-                aside.unproven = true;
-            }
-        }
+            .copied()
+            .filter(|&flow| self.awaits_stand_in(flow))
     }
 
     /// Whether a copy may give way to other bytes from `sender`. Those of a stand-in may differ, but
@@ -220,8 +186,4 @@ impl Member {
     pub(super) fn may_supersede(&self, copy: FlowCopy, sender: HostId) -> bool {
         !self.content.has_readers && copy.sender.is_some_and(|former| former != sender)
     }
-}
-
-fn is_proven(copy: FlowCopy) -> bool {
-    matches!(copy.meta.stamp, Stamp::Proven(_))
 }

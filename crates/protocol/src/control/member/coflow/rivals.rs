@@ -4,14 +4,13 @@
 //! have failed on another flow. So it stays aside until that sum has been compared.
 
 use super::Member;
-use super::judge::disproved;
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::Aside;
 use crate::control::member::resources::Resources;
 use crate::control::tally::{ContentSum, content_term};
 use crate::io::{FlowCopy, Output};
 use crate::transport::Port;
-use crate::{Digest, FlowId, Nanos};
+use crate::{Digest, FlowId};
 
 /// Every choice is tried for this many flows. Any further flows go with the last of them.
 const MAX_CHOICES: usize = 10;
@@ -43,8 +42,15 @@ impl Member {
                     self.put_back(cx, all, net, flow, aside);
                 } else {
                     // If it cannot be read either, only a new reader is a reason to fetch it again.
-                    self.fetch_at = Some(Nanos::MAX);
-                    self.try_once_more(cx, flow, aside.copy, disproved(cx));
+                    let (resting, readable) = (true, false);
+                    let aside = Aside {
+                        resting,
+                        readable,
+                        ..aside
+                    };
+                    self.content.doubts().aside.insert(flow, aside);
+                    let error = self.disproved(cx);
+                    self.try_once_more(cx, flow, aside.copy, error);
                 }
             }
         }

@@ -3,6 +3,7 @@
 mod inventory;
 mod status;
 mod stragglers;
+mod sums;
 mod trouble;
 mod verdict;
 
@@ -10,6 +11,7 @@ use std::collections::BTreeMap;
 
 pub use self::inventory::Stocktaking;
 use self::stragglers::Stragglers;
+use self::sums::Gathering;
 use super::term::Term;
 use crate::control::context::Context;
 use crate::control::link::Watch;
@@ -69,7 +71,10 @@ struct MemberView {
     opened: Tally,
     content: Option<Digest>,
     reopened: bool,
-    opened_again: bool,
+    revised: bool,
+    /// The total of its summands, and the serial of the last order to send them again.
+    told: Digest,
+    retell_serial: u32,
     /// A reroute has given it sources.
     stands_in: bool,
     /// For a status. Unlike `saved`, it stands until the next report.
@@ -140,8 +145,10 @@ pub struct Crew {
     pub shared: u32,
     /// The first reason that a member gave why the coflow cannot complete.
     pub fault: Option<Box<Error>>,
+    pub gathering: Gathering,
     announced: bool,
-    /// How often the senders have been asked to check their sources, and when to ask next.
+    /// How often the senders have been asked to check their sources, and when to ask next. After
+    /// the verdict, when to record the receivers' sums that it lacks.
     rechecks: u8,
     pub recheck_at: Option<Nanos>,
     /// When to confirm the ticket to the receivers that have not asked.
@@ -169,6 +176,7 @@ impl Crew {
             members: Vec::new(),
             shared: 0,
             fault: None,
+            gathering: Gathering::default(),
             announced: false,
             rechecks: 0,
             recheck_at: None,
@@ -227,6 +235,7 @@ impl Crew {
     ) {
         let (position, ticket) = (self.shared, self.ticket());
         self.shared += 1;
+        self.gathering.survey(number, &batch);
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
         self.members
             .reserve_exact(parts.len().saturating_sub(self.members.len()));
@@ -263,7 +272,7 @@ impl Crew {
     /// whole share, so that it cannot act on one and lack what came before.
     pub fn share_reroutes(&mut self, cx: &mut Context, log: &Log, record: &Record) {
         let before = self.shared;
-        while self.shared < record.tip.len && log.get(self.shared).batch_number().is_none() {
+        while self.shared < record.tip.len && log.get(self.shared).is_reroute() {
             self.shared += 1;
         }
         for (host, parts) in self.deal(log, |_| true) {
@@ -294,6 +303,7 @@ impl Crew {
             else {
                 continue;
             };
+            self.gathering.survey(number, &batch);
             let routed = (!plans.is_empty()).then(|| Routed::new(number, position, batch.clone()));
             let mut parts = Vec::from_iter(shares::split(&mut self.survey, number, batch, &wanted));
             if let Some(mut routed) = routed {
@@ -341,6 +351,7 @@ impl Crew {
             host,
             serial: member.serial,
             progress: member.progress,
+            told: member.told,
             confirmed: admitted,
             checked: if again { 0 } else { self.shared - 1 },
             ..MemberView::default()
@@ -400,13 +411,16 @@ impl Crew {
         member.heard_serial = report.serial;
         member.answer_by = None;
         member.checked = member.checked.max(report.checked);
-        (member.saved, member.opened) = (report.saved, report.opened);
+        member.opened = report.opened;
+        if report.serial >= member.retell_serial {
+            member.saved = report.saved;
+        }
         member.progress = Saved {
             flows: report.saved.flows.into(),
             bytes: report.bytes_saved,
         };
         (member.holdup, member.content) = (report.holdup, report.content);
-        (member.reopened, member.opened_again) = (report.reopened, report.opened_again);
+        (member.reopened, member.revised) = (report.reopened, report.revised);
         if report.serial >= member.busy_serial {
             member.sending = report.sending;
         }
@@ -456,7 +470,8 @@ impl Crew {
                 }
             }
             chosen.inspect(|record| member.tell_verdict(cx, record));
-            member.order(cx, ticket, Order::Resend(flows));
+            let sums = chosen.map(|record| record.sums.of(log, &flows));
+            member.order(cx, ticket, Order::Resend(flows, sums.unwrap_or_default()));
             member.busy_serial = member.serial;
         }
     }

@@ -11,6 +11,12 @@ use crate::control::tally::{ContentSum, Tally};
 /// behind other coflows.
 const MOST_DOUBLINGS: u8 = 6;
 
+impl MemberView {
+    fn has_content(&self) -> bool {
+        self.is_saved() && (self.receives == 0 || self.content.is_some())
+    }
+}
+
 impl Crew {
     /// Whether the flows shared out so far are all saved, under the stamps that their senders gave.
     pub fn is_complete(&self, cx: &Context) -> bool {
@@ -21,10 +27,8 @@ impl Crew {
     /// source was opened twice or moved: only its sender knows whether all its receivers have one version.
     fn stamps_agree(&self, cx: &Context) -> Option<bool> {
         let excused = |member: &MemberView| cx.link().is_suspect(member.host);
-        let has_said = |member: &MemberView| {
-            let digested = member.receives == 0 || member.content.is_some();
-            member.is_saved() && digested && (member.has_opened() || excused(member))
-        };
+        let has_said =
+            |member: &MemberView| member.has_content() && (member.has_opened() || excused(member));
         self.members.iter().all(has_said).then_some(())?;
         let sum = |side: fn(&MemberView) -> Tally| self.members.iter().map(side).sum::<Tally>();
         let (opened, saved) = (sum(|member| member.opened), sum(|member| member.saved));
@@ -61,42 +65,33 @@ impl Crew {
             (self.rechecks.saturating_add(1), Some(cx.now() + 2 * pause));
     }
 
-    pub fn senders(&self) -> usize {
-        self.members
-            .iter()
-            .filter(|member| member.sends > 0)
-            .count()
-    }
-
-    /// What each sender sent. For one silent sender, that is what the others leave unexplained.
-    /// But then no tallies were compared, so one from a second opening may be of other bytes.
-    pub fn sources(&self) -> Vec<(HostId, u32)> {
-        let heard = self
-            .members
-            .iter()
-            .filter(|member| member.has_opened())
-            .map(|member| member.opened);
-        let rest = self
-            .members
-            .iter()
-            .map(|member| member.saved)
-            .sum::<Tally>()
-            .minus(heard.sum());
-        let doubted =
-            |member: &MemberView| rest.flows > 0 && member.has_opened() && member.opened_again;
-        let explained = !self.members.iter().any(doubted);
-        let sum = |member: &MemberView| match member.has_opened() {
-            true => (!doubted(member)).then_some((member.host, member.opened.sum)),
-            false => (explained && member.sends == rest.flows).then_some((member.host, rest.sum)),
+    /// What each receiver's digests sum to. Where `recorded` has digests, or a receiver has yet to
+    /// say, its entry there stands.
+    pub fn contents_beside(&self, recorded: &[(HostId, ContentSum)]) -> Vec<(HostId, ContentSum)> {
+        let sum = |member: &MemberView| {
+            let at = recorded.binary_search_by_key(&member.host, |entry| entry.0);
+            match (at.ok().map(|at| recorded[at]), member.content) {
+                (None | Some((_, ContentSum::Crcs(_))), Some(sum)) => {
+                    Some((member.host, ContentSum::Digests(sum)))
+                }
+                (entry, _) => entry,
+            }
         };
-        let senders = self.members.iter().filter(|member| member.sends > 0);
-        exact(senders.filter_map(sum))
+        exact(self.members.iter().filter_map(sum))
     }
 
-    /// What each receiver's digests sum to.
-    pub fn contents(&self) -> Vec<(HostId, ContentSum)> {
-        let sum = |member: &MemberView| Some((member.host, ContentSum::Digests(member.content?)));
-        exact(self.members.iter().filter_map(sum))
+    pub fn has_all_contents(&self) -> bool {
+        self.members.iter().all(MemberView::has_content)
+    }
+
+    /// Receivers' sums come one by one, so those of a whole pause share a write.
+    pub fn may_record_contents(&mut self, cx: &Context) -> bool {
+        (self.recheck_at).get_or_insert(cx.now() + cx.link().patience());
+        self.recheck_at.take_if(|at| *at <= cx.now()).is_some()
+    }
+
+    pub fn is_revised(&self) -> bool {
+        self.members.iter().any(|member| member.revised)
     }
 
     /// Tells the verdict to the members that must act on it. Most of a complete coflow's need not.

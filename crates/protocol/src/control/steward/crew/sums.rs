@@ -1,0 +1,118 @@
+//! Adds up what members say of their flows' digests, into a sum for each source.
+//!
+//! Members restart and flows move, so a part may be missed or counted twice. One check finds that:
+//! the sources' sums must make the same total as the receivers'. If they do not, the receivers are
+//! asked for everything again.
+
+use super::Crew;
+use crate::control::context::Context;
+use crate::control::message::Order;
+use crate::control::sizes;
+use crate::control::sums::{MOST_NARROW_FLOWS, SourceSum, Summands};
+use crate::manifest::Batch;
+use crate::small_map::SmallMap;
+use crate::sparse::Sparse;
+use crate::{Digest, FlowId, HostId, Nanos, Ticket};
+
+#[derive(Default)]
+pub struct Gathering {
+    /// The groups with several receivers, in order. In any other, each flow has its own source.
+    fans: Sparse<Vec<Fan>>,
+    sums: SmallMap<FlowId, Digest>,
+    /// Receivers have been asked for all flows, so no sender is awaited.
+    restarted: bool,
+    /// When to give up waiting for what senders have yet to say.
+    pub until: Option<Nanos>,
+}
+
+#[derive(Clone, Copy)]
+struct Fan {
+    first: FlowId,
+    flows: u32,
+    receivers: u32,
+}
+
+impl Gathering {
+    /// Notes which of a batch's flows share a source. It may have been noted before.
+    pub(super) fn survey(&mut self, number: u32, batch: &Batch) {
+        let at = self.fans.partition_point(|fan| fan.first.batch < number);
+        if self.fans.get(at).is_some_and(|it| it.first.batch == number) {
+            return;
+        }
+        let groups = sizes::groups(batch).filter(|(_, group)| group.receivers.len() > 1);
+        let fans = groups.map(|(index, group)| Fan {
+            first: FlowId {
+                batch: number,
+                index,
+            },
+            flows: (group.senders.len() * group.receivers.len()) as u32,
+            receivers: group.receivers.len() as u32,
+        });
+        self.fans.edit(|all| drop(all.splice(at..at, fans)));
+    }
+
+    fn source_of(&self, mut flow: FlowId) -> FlowId {
+        let before = &self.fans[..self.fans.partition_point(|fan| fan.first <= flow)];
+        if let Some(fan) = before.last().filter(|fan| fan.first.batch == flow.batch)
+            && let at = flow.index - fan.first.index
+            && at < fan.flows
+        {
+            flow.index -= at % fan.receivers;
+        }
+        flow
+    }
+
+    fn awaits_senders(&self) -> bool {
+        let is_wide = |fan: &Fan| fan.receivers as usize > MOST_NARROW_FLOWS;
+        !self.restarted && self.fans.iter().any(is_wide)
+    }
+}
+
+impl Crew {
+    pub fn on_summands(&mut self, from: HostId, ticket: Ticket, summands: Summands) {
+        let at = self.find(from).filter(|_| ticket == self.ticket());
+        let told = at.map(|at| &mut self.members[at].told);
+        let Some(told) = told.filter(|told| **told == summands.before) else {
+            return;
+        };
+        for (flow, part) in summands.parts {
+            let source = self.gathering.source_of(flow);
+            let sum = (self.gathering.sums).get_or_insert(source, Digest::default());
+            (*sum, *told) = (sum.plus(part), told.plus(part));
+        }
+    }
+
+    /// Once every receiver has given its own sum, the sources' in order. If those are not to hand
+    /// yet, it sees that they come.
+    pub fn take_sums(&mut self, cx: &mut Context) -> Option<Vec<SourceSum>> {
+        let excess = self.members.iter().fold(Digest::default(), |sum, member| {
+            (sum.plus(member.told)).minus(member.content.unwrap_or_default())
+        });
+        if excess == Digest::default() {
+            let mut sums = Vec::from_iter(self.gathering.sums.iter().map(|(&at, &sum)| (at, sum)));
+            sums.sort_unstable_by_key(|sum| sum.0);
+            self.gathering = Gathering::default();
+            return Some(sums);
+        }
+        let patience = self
+            .gathering
+            .awaits_senders()
+            .then(|| cx.link().patience());
+        let until = cx.now() + patience.unwrap_or(0) / 4;
+        if *self.gathering.until.get_or_insert(until) <= cx.now() {
+            self.gather_again(cx);
+        }
+        None
+    }
+
+    fn gather_again(&mut self, cx: &mut Context) {
+        let (ticket, gathering) = (self.ticket(), &mut self.gathering);
+        (gathering.sums, gathering.restarted, gathering.until) = (SmallMap::default(), true, None);
+        for member in &mut self.members {
+            member.order(cx, ticket, Order::Retell);
+            // A receiver has work left until it has answered.
+            (member.told, member.saved) = Default::default();
+            member.retell_serial = member.serial;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! What a complete coflow's register says of the bytes of each source. It lasts as the verdict does,
+//! so a sender that remembers nothing can still show that a source is unchanged.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, FlowId};
+
+/// A source with more flows than this is summed by its sender. That takes one more hop, and spares
+/// the steward a digest for each flow. See `journal/source-sums.md`.
+pub const MOST_NARROW_FLOWS: usize = 32;
+
+/// A source's first flow, and the sum of [`content_term`](super::tally::content_term) over its flows.
+pub type SourceSum = (FlowId, Digest);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SourceSums {
+    /// The coflow is not complete, or completed under an earlier disk format and has yet to get them.
+    #[default]
+    Unknown,
+    Inline(Box<[SourceSum]>),
+    /// The first flow of each page in the log.
+    Paged(Box<[FlowId]>),
+}
+
+/// What one member adds to the sums of some sources. Each part is under any flow of its source.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summands {
+    /// The total of those that it sent before. If the steward has another, these are a repeat.
+    pub before: Digest,
+    pub parts: Vec<(FlowId, Digest)>,
+}

@@ -1,0 +1,97 @@
+//! Coflows that completed under a disk format with no digests.
+
+use tagflow_protocol::request::{Call, Code};
+use tagflow_protocol::*;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+
+use crate::cluster::*;
+use crate::content::*;
+
+/// A complete coflow from host 1 to hosts 2 and 3, as this format left it. No host is up.
+fn left_by(format: u8) -> (Cluster, CoflowId) {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.submit(0, shuffle(&[1], &[2, 3]));
+    cluster.ok(0, id, Call::Wait);
+    cluster.sleep(SECOND);
+    let terms = [0, 1].map(|index: u128| {
+        let words = [index << 64 | u128::from(FLOW_BYTES), 0].map(u128::to_be_bytes);
+        Digest::from(xxh3_128(words.as_flattened()))
+    });
+    let crcs = [0, 1].map(|index: u64| {
+        let words = [index, 0, sums_of(0).crc32c.into()].map(u64::to_le_bytes);
+        xxh3_64(words.as_flattened()) as u32
+    });
+    // The record's sums of sources and of receivers, and whether it was revised.
+    let sources = (1u8, vec![(0u32, 0u32, terms[0].plus(terms[1]))]);
+    let receivers = vec![(2u32, 0u8, terms[0]), (3, 0, terms[1])];
+    let new = postcard::to_stdvec(&(sources, receivers, Some(false))).unwrap();
+    let mut receivers = vec![(2u32, 1u8, crcs[0]), (3, 1, crcs[1])];
+    receivers.retain(|_| format == 2);
+    let old = postcard::to_stdvec(&(0u8, receivers, None::<bool>)).unwrap();
+    let mut rewritten = 0;
+    for value in cluster
+        .disks
+        .values_mut()
+        .flat_map(|disk| disk.records.values_mut())
+    {
+        if let Some(at) = value.windows(new.len()).position(|bytes| bytes == new) {
+            value.splice(at..at + new.len(), old.clone());
+            rewritten += 1;
+        }
+    }
+    assert_eq!(rewritten, 6);
+    (0..6).for_each(|host| cluster.kill(host));
+    (cluster, id)
+}
+
+/// Stores find no digest with their flows, and give one when they have read them.
+fn upgrade(cluster: &mut Cluster) {
+    for host in 0..6 {
+        let disk = cluster.disks.entry(host).or_default();
+        let flows = disk.flows.clone();
+        (disk.flows.values_mut()).for_each(|flow| flow.sums.as_mut().unwrap().digest = None);
+        cluster.boot(host);
+        cluster.disks.get_mut(&host).unwrap().flows = flows;
+    }
+    cluster.sleep(10 * SECOND);
+}
+
+#[test]
+fn once_its_flows_have_been_read_it_is_repaired_like_any_other() {
+    for (format, version) in [(1, 0), (1, 1), (2, 0), (2, 1)] {
+        let (mut cluster, id) = left_by(format);
+        upgrade(&mut cluster);
+        rewrite(&mut cluster, 1, version);
+        [1, 2, 3].into_iter().for_each(|host| cluster.replace(host));
+        let expected = [Ok(0), Err(Code::DataLost)][version as usize];
+        assert_eq!(read(&mut cluster, id, 0), expected);
+    }
+}
+
+#[test]
+fn a_receiver_that_kept_its_disk_is_protected_though_another_did_not() {
+    for format in [1, 2] {
+        let (mut cluster, id) = left_by(format);
+        cluster.disks.remove(&3);
+        upgrade(&mut cluster);
+        cluster.replace(2);
+        assert_eq!(read(&mut cluster, id, 0), Ok(0));
+    }
+}
+
+#[test]
+fn a_copy_that_was_lost_before_that_is_not_replaced_by_one_with_its_crc() {
+    for (format, loses_disk) in [(1, false), (1, true), (2, false), (2, true)] {
+        let (mut cluster, id) = left_by(format);
+        let key = *cluster.disks[&2].flows.keys().next().unwrap();
+        match loses_disk {
+            true => _ = cluster.disks.remove(&2),
+            false => _ = cluster.unreadable.insert(key),
+        }
+        rewrite(&mut cluster, 1, 1);
+        upgrade(&mut cluster);
+        assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
+        cluster.unreadable.clear();
+        assert!(loses_disk || read(&mut cluster, id, 0) == Ok(0));
+    }
+}
