@@ -110,6 +110,9 @@ impl Receiver {
                 .filter(|old| old.1.quanta > 0);
             flow.demand = demand;
         }
+        if let Some((former, _)) = flow.sender.filter(|former| former.0 != from) {
+            self.reserve.left((former, flow.place.slot), handle);
+        }
         if flow.sender.replace((from, sender)).is_none() {
             common.coflows.advance(
                 &mut flow.place,

@@ -79,3 +79,40 @@ fn a_copy_whose_sender_is_barred_before_its_sync_is_still_known_as_that_senders(
     };
     assert_eq!(copy.sender, Some(0));
 }
+
+#[test]
+fn a_flow_that_another_host_takes_from_a_silent_sender_holds_up_none_of_its_others() {
+    let mut net = Net::new(Policy::FifoTiers, 3, 1);
+    net.start(&[0], &[1], RATE);
+    let Frame::Offer(first) = sent(&mut net.hosts[0])[0] else {
+        panic!("not an offer")
+    };
+    net.hosts[1].handle_frame(0, 0, Frame::Offer(first));
+    net.dead.extend([0, 2]);
+    net.run_until(crate::SECOND);
+    let (now, receiver) = (net.now, &mut net.hosts[1]);
+    let sender = first.sender - 1_000;
+    receiver.handle_frame(
+        now,
+        2,
+        Frame::Offer(Offer {
+            sender: first.sender + 1,
+            ..first
+        }),
+    );
+    receiver.forget(first.key);
+    let mut key = first.key;
+    key.flow.index += 1;
+    let mut grants_after = |frame| {
+        receiver.handle_frame(now, 0, frame);
+        let datagrams = Vec::from_iter(std::iter::from_fn(|| receiver.poll_datagram(now)));
+        let mut frames = datagrams.iter().flat_map(|(_, bytes)| wire::frames(bytes));
+        frames.any(|frame| matches!(frame, Frame::Grant(_)))
+    };
+    assert!(!grants_after(Frame::Offer(Offer {
+        key,
+        sender,
+        ..first
+    })));
+    assert!(grants_after(Frame::Pong));
+}
