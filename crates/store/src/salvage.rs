@@ -34,7 +34,7 @@ pub fn salvage(ledger: &mut Ledger, key: FlowKey) -> Option<Vec<Range<u64>>> {
 
 /// Whether the sender says that `new` has the bytes that `old` had.
 fn are_alike(old: &Flow, new: &Flow) -> bool {
-    let quiet = |stamp| matches!(stamp, Stamp::Quiet(_) | Stamp::Kept(_)).then(|| stamp.opening());
+    let quiet = |stamp| matches!(stamp, Stamp::Quiet(_)).then(|| stamp.opening());
     let alike = match new.meta.stamp.digest() {
         Some(digest) => old.sums.is_some_and(|sums| sums.digest == Some(digest)),
         None => quiet(new.meta.stamp).is_some_and(|new| quiet(old.meta.stamp) == Some(new)),

@@ -153,11 +153,7 @@ fn with_a_dead_disk(flow: Flow) -> (Host, Vec<MemoryDisk>) {
 fn a_replacement_takes_what_the_other_disks_have_and_keeps_it_when_the_old_copy_goes() {
     let old = Flow::new(1, 0, 900_000);
     let digest = tagflow_store::digest::of(&old.bytes(0..900_000));
-    for stamp in [
-        old.meta.stamp,
-        Stamp::Kept(old.opening()),
-        Stamp::Proven(digest),
-    ] {
+    for stamp in [old.meta.stamp, Stamp::Proven(digest)] {
         let (mut host, disks) = with_a_dead_disk(old);
         let (key, meta) = (old.key.with_copy(1), FlowMeta { stamp, ..old.meta });
         let append = |host: &mut Host, range: Range<u64>| {
