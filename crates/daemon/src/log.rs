@@ -11,14 +11,14 @@ const QUEUE_BYTES: usize = 1 << 20;
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
 /// Locked, for the same reason as the engine's mail.
-static QUEUE: Mutex<Queue> = Mutex::new(Queue {
+static QUEUE: Mutex<Unwritten> = Mutex::new(Unwritten {
     text: Vec::new(),
     dropped: 0,
     writing: false,
 });
 static CHANGED: Condvar = Condvar::new();
 
-struct Queue {
+struct Unwritten {
     text: Vec<u8>,
     dropped: usize,
     writing: bool,
@@ -58,13 +58,13 @@ pub fn start() -> io::Result<()> {
 /// Logs `text` whatever the level, and gives the log a moment to take what is queued.
 pub fn finish(text: &str) {
     let _ = Writer.write(text.as_bytes());
-    let unwritten = |queue: &mut Queue| queue.writing || !queue.text.is_empty();
+    let unwritten = |queue: &mut Unwritten| queue.writing || !queue.text.is_empty();
     drop(CHANGED.wait_timeout_while(QUEUE.lock().unwrap(), LAST_WORDS, unwritten));
 }
 
 fn write_lines() {
     loop {
-        let idle = |queue: &mut Queue| queue.text.is_empty();
+        let idle = |queue: &mut Unwritten| queue.text.is_empty();
         let mut queue = CHANGED.wait_while(QUEUE.lock().unwrap(), idle).unwrap();
         let text = std::mem::take(&mut queue.text);
         queue.writing = true;

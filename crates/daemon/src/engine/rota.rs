@@ -1,6 +1,6 @@
 //! Decides how each worker sleeps, so that one which loses its core only misses its own turn.
 //!
-//! | The link | Who looks next | Who stands in |
+//! | The link | Who looks next | Who stands by |
 //! |---|---|---|
 //! | Sends bulk data | Nobody watches. Workers wake one by one, a tick apart | The next in turn |
 //! | Does less | The worker that last had work watches the messages and the bell | One naps, and looks after `patience` |
@@ -24,7 +24,7 @@ pub enum Sleep {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Seat {
+enum Duty {
     Working { since: Nanos },
     Asleep(Sleep),
 }
@@ -40,7 +40,7 @@ pub struct Timing {
     /// The most that take turns under bulk data. More would take the cores of the threads that they
     /// wait for. The rest replace those that have lost theirs.
     pub most_active: usize,
-    /// Whether a stand-in is kept while there is little to move.
+    /// Whether a standby is kept while there is little to move.
     pub always_covered: bool,
 }
 
@@ -51,7 +51,7 @@ pub struct Outlook {
     pub timer: Option<Nanos>,
     /// `None` while a worker runs the control plane.
     pub control: Option<Nanos>,
-    /// For less, a stand-in's wake-ups would cost more than the work: `journal/short-stages.md`.
+    /// For less, a standby's wake-ups would cost more than the work: `journal/short-stages.md`.
     pub has_much_left: bool,
 }
 
@@ -59,7 +59,7 @@ pub struct Outlook {
 pub struct Rota<T> {
     timing: Timing,
     pub outlook: Outlook,
-    seats: Vec<Seat>,
+    duties: Vec<Duty>,
     in_hand: Vec<(usize, Nanos, T)>,
     polling_until: Nanos,
     worked_at: Nanos,
@@ -71,14 +71,14 @@ impl<T> Rota<T> {
             timing,
             outlook: Outlook::default(),
             in_hand: Vec::new(),
-            seats: vec![Seat::Working { since: 0 }; workers],
+            duties: vec![Duty::Working { since: 0 }; workers],
             polling_until: 0,
             worked_at: 0,
         }
     }
 
     pub fn begin_turn(&mut self, worker: usize, now: Nanos, work: Option<T>) {
-        self.seats[worker] = Seat::Working { since: now };
+        self.duties[worker] = Duty::Working { since: now };
         self.in_hand.extend(work.map(|work| (worker, now, work)));
     }
 
@@ -131,7 +131,7 @@ impl<T> Rota<T> {
         !self.is_polling(now) && due.is_some_and(|due| self.watchers(due) == 0)
     }
 
-    fn wants_stand_in(&self) -> bool {
+    fn wants_standby(&self) -> bool {
         self.timing.always_covered || self.outlook.has_much_left
     }
 
@@ -145,8 +145,8 @@ impl<T> Rota<T> {
 
     /// When naps will end. One that is overdue by a tick has lost its core.
     fn alarms(&self, now: Nanos) -> impl Iterator<Item = Nanos> {
-        self.seats.iter().filter_map(move |seat| match *seat {
-            Seat::Asleep(Sleep::Nap(until)) if until + self.timing.tick > now => Some(until),
+        self.duties.iter().filter_map(move |duty| match *duty {
+            Duty::Asleep(Sleep::Nap(until)) if until + self.timing.tick > now => Some(until),
             _ => None,
         })
     }
@@ -154,18 +154,18 @@ impl<T> Rota<T> {
     /// Whether enough take turns, apart from those that seem to have lost their cores.
     fn is_fully_staffed(&self, now: Nanos) -> bool {
         let Timing { patience, .. } = self.timing;
-        let is_active = |seat: &&Seat| match **seat {
-            Seat::Working { since } => now < since + 3 * patience,
-            Seat::Asleep(Sleep::Nap(until)) => now < until + patience,
-            Seat::Asleep(Sleep::Watch(_) | Sleep::Rest) => false,
+        let is_active = |duty: &&Duty| match **duty {
+            Duty::Working { since } => now < since + 3 * patience,
+            Duty::Asleep(Sleep::Nap(until)) => now < until + patience,
+            Duty::Asleep(Sleep::Watch(_) | Sleep::Rest) => false,
         };
-        self.seats.iter().filter(is_active).count() >= self.timing.most_active
+        self.duties.iter().filter(is_active).count() >= self.timing.most_active
     }
 
     /// How many watch, and will wake by `due` at the latest.
     fn watchers(&self, due: Nanos) -> usize {
-        let in_time = |seat: &&Seat| matches!(seat, Seat::Asleep(Sleep::Watch(at)) if *at <= due);
-        self.seats.iter().filter(in_time).count()
+        let in_time = |duty: &&Duty| matches!(duty, Duty::Asleep(Sleep::Watch(at)) if *at <= due);
+        self.duties.iter().filter(in_time).count()
     }
 
     /// A resting worker that the caller must wake, if too few would look in its place.
@@ -173,14 +173,14 @@ impl<T> Rota<T> {
         let lacking = match self.is_polling(now) {
             true => self.alarms(now).count() < self.timing.lined_up && !self.is_fully_staffed(now),
             false => {
-                self.wants_stand_in()
+                self.wants_standby()
                     && self.alarms(now).next().is_none()
                     && self.watchers(Nanos::MAX) == 0
             }
         };
-        let resting = |seat: &Seat| lacking && *seat == Seat::Asleep(Sleep::Rest);
-        let worker = self.seats.iter().position(resting)?;
-        self.seats[worker] = Seat::Asleep(Sleep::Nap(now));
+        let resting = |duty: &Duty| lacking && *duty == Duty::Asleep(Sleep::Rest);
+        let worker = self.duties.iter().position(resting)?;
+        self.duties[worker] = Duty::Asleep(Sleep::Nap(now));
         Some(worker)
     }
 
@@ -188,20 +188,20 @@ impl<T> Rota<T> {
     pub fn sleep(&mut self, worker: usize, now: Nanos, worked: bool) -> Sleep {
         let due = self.due(now);
         let Timing { tick, patience, .. } = self.timing;
-        self.seats[worker] = Seat::Asleep(Sleep::Rest);
+        self.duties[worker] = Duty::Asleep(Sleep::Rest);
         if worked {
             self.worked_at = now;
         }
         let is_recent = |since: Nanos| now < since + patience;
-        let about_to_look = (self.seats.iter())
-            .any(|seat| matches!(*seat, Seat::Working { since } if is_recent(since)));
+        let about_to_look = (self.duties.iter())
+            .any(|duty| matches!(*duty, Duty::Working { since } if is_recent(since)));
         let sleep = if self.is_polling(now) && self.is_fully_staffed(now) {
             Sleep::Rest
         } else if self.is_polling(now) {
             Sleep::Nap(self.alarms(now).fold(now, Nanos::max) + tick)
         } else if worked || (self.watchers(due) == 0 && !about_to_look) {
             Sleep::Watch(due)
-        } else if !self.wants_stand_in() {
+        } else if !self.wants_standby() {
             Sleep::Rest
         } else if about_to_look || is_recent(self.worked_at) {
             match self.alarms(now).any(|at| at > now) {
@@ -213,7 +213,7 @@ impl<T> Rota<T> {
         } else {
             Sleep::Rest
         };
-        self.seats[worker] = Seat::Asleep(sleep);
+        self.duties[worker] = Duty::Asleep(sleep);
         sleep
     }
 }
@@ -263,7 +263,7 @@ mod tests {
     }
 
     #[test]
-    fn a_timer_whose_watcher_has_lost_its_core_has_a_stand_in() {
+    fn a_timer_whose_watcher_has_lost_its_core_has_a_standby() {
         let (mut rota, _) = quiet(false);
         (rota.outlook.timer, rota.outlook.has_much_left) = (Some(9_000), true);
         assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(9_000));
@@ -300,7 +300,7 @@ mod tests {
     }
 
     #[test]
-    fn while_work_keeps_coming_the_stand_in_naps_and_is_not_woken_by_each_datagram() {
+    fn while_work_keeps_coming_the_standby_naps_and_is_not_woken_by_each_datagram() {
         let (mut rota, _) = quiet(false);
         rota.outlook.timer = Some(9_000);
         assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(9_000));

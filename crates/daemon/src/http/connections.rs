@@ -20,7 +20,7 @@ const LOBBY_SHARE: usize = 16;
 
 /// Which of the threads serves a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Seat {
+pub enum ApiThread {
     Raised,
     Ordinary,
     Own,
@@ -193,11 +193,11 @@ impl Connection {
     }
 
     /// The thread that its calls ask for.
-    pub fn seat(&self) -> Seat {
+    pub fn seat(&self) -> ApiThread {
         match [&self.0.calls_apart, &self.0.long_calls].map(|calls| calls.load(Relaxed)) {
-            [0, 0] => Seat::Raised,
-            [0, _] => Seat::Ordinary,
-            _ => Seat::Own,
+            [0, 0] => ApiThread::Raised,
+            [0, _] => ApiThread::Ordinary,
+            _ => ApiThread::Own,
         }
     }
 }

@@ -24,7 +24,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::task::JoinHandle;
 
 use super::auth::tenant_of;
-use super::connections::{Connections, Seat};
+use super::connections::{ApiThread, Connections};
 use super::origin::Origin;
 use super::stream::{Stream, watch_for};
 use super::{App, Refusal, Service, socket};
@@ -203,7 +203,9 @@ async fn serve(
                 }
             }
         });
-        app.threads.clone().serve(served, serving, Seat::Raised);
+        app.threads
+            .clone()
+            .serve(served, serving, ApiThread::Raised);
     }
 }
 

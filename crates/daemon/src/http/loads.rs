@@ -6,7 +6,7 @@ use tagflow_store::Reader;
 use tokio::sync::oneshot;
 
 use super::connections::{Connection, Undo};
-use super::shares::{Budget, Client, Share, holding};
+use super::shares::{Allotment, Budget, Client, holding};
 
 const LARGE_LOADS: usize = 36;
 const SMALL_LOADS: usize = 192;
@@ -46,7 +46,7 @@ impl Default for ReadAhead {
 
 impl ReadAhead {
     /// How many of a call's flows may be waited for at once.
-    pub fn window(&self, client: Client, flows: u64) -> (usize, Option<Share>) {
+    pub fn window(&self, client: Client, flows: u64) -> (usize, Option<Allotment>) {
         let wanted = flows.min(MOST_LOCATES as u64) as usize;
         let mut sizes = [wanted, wanted / 8]
             .into_iter()
@@ -76,22 +76,22 @@ pub struct Allowance {
     client: Client,
     granted: u64,
     long: Option<Undo>,
-    bulk: Option<(Share, Undo)>,
-    apart: Option<(Share, Undo)>,
+    bulk: Option<(Allotment, Undo)>,
+    apart: Option<(Allotment, Undo)>,
     /// Ends when the last load that had no share has gone to the socket.
     last_written: Option<oneshot::Receiver<()>>,
 }
 
 /// Room for one load.
-pub struct Room {
+pub struct LoadMemory {
     pub bytes: u64,
     after: Option<oneshot::Receiver<()>>,
     _held: Box<dyn Send + Sync>,
 }
 
 impl Allowance {
-    /// Room for up to `wanted` bytes, and perhaps fewer.
-    pub fn take(&mut self, wanted: u64) -> Room {
+    /// LoadMemory for up to `wanted` bytes, and perhaps fewer.
+    pub fn take(&mut self, wanted: u64) -> LoadMemory {
         let ReadAhead {
             large,
             small,
@@ -111,7 +111,7 @@ impl Allowance {
         if self.apart.is_none() && self.granted > LEAST_APART_BYTES {
             self.apart = take(apart).map(|share| (share, self.connection.begin_apart()));
         }
-        let room = |bytes, share| Room {
+        let room = |bytes, share| LoadMemory {
             bytes,
             after: None,
             _held: Box::new(share),
@@ -124,7 +124,7 @@ impl Allowance {
             return room(SMALL_LOAD_BYTES, share);
         }
         let (unwritten, written) = oneshot::channel();
-        Room {
+        LoadMemory {
             bytes: LEAST_LOAD_BYTES,
             after: self.last_written.replace(written),
             _held: Box::new(unwritten),
@@ -132,7 +132,7 @@ impl Allowance {
     }
 }
 
-impl Room {
+impl LoadMemory {
     /// Waits until the load may be read.
     pub async fn ready(&mut self) {
         if let Some(written) = self.after.take() {
@@ -155,7 +155,7 @@ impl Room {
 #[cfg(test)]
 #[test]
 fn only_a_read_of_one_small_load_stays_on_the_raised_thread() {
-    use super::connections::Seat::{Ordinary, Own, Raised};
+    use super::connections::ApiThread::{Ordinary, Own, Raised};
     for (loads, seat) in [
         (&[SMALL_LOAD_BYTES][..], Raised),
         (&[SMALL_LOAD_BYTES + 1], Ordinary),

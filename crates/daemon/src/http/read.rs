@@ -29,7 +29,7 @@ use super::auth::Known;
 use super::connections::Connection;
 use super::extract::{Path, Query};
 use super::lease::Hold;
-use super::loads::{Allowance, Room};
+use super::loads::{Allowance, LoadMemory};
 use super::shares::Client;
 use super::upload::Upload;
 use super::{App, Refusal};
@@ -275,7 +275,7 @@ impl Failure {
 /// What is read from the disk in one call.
 struct Load {
     parts: Vec<Part>,
-    room: Room,
+    room: LoadMemory,
 }
 
 struct Loaded {

@@ -89,7 +89,7 @@ pub struct Budget {
 }
 
 /// Part of a budget, which goes back when this is dropped.
-pub struct Share {
+pub struct Allotment {
     budget: Budget,
     client: Client,
     amount: usize,
@@ -102,21 +102,21 @@ impl Budget {
     }
 
     /// A share of nothing, to be grown.
-    pub fn share(&self, client: Client) -> Share {
-        Share {
+    pub fn share(&self, client: Client) -> Allotment {
+        Allotment {
             budget: self.clone(),
             client,
             amount: 0,
         }
     }
 
-    pub fn try_take(&self, client: Client, amount: usize) -> Option<Share> {
+    pub fn try_take(&self, client: Client, amount: usize) -> Option<Allotment> {
         let mut share = self.share(client);
         share.try_grow(amount).then_some(share)
     }
 }
 
-impl Share {
+impl Allotment {
     pub fn try_grow(&mut self, more: usize) -> bool {
         let mut holdings = self.budget.holdings.lock().unwrap();
         let left = self.budget.size.saturating_sub(holdings.total + more);
@@ -130,7 +130,7 @@ impl Share {
     }
 }
 
-impl Drop for Share {
+impl Drop for Allotment {
     fn drop(&mut self) {
         let mut holdings = self.budget.holdings.lock().unwrap();
         holdings.remove(self.client, self.amount);

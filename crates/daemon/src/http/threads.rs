@@ -19,7 +19,7 @@ use tagflow_protocol::{MILLISECOND, Nanos};
 use tokio::runtime::{Builder, Handle};
 use tokio::task::JoinHandle;
 
-use super::connections::{Connection, Seat};
+use super::connections::{ApiThread, Connection};
 use super::pool::Pool;
 use super::shares::{Client, Group};
 use crate::clock;
@@ -78,10 +78,10 @@ impl Threads {
     }
 
     /// Runs `serving`, which is all of the connection's work, to its end.
-    pub fn serve(self: Arc<Self>, connection: Connection, serving: Serving, seat: Seat) {
+    pub fn serve(self: Arc<Self>, connection: Connection, serving: Serving, seat: ApiThread) {
         let runtime = match seat {
-            Seat::Raised => &self.raised,
-            Seat::Ordinary | Seat::Own => &self.ordinary,
+            ApiThread::Raised => &self.raised,
+            ApiThread::Ordinary | ApiThread::Own => &self.ordinary,
         };
         let runtime = runtime.clone();
         let mut stay: Serving = Box::pin(async move {
@@ -92,7 +92,7 @@ impl Threads {
             }
         });
         // With no thread to spare, a long read shares the ordinary one.
-        if seat == Seat::Own
+        if seat == ApiThread::Own
             && let Ok(own) = own_thread(runtime.clone())
         {
             let Err(unsent) = own.send(stay) else { return };
@@ -105,22 +105,22 @@ impl Threads {
     fn step(
         &self,
         connection: &Connection,
-        seat: Seat,
+        seat: ApiThread,
         poll: impl FnOnce() -> Poll<()>,
-    ) -> Poll<Option<Seat>> {
+    ) -> Poll<Option<ApiThread>> {
         let (client, start) = (connection.client(), clock::now());
-        if seat == Seat::Raised && !self.has_ration(client, seat, start) {
-            return Poll::Ready(Some(Seat::Ordinary));
+        if seat == ApiThread::Raised && !self.has_ration(client, seat, start) {
+            return Poll::Ready(Some(ApiThread::Ordinary));
         }
         let polled = poll();
         // A token may just have named its tenant.
         let (client, now) = (connection.client(), clock::now());
-        if seat == Seat::Raised {
+        if seat == ApiThread::Raised {
             self.charge(client, now, now - start);
             check_ration(now);
         }
         let wanted = match connection.seat() {
-            Seat::Raised if !self.has_ration(client, seat, now) => Seat::Ordinary,
+            ApiThread::Raised if !self.has_ration(client, seat, now) => ApiThread::Ordinary,
             wanted => wanted,
         };
         match polled {
@@ -131,13 +131,13 @@ impl Threads {
     }
 
     /// A connection comes back only once much is saved up, or it would move at every call.
-    fn has_ration(&self, client: Client, seat: Seat, now: Nanos) -> bool {
+    fn has_ration(&self, client: Client, seat: ApiThread, now: Nanos) -> bool {
         let rations = self.rations.lock().unwrap();
         let groups = [client.tenant(), client.process()];
         let mut own = groups.iter().filter_map(|group| rations.get(group));
         own.all(|ration| match seat {
-            Seat::Raised => !ration.is_spent(now),
-            Seat::Ordinary | Seat::Own => ration.restored_at() <= now,
+            ApiThread::Raised => !ration.is_spent(now),
+            ApiThread::Ordinary | ApiThread::Own => ration.restored_at() <= now,
         })
     }
 
@@ -220,15 +220,17 @@ mod tests {
         let (connection, (report, result)) = (admitted.unwrap().0, oneshot::channel());
         let work = work(connection.clone());
         let serving = Box::pin(async move { drop(report.send(work.await)) });
-        threads.clone().serve(connection, serving, Seat::Raised);
+        threads
+            .clone()
+            .serve(connection, serving, ApiThread::Raised);
         result.await.unwrap()
     }
 
-    fn seat() -> Seat {
+    fn seat() -> ApiThread {
         match thread::current().name() {
-            Some("api") => Seat::Raised,
-            Some("read") => Seat::Own,
-            _ => Seat::Ordinary,
+            Some("api") => ApiThread::Raised,
+            Some("read") => ApiThread::Own,
+            _ => ApiThread::Ordinary,
         }
     }
 
@@ -236,15 +238,15 @@ mod tests {
     async fn a_connection_leaves_the_raised_thread_for_bulk_work_and_comes_back() {
         let threads = Threads::start(false).unwrap();
         let visit = async |connection: Connection| {
-            assert_eq!(seat(), Seat::Raised);
+            assert_eq!(seat(), ApiThread::Raised);
             let _long = connection.begin_long();
             yield_now().await;
-            assert_eq!(seat(), Seat::Ordinary);
+            assert_eq!(seat(), ApiThread::Ordinary);
             let apart = connection.begin_apart();
             yield_now().await;
-            assert_eq!(seat(), Seat::Own);
+            assert_eq!(seat(), ApiThread::Own);
             drop((_long, apart));
-            while seat() != Seat::Raised {
+            while seat() != ApiThread::Raised {
                 yield_now().await;
             }
         };
@@ -258,7 +260,7 @@ mod tests {
         let hog = async |_| {
             thread::sleep(Duration::from_nanos(10 * SAVED));
             yield_now().await;
-            assert_eq!(seat(), Seat::Ordinary);
+            assert_eq!(seat(), ApiThread::Ordinary);
         };
         served(&threads, ("a", 1), hog).await;
         let overdraw = |group| {
@@ -273,9 +275,9 @@ mod tests {
             let client = Client::new(Some("c"), Origin::process(1, pid));
             threads.charge(client, clock::now(), 0);
         }
-        assert_eq!(seat_of(("a", 2)).await, Seat::Ordinary);
-        assert_eq!(seat_of(("b", 1)).await, Seat::Ordinary);
-        assert_eq!(seat_of(("b", 2)).await, Seat::Raised);
+        assert_eq!(seat_of(("a", 2)).await, ApiThread::Ordinary);
+        assert_eq!(seat_of(("b", 1)).await, ApiThread::Ordinary);
+        assert_eq!(seat_of(("b", 2)).await, ApiThread::Raised);
     }
 
     #[tokio::test]

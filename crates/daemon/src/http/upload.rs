@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Refusal;
 use super::connections::Connection;
-use super::shares::{Budget, Client, Group, Share};
+use super::shares::{Allotment, Budget, Client, Group};
 use super::threads::Threads;
 
 /// What any call may hold without a share of the budget.
@@ -57,8 +57,8 @@ pub struct Uploads {
 }
 
 /// The memory that one body holds.
-struct Room<'a> {
-    share: Share,
+struct BodyMemory<'a> {
+    share: Allotment,
     spare: Option<MutexGuard<'a, ()>>,
 }
 
@@ -113,7 +113,7 @@ impl Uploads {
     }
 
     /// Charges a client for what its call keeps of a request's body, or of an answer's.
-    pub fn keep(&self, client: Client, bytes: usize) -> Result<Share, Refusal> {
+    pub fn keep(&self, client: Client, bytes: usize) -> Result<Allotment, Refusal> {
         let mut share = self.budget.share(client);
         let fits = bytes <= FREE_BYTES || share.try_grow(bytes);
         let refusal = || Refusal::busy("this client's other calls hold too much memory");
@@ -124,9 +124,9 @@ impl Uploads {
         &self,
         body: &mut Body,
         client: Client,
-    ) -> Result<(Vec<u8>, Room<'_>), Refusal> {
+    ) -> Result<(Vec<u8>, BodyMemory<'_>), Refusal> {
         let (share, mut bytes) = (self.budget.share(client), Vec::new());
-        let mut room = Room { share, spare: None };
+        let mut room = BodyMemory { share, spare: None };
         let (mut deadline, mut due) = (Instant::now() + UPLOAD_TIME, Instant::now() + SLACK);
         loop {
             if body.size_hint().lower() > (limits::BODY_BYTES - bytes.len()) as u64 {
@@ -238,8 +238,8 @@ mod tests {
     use futures_util::{StreamExt, stream};
 
     use super::*;
+    use crate::http::connections::ApiThread;
     use crate::http::connections::Connections;
-    use crate::http::connections::Seat;
     use crate::http::origin::Origin;
 
     const MIB: usize = 1 << 20;
@@ -302,8 +302,8 @@ mod tests {
     async fn only_a_short_body_is_taken_on_the_raised_thread() {
         let uploads = Uploads::new(Threads::start(false).unwrap());
         for (spaces, seat) in [
-            (SMALL_BODY_BYTES - 1, Seat::Raised),
-            (SMALL_BODY_BYTES, Seat::Ordinary),
+            (SMALL_BODY_BYTES - 1, ApiThread::Raised),
+            (SMALL_BODY_BYTES, ApiThread::Ordinary),
         ] {
             let connection = Connections::new(1)
                 .admit(None, Origin::process(1, 1))

@@ -27,7 +27,7 @@ pub struct Wanted {
     pub roots: Arc<Roots>,
 }
 
-pub(super) type Report = dyn Fn(u64, Result<Opened, Error>) + Send + Sync;
+pub(super) type OnOpened = dyn Fn(u64, Result<Opened, Error>) + Send + Sync;
 
 /// Ends with the outcome, and the path that a fault is about.
 type Attempt = Pin<Box<dyn Future<Output = (Result<Opened, Fault>, String)> + Send>>;
@@ -58,7 +58,7 @@ struct Job {
 }
 
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(super) struct Openings {
     jobs: FxHashMap<u64, Job>,
     /// The jobs to work on, round robin. The others are late.
     queue: VecDeque<(u64, Pins)>,
@@ -67,7 +67,7 @@ pub(super) struct Backlog {
     look: bool,
 }
 
-impl Backlog {
+impl Openings {
     pub fn obey(&mut self, orders: Orders) {
         let (asked_at, tokens) = (clock::now(), orders.open.iter().map(|wanted| wanted.token));
         let tokens: Vec<_> = tokens.collect();
@@ -117,7 +117,7 @@ impl Backlog {
             && !self.late.is_in_round()
     }
 
-    pub fn run_stint(&mut self, report: &Report) {
+    pub fn run_stint(&mut self, report: &OnOpened) {
         let started = Instant::now();
         while !self.jobs.is_empty() && started.elapsed() < STINT {
             // A round waits for the tries of the one before, but not for a long checksum.
@@ -146,7 +146,7 @@ impl Backlog {
             .is_some_and(|job| job.attempt.is_some())
     }
 
-    fn advance(&mut self, token: u64, pins: Pins, report: &Report) {
+    fn advance(&mut self, token: u64, pins: Pins, report: &OnOpened) {
         let Some(job) = self.jobs.get_mut(&token) else {
             return;
         };

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::request::Error;
 use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
 
-use super::backlog::{Backlog, Orders, Report, Wanted};
+use super::backlog::{OnOpened, Openings, Orders, Wanted};
 use super::measure::{Measure, Pins};
 use super::{Opened, Wait, quiet};
 use crate::clock;
@@ -130,7 +130,7 @@ impl Drop for Opener {
 #[derive(Default)]
 struct Coflow {
     orders: Orders,
-    backlog: Backlog,
+    backlog: Openings,
     /// Its place in the schedule.
     due: Option<Nanos>,
     /// A thread has taken the backlog.
@@ -159,7 +159,7 @@ impl State {
         }
     }
 
-    fn begin_stint(&mut self, now: Nanos) -> Option<(Ticket, Backlog, Orders)> {
+    fn begin_stint(&mut self, now: Nanos) -> Option<(Ticket, Openings, Orders)> {
         self.schedule.first().filter(|first| first.0 <= now)?;
         let ticket = self.schedule.pop_first()?.1;
         let coflow = self.coflows.get_mut(&ticket)?;
@@ -168,7 +168,7 @@ impl State {
         Some((ticket, take(&mut coflow.backlog), take(&mut coflow.orders)))
     }
 
-    fn end_stint(&mut self, now: Nanos, ticket: Ticket, backlog: Backlog) {
+    fn end_stint(&mut self, now: Nanos, ticket: Ticket, backlog: Openings) {
         let coflow = self.coflows.entry(ticket).or_default();
         let due = (!coflow.orders.is_empty()).then_some(now).or(backlog.due());
         (coflow.backlog, coflow.served) = (backlog, false);
@@ -184,7 +184,7 @@ impl State {
 struct Pool {
     state: Mutex<State>,
     wake: Condvar,
-    report: Box<Report>,
+    report: Box<OnOpened>,
     /// A tidying is to come, which saves waking a thread to set the time of one.
     tidying: AtomicBool,
     realtime: bool,
@@ -248,7 +248,7 @@ impl Pool {
         }
     }
 
-    fn run_stint(&self, raised: &mut Raised, mut backlog: Backlog, orders: Orders) -> Backlog {
+    fn run_stint(&self, raised: &mut Raised, mut backlog: Openings, orders: Orders) -> Openings {
         backlog.obey(orders);
         match backlog.has_fresh_work() {
             true => backlog.run_stint(&*self.report),

@@ -121,7 +121,7 @@ pub(super) struct Step {
 
 /// This host's flows in one direction, apart from those to itself.
 #[derive(Debug, Default)]
-struct Tally {
+struct SideTotals {
     flows: u64,
     ended: u64,
     declared: u64,
@@ -132,7 +132,7 @@ struct Tally {
     sampled: u64,
 }
 
-impl Tally {
+impl SideTotals {
     fn left(&self) -> u64 {
         self.declared.saturating_sub(self.moved)
     }
@@ -144,7 +144,7 @@ pub(super) struct Progress {
     tiers: bool,
     /// What one byte on this host's link counts as.
     pub slowness: f64,
-    sides: [Tally; 2],
+    sides: [SideTotals; 2],
     /// Some of this host's flows have no declared size.
     blind: bool,
     /// Some of its batches go to more than one host.

@@ -31,7 +31,7 @@ use smallvec::SmallVec;
 
 use self::coflow::Member;
 use self::resources::Resources;
-pub use self::room::Promise;
+pub use self::room::Reservation;
 use self::room::Room;
 pub use self::source::Fingerprint;
 use self::state::{Admission, Tie};

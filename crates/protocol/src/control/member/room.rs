@@ -11,7 +11,7 @@ pub const MOST_IN_FLIGHT: u64 = 32 << 20;
 
 /// The part of a charge that the flows on disk do not show.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Promise {
+pub struct Reservation {
     pub declared: u64,
     pub flows: u64,
     pub source_bytes: u64,
@@ -29,7 +29,7 @@ pub struct Room {
     /// When flows that wait for room will ask again.
     pub retry_at: Option<Nanos>,
     /// What is stored of the charge.
-    pub promise: Option<Promise>,
+    pub promise: Option<Reservation>,
     /// What the ledger holds for it from a restart until its share comes.
     pub restored: Option<Box<Charge>>,
     /// It has room that may not fit its tenant's quota, and gets no credit until that is known.

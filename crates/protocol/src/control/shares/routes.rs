@@ -186,7 +186,7 @@ impl Routed {
         parts: &mut Parts<impl Fn(HostId) -> bool>,
     ) -> Result<(), Error> {
         let group = &mut self.batch.groups[at];
-        let shape = Shape::of(self.firsts[at], group);
+        let shape = Grid::of(self.firsts[at], group);
         for side in [SENDS, RECEIVES] {
             for (&entry, &one) in &moving[side] {
                 let Move { from, to, .. } = plan.hosts(side, one);
@@ -273,7 +273,7 @@ impl Routed {
 /// Tells the entries that stay of those that move. The group has its new receivers and old senders.
 fn tell_of_other_ends(
     group: &Group,
-    shape: Shape,
+    shape: Grid,
     moving: &Moving,
     resized: bool,
     parts: &mut Parts<impl Fn(HostId) -> bool>,
@@ -312,14 +312,14 @@ fn tell_of_other_ends(
 
 /// A group's flows.
 #[derive(Clone, Copy)]
-struct Shape {
+struct Grid {
     first: u32,
     stride: usize,
     count: usize,
     total: Option<u64>,
 }
 
-impl Shape {
+impl Grid {
     fn of(first: u32, group: &Group) -> Self {
         Self {
             first,

@@ -216,7 +216,7 @@ fn records_keep_their_bytes() {
     let page = Entry::pack_sums(94, &[(FLOW, 95.into())]);
     let mut limited = batch();
     limited.limit_to(41);
-    let promise = Promise {
+    let promise = Reservation {
         declared: 42,
         flows: 43,
         source_bytes: 44,

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use super::context::{Context, Records};
 use super::disk::{self, Key};
 use super::keeper::TombstonePage;
-use super::member::{Fingerprint, Promise};
+use super::member::{Fingerprint, Reservation};
 use super::message::{Final, Mark};
 use super::record::{Entry, Value};
 use super::register::Slot;
@@ -63,7 +63,7 @@ fn known_length(key: Key, value: &[u8]) -> Option<usize> {
         Key::Batch(..) => of::<(u64, Entry)>(value),
         Key::Member(_) | Key::Admitted(_) => of::<CoflowId>(value),
         Key::Tombstones(_) => of::<TombstonePage>(value),
-        Key::Charge(_) => of::<(String, Promise)>(value),
+        Key::Charge(_) => of::<(String, Reservation)>(value),
         Key::Stamp(..) => of::<Fingerprint>(value),
     }
 }

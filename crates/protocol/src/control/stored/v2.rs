@@ -223,7 +223,7 @@ fn stamp((flows, sum): (u32, u32)) -> Vec<u8> {
 }
 
 fn charge((tenant, declared, flows, source_bytes): (String, u64, u64, u64)) -> Vec<u8> {
-    let promise = member::Promise {
+    let promise = member::Reservation {
         declared,
         flows,
         source_bytes,

@@ -7,7 +7,7 @@ use crate::transport::wire::Handle;
 use crate::{Nanos, Ticket};
 
 #[derive(Debug)]
-pub(super) struct Backlog {
+pub(super) struct Unserved {
     pub ticket: Ticket,
     pub rank: Rank,
     /// Whether flows' lengths may be used to order them.
@@ -37,7 +37,7 @@ pub(super) struct Unfinished {
     pub watch: Option<(Nanos, Nanos)>,
 }
 
-impl Backlog {
+impl Unserved {
     pub fn new(now: Nanos, ticket: Ticket, rank: Rank, declared: bool) -> Self {
         Self {
             ticket,

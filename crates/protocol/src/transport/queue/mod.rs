@@ -7,7 +7,7 @@ mod classes;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
 
-use self::backlog::Backlog;
+use self::backlog::Unserved;
 use self::classes::Classes;
 use super::config::{Config, PATIENCE, Policy};
 use super::rank::Rank;
@@ -85,7 +85,7 @@ pub(super) struct Pending {
 
 pub(super) struct Queue {
     policy: Policy,
-    backlogs: Vec<Option<Backlog>>,
+    backlogs: Vec<Option<Unserved>>,
     classes: Classes,
     /// The virtual time of what was last served, in bytes.
     clock: u64,
@@ -120,18 +120,18 @@ impl Queue {
         }
     }
 
-    fn backlog(&self, slot: Slot) -> &Backlog {
+    fn backlog(&self, slot: Slot) -> &Unserved {
         self.backlogs[slot].as_ref().expect("the coflow is open")
     }
 
-    fn backlog_mut(&mut self, slot: Slot) -> &mut Backlog {
+    fn backlog_mut(&mut self, slot: Slot) -> &mut Unserved {
         opened(&mut self.backlogs, slot)
     }
 
     pub fn open(&mut self, now: Nanos, slot: Slot, ticket: Ticket, rank: Rank, declared: bool) {
         self.backlogs
             .resize_with(self.backlogs.len().max(slot + 1), || None);
-        self.backlogs[slot] = Some(Backlog::new(now, ticket, rank, declared));
+        self.backlogs[slot] = Some(Unserved::new(now, ticket, rank, declared));
     }
 
     /// Removes a coflow, all of whose flows have left.
@@ -232,7 +232,7 @@ impl Queue {
         clock.max(self.clock.saturating_sub(self.head_start))
     }
 
-    fn coflow_key(&self, backlog: &Backlog, flow_key: u64, pending: u64) -> u64 {
+    fn coflow_key(&self, backlog: &Unserved, flow_key: u64, pending: u64) -> u64 {
         match self.policy {
             Policy::Fair => flow_key,
             Policy::FifoLm if backlog.seated => self.start_time(backlog.clock) + pending,
@@ -437,13 +437,13 @@ impl Queue {
     pub fn snapshot(&self, limit: usize) -> Vec<Queued> {
         // Metrics ask for none, and need not look at tens of thousands of idle ones.
         let all = if limit > 0 { &self.backlogs[..] } else { &[] };
-        let mut backlogs: Vec<&Backlog> = all
+        let mut backlogs: Vec<&Unserved> = all
             .iter()
             .flatten()
             .filter(|backlog| backlog.is_busy())
             .collect();
         backlogs.sort_unstable_by_key(|backlog| (backlog.rank.key(), backlog.ticket.salt));
-        let describe = |backlog: &Backlog| Queued {
+        let describe = |backlog: &Unserved| Queued {
             ticket: backlog.ticket,
             rank: backlog.rank.time,
             priority: backlog.rank.class.priority,
@@ -479,6 +479,6 @@ impl Queue {
     }
 }
 
-fn opened(backlogs: &mut [Option<Backlog>], slot: Slot) -> &mut Backlog {
+fn opened(backlogs: &mut [Option<Unserved>], slot: Slot) -> &mut Unserved {
     backlogs[slot].as_mut().expect("the coflow is open")
 }

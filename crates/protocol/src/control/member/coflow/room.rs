@@ -8,7 +8,7 @@ use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
 use crate::control::member::ledger::Charge;
 use crate::control::member::resources::Resources;
-use crate::control::member::room::{MOST_IN_FLIGHT, Promise};
+use crate::control::member::room::{MOST_IN_FLIGHT, Reservation};
 use crate::control::message::Share;
 use crate::control::shares::Part;
 use crate::request::Error;
@@ -171,9 +171,9 @@ impl Member {
     /// Stores the reservation if it has new parts or has shrunk.
     fn store_promise(&mut self, cx: &mut Context) {
         let charge = self.room.charge;
-        let holds = |old: Promise| old.flows == charge.flows && old.declared <= charge.declared;
+        let holds = |old: Reservation| old.flows == charge.flows && old.declared <= charge.declared;
         if !self.room.promise.is_some_and(holds) {
-            let promise = Promise {
+            let promise = Reservation {
                 declared: charge.declared,
                 flows: charge.flows,
                 source_bytes: charge.source_bytes,

@@ -18,7 +18,7 @@ const SLOW_FOR: Nanos = 750 * MILLISECOND;
 const LEAST_SPAN: Nanos = 100 * MILLISECOND;
 
 /// One member with work left. Arrays are for its uplink, then its downlink.
-pub struct Standing {
+pub struct Contestant {
     pub host: HostId,
     pub flows: [u32; 2],
     /// It is silent or has a late source, which explains why its peers wait.
@@ -70,7 +70,7 @@ impl Stragglers {
     }
 
     /// Judges the members by their latest pulses.
-    pub fn judge(&mut self, now: Nanos, busy: &[Standing]) {
+    pub fn judge(&mut self, now: Nanos, busy: &[Contestant]) {
         let slow = [0, 1].map(|way| self.slow_on(way, busy)).concat();
         for (host, gauge) in &mut self.gauges {
             let since = gauge.slow_since.unwrap_or(now);
@@ -84,7 +84,7 @@ impl Stragglers {
         since.is_some_and(|since| since + SLOW_FOR <= self.judged_at)
     }
 
-    fn slow_on(&self, way: usize, busy: &[Standing]) -> Vec<HostId> {
+    fn slow_on(&self, way: usize, busy: &[Contestant]) -> Vec<HostId> {
         let (mut waiting, mut explained) = (Vec::new(), 0);
         for member in busy {
             match self.left_if_idle(member, 1 - way) {
@@ -95,7 +95,7 @@ impl Stragglers {
         }
         waiting.sort_unstable();
         let usual = waiting.get(waiting.len().saturating_sub(1) / 2);
-        let is_slow = |member: &&Standing| match self.left_if_idle(member, way) {
+        let is_slow = |member: &&Contestant| match self.left_if_idle(member, way) {
             Ok(1..) if way == 1 && member.disk_bound => true,
             Ok(left) => {
                 usual.is_some_and(|&usual| left >= 2 * usual)
@@ -108,7 +108,7 @@ impl Stragglers {
     }
 
     /// The flows that a member has left one way: `Ok` if it is known to be idle for no good reason.
-    fn left_if_idle(&self, member: &Standing, way: usize) -> Result<u32, u32> {
+    fn left_if_idle(&self, member: &Contestant, way: usize) -> Result<u32, u32> {
         let gauge = self.gauges.get(&member.host).ok_or(member.flows[way])?;
         let limit = (gauge.pulse.link_bytes_per_s / IDLE_BELOW).min(self.best_rate / 2);
         let (left, idle) = (gauge.pulse.left[way], |rates: [u64; 2]| rates[way] < limit);
@@ -131,7 +131,7 @@ mod tests {
     fn slow(first: Host, others: Host, best: u64, excused: bool, looks: u64) -> Vec<HostId> {
         let mut stragglers = Stragglers::default();
         stragglers.on_progress(LINK * best / 100, SECOND);
-        let standing = |host| Standing {
+        let standing = |host| Contestant {
             host,
             flows: [8, 8],
             excused: excused && host == 0,

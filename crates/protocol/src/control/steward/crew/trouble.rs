@@ -1,6 +1,6 @@
 //! Tells a client which members to go on without: the silent ones, and the far slower.
 
-use super::stragglers::Standing;
+use super::stragglers::Contestant;
 use super::{Crew, MemberView};
 use crate::control::context::{Context, Stewardship};
 use crate::request::{Holdup, Trouble};
@@ -49,7 +49,7 @@ impl Crew {
 
     /// Judges by the answers to the last poll.
     pub(super) fn find_stragglers(&mut self, cx: &Context) {
-        let standing = |member: &MemberView| Standing {
+        let standing = |member: &MemberView| Contestant {
             host: member.host,
             flows: [member.sends, member.receives],
             excused: cx.link().is_silent(member.host)
