@@ -1,4 +1,6 @@
 //! The batches that wait for a writer, and the order in which they go: that of the link.
+//!
+//! `journal/store-layout.md` has the measurements behind its numbers.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -1,4 +1,6 @@
 //! Aligned buffers for direct I/O, reused while the store is busy and freed when it is not.
+//!
+//! `journal/store-layout.md` has the measurements behind its numbers.
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};

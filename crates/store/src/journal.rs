@@ -4,6 +4,8 @@
 //! Both files are allocated ahead and overwritten in place. So a sync changes no metadata, and
 //! deletions can be recorded on a full disk. A large snapshot is first written as a *draft*, while
 //! frames go on in the current file.
+//!
+//! `journal/store-threads.md` has the measurements behind its numbers.
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;

@@ -1,4 +1,6 @@
 //! Reads saved bytes back, and checks them.
+//!
+//! `journal/store-reading.md` has the measurements behind its numbers.
 
 use std::io;
 use std::ops::Range;

@@ -1,5 +1,7 @@
 //! Frames that were just written, kept for clients that read flows as soon as they are saved.
 //! Reading them back would take the disk nearly as long as writing them did.
+//!
+//! `journal/spark-speed.md` has the measurements behind its numbers.
 
 use std::ops::Range;
 use std::sync::Arc;

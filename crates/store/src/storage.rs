@@ -1,4 +1,6 @@
 //! The state that a store's handle, its readers and its workers share.
+//!
+//! `journal/store-layout.md` has the measurements behind its numbers.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};

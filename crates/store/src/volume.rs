@@ -1,4 +1,6 @@
 //! One of a store's disks, and its space.
+//!
+//! `journal/room.md` has the measurements behind its numbers.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 

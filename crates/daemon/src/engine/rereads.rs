@@ -15,7 +15,7 @@ const MOST_THREADS: usize = 32;
 const WHILE: Nanos = SECOND;
 
 #[derive(Default)]
-struct Readings {
+struct Unstarted {
     /// The control plane asks for each copy once at a time.
     waiting: VecDeque<FlowKey>,
     threads: usize,
@@ -24,7 +24,7 @@ struct Readings {
 
 #[derive(Clone)]
 pub struct Rereads {
-    queue: Arc<Mutex<Readings>>,
+    queue: Arc<Mutex<Unstarted>>,
     reader: Reader,
     mailer: Mailer,
 }
@@ -41,7 +41,7 @@ impl Rereads {
 
     /// A [`Mail::Reread`] follows.
     pub fn start(&self, key: FlowKey) {
-        let Readings {
+        let Unstarted {
             waiting,
             threads,
             moved_at,

@@ -1,5 +1,7 @@
 //! The threads that send the bursts for which a worker would have to wait: on a source's disk, or
 //! on a full socket. [`super::lines`] says in which order.
+//!
+//! `journal/source-queues.md` has the measurements behind its numbers.
 
 use std::io;
 use std::sync::atomic::AtomicU64;

@@ -1,5 +1,7 @@
 //! The threads that do all of a host's prompt work. They are alike: in its turn, each takes whatever
 //! messages, control work, timers and bursts are waiting, and any data that has no thread of its own. [`super::rota`] says when.
+//!
+//! `journal/workers.md` has the measurements behind its numbers.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -1,4 +1,6 @@
 //! A listener's connections. When there are too many, whoever holds the most gives one up.
+//!
+//! `journal/sharing-the-api.md` has the measurements behind its numbers.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;

@@ -1,5 +1,7 @@
 //! The memory that reads hold between the disk and their sockets. A reader that finds the budgets
 //! spent reads in smaller loads, and at worst one at a time, so a stalled one costs little.
+//!
+//! `journal/client-api.md` has the measurements behind its numbers.
 
 use bytes::Bytes;
 use tagflow_store::Reader;

@@ -1,4 +1,6 @@
 //! The ordinary threads that read the disk and parse long bodies. Tenants take turns on them.
+//!
+//! `journal/prompt-calls.md` has the measurements behind its numbers.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};

@@ -1,5 +1,7 @@
 //! Reads request bodies within a bound on memory. An upload is charged only for what has arrived.
 //! One that finds no room waits for the spare, which fits any body, so some upload always finishes.
+//!
+//! `journal/sharing-the-api.md` has the measurements behind its numbers.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;

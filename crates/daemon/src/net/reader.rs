@@ -1,4 +1,6 @@
 //! Receives and decrypts datagrams. Any number of threads may do so at once.
+//!
+//! `journal/workers.md` has the measurements behind its numbers.
 
 use std::io::IoSliceMut;
 use std::sync::Arc;

@@ -2,6 +2,8 @@
 //!
 //! A handshake has no timer. The protocol repeats whatever gets no answer, and each repeat also
 //! repeats the `Hello` that it waits behind.
+//!
+//! `journal/sealing.md` has the measurements behind its numbers.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;

@@ -1,4 +1,6 @@
 //! Accepts each datagram number at most once.
+//!
+//! `journal/sealing.md` has the measurements behind its numbers.
 
 use std::ops::Range;
 

@@ -1,4 +1,6 @@
 //! A source that has been checked and measured. It holds no descriptor, so any number can be live.
+//!
+//! `journal/source-queues.md` has the measurements behind its numbers.
 
 use std::ops::Range;
 use std::sync::Arc;

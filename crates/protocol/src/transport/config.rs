@@ -1,4 +1,6 @@
 //! The transport's settings, and the sizes and times that follow from them.
+//!
+//! `journal/seats-and-turns.md` has the measurements behind its numbers.
 
 use std::fmt;
 use std::str::FromStr;

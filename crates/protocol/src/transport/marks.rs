@@ -4,6 +4,8 @@
 //! even spaces, and each belongs to the receiver in whose stretch it falls. That receiver sets it on
 //! reaching a certain share of the stretch. A mark once set stays set, so views merge by union,
 //! through any pattern of flows and any number of hops.
+//!
+//! `journal/ragged-stages.md` has the measurements behind its numbers.
 
 use std::ops::Range;
 

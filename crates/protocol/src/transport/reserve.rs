@@ -3,6 +3,8 @@
 //! A late answer must not cost work for each flow of a long backlog. So of a coflow's flows with a
 //! silent peer only one, the *scout*, wakes with the peer. The others stay out of the link's queue, and
 //! each takes the scout's place once the one before has been served.
+//!
+//! `journal/dead-paths.md` has the measurements behind its numbers.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;

@@ -2,6 +2,8 @@
 //!
 //! Punching frees only whole blocks, and some file systems cannot do it. Without this, a few small
 //! flows could hold any amount of space.
+//!
+//! `journal/store-space.md` has the measurements behind its numbers.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

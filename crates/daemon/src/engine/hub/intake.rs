@@ -1,4 +1,6 @@
 //! Where the transport meets the store.
+//!
+//! `journal/workers.md` has the measurements behind its numbers.
 
 use tagflow_protocol::io::{Concern, Fresh, Output};
 use tagflow_protocol::transport::{DataHeader, Port, Transport};

@@ -3,6 +3,8 @@
 //! Two live hosts that cannot hear each other would each take the other for dead, and take over its
 //! coflows in turn. So a repeat that goes unanswered is also sent through another host, and the
 //! answer comes back that way. Both ends then knock on the direct path until it works again.
+//!
+//! `journal/records-and-leases.md` has the measurements behind its numbers.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

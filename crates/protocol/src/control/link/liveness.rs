@@ -4,6 +4,8 @@
 //! ticks, so a host that was paused does not wake to find everyone else dead. Under overload the
 //! ticks grow longer: see [`super::strain`]. A host that alone is short of CPU causes its peers no
 //! strain, so it tells them its own, and that excuses its silence for as long.
+//!
+//! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
 use super::{Event, Link, PROBE};
 use crate::{HostId, MILLISECOND, Nanos, SECOND};

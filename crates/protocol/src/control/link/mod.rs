@@ -1,6 +1,8 @@
 //! Reliable, ordered messages between two hosts.
 //!
 //! A link needs no handshake, and is forgotten when idle. [`liveness`] tells whether its peer is alive.
+//!
+//! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
 mod detour;
 mod liveness;

@@ -3,6 +3,8 @@
 //! Every reaction to silence costs work: repeats, detours, and takeovers with all their messages. If
 //! the silence came from overload, that work deepens it. So a host's tick grows with the delay that it
 //! sees. Only peers that it hears from count, so dead or cut-off ones, however many, slow nothing.
+//!
+//! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
 use std::collections::VecDeque;
 

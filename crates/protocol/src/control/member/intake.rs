@@ -2,6 +2,8 @@
 //!
 //! Queueing ten thousand flows takes a host many milliseconds. Done at once, that would hold up its
 //! report and its votes, and with them the admission.
+//!
+//! `journal/workers.md` has the measurements behind its numbers.
 
 use std::collections::VecDeque;
 

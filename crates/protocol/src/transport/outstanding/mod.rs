@@ -1,4 +1,6 @@
 //! The credit whose data a receiver still awaits, and when to give up on it.
+//!
+//! `journal/loss-limits.md` has the measurements behind its numbers.
 
 mod list;
 #[cfg(test)]

@@ -4,6 +4,8 @@
 //! A flow waits in one of the [`lines`], or is *parked* in the uplink's queue, or *offered*, or asleep. Whichever end has it waiting
 //! watches it for starvation. The receiver grants lost bytes again, so nothing here waits for an
 //! acknowledgement of data.
+//!
+//! `journal/long-paths.md` has the measurements behind its numbers.
 
 mod lines;
 mod recent;

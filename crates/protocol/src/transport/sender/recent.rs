@@ -2,6 +2,8 @@
 //!
 //! Demand that is raised now brings credit only a round trip later. A sender that went by the credit
 //! in hand alone would go on raising it meanwhile, and then have to hand most of that back.
+//!
+//! `journal/long-paths.md` has the measurements behind its numbers.
 
 use std::collections::VecDeque;
 

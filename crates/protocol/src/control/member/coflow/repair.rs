@@ -1,4 +1,6 @@
 //! Asks again for flows that were lost or have stalled, and gives up on a receiver out of reach.
+//!
+//! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
 use super::Member;
 use crate::control::context::{Context, Flows};

@@ -2,6 +2,8 @@
 //! stores more than it was given, and never takes what another was promised.
 //!
 //! Declared bytes get theirs at admission, and the rest when their flows are offered.
+//!
+//! `journal/room.md` has the measurements behind its numbers.
 
 use super::Member;
 use crate::control::context::{Context, Records};
