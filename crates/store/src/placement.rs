@@ -102,3 +102,55 @@ impl<'a> Placement<'a> {
         Some(batch.due + wait)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tagflow_protocol::{FlowId, Ticket};
+
+    use super::*;
+    use crate::batch::Shape;
+    use crate::buffer::{BUFFER_BYTES, Pool};
+    use crate::directory::Directory;
+    use crate::mounts::Mounts;
+    use crate::pace::Timing;
+
+    #[test]
+    fn a_slow_disk_is_no_home_and_takes_only_what_has_waited_as_long_as_its_write_lasts() {
+        let (now, ms, bytes) = (Instant::now(), Duration::from_millis, 1 << 20);
+        let disk = Directory::new("".as_ref(), 0, true, Mounts::survey(&[], "", None));
+        let mut seats = [5, 5, 300].map(|write_ms| {
+            let (mut seat, write, sync) = (Seat::new(&disk, None), ms(write_ms), ms(0));
+            // The first write is far from what was assumed, and so is doubted.
+            (0..2).for_each(|_| seat.pace.learn(now, Timing { bytes, write, sync }));
+            seat
+        });
+        let home = |index| {
+            let (micros, host, salt, flow) = (0, 0, 0, FlowId { batch: 0, index });
+            let ticket = Ticket { micros, host, salt };
+            Placement::new(&seats, now).home_of(FlowKey { ticket, flow })
+        };
+        let homes = std::collections::BTreeSet::from_iter((0..40).map(home));
+        assert_eq!(Vec::from_iter(homes), [0, 1]);
+
+        let (least_bytes, most_bytes) = (0, BUFFER_BYTES);
+        let (buffer, shape) = (
+            Pool::default().take(most_bytes, false),
+            Shape {
+                least_bytes,
+                most_bytes,
+            },
+        );
+        let mut batch = Batch::new(buffer, 0, (0, shape), &Arc::default(), now);
+        batch.data_bytes = bytes;
+        batch.close();
+        let waits = |seats: &[Seat]| {
+            let due = |volume| Placement::new(seats, now).due(volume, &batch);
+            [0, 1, 2].map(|volume| due(volume).map(|due| (due - now).as_millis()))
+        };
+        assert_eq!(waits(&seats), [Some(0), None, None]);
+        seats[0].writing = seats[0].pace.writers();
+        assert_eq!(waits(&seats)[1..], [Some(0), Some(150)]);
+    }
+}

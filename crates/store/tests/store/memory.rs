@@ -47,9 +47,6 @@ pub struct State {
     pub holding: u32,
     /// This thread can open no file until syncs are next held or let go.
     pub held_reader: Option<std::thread::ThreadId>,
-    /// How long each write takes at least, and how long each of its blocks does.
-    pub write_time: std::time::Duration,
-    pub block_time: std::time::Duration,
 }
 
 impl State {
@@ -278,10 +275,6 @@ impl File for MemoryFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert_aligned(bytes, offset);
         let (start, end) = (offset as usize, offset as usize + bytes.len());
-        let state = self.disk.state();
-        let write_time = (state.write_time).max(state.block_time * (bytes.len() / BLOCK) as u32);
-        drop(state);
-        std::thread::sleep(write_time);
         let mut state = self.disk.state();
         state.step()?;
         state.allocate(self.number, start, end)?;

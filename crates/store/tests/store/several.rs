@@ -138,31 +138,31 @@ fn a_disk_that_hangs_holds_up_neither_bytes_nor_records() {
     flows.iter().for_each(|flow| host.assert_holds(*flow));
 }
 
+/// How a disk's measured rate counts is tested in `placement.rs`, where no thread can be late.
 #[test]
 fn one_flow_uses_every_disk_when_they_are_the_limit_and_a_slow_one_gets_less() {
     let disks = disks(3);
-    for (disk, ms) in disks.iter().zip([5, 5, 300]) {
-        disk.state().write_time = Duration::from_millis(ms);
-    }
-    // With a delay alone, it would be as fast as the others whenever it got a large load.
-    disks[2].state().block_time = Duration::from_millis(10);
     // A sync in memory copies the whole file, and must stay quick.
     let options = Options {
         segment_bytes: 1,
         ..Options::default()
     };
     let mut host = Host::on_all(&disks, options).unwrap();
-    // Each disk is the home of some of these, and so is timed.
-    (0..12).for_each(|index| host.save(Flow::new(3, index, 100_000)));
-    let (flow, before) = (Flow::new(1, 0, 24 << 20), written(&host));
-    host.save(flow);
-    let [a, b, slow] = [0, 1, 2].map(|disk| written(&host)[disk] - before[disk]);
+    let flow = Flow::new(1, 0, 24 << 20);
+    disks
+        .iter()
+        .for_each(|disk| disk.hold_syncs(Some("segment")));
+    host.append(flow, 0..flow.meta.length);
+    eventually("each has a write", || {
+        disks.iter().all(|disk| disk.state().holding > 0)
+    });
+    disks[..2].iter().for_each(|disk| disk.hold_syncs(None));
+    host.wait_for_pieces();
+    disks[2].hold_syncs(None);
+    let [a, b] = [0, 1].map(|disk| written(&host)[disk]);
+    let slow = disks[2].state().used() as u64;
     assert!(a > 0 && b > 0 && slow < (a + b) / 4, "{a}, {b}, {slow}");
     host.assert_holds(flow);
-    let files = || disks[2].state().files.len();
-    let before = files();
-    save_flows(&mut host, 2);
-    assert_eq!(files(), before);
 }
 
 #[test]
