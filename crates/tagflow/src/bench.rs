@@ -13,7 +13,7 @@ pub struct Args {
     /// Write the report to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
-    /// Run only these scenarios [default: all but live-ids and many-flows, which take minutes]
+    /// Run only these scenarios [default: all but live-ids, many-flows and disks, which take minutes]
     #[arg(long, value_name = "SCENARIO", value_delimiter = ',')]
     only: Vec<Scenario>,
     /// Bulk scenarios run at each MTU, and the others at the first
@@ -44,7 +44,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let chosen = |scenario: &Scenario| match args.only.is_empty() {
-        true => !matches!(scenario, Scenario::LiveIds | Scenario::ManyFlows),
+        true => !matches!(
+            scenario,
+            Scenario::LiveIds | Scenario::ManyFlows | Scenario::Disks
+        ),
         false => args.only.contains(scenario),
     };
     let options = Options {

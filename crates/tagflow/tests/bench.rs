@@ -9,7 +9,10 @@ fn the_report_has_the_fixed_keys() {
     let output = Command::new(env!("CARGO_BIN_EXE_tagflow"))
         .args(["bench", "--scale", "0.01", "--runs", "1", "--json"])
         .arg(&report)
-        .args(["--only", "memory,durable,small-flows,small-stage,recovery"])
+        .args([
+            "--only",
+            "memory,durable,small-flows,small-stage,recovery,disks",
+        ])
         .output()
         .unwrap();
     assert!(
@@ -28,6 +31,7 @@ fn the_report_has_the_fixed_keys() {
         "small_flows_per_s",
         "small_stage_p50_ms",
         "recovery_ms",
+        "four_disks_share",
     ] {
         assert!(report[key].as_f64().unwrap() > 0.0, "{key}");
     }

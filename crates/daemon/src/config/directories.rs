@@ -24,10 +24,17 @@ impl TryFrom<Written> for Directories {
     type Error = String;
 
     fn try_from(written: Written) -> Result<Self, String> {
-        let paths = match written {
-            Written::One(path) => vec![path],
-            Written::Several(paths) => paths,
-        };
+        match written {
+            Written::One(path) => vec![path].try_into(),
+            Written::Several(paths) => paths.try_into(),
+        }
+    }
+}
+
+impl TryFrom<Vec<PathBuf>> for Directories {
+    type Error = String;
+
+    fn try_from(paths: Vec<PathBuf>) -> Result<Self, String> {
         if !(1..=MOST_DIRECTORIES).contains(&paths.len()) {
             return Err(format!("list 1 to {MOST_DIRECTORIES} directories"));
         }

@@ -5,6 +5,7 @@ mod baseline;
 mod bulk;
 mod cold;
 mod disk;
+mod disks;
 mod figures;
 mod gaps;
 mod live;
@@ -32,6 +33,8 @@ pub enum Scenario {
     Durable,
     /// One host's disk to another's memory, with no source byte in the page cache
     ColdSource,
+    /// Four disks that each take a quarter of the link, of which one is then slow, or fails
+    Disks,
     /// 40,000 flows of 64 KiB into one receiver, beside a TLS copy
     SmallFlows,
     /// The longest that a link stands idle beside a list of 40,000 flows and a shuffle of a million
@@ -94,6 +97,7 @@ pub fn run(options: &Options, mut progress: impl FnMut(&Figures)) -> Result<Figu
                     Incast => bulk::incast(bench, &mut figures).await,
                     Durable => bulk::durable(bench, &mut figures).await,
                     ColdSource => cold::source(bench, &mut figures).await,
+                    Disks => disks::four(bench, &mut figures).await,
                     Limited => bulk::limited(bench, &mut figures).await,
                     SmallFlows => small::flows(bench, &mut figures).await,
                     ManyFlows => gaps::many_flows(bench, &mut figures).await,

@@ -56,6 +56,32 @@ impl Bench<'_> {
         longest: u64,
         settings: &[&str],
     ) -> Result<Rig> {
+        let layout = cluster::Options {
+            data_root: root.into(),
+            ..cluster::Options::new(hosts)
+        };
+        self.start_as(layout, sources, longest, settings)
+    }
+
+    /// Hosts that each have several directories in memory, with their fault switches.
+    pub fn start_on_disks(self, hosts: HostId, directories: usize, longest: u64) -> Result<Rig> {
+        let layout = cluster::Options {
+            data_root: self.options.memory_root.clone(),
+            directories,
+            host_faults: true,
+            ..cluster::Options::new(hosts)
+        };
+        self.start_as(layout, None, longest, &[])
+    }
+
+    fn start_as(
+        self,
+        layout: cluster::Options,
+        sources: Option<&Path>,
+        longest: u64,
+        settings: &[&str],
+    ) -> Result<Rig> {
+        let hosts = layout.hosts;
         // A local cluster turns this off, but it is what a real host runs with. Another binary may
         // not know the key.
         let shipped = self
@@ -70,11 +96,10 @@ impl Bench<'_> {
             link_gbps: self.options.link_gbps,
             datagram_bytes: self.mtu - HEADER_BYTES,
             fabric: false,
-            data_root: root.into(),
             roots: sources.into_iter().map(Into::into).collect(),
             settings: settings.map(String::from).collect(),
             program: self.options.program.clone(),
-            ..cluster::Options::new(hosts)
+            ..layout
         })?;
         let pool = Pool {
             seed: fastrand::u64(..),

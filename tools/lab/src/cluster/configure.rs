@@ -39,7 +39,10 @@ pub(super) fn write_all(options: &Options, layout: &Layout, own_address: IpAddr)
         *config = template.clone();
         config.host = host;
         config.link.relay = (options.fabric).then(|| attachments[usize::from(host)].port);
-        config.storage.dir = (&layout.disk(host)).into();
+        let directories = layout.directories(host, options.directories);
+        config.storage.dir = directories
+            .try_into()
+            .expect("a cluster has a few for each host");
         config.api.socket = layout.socket(host);
     })?;
     let fabric = relay::Config {

@@ -89,6 +89,14 @@ impl Layout {
         self.data().join(format!("disk-{host}"))
     }
 
+    /// That one, or so many within it.
+    pub fn directories(&self, host: HostId, count: usize) -> Vec<PathBuf> {
+        match count {
+            1 => vec![self.disk(host)],
+            _ => Vec::from_iter((0..count).map(|at| self.disk(host).join(at.to_string()))),
+        }
+    }
+
     pub fn config(&self, host: HostId) -> PathBuf {
         config_path(&self.dir, host)
     }

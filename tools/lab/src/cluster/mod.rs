@@ -124,6 +124,10 @@ impl Cluster {
         self.layout.log(host)
     }
 
+    pub fn directories(&self, host: HostId) -> Vec<PathBuf> {
+        self.layout.directories(host, self.options().directories)
+    }
+
     /// The host's storage directory.
     pub fn disk_path(&self, host: HostId) -> PathBuf {
         self.layout.disk(host)

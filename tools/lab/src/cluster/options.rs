@@ -30,6 +30,8 @@ pub struct Options {
     pub faults: Faults,
     /// Seeds the faults.
     pub seed: u64,
+    /// How many storage directories each host has.
+    pub directories: usize,
     /// A cap on each host's write rate.
     pub disk_gbps: Option<f64>,
     /// Lets [`Cluster`](super::Cluster) fail hosts' disks and set their clocks.
@@ -78,6 +80,7 @@ impl Options {
             fabric_threads: None,
             faults: Faults::default(),
             seed: 1,
+            directories: 1,
             disk_gbps: None,
             host_faults: false,
             data_root: std::env::temp_dir(),
