@@ -296,7 +296,12 @@ fn bad_reroutes_are_refused_and_change_nothing() {
     let mut cluster = Cluster::new(8);
     let id = saved_and_open(&mut cluster);
     cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    let mut one_source_for_all = rerun(1, 0, 1, 6);
+    if let Call::Reroute { reroute, .. } = &mut one_source_for_all {
+        reroute.senders[0].hosts.flow = None;
+    }
     for (call, code) in [
+        (one_source_for_all, Code::BadManifest),
         (reroute(1, &[], &[]), Code::BadManifest),
         (reroute(1, &[(1, 1)], &[]), Code::BadManifest),
         (reroute(1, &[], &[(4, 80)]), Code::BadManifest),
