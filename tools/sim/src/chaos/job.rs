@@ -10,7 +10,6 @@ use tagflow_protocol::request::{Call, Estimate, Verdict};
 use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos};
 
 use super::recorder::{content, flow};
-use super::reroutes::Attempt;
 use super::waits::Waits;
 use crate::shuffle;
 use crate::world::nanos;
@@ -120,6 +119,16 @@ pub struct Pauses {
     pub retention: Nanos,
     /// Longer than a lease and the retention time, if complete coflows have no lease.
     pub away: Option<Nanos>,
+}
+
+/// A reroute that has been asked for.
+pub struct Attempt {
+    pub call: Call,
+    /// Who has each entry if it is chosen, and the stand-in's files.
+    pub senders: Vec<(usize, HostId, File)>,
+    pub receivers: Vec<HostId>,
+    /// Whether it was chosen, once a host has said.
+    pub chosen: Option<bool>,
 }
 
 impl<'a> Job<'a> {

@@ -5,19 +5,9 @@ use tagflow_protocol::request::{Call, Code, Response};
 use tagflow_protocol::reroute::{Move, Reroute, SenderMove};
 use tagflow_protocol::{HostId, Nanos};
 
-use super::job::{File, Job};
+use super::job::{Attempt, File, Job};
 use super::{Chaos, recorder};
 use crate::world::World;
-
-/// A reroute that has been asked for.
-pub struct Attempt {
-    pub call: Call,
-    /// Who has each entry if it is chosen, and the stand-in's files.
-    senders: Vec<(usize, HostId, File)>,
-    receivers: Vec<HostId>,
-    /// Whether it was chosen, once a host has said.
-    chosen: Option<bool>,
-}
 
 impl Job<'_> {
     /// The file of a sender entry, as a host that has or had the entry finds it.

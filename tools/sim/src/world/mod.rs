@@ -4,6 +4,7 @@ mod calendar;
 mod disk;
 mod network;
 mod node;
+mod origin;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,7 +23,8 @@ use disk::Disk;
 pub use disk::{DiskSpeed, Image, Written};
 pub use network::Wire;
 use network::{Packet, Port};
-pub use node::{Input, Node, Opened, Origin};
+pub use node::{Input, Node, Opened};
+pub use origin::Origin;
 
 pub const NEVER: u64 = u64::MAX;
 /// The true wall clock's reading at time zero.
@@ -153,6 +155,12 @@ enum Action {
     Input(Input),
     Timer,
     Wake(u64),
+}
+
+impl Action {
+    fn arrival(packet: Packet) -> Self {
+        Self::Input(Input::Packet(packet))
+    }
 }
 
 #[derive(Debug)]

@@ -11,7 +11,7 @@ use tagflow_protocol::meter::{Meter, Spent};
 use tagflow_protocol::transport::{self, DataHeader, News};
 use tagflow_protocol::{HostId, MICROSECOND, Nanos};
 
-use super::{Action, Bug, Input, Origin, World};
+use super::{Action, Bug, Origin, World};
 
 /// How long a host takes to hand a packet to itself.
 const LOOPBACK: Nanos = MICROSECOND;
@@ -228,12 +228,7 @@ impl World {
             spread: 0,
         };
         if from == to {
-            self.schedule(
-                from,
-                self.now + LOOPBACK,
-                to,
-                Action::Input(Input::Packet(packet)),
-            );
+            self.schedule(from, self.now + LOOPBACK, to, Action::arrival(packet));
         } else {
             self.cross(from, Hop::Uplink(from), packet);
         }
@@ -270,12 +265,7 @@ impl World {
         }
         match wire.topology.next_hop(hop, packet.to) {
             Some(next) => self.forward(host, head, (hop, next), packet),
-            None => self.schedule(
-                host,
-                head + packet.spread,
-                host,
-                Action::Input(Input::Packet(packet)),
-            ),
+            None => self.schedule(host, head + packet.spread, host, Action::arrival(packet)),
         }
     }
 

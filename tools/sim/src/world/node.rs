@@ -14,6 +14,7 @@ use tagflow_protocol::{
 
 use super::disk::{Append, Disk, Done, Replica, digest_of};
 use super::network::{Body, Packet, Port};
+use super::origin::Origin;
 use super::{Action, Bug, EPOCH_UNIX_NANOS, NEVER, Notice, Setup, SourceRequest, World};
 
 /// Room on a disk that is not full.
@@ -25,18 +26,6 @@ const MOST_WAKES_AT_ONCE: u32 = 100_000;
 
 /// The longest that it takes to read a copy again.
 const REREAD: Nanos = 50 * MILLISECOND;
-
-/// Which bytes a packet stands for.
-#[derive(Clone, Copy, Debug)]
-pub struct Origin {
-    /// The scenario's number for the coflow, and the salt of its ticket.
-    pub coflow: u32,
-    pub salt: u32,
-    pub flow: FlowId,
-    /// Counts the rewrites of the source.
-    pub version: u32,
-    pub offset: u64,
-}
 
 /// A scenario's answer to a [`SourceRequest`].
 #[derive(Debug)]

@@ -7,13 +7,16 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::v1;
+use super::v1::{self, Verdict};
 use crate::control::disk::{self, decode, encode};
 use crate::control::packed::Packed;
 use crate::control::{member, message, placement, record, register, roster, tally};
-use crate::request::{self, Code};
+use crate::request;
 use crate::transport::Basis;
 use crate::{CoflowId, FlowId, HostId, Ticket};
+
+/// Format 1 does not say who set a lease. This one is taken to be no one's choice.
+const DEFAULT_LEASE_MS: u64 = 600_000;
 
 /// Format 2 took over the keys of format 1, and added four.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -55,17 +58,6 @@ pub struct Slot<R> {
 }
 
 #[derive(Deserialize)]
-pub enum Verdict {
-    Complete,
-    Failed {
-        code: Code,
-        message: String,
-        host: Option<HostId>,
-        retry_after_ms: Option<u64>,
-    },
-}
-
-#[derive(Deserialize)]
 pub struct Record {
     pub ticket: Ticket,
     pub tenant: String,
@@ -94,7 +86,7 @@ pub struct Record {
 pub fn upgrade(key: Key, value: &[u8]) -> Option<(disk::Key, Vec<u8>)> {
     use disk::Key as Now;
     Some(match key {
-        Key::HostsV1 => (Now::Hosts, lists(v1::lists(decode(value)?))),
+        Key::HostsV1 => (Now::Hosts, lists(unracked_lists(decode(value)?))),
         Key::Hosts => (Now::Hosts, lists(decode(value)?)),
         Key::Draining => (Now::Draining, encode(&decode::<()>(value)?)),
         Key::Mark => (Now::Mark, mark(decode(value)?)),
@@ -229,4 +221,39 @@ fn charge((tenant, declared, flows, source_bytes): (String, u64, u64, u64)) -> V
         source_bytes,
     };
     encode(&(tenant, promise))
+}
+
+impl From<v1::Record> for Record {
+    fn from(old: v1::Record) -> Self {
+        Self {
+            ticket: old.ticket,
+            tenant: old.tenant,
+            key: old.key,
+            label: String::new(),
+            lease_ms: old.lease_ms,
+            complete_lease_ms: Some(old.lease_ms).filter(|&ms| ms != DEFAULT_LEASE_MS),
+            estimate: old.estimate,
+            whole: old.whole,
+            tip: old.tip,
+            flows: old.flows,
+            bytes: old.bytes,
+            sealed: old.sealed,
+            verdict: old.verdict,
+            saved: old.saved,
+            _sources: old.sources,
+            contents: Vec::new(),
+            released: old.released,
+        }
+    }
+}
+
+/// Format 1's current and previous host lists, which had no racks.
+fn unracked_lists(
+    (current, previous): (Vec<HostId>, Option<Vec<HostId>>),
+) -> (Roster, Option<Roster>) {
+    let unracked = |hosts| Roster {
+        hosts,
+        racks: Default::default(),
+    };
+    (unracked(current), previous.map(unracked))
 }
