@@ -72,7 +72,25 @@ Both ran the same files in turns, on machines of 8 cores, with eight hosts at 1 
 
 The two ideals are within 2% on every file. Cubic agrees to within its own noise, which reaches 30%. Beside other traffic ours was slower on all three, but each harness drew that
 traffic once for all three files: four draws on the last file gave 417 to 567. At `7aac5ff` small stages sometimes took half a second, more often under the other harness. That commit had the machine
-nearly full in the burst. The gap was gone at `2df6238`, and we did not find which change closed it. Four hosts at 5 Gbps do not fit in 8 cores, and varied threefold under both. The cases at 25 Gbps were not compared.
+nearly full in the burst. The gap was gone at `2df6238`, and we did not find which change closed it. Four hosts at 5 Gbps do not fit in 8 cores, and varied threefold under both.
+
+### At 25 Gbps
+
+On `fast`, the other harness gave a median gain of 1.83 on its seeds 501 to 503, and ours 1.48 on our 511 to 513. We suspected the generator, the TCP host and the
+client in turn, and it was none of them. Both ran the same files on 32 Zen 3 cores, at `60e2447`. Means are in ms, the other harness's first.
+
+| File | Cubic | Tagflow | Time stolen from Tagflow's run | Ideal |
+|---|---|---|---|---|
+| Its 503 | 102 / 102 | 55.5 / 56.3 | 0.6% / 1.2% | 28.2 / 28.3 |
+| Our 511 | 55.9 / 56.5 | 37.2 / 41.3 | 0.2% / 2.4% | 25.9 / 26.0 |
+| Its 501 | 92.7 / 85.6 | 80.5 / 48.0 | **12%** / 2.6% | 24.7 / 24.9 |
+| Our 512 | 53.4 / 51.8 | 36.2 / 49.8 | 0.4% / **7.2%** | 23.5 / 23.6 |
+
+Cubic agrees on every file, and Tagflow wherever the hypervisor left both runs alone. Its time follows the stolen time, under either harness.
+
+The gap was the draw. Ideal Sincronia gains 1.88, 1.61 and 1.88 over ideal fair sharing on the first three seeds, and 1.50, 1.56 and 2.05 on ours. Over 30 seeds
+the two generators offer the same: medians of 1.85 and 1.82, within 1.5 to 2.4. So the median of three seeds says as much of the seeds as of the system, and
+a gain must be read beside the ideal's own.
 
 ## Single packets
 
@@ -88,6 +106,10 @@ Cubic's mean on eight hosts at 1 Gbps, from one run of each:
 The first two made Tagflow look 16 and 45 times better than TCP. The port's queue showed thousands of packets put back, and round trips were 300 ms with reordering.
 Most likely the receiving ring of 256 packets fills while the same core is still sending, and what is put back escapes the queue's limit. A ratio far above
 the ideal's own gain is the sign of such a fault, which is one more reason to print it.
+
+At 25 Gbps that sign is back. On `fast --one-by-one`, cubic took 65 ms where ideal fair sharing takes 16 (`--scale 0.4`), and at MTU 1500 it took 3,209 where that takes 8
+(`--scale 0.2`). Tagflow took 23 and 103. The machine was a fifth busy under cubic, so the limit is most likely the one thread that cuts or joins a link's two million
+packets a second, which a card does in hardware. Those runs show that every byte arrives, and their ratios say nothing of TCP.
 
 ## The fluid model
 
