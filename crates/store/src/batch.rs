@@ -15,7 +15,7 @@ use crate::digest::{self, Partial};
 use crate::disk::BLOCK;
 use crate::era::Era;
 use crate::frame::HEADER_BYTES;
-use crate::index::STRIDE;
+use crate::index::{STEP_ITEMS, STRIDE};
 use crate::volume::VolumeId;
 
 /// Room for the count that leads an encoded table.
@@ -144,8 +144,11 @@ impl Batch {
         HEADER_BYTES + self.data_bytes + TABLE_LEAD_BYTES + self.pieces.len() * Entry::BYTES
     }
 
-    /// Flow bytes that another piece could bring.
+    /// Flow bytes that another piece could bring. A write's pieces are indexed in one step.
     fn room(&self) -> usize {
+        if self.pieces.len() >= STEP_ITEMS {
+            return 0;
+        }
         (self.shape.most_bytes).saturating_sub(self.bytes() + Entry::BYTES)
     }
 

@@ -10,6 +10,7 @@ use crate::batch::{Batch, Shape};
 use crate::buffer::BUFFER_BYTES;
 use crate::changes::Changes;
 use crate::crew::Crew;
+use crate::index::STEP_ITEMS;
 use crate::journal::{Journal, Renewal};
 use crate::ledger::Ledger;
 use crate::load::{Cargo, Load, Taken};
@@ -333,15 +334,17 @@ impl Queue {
         let (rank, small) = (first.rank, first.is_small());
         let load_bytes = self.seats[volume].pace.load_bytes();
         let mut room = load_bytes.saturating_sub(first.bytes());
-        let mut batches = vec![first];
+        let (mut pieces, mut batches) = (first.pieces.len(), vec![first]);
         let fits = |b: &Batch, room| !b.is_open() && b.rank <= rank && b.bytes() <= room;
-        while let Some(next) = self.backlog.take(|b| !small && fits(b, room) && is_due(b)) {
-            room -= next.bytes();
+        while pieces < STEP_ITEMS
+            && let Some(next) = self.backlog.take(|b| !small && fits(b, room) && is_due(b))
+        {
+            (room, pieces) = (room - next.bytes(), pieces + next.pieces.len());
             batches.push(next);
         }
 
         let first_piece = self.next_piece;
-        self.next_piece += batches.iter().map(|b| b.pieces.len() as u64).sum::<u64>();
+        self.next_piece += pieces as u64;
         self.flights.push(Flight {
             first_piece,
             load: None,

@@ -195,3 +195,14 @@ fn records_do_not_wait_for_a_large_snapshot_and_outlast_a_crash_before_or_after_
         assert_eq!(found.damage, [""; 0]);
     }
 }
+
+#[test]
+fn a_backlog_of_tiny_flows_is_written_and_indexed_in_small_steps() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    disk.hold_syncs(Some("segment"));
+    (0..20_000).for_each(|index| host.append(Flow::new(1, index, 1), 0..1));
+    disk.hold_syncs(None);
+    host.wait_for_pieces();
+    assert!(host.store.stats().syncs >= 20);
+}
