@@ -147,6 +147,15 @@ impl Raised {
     }
 }
 
+/// For a thread that moves bytes: with `lowered`, does the work at an ordinary priority.
+pub fn lowered_if<T>(lowered: bool, work: impl FnOnce() -> T) -> T {
+    let switch = |priority| lowered && schedule(priority, false).is_ok();
+    switch(None);
+    let result = work();
+    switch(Some(DATA));
+    result
+}
+
 pub(crate) fn cpu_time() -> Nanos {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as Nanos * SECOND + time.tv_nsec as Nanos

@@ -18,7 +18,7 @@ use super::disk_health::DiskHealth;
 use super::hub::{Hub, Outside, State};
 use super::limits::Limits;
 use super::lines::Lines;
-use super::node::Node;
+use super::node::{Berth, Node};
 use super::receiver::Receiver;
 use super::rereads::Rereads;
 use super::rota::{Rota, Timing};
@@ -183,11 +183,15 @@ impl Driver {
         let rota = Rota::new(workers, self.timing);
         let burst = self.transport.time_of(self.transport.burst_bytes.into());
         let (lines, realtime) = (Lines::new(lanes.max(2), burst), self.realtime);
-        let hub = Arc::new_cyclic(|hub| {
-            let waiters =
-                Waiters::new(hub.clone(), lines, realtime, sockets.clone(), roots.clone());
-            Hub::new(outside.clone(), recovered.store, waiters, state, rota)
-        });
+        let hub = Arc::new(Hub::new(outside.clone(), recovered.store, state, rota));
+        let waiters = Waiters::new(
+            Arc::downgrade(&hub),
+            lines,
+            realtime,
+            sockets.clone(),
+            roots.clone(),
+        );
+        let (waiters, berth) = (Arc::new(waiters), Arc::new(Berth::default()));
         let rereads = Rereads::new(hub.store.reader(), outside.mailer.clone());
         let mut node = Box::new(Node {
             environment: self.environment.clone(),
@@ -198,6 +202,7 @@ impl Driver {
             ration: realtime.then(|| Ration::new(CONTROL_RATION.0, CONTROL_RATION.1)),
             plane: recovered.plane,
             sources: Sources::new(recovered.opener),
+            waiters: waiters.clone(),
             rereads,
             calls: Default::default(),
             trimmer: Default::default(),
@@ -210,11 +215,13 @@ impl Driver {
         node.perform(&hub);
         let mut state = hub.lock();
         hub.poll_store(clock::now(), &mut state);
-        state.node = Some(node);
+        berth.put(&mut state, node);
         drop(state);
-        hub.waiters.start()?;
+        waiters.start()?;
         let start = |number| {
             let worker = Worker {
+                berth: berth.clone(),
+                waiters: waiters.clone(),
                 hub: hub.clone(),
                 number,
                 realtime,

@@ -1,4 +1,4 @@
-//! What the workers share: the transport, and the control plane while none of them has it.
+//! What the workers share: the transport, and what it leaves for the control plane.
 //!
 //! The latch is held only to tell the transport something, or to ask it. Reading, sealing, system
 //! calls, copies and all of control's work happen outside it.
@@ -7,6 +7,7 @@ pub mod intake;
 
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, MutexGuard, OnceLock};
 use std::thread::Thread;
 
@@ -16,11 +17,9 @@ use tagflow_protocol::transport::Transport;
 use tagflow_protocol::{HostId, Nanos};
 use tagflow_store::{Event, Fill, Store};
 
-use super::node::Node;
+use super::errand::Errand;
 use super::rota::{Outlook, Rota};
 use super::stalls::Stalls;
-use super::waiters::Waiters;
-use super::worker::Errand;
 use super::{Mail, Mailer, clock};
 use crate::latch::Latch;
 use crate::net::{Job, Route, Shipped, Shipper, Sockets};
@@ -49,7 +48,8 @@ pub struct Hub {
     /// The opened sources, by the protocol's tokens.
     pub sources: Latch<FxHashMap<u64, Arc<Opened>>>,
     pub store: Store,
-    pub waiters: Waiters,
+    /// Until this time workers take no bursts: those would only queue for the waiters.
+    pub full_until: AtomicU64,
     pub workers: OnceLock<Vec<Thread>>,
     pub outside: Outside,
 }
@@ -66,8 +66,8 @@ pub struct Outside {
 
 pub struct State {
     pub transport: Transport,
-    /// `None` while a worker runs it.
-    pub node: Option<Box<Node>>,
+    /// No worker runs the control plane.
+    pub node_is_free: bool,
     pub posted: Vec<Post>,
     /// When the control plane next has something to do of its own accord.
     pub node_due: Nanos,
@@ -80,7 +80,7 @@ impl State {
     pub fn new(transport: Transport) -> Self {
         Self {
             transport,
-            node: None,
+            node_is_free: false,
             posted: Vec::new(),
             node_due: 0,
             stopped: false,
@@ -92,7 +92,7 @@ impl State {
     /// When a worker should run the control plane, unless one is.
     pub fn control_due(&self) -> Option<Nanos> {
         let has_news = !self.posted.is_empty() || self.transport.has_events();
-        (self.node.as_ref()).map(|_| if has_news { 0 } else { self.node_due })
+        (self.node_is_free).then_some(if has_news { 0 } else { self.node_due })
     }
 
     fn post(&mut self, post: Post) {
@@ -108,20 +108,14 @@ impl State {
 }
 
 impl Hub {
-    pub fn new(
-        outside: Outside,
-        store: Store,
-        waiters: Waiters,
-        state: State,
-        rota: Rota<Errand>,
-    ) -> Self {
+    pub fn new(outside: Outside, store: Store, state: State, rota: Rota<Errand>) -> Self {
         Self {
             most_unsent: state.transport.most_unsent().into(),
             state: Latch::new(state),
             rota: Latch::new(rota),
             sources: Latch::default(),
             store,
-            waiters,
+            full_until: 0.into(),
             workers: OnceLock::new(),
             outside,
         }
@@ -142,14 +136,21 @@ impl Hub {
         self.release_with(now, state, |_| ());
     }
 
-    /// The same for a thread that may be no worker, and so has to get one for all but the timers.
-    /// Returns when the next of those is due.
-    pub fn release_aside(&self, now: Nanos, state: MutexGuard<State>) -> Option<Nanos> {
+    /// The same for a thread that may be no worker, and so has to get one. If it `keeps_timer`, it
+    /// is told when to look again.
+    pub fn release_aside(
+        &self,
+        now: Nanos,
+        state: MutexGuard<State>,
+        keeps_timer: bool,
+    ) -> Option<Nanos> {
         let (mut timer, mut unattended) = (None, false);
         self.release_with(now, state, |rota| {
-            (timer, unattended) = (rota.outlook.timer, rota.is_unattended(now, false));
+            timer = rota.outlook.timer.filter(|_| keeps_timer);
+            unattended = rota.is_unattended(now, !keeps_timer);
         });
-        if unattended {
+        // A timer that could not fire waits for messages to be read, which is for a worker.
+        if timer.take_if(|at| *at <= now).is_some() || unattended {
             self.outside.mailer.bell.ring();
         }
         timer
@@ -170,7 +171,7 @@ impl Hub {
             }
         }
         let outlook = Outlook {
-            burst: (state.transport.next_burst()).map(|at| at.max(self.waiters.full_until())),
+            burst: (state.transport.next_burst()).map(|at| at.max(self.full_until.load(Relaxed))),
             timer: state.transport.next_deadline(),
             control: state.control_due(),
             has_much_left: state.transport.has_much_left(),
@@ -315,11 +316,7 @@ impl Hub {
                 let (host, bytes) = (self.outside.host, shipper.last_read());
                 let ends = (&self.store, &mut state.transport);
                 let fill = intake::take_data(ends, now, host, job.burst.header, bytes);
-                if self.release_aside(now, state).is_some()
-                    && self.rota.lock().is_unattended(now, true)
-                {
-                    self.outside.mailer.bell.ring();
-                }
+                self.release_aside(now, state, false);
                 drop(fill);
             }
             Shipped::Failed(error) => self.outside.mailer.send(Mail::Unreadable {

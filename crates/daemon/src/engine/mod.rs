@@ -13,6 +13,7 @@
 mod bell;
 mod disk_health;
 mod driver;
+mod errand;
 mod hub;
 mod letters;
 mod limits;

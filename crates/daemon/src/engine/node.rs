@@ -21,7 +21,9 @@ use super::limits::Limits;
 use super::rereads::Rereads;
 use super::sources::Sources;
 use super::tuning::Trimmer;
+use super::waiters::Waiters;
 use super::{Environment, Mail};
+use crate::latch::Latch;
 use crate::priority::{self, Ration};
 use crate::seal::Peers;
 use crate::source::Wanted;
@@ -41,12 +43,30 @@ pub struct Node {
     pub ration: Option<Ration>,
     pub plane: Plane,
     pub sources: Sources,
+    pub waiters: Arc<Waiters>,
     pub rereads: Rereads,
     pub calls: FxHashMap<RequestId, oneshot::Sender<Response>>,
     pub trimmer: Trimmer,
     pub posted: Vec<Post>,
     /// The sizes of datagrams that the uplink has yet to be charged for.
     pub unpaid: Vec<usize>,
+}
+
+/// Where the node lies while no worker runs it.
+#[derive(Default)]
+pub struct Berth(Latch<Option<Box<Node>>>);
+
+impl Berth {
+    /// Call it only when control is due.
+    pub fn take(&self, state: &mut State) -> Box<Node> {
+        state.node_is_free = false;
+        self.0.lock().take().expect("it was free")
+    }
+
+    pub fn put(&self, state: &mut State, node: Box<Node>) {
+        state.node_is_free = true;
+        *self.0.lock() = Some(node);
+    }
 }
 
 impl Node {
@@ -59,17 +79,12 @@ impl Node {
     }
 
     /// Does one pass of control work, and puts itself back.
-    pub fn run(mut self: Box<Self>, hub: &Hub) {
+    pub fn run(mut self: Box<Self>, hub: &Hub, berth: &Berth) {
         let (began, posted) = (clock::now(), std::mem::take(&mut self.posted));
         let ration = self.ration.clone();
         let lowered = ration.as_ref().is_some_and(|ration| ration.is_spent(began));
-        if lowered {
-            let _ = priority::schedule(None, false);
-        }
-        let stops = self.take_news(hub, posted);
-        if lowered {
-            let _ = priority::schedule(Some(priority::DATA), false);
-        } else if let Some(ration) = ration {
+        let stops = priority::lowered_if(lowered, || self.take_news(hub, posted));
+        if let Some(ration) = ration.filter(|_| !lowered) {
             let now = clock::now();
             ration.spend(now, now - began);
         }
@@ -83,7 +98,7 @@ impl Node {
             self.peers.next_deadline(),
             self.disk.deadline(),
             self.trimmer.pass(now),
-            hub.waiters.look(now, hub),
+            self.waiters.look(now, hub),
         ];
         let (mut state, now) = (hub.lock(), clock::now());
         (self.unpaid.drain(..)).for_each(|bytes| state.transport.charge(now, bytes));
@@ -91,7 +106,7 @@ impl Node {
             .into_iter()
             .flatten()
             .fold(state.node_due, Nanos::min);
-        state.node = Some(self);
+        berth.put(&mut state, self);
         state.stopped = stops;
         hub.release(now, state);
         if stops {

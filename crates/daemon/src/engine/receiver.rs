@@ -52,13 +52,9 @@ impl Receiver {
         let hub = &*self.hub;
         let (mut state, now) = (hub.lock(), clock::now());
         let (fills, _) = hub.take_news(now, &mut state, &mut self.reader.batch);
-        let timer = hub.release_aside(now, state);
+        let timer = hub.release_aside(now, state, true);
         drop(fills);
-        // A timer that could not fire waits for messages to be read, which is for a worker.
-        if timer.is_some_and(|at| at <= now) {
-            hub.outside.mailer.bell.ring();
-        }
-        timer.filter(|&at| at > now)
+        timer
     }
 
     fn sleep(&mut self, received_at: &mut Option<Nanos>, timer: &mut Option<Nanos>) {

@@ -4,7 +4,6 @@
 //! `journal/source-queues.md` has the measurements behind its numbers.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::thread::{self, Thread};
@@ -36,7 +35,6 @@ struct Desk {
 
 struct Shared {
     desk: Latch<Desk>,
-    full_until: AtomicU64,
     hub: Weak<Hub>,
     realtime: bool,
 }
@@ -62,11 +60,9 @@ impl Waiters {
             busy: 0,
             closed: false,
         });
-        let full_until = AtomicU64::new(0);
         Self {
             shared: Arc::new(Shared {
                 desk,
-                full_until,
                 hub,
                 realtime,
             }),
@@ -83,11 +79,6 @@ impl Waiters {
         self.shared.desk.lock().threads += 1;
         let spawned = builder.spawn(move || shared.serve(shipper)).map(drop);
         spawned.inspect_err(|_| self.shared.desk.lock().threads -= 1)
-    }
-
-    /// Until this time workers take no bursts: those would only queue here.
-    pub fn full_until(&self) -> Nanos {
-        self.shared.full_until.load(Relaxed)
     }
 
     pub fn push(&self, hub: &Hub, job: Job) {
@@ -138,7 +129,7 @@ impl Shared {
     /// work.
     fn publish(&self, hub: &Hub, desk: &mut Desk) -> bool {
         let (now, until) = (clock::now(), desk.lines.full_until());
-        let before = self.full_until.swap(until, Relaxed);
+        let before = hub.full_until.swap(until, Relaxed);
         let ordered = !desk.lines.orders.is_empty();
         if ordered {
             let mut state = hub.lock();
@@ -189,13 +180,8 @@ impl Shared {
                 continue;
             };
             let lowered = self.realtime && task.obstacle == Obstacle::Shreds;
-            if lowered {
-                let _ = priority::schedule(None, false);
-            }
-            let shipped = shipper.ship(&job, &Progress::default());
-            if lowered {
-                let _ = priority::schedule(Some(priority::DATA), false);
-            }
+            let shipped =
+                priority::lowered_if(lowered, || shipper.ship(&job, &Progress::default()));
             if let Some(hub) = self.hub.upgrade() {
                 hub.settle(&job, shipped, &shipper);
             }

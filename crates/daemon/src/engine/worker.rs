@@ -7,13 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tagflow_protocol::io::Burst;
 use tagflow_protocol::{MICROSECOND, Nanos, SECOND};
 
 use super::clock;
+use super::errand::Errand;
 use super::hub::{Hub, State};
+use super::node::Berth;
 use super::rota::Sleep;
-use crate::net::{Job, Progress, Reader, Shipper};
+use super::waiters::Waiters;
+use crate::net::{Job, Reader, Shipper};
 
 /// A turn that moves this much is a sign of bulk data.
 const BULK_BYTES: usize = 96 << 10;
@@ -27,6 +29,8 @@ pub const QUIET: Nanos = 2 * SECOND;
 const KEEP_OPEN: Nanos = SECOND / 10;
 
 pub struct Worker {
+    pub berth: Arc<Berth>,
+    pub waiters: Arc<Waiters>,
     pub hub: Arc<Hub>,
     pub number: usize,
     pub realtime: bool,
@@ -36,24 +40,6 @@ pub struct Worker {
     /// When it will close its source, and give up its buffers.
     pub close_at: Option<Nanos>,
     pub shrink_at: Option<Nanos>,
-}
-
-/// A burst with its stripe, and how far it has got.
-#[derive(Clone)]
-pub struct Errand {
-    burst: Burst,
-    stripe: u8,
-    progress: Arc<Progress>,
-}
-
-impl Errand {
-    fn new(burst: Burst, stripe: u8) -> Self {
-        Self {
-            burst,
-            stripe,
-            progress: Arc::default(),
-        }
-    }
 }
 
 impl Worker {
@@ -119,7 +105,7 @@ impl Worker {
             state.node_due = 0;
         }
         let is_due = state.control_due().is_some_and(|due| due <= now);
-        let mut node = state.node.take_if(|_| is_due);
+        let mut node = is_due.then(|| self.berth.take(&mut state));
         let errands = match &mut node {
             Some(node) => {
                 node.collect(now, &mut state);
@@ -139,7 +125,7 @@ impl Worker {
 
         let worked = any_news || node.is_some() || !errands.is_empty();
         if let Some(node) = node {
-            node.run(hub);
+            node.run(hub, &self.berth);
         }
         if any_received || !errands.is_empty() {
             self.shrink_at = Some(now + QUIET);
@@ -158,7 +144,7 @@ impl Worker {
         if !self.hub.settle(&job, shipped, &self.shipper)
             && let Some(burst) = errand.progress.take_over(job.burst)
         {
-            self.hub.waiters.push(&self.hub, Job { burst, ..job });
+            self.waiters.push(&self.hub, Job { burst, ..job });
             let mut state = self.hub.lock();
             state.node_due = 0;
             self.hub.release(clock::now(), state);
@@ -204,7 +190,7 @@ fn take_errands(now: Nanos, hub: &Hub, state: &mut State) -> Vec<Errand> {
     }
     let (mut errands, mut taken) = (Vec::new(), 0);
     while taken < TAKE_BYTES
-        && hub.waiters.full_until() <= now
+        && hub.full_until.load(Relaxed) <= now
         && let Some(burst) = state.transport.poll_burst(now)
     {
         taken += burst.length;
