@@ -10,6 +10,8 @@ use std::time::{Duration, Instant};
 
 /// A holder that takes longer than this has lost its core, perhaps to the waiter.
 const SPIN: Duration = Duration::from_micros(50);
+/// Naps double up to this. On busy cores each wake-up preempts a thread, perhaps the holder.
+const LONGEST_NAP: Duration = Duration::from_micros(400);
 const PAUSES_PER_TRY: usize = 8;
 const NAPS_ASIDE: usize = 4;
 
@@ -54,9 +56,9 @@ impl<T> Latch<T> {
         let began = Instant::now();
         self.waiters.fetch_add(1, Relaxed);
         loop {
-            match began.elapsed() < SPIN {
-                true => (0..PAUSES_PER_TRY).for_each(|_| std::hint::spin_loop()),
-                false => std::thread::sleep(SPIN),
+            match began.elapsed() {
+                waited if waited < SPIN => (0..PAUSES_PER_TRY).for_each(|_| std::hint::spin_loop()),
+                waited => std::thread::sleep(waited.min(LONGEST_NAP)),
             }
             if let Some(guard) = self.try_lock() {
                 self.waiters.fetch_sub(1, Relaxed);

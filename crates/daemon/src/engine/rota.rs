@@ -38,7 +38,8 @@ pub struct Timing {
     /// Under bulk data, a resting worker is called while fewer than this wait for their turns.
     pub lined_up: usize,
     /// The most that take turns under bulk data. More would take the cores of the threads that they
-    /// wait for. The rest replace those that have lost theirs.
+    /// wait for. One more joins while the link is about to run dry, and the rest replace those that
+    /// have lost their cores.
     pub most_active: usize,
     /// Whether a standby is kept while there is little to move.
     pub always_covered: bool,
@@ -151,15 +152,24 @@ impl<T> Rota<T> {
         })
     }
 
-    /// Whether enough take turns, apart from those that seem to have lost their cores.
-    fn is_fully_staffed(&self, now: Nanos) -> bool {
+    /// How many take turns, apart from those that seem to have lost their cores.
+    fn active(&self, now: Nanos) -> usize {
         let Timing { patience, .. } = self.timing;
         let is_active = |duty: &&Duty| match **duty {
             Duty::Working { since } => now < since + 3 * patience,
             Duty::Asleep(Sleep::Nap(until)) => now < until + patience,
             Duty::Asleep(Sleep::Watch(_) | Sleep::Rest) => false,
         };
-        self.duties.iter().filter(is_active).count() >= self.timing.most_active
+        self.duties.iter().filter(is_active).count()
+    }
+
+    /// Whether another should take turns under bulk data.
+    fn is_short_staffed(&self, now: Nanos) -> bool {
+        let (timing, waiting) = (self.timing, self.alarms(now).count());
+        let is_late = |due: Nanos| due.saturating_add(2 * timing.tick) <= now;
+        let falls_behind = waiting == 0 && self.outlook.burst.is_some_and(is_late);
+        waiting < timing.lined_up
+            && self.active(now) < timing.most_active + usize::from(falls_behind)
     }
 
     /// How many watch, and will wake by `due` at the latest.
@@ -171,7 +181,7 @@ impl<T> Rota<T> {
     /// A resting worker that the caller must wake, if too few would look in its place.
     pub fn call(&mut self, now: Nanos) -> Option<usize> {
         let lacking = match self.is_polling(now) {
-            true => self.alarms(now).count() < self.timing.lined_up && !self.is_fully_staffed(now),
+            true => self.is_short_staffed(now),
             false => {
                 self.wants_standby()
                     && self.alarms(now).next().is_none()
@@ -195,7 +205,7 @@ impl<T> Rota<T> {
         let is_recent = |since: Nanos| now < since + patience;
         let about_to_look = (self.duties.iter())
             .any(|duty| matches!(*duty, Duty::Working { since } if is_recent(since)));
-        let sleep = if self.is_polling(now) && self.is_fully_staffed(now) {
+        let sleep = if self.is_polling(now) && self.active(now) >= self.timing.most_active {
             Sleep::Rest
         } else if self.is_polling(now) {
             Sleep::Nap(self.alarms(now).fold(now, Nanos::max) + tick)
@@ -285,6 +295,20 @@ mod tests {
             (1..3).for_each(|worker| rota.begin_turn(worker, now, None));
             assert_eq!(rota.call(now), called);
         }
+    }
+
+    #[test]
+    fn one_more_worker_joins_only_while_the_link_is_about_to_run_dry() {
+        let (mut rota, _) = quiet(false);
+        rota.note_bulk(2_000);
+        (0..3).for_each(|worker| rota.begin_turn(worker, 2_000, None));
+        rota.outlook.burst = Some(2_000);
+        assert_eq!(rota.call(2_000 + TICK), None);
+        let now = 2_000 + 2 * TICK;
+        assert_eq!(rota.call(now), Some(3));
+        rota.begin_turn(3, now, None);
+        assert_eq!(rota.call(now), None);
+        assert_eq!(rota.sleep(0, now, true), Sleep::Rest);
     }
 
     #[test]

@@ -20,6 +20,8 @@ const GRANTS_PER_BUFFER: usize = 3;
 const TICKS: (Nanos, Nanos) = (80 * MICROSECOND, 160 * MICROSECOND);
 /// An ordinary turn is shorter than this.
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
+/// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
+const ORDINARY_PATIENCE: Nanos = 1_000 * MICROSECOND;
 
 #[derive(Clone, Copy)]
 pub struct Sizing {
@@ -60,13 +62,13 @@ impl Sizing {
 
     pub fn timing(&self, link: &Link, config: &transport::Config) -> Timing {
         let burst = config.time_of(config.burst_bytes.into());
-        let (lined_up, most_active) = match self.realtime {
-            true => (2, self.lanes.max(2)),
-            false => (self.workers, self.workers),
+        let (lined_up, most_active, patience) = match self.realtime {
+            true => (2, self.lanes.max(2), LEAST_PATIENCE),
+            false => (self.workers, self.workers, ORDINARY_PATIENCE),
         };
         Timing {
             tick: burst.clamp(TICKS.0, TICKS.1),
-            patience: burst.max(LEAST_PATIENCE),
+            patience: burst.max(patience),
             lined_up,
             most_active,
             always_covered: link.gbps > ONE_THREAD_GBPS,
