@@ -2,7 +2,7 @@
 
 use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
-    Caller, Code, Error, Request, RequestId, Response, Status, Verdict,
+    Caller, Code, Error, Holdup, Request, RequestId, Response, Status, Verdict,
 };
 use tagflow_protocol::{FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
 
@@ -14,6 +14,8 @@ use crate::world::{Input, World};
 const LONGEST_RETRY_PAUSE: Nanos = 200 * MILLISECOND;
 /// How long a call may wait in a healed cluster while its coflow makes no progress.
 const LONGEST_WAIT: Nanos = 10 * SECOND;
+/// A flow may wait 10 s for room from when it is offered, and after a restart that takes some seconds.
+const LONGEST_WAIT_FOR_ROOM: Nanos = 13 * SECOND;
 
 pub struct Pending {
     job: usize,
@@ -271,6 +273,7 @@ impl Chaos<'_> {
         self.recorder.admitted(now, coflow, host, status.ticket);
         job.admitted = true;
         job.renewed = job.renewed.max(call.made);
+        job.lacks_room = (status.holdups.iter()).any(|holdup| holdup.1 == Holdup::NoRoom);
         let part = match call.ask {
             Ask::Submit if job.whole => job.batches.first_mut(),
             Ask::Add(part) => job.batches.get_mut(part),
@@ -456,10 +459,14 @@ impl Chaos<'_> {
     pub(super) fn record_long_wait(&mut self, now: Nanos) -> bool {
         let calm = self.healed.max(self.operator.calm_since());
         let since = |call: &Pending| call.made.max(self.jobs[call.job].advanced).max(calm);
+        let limit = |call: &Pending| match self.jobs[call.job].lacks_room {
+            true => LONGEST_WAIT_FOR_ROOM,
+            false => LONGEST_WAIT,
+        };
         let Some(call) = self
             .calls
             .values()
-            .find(|call| now > since(call) + LONGEST_WAIT)
+            .find(|call| now > since(call) + limit(call))
         else {
             return false;
         };

@@ -88,6 +88,8 @@ pub struct Job<'a> {
     pub other_files: BTreeMap<(HostId, usize), File>,
     /// For each entry, the first version on its present sender.
     pub oldest_versions: Vec<u32>,
+    /// Its latest status said that a receiver waits for room.
+    pub lacks_room: bool,
     pub reroutes: bool,
     pub attempt: Option<Attempt>,
     pub phase: Phase,
@@ -160,6 +162,7 @@ impl<'a> Job<'a> {
             files: vec![File::default(); entries],
             other_files: BTreeMap::new(),
             oldest_versions: vec![0; entries],
+            lacks_room: false,
             reroutes: false,
             attempt: None,
             phase: Phase::Unborn,
