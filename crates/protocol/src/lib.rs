@@ -9,6 +9,7 @@
 extern crate self as tagflow_protocol;
 
 pub mod control;
+mod delay;
 mod host;
 mod ids;
 pub mod io;

@@ -194,6 +194,7 @@ impl Control {
                 }
             }
             link::Event::Unknown(from) => self.cx.note_unknown(from, false),
+            link::Event::Heard(peer) => net.try_again(peer),
             link::Event::Reset(peer) => {
                 self.keeper.greet_again(&mut self.cx, peer);
                 self.keeper

@@ -39,6 +39,9 @@ impl Plane {
 
     /// Takes in what the last exchange brought.
     pub fn handle_notices(&mut self, now: Nanos) {
+        for peer in self.port.take_silent() {
+            self.control(now, |control, _| control.cx.listen_for(peer));
+        }
         while let Some(notice) = self.port.poll() {
             self.control(now, |control, net| control.handle_notice(net, notice));
         }

@@ -18,6 +18,10 @@ use crate::{FlowId, HostId, Nanos, Ticket};
 /// Reports held back by `Config::progress_delay`; more are dropped.
 const MOST_DELAYED: usize = 1 << 16;
 
+/// A link counts as slow from this many times its configured time. Its figure then follows changes by the
+/// square root of that, since each one ranks every coflow again: `journal/gray-links.md`.
+const SLOW: f64 = 3.0;
+
 /// The length and digest of each flow that is whole here.
 pub(super) type SavedFlows = SmallMap<FlowId, (u64, Option<crate::Digest>)>;
 
@@ -48,6 +52,8 @@ pub(super) fn unlist(flows: &mut SmallMap<FlowId, Handle>, flow: FlowId) {
 pub(super) struct Coflows {
     host: HostId,
     config: Config,
+    /// What ranks take the uplink's and the downlink's configured rates to be, over their real ones.
+    slowness: [f64; 2],
     pub all: Slab<Coflow>,
     slots: FxHashMap<Ticket, Slot>,
     pub uplink: Queue,
@@ -59,6 +65,7 @@ impl Coflows {
     pub fn new(host: HostId, config: Config) -> Self {
         Self {
             host,
+            slowness: [1.0; 2],
             all: Slab::new(),
             slots: FxHashMap::default(),
             uplink: Queue::new(&config),
@@ -68,9 +75,24 @@ impl Coflows {
         }
     }
 
-    /// Sets the rate of this host's link, as the ranks of coflows that are opened from now on count it.
-    pub fn set_rate(&mut self, bytes_per_s: u64) {
-        self.config.link_bytes_per_s = bytes_per_s;
+    /// Makes this host's bytes count for more in every rank, while a link is far below its configured
+    /// rate. Coflows that began earlier would otherwise pass all later ones.
+    pub fn set_slowness(&mut self, measured: [f64; 2]) {
+        let before = self.slowness;
+        for (counted, measured) in self.slowness.iter_mut().zip(measured) {
+            let ratio = (measured / *counted).max(*counted / measured);
+            if measured >= SLOW && ratio >= SLOW.sqrt() {
+                *counted = measured;
+            } else if measured < SLOW.sqrt() {
+                *counted = 1.0;
+            }
+        }
+        if self.slowness != before {
+            let slowness = self.slowness;
+            for slot in Vec::from_iter(self.all.iter().map(|(slot, _)| slot)) {
+                self.update(slot, |progress| progress.set_slowed(slowness));
+            }
+        }
     }
 
     pub fn slot(&self, ticket: Ticket) -> Option<Slot> {
@@ -82,7 +104,8 @@ impl Coflows {
     }
 
     pub fn open(&mut self, now: Nanos, profile: Profile) {
-        let progress = Progress::new(&profile, &self.config);
+        let mut progress = Progress::new(&profile, &self.config);
+        progress.set_slowed(self.slowness);
         let rank = rank::rank(self.config.policy, &progress);
         let slot = self.all.insert(Coflow {
             progress,

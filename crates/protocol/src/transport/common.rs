@@ -6,7 +6,6 @@ use super::coflows::Coflows;
 use super::config::Config;
 use super::paths::Paths;
 use super::rack::Rack;
-use super::silence::Silence;
 use super::types::{Counters, Event};
 use super::wire::Outbox;
 use crate::{HostId, Nanos};
@@ -15,7 +14,6 @@ pub(super) struct Common {
     pub host: HostId,
     pub config: Config,
     pub coflows: Coflows,
-    pub silence: Silence,
     pub paths: Paths,
     pub rack: Rack,
     /// See [`Transport::set_read_up_to`](super::Transport::set_read_up_to).
@@ -23,4 +21,10 @@ pub(super) struct Common {
     pub outbox: Outbox,
     pub events: VecDeque<Event>,
     pub counters: Counters,
+}
+
+impl Common {
+    pub fn rank_by_real_rates(&mut self) {
+        self.coflows.set_slowness(self.paths.slowness());
+    }
 }

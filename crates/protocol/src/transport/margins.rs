@@ -20,8 +20,6 @@ pub(super) struct Margins {
     pub timeout: u64,
     /// How far a sender may run ahead of its link, to cover a late timer: a burst, within these.
     pub send_lead: (Nanos, Nanos),
-    /// The bytes that a loss limit regrows by in each round trip.
-    pub growth_bytes: u64,
 }
 
 impl Margins {
@@ -34,9 +32,6 @@ impl Margins {
         hold: 5,
         timeout: 16,
         send_lead: (300 * MICROSECOND, 500 * MICROSECOND),
-        // All of a host's flows then push about as hard as a few TCP connections, which is less
-        // than they did as TCP.
-        growth_bytes: 48_000,
     };
 
     /// Where a quantum outlasts a late thread, and is so small that its messages come near 1% of
@@ -49,8 +44,6 @@ impl Margins {
         hold: 12,
         timeout: 24,
         send_lead: (100 * MICROSECOND, 100 * MICROSECOND),
-        // The fast figure is a quarter of the whole window here, and would undo each cut at once.
-        growth_bytes: 9_000,
     };
 
     /// The same where coflows share a link. Their order then changes with each grant, so an early

@@ -38,10 +38,15 @@ impl Bounds {
             ],
             slowest: Level::default(),
         };
-        if slowness > 1.0 {
-            bounds.stretch(Level::of((slowness * SLOWNESS_UNIT).ceil() as u64));
-        }
+        bounds.allow_for(slowness);
         bounds
+    }
+
+    /// A byte of this host counts as so many.
+    pub fn allow_for(&mut self, slowness: f64) {
+        if slowness > 1.0 {
+            self.stretch(Level::of((slowness * SLOWNESS_UNIT).ceil() as u64));
+        }
     }
 
     /// No host has more than this left.

@@ -8,13 +8,10 @@ mod bars;
 mod coflows;
 mod common;
 mod config;
-mod drain;
 mod early;
 mod hand;
 mod handles;
 mod level;
-mod limit;
-mod loss;
 mod margins;
 mod marks;
 mod mesh;
@@ -30,8 +27,6 @@ mod rank;
 mod receiver;
 mod reserve;
 mod sender;
-mod shape;
-mod silence;
 mod stint;
 #[cfg(test)]
 mod tests;
@@ -48,26 +43,23 @@ use rustc_hash::FxHashSet;
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
 pub use level::Level;
 pub use marks::{Line, Span};
+pub use paths::Shape;
 pub use pieces::*;
 pub use port::{Notice, Port, Question};
 pub use ranges::Ranges;
-pub use shape::Shape;
 pub use types::*;
 pub use wire::{DataHeader, ENVELOPE_BYTES, News};
 
 use self::bars::Bars;
 use self::coflows::Coflows;
 use self::common::Common;
-use self::drain::Drain;
 use self::early::EarlyOffers;
 use self::handles::Handles;
-use self::loss::RecentLoss;
-use self::paths::Paths;
+use self::paths::{Paths, Step};
 use self::progress::Side;
 use self::rack::Rack;
 use self::receiver::Receiver;
 use self::sender::Sender;
-use self::silence::Silence;
 use self::wire::{Frame, Outbox};
 use crate::{Checksums, FlowKey, HostId, Nanos, Ticket};
 
@@ -77,14 +69,14 @@ pub struct Transport {
     common: Common,
     sender: Sender,
     receiver: Receiver,
-    drain: Drain,
     early: EarlyOffers,
     bars: Bars,
     /// Coflows whose totals may have changed since the [`Port`] last took them.
     touched: FxHashSet<Ticket>,
-    loss: RecentLoss,
     /// Coflows that the [`Port`] has told only part of its news. Their offers wait, like early ones.
     unready: FxHashSet<Ticket>,
+    /// Peers that answer no ping, until the [`Port`] takes them.
+    silent: Vec<HostId>,
 }
 
 impl Transport {
@@ -93,17 +85,15 @@ impl Transport {
         Self {
             sender: Sender::new(&config, Handles::new(&mut rng)),
             receiver: Receiver::new(&config, Handles::new(&mut rng)),
-            drain: Drain::default(),
             early: EarlyOffers::default(),
             bars: Bars::default(),
             touched: FxHashSet::default(),
-            loss: RecentLoss::default(),
             unready: FxHashSet::default(),
+            silent: Vec::new(),
             common: Common {
                 host,
                 coflows: Coflows::new(host, config.clone()),
-                silence: Silence::new(&config),
-                paths: Paths::default(),
+                paths: Paths::new(host, &config),
                 rack: Rack::new(&config, Vec::new()),
                 read_up_to: Nanos::MAX,
                 outbox: Outbox::new(
@@ -121,6 +111,8 @@ impl Transport {
     /// its stored flows and give it its stakes first. A repeat changes nothing.
     pub fn open(&mut self, now: Nanos, profile: Profile) {
         if self.common.coflows.slot(profile.ticket).is_none() {
+            self.common.paths.sweep(now);
+            self.common.rank_by_real_rates();
             self.common.coflows.open(now, profile);
             self.early.admit(profile.ticket);
         }
@@ -263,13 +255,18 @@ impl Transport {
 
     /// Whether credit is being withheld because the disk is behind.
     pub fn disk_bound(&self) -> bool {
-        self.receiver.window.is_disk_bound()
+        self.receiver.window.is_disk_bound(&self.common.paths)
     }
 
-    /// Whether much is being lost, or loss has cut the credit to under half of the window.
+    /// Whether loss has cut the credit to well under the window.
     pub fn loss_bound(&self) -> bool {
-        self.receiver.window.is_loss_bound(&self.common.paths)
-            || self.loss.is_much(&self.common.counters)
+        self.common.paths.is_loss_bound()
+    }
+
+    /// The bytes a second that the uplink and the downlink are seen to take, up to the configured rate.
+    pub fn real_rates(&self) -> [u64; 2] {
+        let rate = self.common.config.link_bytes_per_s as f64;
+        (self.common.paths.slowness()).map(|slowness| (rate / slowness) as u64)
     }
 
     /// The best-ranked `limit` coflows that have flows to send, in order.
@@ -326,13 +323,13 @@ impl Transport {
 
     /// The most that the driver should have waiting in its own machine for the uplink.
     pub fn most_unsent(&self) -> u64 {
-        self.drain.most_unsent(&self.common.config)
+        self.common.paths.most_unsent()
     }
 
     /// More than [`Transport::most_unsent`] is waiting, so the uplink is slower than it should be.
     /// Credit then waits here instead, in rank order. Say so before each poll for as long as it lasts.
     pub fn hold_uplink(&mut self, now: Nanos) {
-        self.drain.hold(now, &self.common.config);
+        self.common.paths.hold_uplink(now);
         self.sender.hold(now, &self.common.config);
     }
 
@@ -340,7 +337,7 @@ impl Transport {
     pub fn set_quantum(&mut self, bytes: u32) {
         self.common.config.quantum_bytes = bytes;
         self.common.config.burst_bytes = bytes;
-        self.receiver.window.resize(&self.common.config);
+        self.common.paths.resize(&self.common.config);
     }
 
     /// Charges the uplink for a control datagram of this unsealed size.
@@ -394,7 +391,9 @@ impl Transport {
                 epoch,
                 report,
             } => sending.handle_queued(now, common, from, sender, epoch, report),
-            Frame::Later { sender, epoch } => sending.handle_later(now, from, sender, epoch),
+            Frame::Later { sender, epoch } => {
+                sending.handle_later(now, common, from, sender, epoch)
+            }
             Frame::Return(back) => receiving.handle_return(now, common, from, back),
             Frame::Saved {
                 sender,
@@ -410,15 +409,10 @@ impl Transport {
             }
             Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
-                let Some(silent) = common.silence.clear(from) else {
+                let Some(silent) = common.paths.reopen(now, from) else {
                     return;
                 };
-                // Without this, a round trip longer than the timeouts would never be measured.
-                if silent.pings > 1 {
-                    sending.timeout.back_off();
-                    receiving.timeout.back_off();
-                }
-                if let Some((issue, bytes)) = silent.lapsed.filter(|_| silent.pings <= 2) {
+                if let Some((issue, bytes)) = silent.lapsed {
                     receiving.lost(now, common, from, issue, bytes);
                 }
                 silent
@@ -444,8 +438,6 @@ impl Transport {
         if let Some(rung) = header.news.and_then(|news| news.probe) {
             self.common.outbox.push(from, Frame::Heard { rung });
         }
-        self.loss
-            .advance(&self.common.counters, self.common.config.quantum());
         self.receiver
             .handle_data(now, &mut self.common, from, header, length)
     }
@@ -482,29 +474,38 @@ impl Transport {
         } = self;
         sender.handle_timeout(now, common);
         receiver.handle_timeout(now, common);
-        // A side that has no flows gets no samples, so its timeout only ever backs off.
-        let timeout = sender.timeout().min(receiver.timeout.get());
-        while let Some((peer, silent)) = common.silence.poll_ping(now, timeout) {
-            silent.outgoing.retain(|&handle| sender.has(handle));
-            silent.incoming.retain(|&handle| receiver.has(handle));
-            if silent.pings > 1 && silent.outgoing.is_empty() && silent.incoming.is_empty() {
-                common.silence.clear(peer);
-            } else {
-                common.outbox.push(peer, Frame::Ping);
+        let has_flows = |outgoing: &mut Vec<_>, incoming: &mut Vec<_>| {
+            outgoing.retain(|&handle| sender.has(handle));
+            incoming.retain(|&handle| receiver.has(handle));
+            !outgoing.is_empty() || !incoming.is_empty()
+        };
+        while let Some((peer, step)) = common.paths.poll_silence(now, has_flows) {
+            match step {
+                Step::Ping => common.outbox.push(peer, Frame::Ping),
+                Step::Ask | Step::Remind => self.silent.push(peer),
             }
         }
+    }
+
+    /// Takes the peers that have stopped answering. Their flows sleep until [`Transport::try_again`].
+    fn take_silent(&mut self) -> Vec<HostId> {
+        std::mem::take(&mut self.silent)
+    }
+
+    /// The control plane has heard from a silent peer.
+    fn try_again(&mut self, now: Nanos, peer: HostId) {
+        self.common.paths.try_again(now, peer);
     }
 
     /// Waits at least this long for any answer. Otherwise, once overload delays answers past the
     /// longest timeout, every offer and grant brings pings and a repeat, which keep it going.
     pub fn set_strained_timeout(&mut self, timeout: Nanos) {
-        self.sender.timeout.strained = timeout;
-        self.receiver.timeout.strained = timeout;
+        self.common.paths.strained = timeout;
     }
 
     /// Whether the peer has left an offer or a grant unanswered, and every ping since.
     pub fn suspects(&self, peer: HostId) -> bool {
-        self.common.silence.has(peer)
+        self.common.paths.is_silent(peer)
     }
 
     /// Whether the [`Port`]'s totals are behind, which can wait until control has other work.
@@ -514,7 +515,7 @@ impl Transport {
 
     /// Whether the [`Port`] has events to take.
     pub fn has_events(&self) -> bool {
-        !self.common.events.is_empty()
+        !self.common.events.is_empty() || !self.silent.is_empty()
     }
 
     /// The peer whose path takes only the costliest shape of burst, unless all take the best.
@@ -553,15 +554,7 @@ impl Transport {
     /// Flow bytes to send now. The later it is called, the fresher the order that it goes by.
     pub fn poll_burst(&mut self, now: Nanos) -> Option<Burst> {
         let burst = self.sender.poll_burst(now, &mut self.common)?;
-        let Common {
-            host,
-            config,
-            coflows,
-            ..
-        } = &mut self.common;
-        if burst.to != *host && self.drain.send(config, burst.length) {
-            coflows.set_rate(self.drain.rate(config));
-        }
+        self.common.rank_by_real_rates();
         Some(burst)
     }
 
@@ -572,17 +565,15 @@ impl Transport {
 
     /// When to call [`Transport::handle_timeout`].
     pub fn next_deadline(&self) -> Option<Nanos> {
-        let Common {
-            coflows, silence, ..
-        } = &self.common;
+        let Common { coflows, paths, .. } = &self.common;
         let others = [
-            self.receiver.deadline(),
+            self.receiver.deadline(paths.timeout()),
             coflows
                 .downlink
                 .turn_deadline()
-                .filter(|_| self.receiver.window.has_room_for_turn()),
+                .filter(|_| self.receiver.window.has_room_for_turn(paths)),
             coflows.uplink.turn_deadline(),
-            silence.deadline(),
+            paths.deadline(),
             self.common.rack.deadline(),
         ];
         self.sender

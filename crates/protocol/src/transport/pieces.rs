@@ -1,6 +1,6 @@
 //! Flow bytes, as the transport and its driver name them to each other.
 
-use super::shape::Shape;
+use super::paths::Shape;
 use super::wire::DataHeader;
 use crate::{Checksums, Digest, FlowKey, FlowMeta, HostId, Stamp};
 

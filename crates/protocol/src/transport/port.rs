@@ -34,6 +34,7 @@ enum Command {
     Close(Ticket),
     StrainedTimeout(Nanos),
     Rack(Vec<HostId>),
+    TryAgain(HostId),
 }
 
 /// What a command can make old news.
@@ -55,7 +56,7 @@ impl Command {
             | Self::Bar(key, _)
             | Self::Forget(key)
             | Self::Keep(key, _) => Some(key.ticket),
-            Self::StrainedTimeout(_) | Self::Rack(_) => None,
+            Self::StrainedTimeout(_) | Self::Rack(_) | Self::TryAgain(_) => None,
         }
     }
 
@@ -136,6 +137,7 @@ pub struct Port {
     reopens: bool,
     questions: Vec<(Ticket, Question)>,
     notices: VecDeque<Notice>,
+    silent: Vec<HostId>,
     /// Only for coflows that have any.
     totals: FxHashMap<Ticket, Totals>,
     /// Flows that are wholly saved, until their member takes them.
@@ -242,6 +244,16 @@ impl Port {
         self.command(Command::Rack(mates));
     }
 
+    /// Takes the peers that have stopped answering. Their flows sleep until [`Port::try_again`].
+    pub fn take_silent(&mut self) -> Vec<HostId> {
+        std::mem::take(&mut self.silent)
+    }
+
+    /// Says that a silent peer has been heard from.
+    pub fn try_again(&mut self, peer: HostId) {
+        self.command(Command::TryAgain(peer));
+    }
+
     /// Has a [`Notice::Answer`] follow.
     pub fn ask(&mut self, ticket: Ticket, question: Question) {
         self.questions.push((ticket, question));
@@ -305,7 +317,7 @@ impl Port {
 
     pub fn has_notices(&self) -> bool {
         let is_swollen = self.commands.capacity() + self.sends.capacity() > MOST_FREED;
-        !self.notices.is_empty() || !self.litter.is_empty() || is_swollen
+        !self.notices.is_empty() || !self.silent.is_empty() || !self.litter.is_empty() || is_swollen
     }
 
     /// Whether the commands drop flows that may come again. The discards that go with them must
@@ -343,6 +355,7 @@ impl Port {
     /// Returns whether all commands have gone, but for those about outgoing flows. While
     /// [`Port::has_requests`], call it again before [`Port::poll`].
     pub fn exchange(&mut self, now: Nanos, net: &mut Transport, mut steps: usize) -> bool {
+        self.silent.append(&mut net.take_silent());
         let events = std::iter::from_fn(|| net.poll_event());
         for event in events.take(steps.saturating_mul(EVENTS_PER_STEP)) {
             if is_current(&Notice::Event(event), &self.outdated) {
@@ -415,6 +428,7 @@ impl Port {
             }
             Command::StrainedTimeout(timeout) => net.set_strained_timeout(timeout),
             Command::Rack(mates) => net.set_rack(mates),
+            Command::TryAgain(peer) => net.try_again(now, peer),
         }
     }
 
@@ -447,7 +461,7 @@ impl Port {
         self.links.loss_bound = net.loss_bound();
         self.links.stalled = net.sender.stalled_sources().collect();
         self.links.unheard = net.common.paths.unheard(now).collect();
-        self.links.suspects = net.common.silence.peers().collect();
+        self.links.suspects = net.common.paths.suspects().collect();
         self.links.suspects.sort_unstable();
     }
 }

@@ -133,6 +133,10 @@ struct SideTotals {
 }
 
 impl SideTotals {
+    fn is_unfinished(&self) -> bool {
+        self.ended < self.flows
+    }
+
     fn left(&self) -> u64 {
         self.declared.saturating_sub(self.moved)
     }
@@ -142,8 +146,10 @@ impl SideTotals {
 pub(super) struct Progress {
     profile: Profile,
     tiers: bool,
-    /// What one byte on this host's link counts as.
-    pub slowness: f64,
+    /// What one byte on this host's link counts as at its configured rate, and by side how many times
+    /// slower the link really is.
+    slowness: f32,
+    slowed: [f32; 2],
     sides: [SideTotals; 2],
     /// Some of this host's flows have no declared size.
     blind: bool,
@@ -170,7 +176,8 @@ impl Progress {
         Self {
             profile,
             tiers,
-            slowness,
+            slowness: slowness as f32,
+            slowed: [1.0; 2],
             bounds,
             sides: Default::default(),
             blind: false,
@@ -212,8 +219,29 @@ impl Progress {
         &self.profile
     }
 
-    fn level_of(&self, own_bytes: u64) -> Level {
-        Level::of((own_bytes as f64 * self.slowness) as u64)
+    fn slowness_of(&self, side: Side) -> f64 {
+        f64::from(self.slowness * self.slowed[side as usize])
+    }
+
+    /// What one byte counts as on the slower of the links that it still uses here.
+    pub fn slowness(&self) -> f64 {
+        let is_used = |side: &Side| self.sides[*side as usize].is_unfinished();
+        let used = [Side::Sends, Side::Receives].into_iter().filter(is_used);
+        used.fold(self.slowness.into(), |most, side| {
+            self.slowness_of(side).max(most)
+        })
+    }
+
+    fn level_of(&self, side: Side, own_bytes: u64) -> Level {
+        Level::of((own_bytes as f64 * self.slowness_of(side)) as u64)
+    }
+
+    /// This host's uplink and downlink are so many times slower than configured.
+    pub fn set_slowed(&mut self, slowed: [f64; 2]) {
+        self.slowed = slowed.map(|factor| factor as f32);
+        if self.sides.iter().any(SideTotals::is_unfinished) {
+            self.project_declared();
+        }
     }
 
     /// Notes that one of this host's links has passed it over for too long.
@@ -234,7 +262,7 @@ impl Progress {
         };
         let [sent, received, slowest] = bounds.report();
         let (moved, whole) = (self.view.moved, self.view.projected);
-        let left = self.level_of(self.sides[side as usize].left());
+        let left = self.level_of(side, self.sides[side as usize].left());
         let [late, spare] = [overdue.into(), 0].map(Level);
         Report([moved, left, sent, received, slowest, whole, late, spare].map(|level| level.0))
     }
@@ -271,12 +299,21 @@ impl Progress {
     /// on a faster link. Where it is an estimate, any host may be the busiest.
     fn project_declared(&mut self) {
         let told = self.profile.size.map_or(0, |size| size.bottleneck());
-        let declared = self.sides[0].declared.max(self.sides[1].declared);
-        let bytes = match self.profile.senders > 0 && !self.blind {
-            true => declared,
-            false => declared.max(told),
-        };
-        let own = self.level_of(bytes);
+        let slowness = self.slowness();
+        if let Some(bounds) = &mut self.bounds {
+            bounds.allow_for(slowness);
+        }
+        let parts = [Side::Sends, Side::Receives].map(|side| {
+            let tally = &self.sides[side as usize];
+            let is_exact = self.profile.senders > 0 && !self.blind;
+            let bytes = tally.declared.max(if is_exact { 0 } else { told });
+            let slowness = match tally.is_unfinished() {
+                true => self.slowness_of(side),
+                false => self.slowness.into(),
+            };
+            (Level::of((bytes as f64 * slowness) as u64), bytes)
+        });
+        let (own, bytes) = parts[0].max(parts[1]);
         let corrects = own > Level::of(told) || (own < Level::of(told) && bytes >= told);
         if corrects || self.view.projected > Level::default() {
             self.view.projected = self.view.projected.max(own);
@@ -337,9 +374,12 @@ impl Progress {
             (true, None, _) => tally.moved,
         };
         let (moved, left) = (tally.moved, tally.left());
-        self.view.moved = self.view.moved.max(self.level_of(moved));
-        self.view.projected = self.view.projected.max(self.level_of(projected));
-        let (before, left) = (before.map(|left| self.level_of(left)), self.level_of(left));
+        self.view.moved = self.view.moved.max(self.level_of(side, moved));
+        self.view.projected = self.view.projected.max(self.level_of(side, projected));
+        let (before, left) = (
+            before.map(|left| self.level_of(side, left)),
+            self.level_of(side, left),
+        );
         if let Some(bounds) = self.bounds.as_mut().filter(|_| before != Some(left)) {
             bounds.hear(host, side, left);
         }
@@ -363,7 +403,7 @@ impl Progress {
             // A pilot that is still moving says nothing of how much is to come.
             None => (tally.landed > 0 && tally.landed == tally.pilots).then_some(projected),
         };
-        let moved = tally.moved as f64 * self.slowness;
+        let moved = tally.moved as f64 * self.slowness_of(Side::Receives);
         let by_bytes = whole.map_or(0.0, |whole| moved / whole.max(1) as f64);
         let by_flows = tally.ended as f64 / tally.flows as f64;
         (by_flows.max(by_bytes) * self.work as f64) as u64

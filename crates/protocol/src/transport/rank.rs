@@ -139,7 +139,7 @@ pub(super) fn rank(policy: Policy, progress: &Progress) -> Rank {
             rank.overdue = view.is_overdue(profile);
             if !rank.overdue {
                 let bottleneck = view.extent(profile).bytes().max(least) as f64;
-                rank.due = (OVERDUE_FACTOR * bottleneck / progress.slowness) as f32;
+                rank.due = (OVERDUE_FACTOR * bottleneck / progress.slowness()) as f32;
             }
         }
     }

@@ -135,6 +135,7 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             if let Packet::Data(_) = packet {
                 at += self.data_delay;
             }
+            let direct_at = at;
             if let Some(per_byte) = self.narrow.get(&from) {
                 let idle_at = self.narrows_idle_at.entry(from).or_default();
                 if *idle_at > at + per_byte * NARROW_QUEUE_BYTES {
@@ -145,8 +146,10 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             }
             if let Some(link) = &self.link {
                 let idle_at = self.downlinks_idle_at.entry(to).or_default();
-                at = at.max(*idle_at) + link.time_of(packet.bytes());
-                *idle_at = at;
+                // A packet that is still in a narrow path's queue holds up no other.
+                let time = link.time_of(packet.bytes());
+                *idle_at = direct_at.max(*idle_at) + time;
+                at = (at + time).max(*idle_at);
             }
             if let Some(per_packet) = self.starved.get(&to).filter(|_| from != to) {
                 let empty_at = self.sockets_empty_at.entry(to).or_default();

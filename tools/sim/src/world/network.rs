@@ -19,6 +19,8 @@ const LOOPBACK: Nanos = MICROSECOND;
 const QUEUE_CHUNKS: u64 = 32;
 /// A gray link's share of its rate.
 const GRAY: f64 = 0.1;
+/// There a message waits only for the rest of one batch of data.
+const FAIR_TURN_BYTES: u64 = 64 << 10;
 const DATA_HEADERS: u64 = (ENVELOPE_BYTES + DataHeader::BYTES) as u64;
 
 #[derive(Clone, Debug)]
@@ -241,6 +243,7 @@ impl World {
         if let Hop::Uplink(_) | Hop::Downlink(_) = hop {
             port.meter(wire, now, &packet.body, hop == Hop::Uplink(host));
         }
+        let is_fair = port.is_gray && hop == Hop::Uplink(host);
         let link = match (hop, &mut port.rack) {
             (Hop::RackUplink(_), Some(rack)) => &mut rack[0],
             (Hop::RackDownlink(_), Some(rack)) => &mut rack[1],
@@ -253,6 +256,7 @@ impl World {
             return;
         };
         let ahead = match packet.body {
+            Body::Datagram(_) if is_fair => (waiting % FAIR_TURN_BYTES) as f64,
             Body::Datagram(_) => waiting as f64 * wire.backlog_scale,
             Body::Data { .. } => waiting as f64,
         };

@@ -216,6 +216,13 @@ impl Context {
         }
     }
 
+    /// Has the link say when a peer that leaves flows unanswered is heard again.
+    pub fn listen_for(&mut self, host: HostId) {
+        if host != self.host {
+            self.link.listen_for(self.now, host);
+        }
+    }
+
     /// Another host has found this one silent.
     pub fn hear_rumour(&mut self, host: HostId) {
         self.link.hear_rumour(host);

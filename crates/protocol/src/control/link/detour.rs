@@ -105,6 +105,12 @@ impl Link {
         }
     }
 
+    pub(super) fn knock_if_detoured(&mut self, host: HostId) {
+        if (self.peers.get(&host)).is_some_and(|peer| peer.path.via.is_some()) {
+            self.detours.push(host, Hop::Knock, &[]);
+        }
+    }
+
     /// For how long nothing has come back on the direct path, which is the only one for flows.
     pub fn direct_silence(&self, host: HostId) -> Nanos {
         let cut = self.peers.get(&host).map_or(0, |peer| peer.path.cut_ticks);

@@ -1,5 +1,7 @@
 //! Whether a peer is alive: probes, silence, and forgetting a link that is idle or dead.
 //!
+//! This is the only failure detector: the transport hands it each peer that leaves flows unanswered.
+//!
 //! Liveness is per peer, however many coflows depend on it. Silence is counted in this host's own
 //! ticks, so a host that was paused does not wake to find everyone else dead. Under overload the
 //! ticks grow longer: see [`super::strain`]. A host that alone is short of CPU causes its peers no
@@ -147,6 +149,23 @@ impl Link {
     pub fn probe(&mut self, now: Nanos, host: HostId) {
         if self.peer(now, host).outbound.len() == 0 {
             self.send(now, host, PROBE);
+        }
+        // A link that is made again may begin with news of a gap, which then serves as the probe.
+        self.schedule(now, host);
+    }
+
+    /// Probes a peer that has left flows unanswered. An [`Event::Heard`] follows when a datagram comes
+    /// straight from it, unless the link is forgotten first.
+    pub fn listen_for(&mut self, now: Nanos, host: HostId) {
+        self.peer(now, host).awaited = true;
+        self.probe(now, host);
+        self.knock_if_detoured(host);
+    }
+
+    pub(super) fn on_direct(&mut self, from: HostId) {
+        let peer = self.peers.get_mut(&from);
+        if peer.is_some_and(|peer| std::mem::take(&mut peer.awaited)) {
+            self.events.push_back(Event::Heard(from));
         }
     }
 

@@ -55,6 +55,8 @@ pub enum Event {
     Reset(HostId),
     /// A tick has passed, and some peer is suspect.
     Silence,
+    /// Follows [`Link::listen_for`].
+    Heard(HostId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +102,8 @@ struct Peer {
     unexcused: u32,
     excused_until: Nanos,
     watchers: [u32; 3],
+    /// Flows wait to be told of its next datagram.
+    awaited: bool,
     /// Since it last acknowledged anything, it was silent to another host, or to an earlier link.
     rumoured: bool,
     /// The backlog was dropped, and nothing more is taken until the peer answers.
@@ -238,6 +242,7 @@ impl Link {
 
     /// Takes a datagram. Returns the sender's clock reading, unless it is malformed.
     pub fn receive(&mut self, now: Nanos, from: HostId, datagram: &[u8]) -> Option<u32> {
+        self.on_direct(from);
         match Hop::of(datagram) {
             Some((hop, rest)) => self.on_hop(now, from, hop, rest),
             None => self.take(now, from, datagram),

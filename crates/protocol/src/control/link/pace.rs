@@ -1,5 +1,6 @@
 //! How fast control datagrams leave, and how long they are waited for.
 
+use crate::delay::Delay;
 use crate::{MILLISECOND, Nanos, SECOND};
 
 /// What may leave at once before pacing starts.
@@ -20,8 +21,7 @@ pub struct Pace {
     drained_at: Nanos,
     /// When the repeats booked so far will have been paid for.
     repeats_paid_at: Nanos,
-    round_trip: Nanos,
-    deviation: Nanos,
+    delay: Delay,
 }
 
 impl Pace {
@@ -30,11 +30,9 @@ impl Pace {
             bytes_per_s: bytes_per_s.max(1),
             drained_at: 0,
             repeats_paid_at: 0,
-            round_trip: 0,
-            deviation: 0,
+            delay: Delay::new(0),
         };
-        pace.round_trip = pace.ack_delay();
-        pace.deviation = pace.round_trip;
+        pace.delay = Delay::new(pace.ack_delay());
         pace
     }
 
@@ -56,14 +54,12 @@ impl Pace {
     }
 
     pub fn timeout(&self) -> Nanos {
-        self.round_trip + 4 * self.deviation + 2 * self.ack_delay()
+        self.delay.longest() + 2 * self.ack_delay()
     }
 
     /// A sample may span a peer's pause, so one can raise the estimate only so far.
     pub fn sample(&mut self, round_trip: Nanos) {
-        let sample = round_trip.min(self.timeout());
-        self.deviation = (7 * self.deviation + self.round_trip.abs_diff(sample)) / 8;
-        self.round_trip = (15 * self.round_trip + sample) / 16;
+        self.delay.sample(round_trip.min(self.timeout()));
     }
 
     pub fn ready_at(&self) -> Nanos {

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use self::list::{List, Own};
 use super::config::Config;
-use super::window::Issue;
+use super::paths::Issue;
 use super::wire::{Grant, Handle};
 use crate::{HostId, MILLISECOND, Nanos};
 
@@ -62,7 +62,7 @@ pub(super) enum Cause {
 /// The credit that some data used.
 #[derive(Clone, Copy)]
 pub(super) struct Sighting {
-    pub issued_at: Nanos,
+    pub issue: Issue,
     /// How long the flow had been awaited, or 0 if the data was overtaken.
     pub quiet: Nanos,
 }
@@ -124,7 +124,7 @@ impl Outstanding {
         self.overtaken.edit(handle, |own| {
             own.cut(&bytes, |credit| {
                 sighting.get_or_insert(Sighting {
-                    issued_at: credit.issue.at,
+                    issue: credit.issue,
                     quiet: 0,
                 });
             })
@@ -132,7 +132,7 @@ impl Outstanding {
         self.awaited.edit(handle, |own| {
             if let Some((older, used)) = own.covering(&bytes) {
                 sighting = Some(Sighting {
-                    issued_at: used.issue.at,
+                    issue: used.issue,
                     quiet: now.saturating_sub(own.since(used)),
                 });
                 // The flow should have sent its older credit first, and the start of this one.

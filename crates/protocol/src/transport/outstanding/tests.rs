@@ -1,6 +1,6 @@
 use super::*;
 use crate::transport::config::Policy;
-use crate::transport::window::Window;
+use crate::transport::paths::Paths;
 
 const TIMEOUT: Nanos = 10 * MILLISECOND;
 
@@ -19,7 +19,7 @@ fn add(all: &mut Outstanding, now: Nanos, handle: Handle, range: Range<u64>, pat
         report: None,
     };
     let (config, sender) = (config(), handle as HostId % 2);
-    let issue = Window::new(&config).issue(now, 0);
+    let issue = Paths::new(0, &config).issue(now, 0, 0);
     all.add(&config, sender, &grant, issue, patience);
 }
 

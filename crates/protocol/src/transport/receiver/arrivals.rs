@@ -41,12 +41,9 @@ impl Receiver {
         if let Some(sighting) = sighting {
             if let Some(news) = news.filter(|_| new.start == offset) {
                 let waited = Nanos::from(news.waited) * News::TICK;
-                let took = now.saturating_sub(sighting.issued_at + waited);
-                self.window.round_trip.sample(now, took);
-                if 2 * sighting.quiet > self.timeout.get() {
-                    common.paths.kept_waiting(now, from, sighting.quiet);
-                }
-                self.timeout.sample(took.max(sighting.quiet));
+                let took = now.saturating_sub(sighting.issue.at + waited);
+                let times = [took, sighting.quiet];
+                common.paths.timed(now, from, sighting.issue, times);
             }
         } else {
             common.paths.came_late(from, length.into());
@@ -55,16 +52,15 @@ impl Receiver {
                 None => {}
                 Some(Cause::Overtaken) => self.outstanding.allow_more_reordering(),
                 Some(Cause::Silence) => {
-                    let allowed = self.timeout.get().max(common.paths.patience(from));
-                    common.paths.kept_waiting(now, from, allowed);
-                    self.timeout.back_off();
-                    common.silence.get(from).map(|silent| silent.lapsed.take());
+                    common.paths.back_off(now, from);
+                    common.paths.silent(from).map(|silent| silent.lapsed.take());
                 }
             }
         }
-        let awaited = self.window.store(now, new_bytes);
+        let awaited = self.window.store(now, &common.paths, new_bytes);
         if from != common.host {
-            self.window.arrived(now, &mut common.paths, from, new_bytes);
+            common.paths.arrived(now, from, new_bytes);
+            common.rank_by_real_rates();
         }
         common.counters.bytes_received += new_bytes;
         common.counters.bytes_duplicate += u64::from(length) - new_bytes;

@@ -7,11 +7,11 @@ use super::Receiver;
 
 use crate::transport::common::Common;
 use crate::transport::outstanding::Cause;
+use crate::transport::paths::Issue;
 use crate::transport::progress::Side;
 use crate::transport::queue::Pending;
 use crate::transport::reserve::{MOST_AT_ONCE, RESUME};
 use crate::transport::timing::catch_up;
-use crate::transport::window::Issue;
 use crate::transport::wire::{Frame, Grant, Handle, More, Return};
 use crate::{HostId, Nanos};
 
@@ -38,8 +38,11 @@ impl Receiver {
             }
             self.grant(now, since, common, handle, Some(most));
         }
-        while self.window.has_room_for_turn()
-            && let Some(handle) = common.coflows.downlink.poll_turn(now, self.timeout.get())
+        while self.window.has_room_for_turn(&common.paths)
+            && let Some(handle) = common
+                .coflows
+                .downlink
+                .poll_turn(now, common.paths.timeout())
         {
             self.grant(now, since, common, handle, None);
         }
@@ -65,19 +68,15 @@ impl Receiver {
     fn next_flow(&self, now: Nanos, common: &mut Common) -> (Option<Handle>, Option<Nanos>) {
         common.next_flow(now, Side::Receives, |common, handle| {
             let sender = self.flows[&handle].offerer();
-            let has_room = common.paths.limit_of(sender).is_none_or(|limit| {
-                let cost = self.outstanding.cost_of_sender(sender);
-                let narrow = self.window.narrow_grant(&common.config, Some(limit));
-                cost <= limit.saturating_sub(narrow.unwrap_or(common.config.quantum()))
-            });
-            has_room.then_some(sender)
+            let granted = || self.outstanding.cost_of_sender(sender);
+            common.paths.has_room(sender, granted).then_some(sender)
         })
     }
 
     /// How much credit the flow whose turn it is may have now, if any.
     fn room_for(&mut self, now: Nanos, common: &Common, handle: Handle) -> Option<u64> {
         let flow = &self.flows[&handle];
-        if self.window.is_disk_bound() {
+        if self.window.is_disk_bound(&common.paths) {
             return None;
         } else if flow.is_from(common.host) {
             return Some(common.config.burst_bytes.into());
@@ -90,8 +89,7 @@ impl Receiver {
         self.next_grant = Some(opens_at).filter(|&at| at > now);
         // A flow's last bytes go with those before them, which saves short flows a round trip.
         let usual = if left <= 2 * quantum { left } else { quantum };
-        let limit = common.paths.limit_of(flow.offerer());
-        let narrow = self.window.narrow_grant(&common.config, limit);
+        let narrow = common.paths.narrow_grant(&common.config, flow.offerer());
         (opens_at <= now).then_some(narrow.unwrap_or(usual))
     }
 
@@ -108,7 +106,7 @@ impl Receiver {
         let most = most.unwrap_or_else(|| common.config.turn_bytes().into());
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         let (to, sender) = flow.sender.expect("a waiting flow was offered");
-        if let Some(silent) = common.silence.get(to) {
+        if let Some(silent) = common.paths.silent(to) {
             let (downlink, offset) = (&common.coflows.downlink, flow.claimed.prefix());
             let key = downlink.key(&flow.place, offset, flow.meta.length, Pending::default());
             let is_scout = self.reserve.set_aside((to, flow.place.slot), key.2, handle);
@@ -142,12 +140,13 @@ impl Receiver {
         let downlink = &mut common.coflows.downlink;
         downlink.charge(&mut flow.place, length.into());
         common.pass(now, Side::Receives, flow.place.slot, to, length.into());
-        let issue = self.window.issue(now, length.into());
+        let issue = common.paths.issue(now, self.window.granted, length.into());
         let patience = common.paths.patience(to);
         (self.outstanding).add(&common.config, to, &grant, issue, patience);
         self.settle(now, common, handle);
         if to != common.host {
-            self.window.book(since, common.config.cost_of(length));
+            self.window
+                .book(since, &common.paths, common.config.cost_of(length));
         }
     }
 
@@ -165,28 +164,28 @@ impl Receiver {
             let end = back.offset.saturating_add(back.length.into());
             let voided = self.outstanding.void(back.receiver, back.offset..end);
             let bytes = voided.into_iter().map(|range| flow.unclaim(range)).sum();
-            self.window.refund(bytes);
+            self.window.refund(&common.paths, bytes);
             common.pass(now, Side::Receives, flow.place.slot, from, -(bytes as i64));
             self.settle(now, common, back.receiver);
         }
     }
 
     pub fn handle_marked(&mut self, now: Nanos, common: &mut Common, from: HostId, bytes: u64) {
-        let granted_at = now.saturating_sub(self.window.round_trip.get());
-        let issue = self.window.issue(granted_at, 0);
+        let issue = common.paths.issue_of_marked(now, self.window.granted);
         self.lost(now, common, from, issue, bytes.div_ceil(MARKS_PER_LOSS));
     }
 
     /// Tells every limit on the way that bytes were lost or marked.
     pub fn lost(&self, now: Nanos, common: &mut Common, from: HostId, issue: Issue, bytes: u64) {
-        let loss = self.window.loss(now, issue, bytes, self.timeout.get());
-        common.paths.lost(now, from, loss, self.window.bounds());
+        common
+            .paths
+            .lost(now, from, issue, bytes, self.window.granted);
         common.lose(now, Side::Receives, from, bytes as i64);
     }
 
     /// Lets overdue credit lapse, so that a dead or paused sender holds none of the window.
     pub fn handle_timeout(&mut self, now: Nanos, common: &mut Common) {
-        let (timeout, read) = (self.timeout.get(), now.min(common.read_up_to));
+        let (timeout, read) = (common.paths.timeout(), now.min(common.read_up_to));
         for _ in 0..MOST_AT_ONCE {
             let Some((credit, cause)) = self.outstanding.poll_overdue(read, timeout) else {
                 break;
@@ -204,7 +203,7 @@ impl Receiver {
                 Cause::Silence => {
                     flow.lapsed = true;
                     common.counters.grants_lapsed += 1;
-                    common.silence.suspect(now, credit.sender).lapsed = Some((credit.issue, bytes));
+                    common.paths.suspect(now, credit.sender).lapsed = Some((credit.issue, bytes));
                 }
             }
             self.settle(now, common, credit.handle);

@@ -19,7 +19,6 @@ use super::queue::{Place, Slot};
 use super::ranges::Ranges;
 use super::reserve::Reserve;
 use super::stint::Returning;
-use super::timing::Timeout;
 use super::types::Event;
 use super::window::Window;
 use super::wire::{Demand, Frame, Handle, Report};
@@ -80,7 +79,6 @@ pub(super) struct Receiver {
     /// Flows that were held, and now have room.
     allowed: Returning,
     pub window: Window,
-    pub timeout: Timeout,
     pub last_served: Slot,
 }
 
@@ -97,7 +95,6 @@ impl Receiver {
             reserve: Reserve::default(),
             allowed: Returning::default(),
             window: Window::new(config),
-            timeout: Timeout::new(config),
             last_served: 0,
         }
     }
@@ -316,8 +313,8 @@ impl Receiver {
         }
     }
 
-    pub fn deadline(&self) -> Option<Nanos> {
-        let overdue = self.outstanding.deadline(self.timeout.get());
+    pub fn deadline(&self, timeout: Nanos) -> Option<Nanos> {
+        let overdue = self.outstanding.deadline(timeout);
         let all = [
             overdue,
             self.next_grant,

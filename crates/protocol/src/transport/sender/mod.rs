@@ -24,11 +24,12 @@ use super::common::Common;
 use super::config::{Config, PATIENCE, Policy};
 use super::hand::Hand;
 use super::handles::Handles;
+use super::paths::Paths;
 use super::progress::Side;
 use super::queue::{Key, Pending, Place, Slot};
 use super::reserve::{RESUME, Reserve};
 use super::stint::{Returning, Stint};
-use super::timing::{Pacer, RoundTrip, Timeout};
+use super::timing::Pacer;
 use super::types::{Event, Outgoing};
 use super::wire::{Demand, Frame, Grant, Handle, Offer, Reoffer, Report};
 use crate::small_map::SmallMap;
@@ -36,9 +37,6 @@ use crate::{FlowId, HostId, Nanos, SECOND};
 
 /// Offers that may await an answer at once.
 const MOST_UNANSWERED: usize = 64;
-
-/// The span in which the least round trip of an offer is taken. Offers are few.
-const SAMPLING_QUANTA: u64 = 1000;
 
 /// The pause before a refused offer is made again doubles so many times.
 const MOST_DOUBLINGS: u8 = 8;
@@ -135,9 +133,6 @@ pub(super) struct Sender {
     /// Flows whose source can be read again, or that have come forward in their line.
     returning: Returning,
     offering: Stint,
-    pub timeout: Timeout,
-    /// From an offer to another host's answer.
-    round_trip: RoundTrip,
     recent: Recent,
     pacer: Pacer,
     /// Something has changed that may call for another offer.
@@ -162,8 +157,6 @@ impl Sender {
             standing: BTreeSet::new(),
             returning: Returning::default(),
             offering: Stint::default(),
-            timeout: Timeout::new(config),
-            round_trip: RoundTrip::new(config.time_of(SAMPLING_QUANTA * config.quantum())),
             recent: Recent::default(),
             pacer: Pacer::new(config),
             stirred: false,
@@ -298,7 +291,7 @@ impl Sender {
         let flow = self.flows.get_mut(&handle).expect("a waiting flow exists");
         common.coflows.uplink.remove(&mut flow.place);
         let party = (flow.spec.to, flow.place.slot);
-        if let Some(silent) = common.silence.get(flow.spec.to) {
+        if let Some(silent) = common.paths.silent(flow.spec.to) {
             let is_scout = self.reserve.set_aside(party, key.2, handle);
             return silent.outgoing.extend(is_scout.then_some(handle));
         }
@@ -324,7 +317,7 @@ impl Sender {
         self.unanswered.push(Unanswered {
             key,
             handle,
-            due: now + self.timeout.get(),
+            due: now + common.paths.timeout_of(flow.spec.to),
             hope: left.min(common.config.quantum()) * 3 / 4,
         });
     }
@@ -333,7 +326,7 @@ impl Sender {
     /// the round trip's, or on a long path together they would be granted the link many times over.
     fn opening_quanta(&self, common: &Common, slot: Slot) -> u8 {
         let flows = common.coflows.all[slot].outgoing.len().max(1) as u64;
-        let share = common.config.bytes_in(self.round_trip.get()) / flows;
+        let share = common.config.bytes_in(common.paths.round_trip()) / flows;
         let quanta = 1 + share / common.config.quantum();
         u8::try_from(quanta).unwrap_or(u8::MAX)
     }
@@ -352,7 +345,7 @@ impl Sender {
 
     /// Offers the best parked flows, until there is enough work in sight that outranks the rest.
     pub fn make_offers(&mut self, now: Nanos, common: &mut Common) {
-        while let Some(handle) = common.coflows.uplink.poll_turn(now, self.timeout.get()) {
+        while let Some(handle) = common.coflows.uplink.poll_turn(now, common.paths.timeout()) {
             self.offer(now, common, (u64::MAX, 0, 0), handle, true);
             self.stirred = true;
         }
@@ -381,7 +374,7 @@ impl Sender {
             let in_sight = self.hand.ahead_of(&common.config, key, handle) + hoped;
             // The answer to an offer takes a round trip. Flows that are longer than that fill it
             // with their own later credit, so offering more would only bring credit to hand back.
-            let round_trip = common.config.bytes_in(self.round_trip.get());
+            let round_trip = common.config.bytes_in(common.paths.round_trip());
             let unfilled = round_trip.saturating_sub(flow.spec.meta.length - flow.sent);
             if in_sight >= common.config.quanta(common.config.margins().offer_below) + unfilled {
                 return;
@@ -408,6 +401,7 @@ impl Sender {
     fn answered(
         &mut self,
         now: Nanos,
+        paths: &mut Paths,
         from: HostId,
         handle: Handle,
         epoch: u16,
@@ -420,11 +414,7 @@ impl Sender {
         if let Some(offered_at) = flow.offered_at.take_if(|_| flow.demand.epoch == epoch) {
             self.unanswered.retain(|offer| offer.handle != handle);
             self.stirred = true;
-            let took = now.saturating_sub(offered_at);
-            self.timeout.sample(took.min(2 * self.timeout.get()));
-            if !flow.local {
-                self.round_trip.sample(now, took);
-            }
+            paths.answered(now, from, now.saturating_sub(offered_at));
         }
         Some(flow)
     }
@@ -438,7 +428,7 @@ impl Sender {
         epoch: u16,
         report: Option<Report>,
     ) {
-        if let Some(flow) = self.answered(now, from, handle, epoch) {
+        if let Some(flow) = self.answered(now, &mut common.paths, from, handle, epoch) {
             flow.refusals = 0;
             if flow.turn {
                 // The receiver now watches the coflow for starvation.
@@ -452,9 +442,16 @@ impl Sender {
         }
     }
 
-    pub fn handle_later(&mut self, now: Nanos, from: HostId, handle: Handle, epoch: u16) {
-        let timeout = self.timeout.get();
-        let Some(flow) = self.answered(now, from, handle, epoch) else {
+    pub fn handle_later(
+        &mut self,
+        now: Nanos,
+        common: &mut Common,
+        from: HostId,
+        handle: Handle,
+        epoch: u16,
+    ) {
+        let timeout = common.paths.timeout();
+        let Some(flow) = self.answered(now, &mut common.paths, from, handle, epoch) else {
             return;
         };
         if flow.demand.epoch == epoch && flow.demand.quanta > 0 {
@@ -515,7 +512,7 @@ impl Sender {
             flow.demand.quanta = 0;
             self.stirred = true;
             common
-                .silence
+                .paths
                 .suspect(now, flow.spec.to)
                 .outgoing
                 .push(handle);
@@ -566,10 +563,6 @@ impl Sender {
 
     pub fn stalled_sources(&self) -> impl Iterator<Item = u64> {
         self.stalled.keys().copied()
-    }
-
-    pub fn timeout(&self) -> Nanos {
-        self.timeout.get()
     }
 
     pub fn deadlines(&self) -> [Option<Nanos>; 5] {

@@ -5,10 +5,10 @@ use super::recent::Sent;
 use super::{Flow, Sender};
 use crate::transport::common::Common;
 use crate::transport::config::{Config, Policy};
+use crate::transport::paths::Shape;
 use crate::transport::pieces::Burst;
 use crate::transport::progress::Side;
 use crate::transport::queue::{Key, Pending};
-use crate::transport::shape::Shape;
 use crate::transport::timing::catch_up;
 use crate::transport::types::Outgoing;
 use crate::transport::wire::{DataHeader, Demand, ENVELOPE_BYTES, Grant, More, News};
@@ -43,7 +43,7 @@ impl Sender {
         from: HostId,
         mut grant: Grant,
     ) {
-        let flow = self.answered(now, from, grant.sender, grant.epoch);
+        let flow = self.answered(now, &mut common.paths, from, grant.sender, grant.epoch);
         let Some(flow) = flow.filter(|flow| grant.end() <= flow.spec.meta.length) else {
             let demand = Demand {
                 epoch: grant.epoch,
@@ -132,10 +132,9 @@ impl Sender {
             let mut burst = self.spend(now, common, grant);
             let demand = self.settle(now, common, grant);
             let flow = self.flows.get_mut(&grant.sender).expect("it has credit");
-            let (sent, timeout) = ((burst.length, repeat), self.timeout.get());
+            let sent = (burst.length, repeat);
             let probe;
-            (burst.shape, probe) =
-                (common.paths).shape_for(now, &common.config, burst.to, sent, timeout);
+            (burst.shape, probe) = (common.paths).send(now, &common.config, burst.to, sent);
             burst.header.news = Some(News {
                 demand,
                 waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),
@@ -218,7 +217,7 @@ impl Sender {
         let key = uplink.key(&flow.place, flow.sent, length, Pending::default());
         let config = &common.config;
         let ahead = self.hand.ahead_of(config, key, spent.sender);
-        self.recent.advance(now, config, self.round_trip.get());
+        self.recent.advance(now, config, common.paths.round_trip());
         let offers = self.unanswered.iter().filter(|offer| offer.key.0 <= key.0);
         let expected = self.recent.expected(config, key.0, offers.count());
         let soon = ahead.saturating_add_signed(expected);

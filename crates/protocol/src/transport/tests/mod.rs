@@ -27,6 +27,8 @@ struct Net {
     hosts: Vec<Transport>,
     network: Network<(HostId, Packet)>,
     dead: Vec<HostId>,
+    /// Hosts, and the peers that they have found silent.
+    awaited: BTreeSet<(HostId, HostId)>,
     /// Each new flow is a batch of its own.
     batch_per_flow: bool,
     /// The source of new flows.
@@ -58,6 +60,7 @@ impl Net {
             config,
             network,
             dead: Vec::new(),
+            awaited: BTreeSet::new(),
             batch_per_flow: false,
             token: 0,
             basis: Basis::default(),
@@ -167,6 +170,14 @@ impl Net {
     fn poll(&mut self, from: HostId) {
         let host = usize::from(from);
         self.hosts[host].handle_timeout(self.now);
+        // In place of the control plane, which hears at once from any peer that lives.
+        let silent = self.hosts[host].take_silent();
+        self.awaited
+            .extend(silent.into_iter().map(|peer| (from, peer)));
+        let is_heard = |&(by, peer): &(_, _)| by == from && !self.dead.contains(&peer);
+        for (_, peer) in self.awaited.extract_if(.., is_heard) {
+            self.hosts[host].try_again(self.now, peer);
+        }
         while let Some((to, packet)) = self.hosts[host].poll_packet(self.now) {
             self.network.send(self.now, from, to, packet);
         }

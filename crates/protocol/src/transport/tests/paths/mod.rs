@@ -155,7 +155,7 @@ fn a_late_answer_wakes_few_flows_of_a_long_backlog_and_loses_none() {
         net.run_until(net.now + 20 * MILLISECOND);
         net.dead = vec![1];
         net.run_until(net.now + 30 * MILLISECOND);
-        let silent = net.hosts[0].common.silence.get(1).unwrap();
+        let silent = net.hosts[0].common.paths.silent(1).unwrap();
         assert!(silent.outgoing.len() < 100, "{}", silent.outgoing.len());
         net.dead.clear();
     }

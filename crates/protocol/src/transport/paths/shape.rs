@@ -5,8 +5,8 @@
 //! Padding would cost a full datagram for each peer, so the data is the probe: a burst can ask to be
 //! acknowledged. A path that loses nothing costs nothing. See `journal/dead-paths.md`.
 
-use super::config::Config;
-use super::wire::{DataHeader, ENVELOPE_BYTES};
+use crate::transport::config::Config;
+use crate::transport::wire::{DataHeader, ENVELOPE_BYTES};
 use crate::{MILLISECOND, Nanos, SECOND};
 
 /// The sizes to fall back on: those of MTUs of 9000 (IPv6), 1500 (IPv4, IPv6), a tunnel's 1400,
@@ -44,7 +44,7 @@ impl Shape {
         })
     }
 
-    pub(super) fn at(config: &Config, rung: u8) -> Self {
+    pub(in crate::transport) fn at(config: &Config, rung: u8) -> Self {
         let shape = Self::ladder(config).nth(rung.into());
         shape.expect("rungs come from the ladder")
     }

@@ -1,0 +1,58 @@
+//! What follows from a link's configured rate.
+
+use super::GRANTS;
+use crate::transport::config::Config;
+use crate::{MILLISECOND, Nanos};
+
+/// The most that a limit regrows by in a round trip. All of a host's flows then push about as hard as a
+/// few TCP connections. On a slow link it is under a quantum, or it would undo each cut at once:
+/// `journal/fast-links.md`, `journal/loss-limits.md`.
+const GROWTH_BYTES: u64 = 48_000;
+/// A thread may be descheduled for this long.
+const LEAST_TIMEOUT: Nanos = 10 * MILLISECOND;
+
+pub(in crate::transport) struct Sizes {
+    pub quantum: u64,
+    /// On a short path.
+    pub window: u64,
+    /// The least credit with which a sound link can do: enough for later data to reveal a loss.
+    pub least: u64,
+    /// The same, in the smallest grants that are worth a message.
+    pub narrowest: u64,
+    pub growth: u64,
+    /// How far grants may run ahead of the link.
+    pub grant_lead: Nanos,
+    /// An answer may stand in two queues, and wait at a busy sender.
+    pub least_timeout: Nanos,
+    nanos_per_byte: f64,
+}
+
+impl Sizes {
+    pub fn new(config: &Config) -> Self {
+        let (quantum, margins) = (config.quantum(), config.margins());
+        let turn = u64::from(config.turn_bytes());
+        let window = (margins.window * quantum).min(config.receive_buffer_bytes);
+        let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
+        let queued = (margins.timeout * quantum).max(32 * u64::from(config.datagram_bytes));
+        Self {
+            quantum,
+            window: window.max(quantum),
+            least: (2 * quantum).max(GRANTS * u64::from(config.burst_bytes)),
+            narrowest: GRANTS * turn,
+            growth: quantum.saturating_sub(turn).max(turn).min(GROWTH_BYTES),
+            grant_lead: config.time_of(config.quanta(margins.grant_lead)),
+            least_timeout: config.time_of(queued).max(LEAST_TIMEOUT),
+            nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
+                / f64::from(config.payload_bytes()),
+        }
+    }
+
+    /// At the pace of grants.
+    pub fn bytes_in(&self, time: Nanos) -> u64 {
+        (time as f64 / self.nanos_per_byte) as u64
+    }
+
+    pub fn time_of(&self, bytes: u64) -> Nanos {
+        (bytes as f64 * self.nanos_per_byte) as Nanos
+    }
+}
