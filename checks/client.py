@@ -21,6 +21,7 @@ ROUTES = {
     "seal": "POST /v1/coflows/{id}/seal",
     "status": "GET /v1/coflows/{id}",
     "wait": "GET /v1/coflows/{id}?wait_ms=2000",
+    "long_wait": "GET /v1/coflows/{id}?wait_ms=20000",
     "cancel": "POST /v1/coflows/{id}/cancel",
     "release": "DELETE /v1/coflows/{id}",
     "ready": "POST /v1/coflows/{id}/ready",

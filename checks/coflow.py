@@ -11,6 +11,8 @@ NEVER = float("inf")
 SKEW_S = 0.5
 # For the trial write that ends a disk's rest, and the recovery after it.
 TRIAL_S = 5
+# For a steward to notice a restart, or a keeper to take over.
+NOTICE_S = 5
 STATUS_OPS = (
     "submit",
     "add",
@@ -27,7 +29,7 @@ Findings = Iterator[Finding]
 
 
 def needs_digest(read: Call) -> bool:
-    """An offset with no digest is refused wherever the flow could have had another version."""
+    """Whether a read was refused for giving an offset with no digest."""
     unnamed = bool(read.request.get("offset")) and "digest" not in read.request
     return unnamed and read.code == "source_changed"
 
@@ -50,6 +52,9 @@ class Coflow:
         self.misreads = [c for c in reads if c.tag == "other version"]
         self.reads = [
             c for c in reads if c.tag != "other version" and not needs_digest(c)
+        ]
+        self.unnamed = [
+            c for c in reads if c.tag != "other version" and needs_digest(c)
         ]
         self.accepted = [c for c in self.statuses if c.op in ("submit", "add")]
         self.flows: dict[tuple[int, int], Json] = {}
@@ -107,7 +112,8 @@ class Coflow:
             min(fault.end, at) - fault.start
             for fault in self.record.faults
             if fault.start < at and fault.end > self.born - patience
-            if fault.kind == "cut" or host in fault.hosts and fault.kind != "nuisance"
+            if fault.kind not in ("nuisance", "unreadable")
+            if fault.kind == "cut" or host in fault.hosts
         ]
         return sum(spans) >= 0.9 * patience
 
@@ -127,10 +133,33 @@ class Coflow:
                 return True
         return False
 
-    def source_may_be_gone(self, at: float, sender: int | None = None) -> bool:
-        for flow in self.named():
-            if sender not in (None, flow["from"]):
-                continue
+    def was_unreadable(self, read: Call) -> bool:
+        return any(
+            fault.kind == "unreadable" and read.host in fault.hosts
+            for fault in self.record.faults
+            if fault.start < read.end and fault.end > read.start
+        )
+
+    def may_have_two_versions(self, read: Call) -> bool:
+        """Whether a host could be unsure that nobody has had other bytes of the flow."""
+        faults, verdict = self.record.faults, min(read.end, self.completed_at)
+        if self.tried(read.end, "reroute") or any(
+            fault.start < verdict and fault.end + NOTICE_S > self.born
+            for fault in faults
+        ):
+            return True
+        # A host that has lately started takes a repeated message for one that it had before.
+        starts = [f.end for f in faults if f.kind == "down" and f.start < self.born]
+        young = (
+            max([self.record.calls[0].start, *starts]) + 2 * self.record.host_timeout
+        )
+        opened = self.accepted[0].request.get("open")
+        return self.born < young and (
+            bool(opened) or self.suffered(read.host, read.end, "down", "machine")
+        )
+
+    def source_may_be_gone(self, at: float, flows: list[Json] | None = None) -> bool:
+        for flow in flows or self.named():
             if self.suffered(flow["from"], at, "machine"):
                 return True
             for extent in flow.get("extents", [flow]):

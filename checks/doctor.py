@@ -21,7 +21,7 @@ def plain(record: Record, opened: bool = False) -> Coflow:
             coflow.completed_at < NEVER
             and bool(coflow.accepted[0].request.get("open")) == opened
             and not coflow.source_may_be_gone(NEVER)
-            and not coflow.tries("cancel")
+            and not coflow.tries("cancel", "reroute")
             and "lease_ms" in coflow.accepted[0].request
             and not coflow.tried(coflow.completed_at, "release")
             and all(call.http == 200 for call in coflow.tries("submit"))
@@ -113,6 +113,36 @@ def coflow_starved(record: Record) -> None:
     calls = tagged(record, "crowd")
     for call in calls:
         call.answer["downlink"] = calls[0].answer["downlink"]
+
+
+def low_priority_starved(record: Record) -> None:
+    calls = tagged(record, "flood")
+    for call in calls:
+        call.answer["downlink"] = calls[0].answer["downlink"][:1]
+
+
+def offset_refused_for_nothing(record: Record) -> None:
+    record.faults = []
+    request, answer = {"index": 0, "offset": 1}, {"code": "source_changed"}
+    read = replace(full_read(record), op="read", request=request, answer=answer, got=[])
+    record.calls.append(read)
+
+
+def lost_for_another_flows_source(record: Record) -> None:
+    coflow, call = plain(record), full_read(record)
+    sender = coflow.flows[call.asked[0][0], call.asked[0][1]]["from"]
+    gone = {"flows": [{"from": sender, "to": 0, "path": "/brief-0"}]}
+    record.calls.append(replace(coflow.accepted[0], http=0, answer={}, request=gone))
+    record.faults = [Fault("disk", [call.host], 0, NEVER)]
+    call.got, call.answer = [], {"code": "data_lost", "flow": call.asked[0]}
+
+
+def tenant_locked_out(record: Record) -> None:
+    tagged(record, "limit max_calls modest")[0].http = 429
+
+
+def tenant_takes_all(record: Record) -> None:
+    record.calls += tagged(record, "limit max_coflows greedy")[:9]
 
 
 def coflow_never_ends(record: Record) -> None:
@@ -272,9 +302,11 @@ FORGERIES: dict[str, list[Forgery]] = {
         complete_before_the_seal,
         complete_though_short,
     ],
-    "saved_stays_readable": [saved_flow_lost],
+    "saved_stays_readable": [saved_flow_lost, lost_for_another_flows_source],
+    "offsets_are_served": [offset_refused_for_nothing],
+    "tenants_keep_their_portions": [tenant_locked_out, tenant_takes_all],
     "resumes": [flow_restarted_from_zero, flow_stored_twice],
-    "nobody_starves": [coflow_starved],
+    "nobody_starves": [coflow_starved, low_priority_starved],
     "everything_ends": [coflow_never_ends, call_never_answered],
     "clear_refusals": [
         refusal_without_a_hint,
@@ -314,6 +346,7 @@ def sample(record: Record) -> Record:
     ids |= {call.id for call in record.calls if call.request.get("label") == RATIONED}
     for tag in ("other version", "slow reader", "lone receiver"):
         ids.add(next(call.id for call in record.calls if call.tag == tag))
+    ids |= {call.id for call in record.calls if call.tag.startswith("limit")}
     return replace(record, calls=[c for c in record.calls if c.id in ids])
 
 

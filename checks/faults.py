@@ -29,9 +29,11 @@ class Faults:
     ) -> None:
         self.cluster, self.client, self.data, self.args = cluster, client, data, args
         self.rng = random.Random(args.seed)
-        # An old or damaged disk uses up the allowance for the rest of the run, so one host has all.
-        self.victim = self.rng.choice(client.hosts)
-        self.backup = data / "backup"
+        # An old or damaged disk uses up its part of the allowance for the rest of the run.
+        count = len(client.hosts)
+        self.victims = self.rng.sample(
+            client.hosts, 3 if count >= 6 else 2 if count >= 4 else 1
+        )
         self.wipes_until = 0.0
 
     def run(self, end: float) -> None:
@@ -50,9 +52,11 @@ class Faults:
             self.slow_disk,
             self.shift_clock,
         ]
+        if self.args.disks > 1 and not keep_disks:
+            faults += [self.fail_one_disk, self.empty_one_disk]
         self.heal()
         time.sleep(1)
-        self.kill([self.victim])
+        self.kill(self.victims)
         while time.time() < end:
             time.sleep(self.rng.uniform(0, 2.5))
             self.note_exits()
@@ -87,18 +91,37 @@ class Faults:
     def disk(self, host: int) -> Path:
         return next(self.data.glob(f"*.data/disk-{host}"))
 
-    def files(self, host: int) -> list[Path]:
-        return [path for path in self.disk(host).iterdir() if path.is_file()]
+    def disks(self, host: int) -> list[Path]:
+        first = self.disk(host)
+        more = [first.with_suffix(f".{n}") for n in range(1, self.args.disks)]
+        return [first, *more]
+
+    def add_disks(self) -> None:
+        """Gives each host its other disks, as docs/storage.md says."""
+        for host in self.client.hosts if self.args.disks > 1 else []:
+            first, *more = disks = self.disks(host)
+            for disk in more:
+                shutil.copytree(first / "faults", disk / "faults")
+            config = Path(self.client.apis[host]).with_name("tagflow.toml")
+            names = json.dumps([str(disk) for disk in disks])
+            config.write_text(config.read_text().replace(f'"{first}"', names))
+            self.cluster("restart", host)
+
+    def files(self, disks: list[Path]) -> list[Path]:
+        return [path for disk in disks for path in disk.iterdir() if path.is_file()]
+
+    def backup(self, disk: Path) -> Path:
+        return self.data / "backups" / disk.name
 
     def kill(self, hosts: list[int]) -> None:
         start = time.time()
         self.cluster("kill", *hosts)
-        if self.victim in hosts and (
-            not self.backup.exists() or self.rng.random() < 0.3
-        ):
-            shutil.rmtree(self.backup, ignore_errors=True)
-            switches = shutil.ignore_patterns("faults")
-            shutil.copytree(self.disk(self.victim), self.backup, ignore=switches)
+        for host in sorted({*hosts} & {*self.victims}):
+            if not self.backup(self.disk(host)).exists() or self.rng.random() < 0.3:
+                for disk in self.disks(host):
+                    shutil.rmtree(self.backup(disk), ignore_errors=True)
+                    switches = shutil.ignore_patterns("faults")
+                    shutil.copytree(disk, self.backup(disk), ignore=switches)
         self.outage()
         self.cluster("restart", *hosts)
         self.note("down", hosts, start, "kill")
@@ -148,7 +171,7 @@ class Faults:
     def slow_disk(self, hosts: list[int]) -> None:
         """Builds a backlog at the hot receiver too, and crashes a host that has one."""
         start, hosts = time.time(), sorted({0, *hosts})
-        switches = [self.disk(host) / "faults" / "slow" for host in hosts]
+        switches = [disk / "faults" / "slow" for h in hosts for disk in self.disks(h)]
         usual = switches[0].read_text()
         for switch in switches:
             switch.write_text(str(self.rng.choice([8_000_000, 40_000_000])))
@@ -168,7 +191,8 @@ class Faults:
     def fail_sync(self, hosts: list[int]) -> None:
         """Each host's next sync fails, and destroys what it should have saved."""
         start = time.time()
-        switches = [self.disk(host) / "faults" / "fail-sync" for host in hosts]
+        disks = [self.rng.choice(self.disks(host)) for host in hosts]
+        switches = [disk / "faults" / "fail-sync" for disk in disks]
         for switch in switches:
             switch.touch()
         while any(s.exists() for s in switches) and time.time() < start + 2:
@@ -187,7 +211,7 @@ class Faults:
         self.outage()
 
     def lose_disk(self, hosts: list[int]) -> None:
-        """A rack loses its state, or one host does while one other may be restarting."""
+        """A rack loses its state, or one host does, or the victims do at once. Another may be restarting."""
         wiping, size = time.time() < self.wipes_until, self.args.rack_hosts
         if wiping and size:
             rack = [h for h in self.client.hosts if h // size == hosts[0] // size]
@@ -195,15 +219,12 @@ class Faults:
             for host in rack:
                 self.await_repair(host)
             return
-        host = hosts[0] if wiping else self.victim
-        how = (
-            "empty"
-            if wiping
-            else self.rng.choice(["old", "old", "corrupt", "corrupt", "empty"])
-        )
-        self.replace_disks([host], sorted({host, *hosts[1:2]}), how)
         if wiping:
-            self.await_repair(host)
+            self.replace_disks(hosts[:1], sorted(hosts[:2]), "empty")
+            return self.await_repair(hosts[0])
+        victims = self.victims[: self.rng.choice([1, 2, 3, 3])]
+        how = self.rng.choice(["old", "old", "old", "corrupt", "corrupt", "empty"])
+        self.replace_disks(victims, sorted({*victims, *hosts[1:2]}), how)
 
     def replace_disks(self, hosts: list[int], down: list[int], how: str) -> None:
         start = time.time()
@@ -212,14 +233,38 @@ class Faults:
             if how == "corrupt":
                 self.corrupt(host)
                 continue
-            for file in self.files(host):
+            disks = self.disks(host)
+            for file in self.files(
+                [self.rng.choice(disks)] if how == "one empty" else disks
+            ):
                 file.unlink()
-            if how == "old":
-                shutil.copytree(self.backup, self.disk(host), dirs_exist_ok=True)
+            for disk in disks if how == "old" else []:
+                shutil.copytree(self.backup(disk), disk, dirs_exist_ok=True)
         self.outage()
         self.cluster("restart", *down)
         self.note("disk", hosts, start, f"{how} disk")
         self.note("down", down, start, "kill")
+
+    def empty_one_disk(self, hosts: list[int]) -> None:
+        """That disk may have had the only copy of the latest records."""
+        victim = [self.rng.choice(self.victims)]
+        self.replace_disks(victim, victim, "one empty")
+        self.await_repair(victim[0])
+
+    def fail_one_disk(self, hosts: list[int]) -> None:
+        """One disk of each host can be neither read nor written for a while."""
+        start, disks = time.time(), [self.rng.choice(self.disks(h)) for h in hosts]
+        switches = [
+            d / "faults" / s for d in disks for s in ("fail-reads", "fail-writes")
+        ]
+        for switch in switches:
+            switch.touch()
+        self.outage()
+        for switch in switches:
+            switch.unlink()
+        # It is tried each second.
+        time.sleep(2)
+        self.note("unreadable", hosts, start, "failed disk")
 
     def await_repair(self, host: int) -> None:
         while time.time() < self.client.give_up:
@@ -228,7 +273,7 @@ class Faults:
             time.sleep(0.2)
 
     def corrupt(self, host: int) -> None:
-        for path in self.files(host):
+        for path in self.files(self.disks(host)):
             size = path.stat().st_size
             with path.open("r+b") as file:
                 for _ in range(self.rng.choice([0, 1, 30]) if size else 0):

@@ -8,11 +8,15 @@ from pathlib import Path
 
 from . import rules
 from .coflow import Coflow, Finding, Findings
-from .record import QUOTA_BYTES, RATIONED, Call, Json, Record, read_record
+from .record import QUOTA_BYTES, RATIONED, SMALL_LIMITS, Call, Json, Record, read_record
 
 # Bytes that were in flight or unsynced at a crash may be sent again: 4 MiB at 100 Mbps.
 RESENT_SHARE = 1 / 8
 LONGEST_WAIT_S = 1.0
+# For a round trip, a sync and a busy machine.
+SLACK_S = 0.5
+# From docs/protocol.md: a coflow's wait for a turn at each of its two links.
+PATIENCE_S, TURN_BYTES, TURN_SHARE = 0.25, 8192, 0.03
 # How long after the host timeout a silent host's coflows may still run.
 GRACE_S = 6.0
 
@@ -46,17 +50,42 @@ def resumes(record: Record) -> Findings:
 
 def nobody_starves(record: Record) -> Findings:
     since: dict[tuple[str, int], float] = {}
-    for call in record.calls:
-        queue: list[Json] = (
-            call.answer.get("downlink", []) if call.tag == "crowd" else []
-        )
+    looks = [call for call in record.calls if call.tag in ("crowd", "flood")]
+    backlog = max((len(call.answer.get("downlink", [])) for call in looks), default=0)
+    turns = backlog * TURN_BYTES / (TURN_SHARE * record.link_gbps * 1e9 / 8)
+    limits = {"crowd": LONGEST_WAIT_S, "flood": 2 * (PATIENCE_S + turns) + SLACK_S}
+    for call in looks:
+        queue: list[Json] = call.answer.get("downlink", [])
         for entry in queue:
             waited = call.start - since.setdefault(
                 (str(entry["ticket"]), entry["bytes_left"]), call.end
             )
-            if waited > LONGEST_WAIT_S:
+            if waited > limits[call.tag]:
                 yield call, f"{entry['coflow']} did not move for {waited:.1f} s"
                 return
+
+
+def tenants_keep_their_portions(record: Record) -> Findings:
+    """By docs/limits.md, one tenant alone can hold 82% of a limit, and the others their parts."""
+    for name, limit in SMALL_LIMITS.items():
+        calls = [call for call in record.calls if call.tag == f"limit {name} greedy"]
+        refused = [call for call in calls if call.code == "overloaded"]
+        held = sum(len(c.request.get("flows", [0])) for c in calls if c.http == 200)
+        if name == "max_records":
+            # The coflows of the earlier probes have left theirs.
+            admitted = [c for c in record.calls if c.op == "submit" and c.http == 200]
+            held = sum(call.tag.endswith(" greedy") for call in admitted)
+        if calls and not (refused and limit / 2 < held <= 0.9 * limit):
+            yield calls[-1], f"one tenant held {held} of a {name} of {limit}"
+        for call in refused:
+            if not call.answer.get("retry_after_ms"):
+                yield call, "a refusal under overload has no retry hint"
+        for call in record.calls:
+            if call.tag == f"limit {name} modest" and call.http != 200:
+                yield (
+                    call,
+                    f"another tenant has the {name}, and this one got {call.answer}",
+                )
 
 
 def dead_hosts_are_given_up(record: Record) -> Findings:
@@ -76,7 +105,8 @@ def dead_hosts_are_given_up(record: Record) -> Findings:
 
 def copies_stay_sound(record: Record) -> Findings:
     """A refetch gives the reader the right bytes, so only the log shows a bad copy."""
-    damaged = {h for f in record.faults if f.how == "corrupt disk" for h in f.hosts}
+    causes = ("corrupt disk", "one empty disk", "failed disk")
+    damaged = {h for f in record.faults if f.how in causes for h in f.hosts}
     for host, line in record.damage:
         if host not in damaged:
             yield None, f"nobody damaged the disk of host {host}: {line}"
@@ -118,6 +148,7 @@ def hosts_end_clean(record: Record) -> Findings:
 COFLOW_RULES: list[Callable[[Coflow], Findings]] = [
     rules.right_bytes,
     rules.right_checksums,
+    rules.offsets_are_served,
     rules.each_flow_once,
     rules.one_verdict,
     rules.complete_is_whole,
@@ -138,6 +169,7 @@ RECORD_RULES: list[Callable[[Record], Findings]] = [
     copies_stay_sound,
     readers_are_served,
     quotas_hold,
+    tenants_keep_their_portions,
     hosts_end_clean,
 ]
 
@@ -145,7 +177,7 @@ RECORD_RULES: list[Callable[[Record], Findings]] = [
 def coflows_of(record: Record) -> list[Coflow]:
     calls: dict[str, list[Call]] = {}
     for call in record.calls:
-        if call.id:
+        if call.id and not call.tag.startswith("limit"):
             calls.setdefault(call.id, []).append(call)
     return [Coflow(group, record) for group in calls.values()]
 

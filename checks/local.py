@@ -1,7 +1,6 @@
 """The whole check on one machine: probes, load under faults, and the judge."""
 
 import argparse
-import multiprocessing
 import os
 import shutil
 import sys
@@ -10,22 +9,17 @@ import time
 from functools import partial
 from pathlib import Path
 
-from . import judge, probes, sources
+from . import judge, limits, probes, sources
 from .client import Client
 from .faults import Cluster, Faults
 from .load import DRAIN_S, Load, add_arguments, await_empty_hosts
-from .record import QUOTA_BYTES, Recorder, read_record
+from .record import QUOTA_BYTES, Fault, Recorder, read_record
 
 TOKEN = "of-the-rationed-tenant"
 
 
-def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
-    root, hosts = data / "sources", list(range(args.hosts))
-    sources.prepare(root, hosts)
-    publisher = multiprocessing.Process(
-        target=sources.follow, args=(root, hosts), daemon=True
-    )
-    publisher.start()
+def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> None:
+    hosts = list(range(args.hosts))
     flags = [
         f"--hosts={args.hosts}",
         f"--link-gbps={args.link_gbps}",
@@ -46,18 +40,25 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
         client.recorder.write("host_timeout", args.host_timeout)
         client.give_up = time.time() + DRAIN_S
         client.recorder.write("lease", args.lease)
+        client.recorder.write("link_gbps", args.link_gbps)
         faults = Faults(cluster, client, data, args)
+        faults.add_disks()
         for victim in (0, 1):
             restart = partial(cluster, "restart", victim)
             probes.resume(restart, client, str(root), victim, args.link_gbps)
         probes.crowd(client, str(root))
+        probes.flood(client, str(root), args.link_gbps, args.seconds / 6)
         rationed = Client(apis, client.recorder, TOKEN)
         rationed.give_up = client.give_up
         probes.fill_quota(cluster, rationed, str(root))
         probes.slow_reader(client, str(root))
         probes.lone_receiver(cluster, client, str(root))
         probes.touched_source(faults, client, str(root))
+        start = time.time()
         Load(client, str(root), args).run(faults.run)
+        if args.network:
+            lasting = Fault("nuisance", hosts, start, time.time(), "network")
+            client.recorder.write("fault", lasting)
         # With fewer hosts, a verdict may need the paused one's vote.
         if args.hosts >= 4 and args.host_timeout < args.seconds:
             probes.dead_receiver(cluster, client, str(root))
@@ -70,8 +71,9 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path) -> None:
                 client.recorder.note_damage(host, text)
                 log.write(f"== host {host}\n{text}")
         cluster("stop")
-        publisher.kill()
-        publisher.join()
+    limits.exhaust(
+        Cluster(cluster.binary, cluster.name + "-small"), client.recorder, data, root
+    )
 
 
 def main() -> None:
@@ -84,6 +86,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=8)
     parser.add_argument("--link-gbps", type=float, default=0.1)
     parser.add_argument("--disk-gbps", type=float, default=1000)
+    parser.add_argument("--disks", type=int, default=1, help="on each host")
     parser.add_argument("--datagram-bytes", type=int, default=8972)
     parser.add_argument("--policy", default="fifo-tiers")
     parser.add_argument(
@@ -104,8 +107,11 @@ def main() -> None:
     args = parser.parse_args()
     if args.binary is None or args.hosts < 2:
         parser.error("the check needs the tagflow binary, and two hosts or more")
-    with tempfile.TemporaryDirectory(prefix="check-") as data:
-        run(args, Cluster(args.binary, f"check{os.getpid()}"), Path(data))
+    with (
+        tempfile.TemporaryDirectory(prefix="check-") as data,
+        sources.published(Path(data) / "sources", list(range(args.hosts))) as root,
+    ):
+        run(args, Cluster(args.binary, f"check{os.getpid()}"), Path(data), root)
     sys.exit(judge.report(read_record([args.record])))
 
 

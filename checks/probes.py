@@ -63,6 +63,36 @@ def crowd(client: Client, root: str) -> None:
         story.finish()
 
 
+def flood(client: Client, root: str, gbps: float, seconds: float) -> None:
+    """Watches a link that a stream of coflows keeps full, while others of the lowest priority wait."""
+    end, senders = time.time() + seconds, [host for host in client.hosts if host != 1]
+
+    def start(sender: int, link_seconds: float, priority: int) -> Story:
+        story = Story(client, root, "probe")
+        size = min(int(link_seconds * gbps * 1e9 / 8), 2 * POOL_BYTES) // 2
+        extent = {"path": story.make.path(sender, "pool"), "offset": 0, "length": size}
+        flow = {"from": sender, "to": 1, "extents": [extent] * 2}
+        story.submit({"flows": [flow], "priority": priority, **LONG_LEASE})
+        return story
+
+    def stream(sender: int) -> None:
+        while time.time() < end:
+            story = start(sender, 0.1, 0)
+            story.wait()
+            client.ask("release", story.id)
+
+    def watch() -> None:
+        time.sleep(0.3)
+        waiting = [start(sender, 1, -3) for sender in senders[:4]]
+        while time.time() < end:
+            client.once(Call("host", 1, tag="flood"))
+            time.sleep(0.1)
+        for story in waiting:
+            client.ask("release", story.id)
+
+    together(watch, *[partial(stream, sender) for sender in (senders * 6)[:6]])
+
+
 def read_once(story: Story, tag: str, stall: float = 0) -> None:
     request = {"index": 0, "offset": 0}
     call = Call("read", 1, story.id, 0, request, tag=tag, stall=stall, asked=[[0, 0]])

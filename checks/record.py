@@ -10,6 +10,13 @@ Json = dict[str, Any]
 # The coflows with this label are of a tenant that may hold QUOTA_BYTES on a host.
 RATIONED = "rationed"
 QUOTA_BYTES = 4_500_000
+# The limits of the hosts that one tenant tries to exhaust.
+SMALL_LIMITS = {
+    "max_coflows": 48,
+    "max_host_flows": 960,
+    "max_calls": 48,
+    "max_records": 192,
+}
 
 
 @dataclass
@@ -56,6 +63,7 @@ class Call:
 class Fault:
     """`down`: killed or paused. `cut`: partitioned. `disk`: lost state. `machine`: sources too.
 
+    `unreadable`: one of a host's disks gave errors for a while, and kept its bytes.
     A `nuisance` leaves its hosts able to answer, so it excuses no failure.
     """
 
@@ -76,6 +84,7 @@ class Record:
     damage: list[tuple[int, str]] = field(default_factory=list)
     # The hosts' `limits.lease_ms`, in seconds.
     lease: float = 600.0
+    link_gbps: float = 0.1
 
 
 class Recorder:
@@ -107,10 +116,8 @@ def read_record(paths: list[Path]) -> Record:
                 record.exits.append(entry)
             elif kind == "damage":
                 record.damage.append((entry[0], entry[1]))
-            elif kind == "host_timeout":
-                record.host_timeout = entry
-            elif kind == "lease":
-                record.lease = entry
+            elif kind in ("host_timeout", "lease", "link_gbps"):
+                setattr(record, kind, entry)
             else:
                 raise ValueError(f"{path}: unknown entry {kind}")
     return record

@@ -1,18 +1,14 @@
 """Rolls a new release out and back under load, one host at a time, and judges every call."""
 
 import argparse
-import multiprocessing
-import shutil
 import sys
-import tempfile
 import time
 from pathlib import Path
 
-from . import judge, sources
 from .client import Client
+from .daemons import HOSTS, Daemons, check
 from .load import Load, add_arguments
-from .record import Fault, Recorder, read_record
-from .upgrade import HOSTS, Daemons
+from .record import Fault
 
 
 def configure(home: Path, table: str, key: str, value: str | None) -> None:
@@ -43,44 +39,25 @@ def roll(
         )
 
 
+def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
+    client.recorder.write("lease", args.lease)
+    for home in daemons.homes:
+        configure(home, "limits", "lease_ms", str(int(args.lease * 1000)))
+    daemons.start(args.old)
+    Load(client, root, args).run(lambda end: roll(args, daemons, client, end))
+    if any(daemon.poll() is not None for daemon in daemons.running):
+        sys.exit("A daemon ended unasked.")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=shutil.which)
-    parser.add_argument("new", type=shutil.which)
-    parser.add_argument("--record", type=Path, required=True)
     parser.add_argument(
         "--as-next-version",
         action="store_true",
         help="the new one plays the release after it",
     )
     add_arguments(parser)
-    args = parser.parse_args()
-    if args.old is None or args.new is None:
-        parser.error("the check needs both tagflow binaries")
-    with tempfile.TemporaryDirectory(prefix="check-") as data:
-        root = Path(data) / "sources"
-        sources.prepare(root, HOSTS)
-        publisher = multiprocessing.Process(target=sources.follow, args=(root, HOSTS))
-        publisher.start()
-        daemons = Daemons(args.old, Path(data), root)
-        apis = [f"{home}/api.sock" for home in daemons.homes]
-        client = Client(apis, Recorder(args.record))
-        client.recorder.write("lease", args.lease)
-        try:
-            for home in daemons.homes:
-                configure(home, "limits", "lease_ms", str(int(args.lease * 1000)))
-            daemons.start(args.old)
-            Load(client, str(root), args).run(
-                lambda end: roll(args, daemons, client, end)
-            )
-            if any(daemon.poll() is not None for daemon in daemons.running):
-                sys.exit("A daemon ended unasked.")
-        finally:
-            daemons.kill()
-            publisher.kill()
-            publisher.join()
-            daemons.keep_logs(client.recorder, args.record.with_suffix(".log"))
-    sys.exit(judge.report(read_record([args.record])))
+    check(parser, run)
 
 
 if __name__ == "__main__":

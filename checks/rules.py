@@ -81,6 +81,14 @@ def right_checksums(coflow: Coflow) -> Findings:
             yield call, "a resume with another version's checksum got bytes"
 
 
+def offsets_are_served(coflow: Coflow) -> Findings:
+    for call in coflow.unnamed:
+        # A failed coflow's read gives its failure.
+        failed = any(c.answer.get("failure") == call.answer for c in coflow.verdicts)
+        if not failed and not coflow.may_have_two_versions(call):
+            yield call, "an offset was refused, though the flow has had one version"
+
+
 def each_flow_once(coflow: Coflow) -> Findings:
     for call in coflow.reads:
         got, asked = [entry[:2] for entry in call.got], call.asked
@@ -140,17 +148,17 @@ def saved_stays_readable(coflow: Coflow) -> Findings:
             continue
         places = [call.answer["flow"]] if "flow" in call.answer else call.asked
         lost = coflow.suffered(call.host, call.end, "disk", "machine")
-        senders = {coflow.flows[batch, index]["from"] for batch, index in places}
-        if lost and any(
-            coflow.source_may_be_gone(call.end, sender) for sender in senders
-        ):
+        lost |= coflow.was_unreadable(call)
+        flows = [coflow.flows[batch, index] for batch, index in places]
+        if lost and coflow.source_may_be_gone(call.end, flows):
             continue
         if lost and call.code == "host_lost":
-            # The reader waits for the sender, and must then get its bytes.
+            # The reader waits for the flow's own sender, and must then get its bytes.
             again = [
                 c for c in coflow.reads if c.start > call.end and c.asked == call.asked
             ]
-            if again and coflow.out_of_reach(call.answer["host"], call.end):
+            own = any(flow["from"] == call.answer["host"] for flow in flows)
+            if again and own and coflow.out_of_reach(call.answer["host"], call.end):
                 continue
         was_read = all(
             read_at.get((batch, index), NEVER) < call.start for batch, index in places

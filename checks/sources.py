@@ -9,10 +9,13 @@ changing  is replaced every second by the next of its versions.
 
 import argparse
 import hashlib
+import multiprocessing
 import os
 import random
 import struct
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from functools import lru_cache
 from pathlib import Path
 
@@ -139,6 +142,19 @@ def follow(root: Path, hosts: list[int]) -> None:
                 publish(root, host, range(done + 1, now + 1))
             done = now
         time.sleep(1 - time.time() % 1)
+
+
+@contextmanager
+def published(root: Path, hosts: list[int]) -> Iterator[Path]:
+    """Makes the files, and keeps up the timed ones meanwhile."""
+    prepare(root, hosts)
+    publisher = multiprocessing.Process(target=follow, args=(root, hosts), daemon=True)
+    publisher.start()
+    try:
+        yield root
+    finally:
+        publisher.kill()
+        publisher.join()
 
 
 def main() -> None:

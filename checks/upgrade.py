@@ -1,74 +1,16 @@
 """Has an old release write some disks, kills it in mid-write, and checks them under the new one."""
 
 import argparse
-import multiprocessing
-import shutil
-import socket
-import subprocess
 import sys
-import tempfile
 import time
-from contextlib import ExitStack
 from functools import partial
-from pathlib import Path
 
-from . import judge, probes, sources
+from . import probes, sources
 from .client import Client
+from .daemons import HOSTS, LINK_GBPS, Daemons, check
 from .load import DRAIN_S, await_empty_hosts
-from .record import Call, Recorder, read_record
+from .record import Call, Fault
 from .stories import LONG_LEASE, Story, together
-
-HOSTS = list(range(6))
-LINK_GBPS = 1
-
-
-class Daemons:
-    """Hosts on loopback, set up as docs/operating.md says."""
-
-    def __init__(self, binary: str, data: Path, root: Path) -> None:
-        with ExitStack() as stack, (data / "addresses").open("w") as addresses:
-            for _ in HOSTS:
-                probe = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-                probe.bind(("127.0.0.1", 0))
-                print(f"127.0.0.1:{probe.getsockname()[1]}", file=addresses)
-        flags = [f"--dir={data}", f"--root={root}", f"--gbps={LINK_GBPS}", "--in-place"]
-        command = [binary, "init", addresses.name, *flags]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        self.homes = [data / f"host-{host}" for host in HOSTS]
-        self.running: list[subprocess.Popen[bytes]] = []
-
-    def start(self, binary: str) -> None:
-        self.kill()
-        self.running = [self.launch(home, binary) for home in self.homes]
-
-    def launch(self, home: Path, binary: str) -> subprocess.Popen[bytes]:
-        with (home / "log").open("a") as log:
-            command = [binary, "daemon", f"--config={home}/tagflow.toml"]
-            return subprocess.Popen(command, stderr=log)
-
-    def restart(self, host: int, binary: str) -> None:
-        """Returns once the host listens again."""
-        self.running[host].terminate()
-        self.running[host].wait()
-        self.running[host] = self.launch(self.homes[host], binary)
-        while self.running[host].poll() is None:
-            with socket.socket(socket.AF_UNIX) as probe:
-                if probe.connect_ex(f"{self.homes[host]}/api.sock") == 0:
-                    return
-            time.sleep(0.02)
-        raise RuntimeError(f"host {host} did not start under {binary}")
-
-    def keep_logs(self, recorder: Recorder, path: Path) -> None:
-        logs = [(home / "log").read_text() for home in self.homes]
-        path.write_text("\n".join(logs))
-        for host, log in enumerate(logs):
-            recorder.note_damage(host, log)
-
-    def kill(self) -> None:
-        for daemon in self.running:
-            daemon.kill()
-        while self.running:
-            self.running.pop().wait()
 
 
 class OldStory(Story):
@@ -80,6 +22,10 @@ class OldStory(Story):
 
     def complete(self) -> None:
         self.submit(self.rng.choice([self.make.brief, self.make.batch])())
+        self.wait()
+
+    def lasting(self) -> None:
+        self.submit({"shuffles": [self.make.shuffle(sources.MOST_RECEIVERS)]})
         self.wait()
 
     def large(self) -> None:
@@ -119,6 +65,15 @@ class OldStory(Story):
         self.finish()
 
 
+def repair(daemons: Daemons, client: Client, binary: str, story: OldStory) -> None:
+    """Takes the disk of a receiver of an old coflow, once the new release has had time to read it."""
+    time.sleep(3)
+    start, host = time.time(), story.flows[0][0]["to"]
+    daemons.restart(host, binary, keep_disk=False)
+    client.recorder.write("fault", Fault("disk", [host], start, time.time(), "empty"))
+    story.finish()
+
+
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
     stories: list[OldStory] = []
 
@@ -128,20 +83,26 @@ def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -
 
     def upgrade() -> None:
         last = [client.ask("status", story.id).answer for story in stories[-12:]]
+        start = time.time()
         daemons.kill()
         cut = sum(s["state"] == "running" and s["bytes_saved"] > 0 for s in last)
         print(f"{cut} of 12 large coflows were partly saved at the kill.")
         time.sleep(sources.BRIEF_S + 2)
         daemons.start(args.new)
+        client.recorder.write("fault", Fault("down", HOSTS, start, time.time(), "new"))
 
+    client.give_up = time.time() + DRAIN_S
     daemons.start(args.old)
+    repaired = story()
+    repaired.lasting()
     for _ in range(4):
         story().large()
         plots = [OldStory.complete] * 12 + [OldStory.unsealed, OldStory.failed] * 3
         together(*[partial(plot, story()) for plot in [*plots, OldStory.released]])
     together(*[story().unfinished for _ in range(12)])
     probes.resume(upgrade, client, root, 1, LINK_GBPS)
-    together(*[story.carry_on for story in stories])
+    together(*[story.carry_on for story in stories if story is not repaired])
+    repair(daemons, client, args.new, repaired)
     await_empty_hosts(client)
 
     daemons.start(args.old)
@@ -152,33 +113,8 @@ def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("old", type=shutil.which)
-    parser.add_argument("new", type=shutil.which)
-    parser.add_argument("--record", type=Path, required=True)
     parser.add_argument("--seed", type=int, default=1)
-    args = parser.parse_args()
-    if args.old is None or args.new is None:
-        parser.error("the check needs both tagflow binaries")
-    with tempfile.TemporaryDirectory(prefix="check-") as data:
-        root = Path(data) / "sources"
-        sources.prepare(root, HOSTS)
-        multiprocessing.Process(
-            target=sources.follow, args=(root, HOSTS), daemon=True
-        ).start()
-        daemons = Daemons(args.old, Path(data), root)
-        client = Client(
-            [f"{home}/api.sock" for home in daemons.homes], Recorder(args.record)
-        )
-        client.give_up = time.time() + DRAIN_S
-        try:
-            run(args, daemons, client, str(root))
-        finally:
-            daemons.kill()
-            for child in multiprocessing.active_children():
-                child.kill()
-                child.join()
-            daemons.keep_logs(client.recorder, args.record.with_suffix(".log"))
-    sys.exit(judge.report(read_record([args.record])))
+    check(parser, run)
 
 
 if __name__ == "__main__":
