@@ -425,7 +425,7 @@ impl Steward {
             self.next_look_at_lease(),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
-            self.crew.as_ref().and_then(|crew| crew.gathering.until),
+            self.crew.as_ref().and_then(Crew::summands_deadline),
             (self.crew.as_ref()).and_then(|crew| crew.recheck_at.filter(|&at| at > cx.now())),
             (self.crew.as_ref().filter(|_| checking)).and_then(|crew| crew.rumour_deadline(cx)),
         ];

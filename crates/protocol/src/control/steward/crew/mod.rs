@@ -20,6 +20,7 @@ use crate::control::record::{Entry, Log, Record, Saved};
 use crate::control::register::Ballot;
 use crate::control::shares::routes::{Plan, Routed, undecodable};
 use crate::control::shares::{self, Part};
+use crate::control::sums::SourceSums;
 use crate::control::survey::Survey;
 use crate::control::tally::Tally;
 use crate::manifest::Batch;
@@ -145,7 +146,8 @@ pub struct Crew {
     pub shared: u32,
     /// The first reason that a member gave why the coflow cannot complete.
     pub fault: Option<Box<Error>>,
-    pub gathering: Gathering,
+    /// Until the sums are recorded.
+    gathering: Option<Box<Gathering>>,
     announced: bool,
     /// How often the senders have been asked to check their sources, and when to ask next. After
     /// the verdict, when to record the receivers' sums that it lacks.
@@ -176,7 +178,7 @@ impl Crew {
             members: Vec::new(),
             shared: 0,
             fault: None,
-            gathering: Gathering::default(),
+            gathering: (record.sums == SourceSums::Unknown).then(Box::default),
             announced: false,
             rechecks: 0,
             recheck_at: None,
@@ -235,7 +237,7 @@ impl Crew {
     ) {
         let (position, ticket) = (self.shared, self.ticket());
         self.shared += 1;
-        self.gathering.survey(number, &batch);
+        self.note_sources(number, &batch);
         let parts = shares::split(&mut self.survey, number, batch, |_| true);
         self.members
             .reserve_exact(parts.len().saturating_sub(self.members.len()));
@@ -303,7 +305,7 @@ impl Crew {
             else {
                 continue;
             };
-            self.gathering.survey(number, &batch);
+            self.note_sources(number, &batch);
             let routed = (!plans.is_empty()).then(|| Routed::new(number, position, batch.clone()));
             let mut parts = Vec::from_iter(shares::split(&mut self.survey, number, batch, &wanted));
             if let Some(mut routed) = routed {

@@ -22,7 +22,7 @@ pub struct Gathering {
     /// Receivers have been asked for all flows, so no sender is awaited.
     restarted: bool,
     /// When to give up waiting for what senders have yet to say.
-    pub until: Option<Nanos>,
+    until: Option<Nanos>,
 }
 
 #[derive(Clone, Copy)]
@@ -34,7 +34,7 @@ struct Fan {
 
 impl Gathering {
     /// Notes which of a batch's flows share a source. It may have been noted before.
-    pub(super) fn survey(&mut self, number: u32, batch: &Batch) {
+    fn survey(&mut self, number: u32, batch: &Batch) {
         let at = self.fans.partition_point(|fan| fan.first.batch < number);
         if self.fans.get(at).is_some_and(|it| it.first.batch == number) {
             return;
@@ -69,15 +69,24 @@ impl Gathering {
 }
 
 impl Crew {
+    pub(super) fn note_sources(&mut self, number: u32, batch: &Batch) {
+        (self.gathering.iter_mut()).for_each(|gathering| gathering.survey(number, batch));
+    }
+
+    pub fn summands_deadline(&self) -> Option<Nanos> {
+        self.gathering.as_ref()?.until
+    }
+
     pub fn on_summands(&mut self, from: HostId, ticket: Ticket, summands: Summands) {
         let at = self.find(from).filter(|_| ticket == self.ticket());
         let told = at.map(|at| &mut self.members[at].told);
-        let Some(told) = told.filter(|told| **told == summands.before) else {
+        let told = told.filter(|told| **told == summands.before);
+        let (Some(told), Some(gathering)) = (told, &mut self.gathering) else {
             return;
         };
         for (flow, part) in summands.parts {
-            let source = self.gathering.source_of(flow);
-            let sum = (self.gathering.sums).get_or_insert(source, Digest::default());
+            let source = gathering.source_of(flow);
+            let sum = gathering.sums.get_or_insert(source, Digest::default());
             (*sum, *told) = (sum.plus(part), told.plus(part));
         }
     }
@@ -89,30 +98,24 @@ impl Crew {
             (sum.plus(member.told)).minus(member.content.unwrap_or_default())
         });
         if excess == Digest::default() {
-            let mut sums = Vec::from_iter(self.gathering.sums.iter().map(|(&at, &sum)| (at, sum)));
+            let sums = self.gathering.take()?.sums;
+            let mut sums = Vec::from_iter(sums.iter().map(|(&first, &sum)| (first, sum)));
             sums.sort_unstable_by_key(|sum| sum.0);
-            self.gathering = Gathering::default();
             return Some(sums);
         }
-        let patience = self
-            .gathering
-            .awaits_senders()
-            .then(|| cx.link().patience());
+        let (ticket, gathering) = (self.ticket(), self.gathering.as_mut()?);
+        let patience = gathering.awaits_senders().then(|| cx.link().patience());
         let until = cx.now() + patience.unwrap_or(0) / 4;
-        if *self.gathering.until.get_or_insert(until) <= cx.now() {
-            self.gather_again(cx);
+        if *gathering.until.get_or_insert(until) <= cx.now() {
+            (gathering.sums, gathering.restarted, gathering.until) =
+                (SmallMap::default(), true, None);
+            for member in &mut self.members {
+                member.order(cx, ticket, Order::Retell);
+                // A receiver has work left until it has answered.
+                (member.told, member.saved) = Default::default();
+                member.retell_serial = member.serial;
+            }
         }
         None
-    }
-
-    fn gather_again(&mut self, cx: &mut Context) {
-        let (ticket, gathering) = (self.ticket(), &mut self.gathering);
-        (gathering.sums, gathering.restarted, gathering.until) = (SmallMap::default(), true, None);
-        for member in &mut self.members {
-            member.order(cx, ticket, Order::Retell);
-            // A receiver has work left until it has answered.
-            (member.told, member.saved) = Default::default();
-            member.retell_serial = member.serial;
-        }
     }
 }
