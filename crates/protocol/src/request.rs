@@ -153,6 +153,8 @@ pub enum Response {
     Located {
         key: FlowKey,
         length: u64,
+        /// Unless the copy has yet to be read for it.
+        digest: Option<crate::Digest>,
         /// No reader can have been given other bytes for this flow.
         original: bool,
     },

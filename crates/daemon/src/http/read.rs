@@ -90,9 +90,8 @@ pub async fn read_flow(
     let digest = (digest.transpose()).map_err(|cause| Refusal::new(Code::BadRequest, cause))?;
     let reading = Reading::start(app, id, caller, framing);
     let mut part = reading.locate(flow).await?;
-    if offset > 0 && !named && !part.original {
-        return Err(perhaps_replaced(flow));
-    }
+    part.joins_blindly = offset > 0 && !named;
+    part.check_place(&part)?;
     let length = part.flow_bytes.saturating_sub(offset);
     (part.span.offset, part.span.length) = (offset.min(part.flow_bytes), length);
     let (body, found) = reading
@@ -232,11 +231,36 @@ impl Framing {
 struct Part {
     flow: FlowId,
     flow_bytes: u64,
+    /// Of the copy that was located, if that is known.
+    digest: Option<tagflow_protocol::Digest>,
     /// No earlier read can have had another version.
     original: bool,
+    /// It carries on an earlier read, whose version the client has not named.
+    joins_blindly: bool,
     /// It is the answer's first of this flow.
     leads: bool,
     span: Span,
+}
+
+impl Part {
+    /// Refuses other bytes than were located. A slow reader's key can outlive its copy, and come to
+    /// name one that has yet to be proved.
+    fn check(&self, found: &Content) -> Result<(), Refusal> {
+        let same =
+            self.flow_bytes == found.length && self.digest.is_none_or(|it| it == found.digest);
+        same.then_some(()).ok_or_else(|| replaced(self.flow))
+    }
+
+    /// Refuses to read from the copy that is `located` now, if that could join two versions.
+    fn check_place(&self, located: &Self) -> Result<(), Refusal> {
+        if located.flow_bytes != self.flow_bytes {
+            Err(replaced(self.flow))
+        } else if self.joins_blindly && !located.original {
+            Err(perhaps_replaced(self.flow))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -351,12 +375,15 @@ impl Reading {
             Ok(request::Response::Located {
                 key,
                 length,
+                digest,
                 original,
             }) => {
                 return Ok(Part {
                     flow,
                     flow_bytes: length,
+                    digest,
                     original,
+                    joins_blindly: false,
                     leads: true,
                     span: Span {
                         key,
@@ -445,9 +472,9 @@ impl Reading {
             match read.await.map_err(|_| fail(Refusal::stopping()))? {
                 Ok((chunks, contents)) => {
                     let mut found = parts.iter().zip(&contents);
-                    if let Some((part, _)) = found.find(|(part, is)| part.flow_bytes != is.length) {
-                        return Err(fail(replaced(part.flow)));
-                    }
+                    found
+                        .try_for_each(|(part, is)| part.check(is))
+                        .map_err(fail)?;
                     return Ok(Loaded {
                         chunks: room.fill(chunks),
                         continues: within_flow.then_some((flow, contents[0])),
@@ -466,9 +493,8 @@ impl Reading {
                     within_flow,
                     ..failure
                 })?;
-                if located.flow_bytes != part.flow_bytes {
-                    return Err(fail(replaced(part.flow)));
-                } else if located.span.key != part.span.key {
+                part.check_place(&located).map_err(fail)?;
+                if located.span.key != part.span.key {
                     let mut replacements = self.replacements.lock().unwrap();
                     replacements.insert(part.span.key, located.span.key);
                 }
@@ -548,6 +574,46 @@ fn framed(framing: Framing, parts: &[Part], contents: &[Content], data: Vec<Byte
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn located(bytes: &[u8], original: bool) -> (Part, Content) {
+        let (digest, length) = (tagflow_store::digest::of(bytes), bytes.len() as u64);
+        let key = FlowKey {
+            ticket: tagflow_protocol::Ticket {
+                micros: 0,
+                host: 0,
+                salt: 0,
+            },
+            flow: tagflow_protocol::FlowId { batch: 0, index: 0 },
+        };
+        let part = Part {
+            flow: FlowId { batch: 0, index: 0 },
+            flow_bytes: length,
+            digest: Some(digest),
+            original,
+            joins_blindly: true,
+            leads: true,
+            span: Span {
+                key,
+                offset: 1,
+                length,
+            },
+        };
+        (
+            part,
+            Content {
+                digest,
+                length,
+                ..Content::default()
+            },
+        )
+    }
+
+    #[test]
+    fn a_read_takes_no_other_copy_for_the_one_that_it_located() {
+        let ((part, old), (again, new)) = (located(b"old", true), located(b"new", false));
+        assert!(part.check(&old).is_ok() && part.check(&new).is_err());
+        assert!(part.check_place(&part).is_ok() && part.check_place(&again).is_err());
+    }
 
     #[test]
     fn a_load_carries_on_only_the_version_that_the_answer_began_with() {

@@ -222,3 +222,16 @@ fn a_receiver_that_has_been_there_all_along_knows_its_copy_to_be_the_first() {
     let found = cluster.call(2, id, locate(0, 0));
     assert!(matches!(found, Response::Located { original: true, .. }));
 }
+
+#[test]
+fn so_does_one_that_has_just_started_and_is_sent_its_share_twice() {
+    let mut cluster = Cluster::new(6);
+    let id = cluster.id();
+    cluster.network.deaf_to_control.extend([1, 2]);
+    cluster.start(0, id, whole(shuffle(&[1], &[2])));
+    cluster.sleep(10 * HOP);
+    cluster.network.deaf_to_control.clear();
+    assert_eq!((outcome(&mut cluster, id), cluster.checks), (Ok(()), 1));
+    let found = cluster.call(2, id, locate(0, 0));
+    assert!(matches!(found, Response::Located { original: true, .. }));
+}

@@ -201,3 +201,18 @@ fn a_copy_that_the_verdict_counted_in_this_boot_needs_no_proof() {
     cluster.sleep(SECOND);
     assert_eq!(read_first(&mut cluster, id), Ok(9));
 }
+
+#[test]
+fn a_receiver_that_has_restarted_takes_no_other_bytes_though_the_sender_has_confirmed_its_copy() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    assert_eq!(read_first(&mut cluster, id), Ok(0));
+    for host in [3, 1] {
+        cluster.boot(host);
+        cluster.sleep(10 * SECOND);
+    }
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.call(5, id, rerun(0, 0, 1, 6));
+    cluster.ok(5, id, Call::Seal);
+    assert_eq!(fails(&mut cluster, id), Code::SourceChanged);
+}

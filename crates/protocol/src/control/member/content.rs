@@ -16,6 +16,10 @@ pub struct Content {
     pub recorded: Option<ContentSum>,
     /// No earlier boot had the share, so no reader can have seen other copies than this one has.
     pub first_hand: bool,
+    /// An earlier boot may have had its one share, and could serve no reader from that.
+    pub replayed_draft: bool,
+    /// Its disk shows that an earlier boot had the share.
+    pub restarted: bool,
     pub has_readers: bool,
     /// It has had a flow from a source that was opened twice.
     pub reopened: bool,

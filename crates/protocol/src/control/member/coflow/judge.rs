@@ -298,8 +298,10 @@ impl Member {
         Some(Response::Located {
             key: self.key_of(flow).with_copy(copy.number),
             length: copy.meta.length,
+            digest: copy.digest(),
             original: copy.original
                 || self.content.first_hand
+                || self.content.replayed_draft
                 || self.content.revised == Some(false),
         })
     }
@@ -359,7 +361,7 @@ impl Member {
 
     pub(super) fn disproved(&self, cx: &Context) -> Error {
         let cause = match self.content.recorded {
-            Some(ContentSum::Digests(_)) => "its source has changed",
+            Some(ContentSum::Digests(_)) => "a source that it needs has changed",
             _ => "the version that completed the coflow recorded no digest to prove another by",
         };
         let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());

@@ -198,6 +198,8 @@ impl Member {
             .flatten();
         let again = brief.again || brief.replayed || restarted;
         self.content.first_hand |= fresh && !again;
+        self.content.replayed_draft = fresh && !brief.again && !restarted && brief.key.is_none();
+        self.content.restarted |= restarted;
         self.take_on(cx, all, net, share, undecided.then_some(again));
         self.retell();
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {

@@ -230,7 +230,7 @@ impl Member {
             || (old.sums.is_some() && crc(old) != crc(new))
             || (old.digest().is_some() && old.digest() != new.digest());
         let proven = new.meta.stamp.is_vouched_for();
-        if differs && !unproven {
+        if differs && !unproven && !proven {
             return false;
         }
         let same = !differs && old.digest().is_some();

@@ -184,6 +184,7 @@ impl Member {
     /// Whether a copy may give way to other bytes from `sender`. Those of a stand-in may differ, but
     /// a reader must not get some flows from each.
     pub(super) fn may_supersede(&self, copy: FlowCopy, sender: HostId) -> bool {
-        !self.content.has_readers && copy.sender.is_some_and(|former| former != sender)
+        let unread = !self.content.has_readers && !self.content.restarted;
+        unread && copy.sender.is_some_and(|former| former != sender)
     }
 }
