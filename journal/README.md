@@ -37,6 +37,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [store-reading.md](store-reading.md) | Reading interleaved flows, and freeing space |
 | | [room.md](room.md) | Who gets disk space, and what a host does when its disk fails |
 | Sources | [content.md](content.md) | Knowing a source and a saved flow by their bytes, without reading them twice |
+| | [source-sums.md](source-sums.md) | Keeping what identifies a complete coflow's bytes as safely as its verdict |
 | | [source-queues.md](source-queues.md) | A line for each disk, so that a slow source delays no other |
 | Verdicts | [verdicts-register.md](verdicts-register.md) | The keepers' register |
 | | [control-links-and-members.md](control-links-and-members.md) | Control messages, shares and their cost |

@@ -68,7 +68,7 @@ Three things were not obvious.
 
 The verdict's one sum for each receiver would have been enough for safety. But a receiver that lost its disk could then serve nothing until every
 sender was back, where times had let each sender vouch alone. So acknowledgements carry the digest, 16 bytes a flow, and the sender stores their sum.
-One case is worse than in 0.2.0: a sender that has itself lost its disk can no longer vouch. Its flows wait for the receiver's others.
+That left a sender that had itself lost its disk unable to vouch, so the sums [moved into the register](source-sums.md).
 
 A replacement is stored under the flow's next copy number, so the store needed no notion of two copies, on one disk or several.
 
@@ -85,8 +85,8 @@ No crash is needed: when the verdict's sum fails, all unproven flows are fetched
 If no choice is right the later copies go, since a third would need a place, and only an earlier one can have been proved before. So a later copy that is right is
 fetched again, and needs its source until the others are right too.
 
-One gap is known. A copy from before the verdict that cannot be read, and has had no digest since a restart, is still replaced by an unproven one with the same length and CRC.
-If that has other bytes it is never served, but the right copy has gone.
+One gap was left at first. A copy that could not be read, and had had no digest since a restart, gave way to an unproven one with the same length and CRC.
+Other bytes were never served, but the right copy had gone. Those two now stay as well.
 
 ## Opening
 
@@ -115,9 +115,3 @@ files on disks by way of the threads.
   the damage on the disk. The test now damages a stopped host.
 - One flag said both that a copy set aside lacked a proof and that it could be read. So one that was neither proved nor readable was put back when its sender refused,
   failed its next read, and was asked for again, for ever, while readers of the other flows waited for the sum (seed 73235 at 20c059c). The first suspect was the rejection of replacements, but none ever arrived.
-
-## Open: soak seed 911844
-
-At 34b6e76 reads of a complete coflow give `host_lost` for a dead sender, though their own sender never restarted and its source is untouched. No wrong bytes are served.
-That sender opened its source a second time around the verdict, and offers `Stamp::Doubted` ever after. The likely cause, not confirmed, is that the verdict
-records no tally for it, or that of the first opening, so that `Sources::phase` never has `known`.

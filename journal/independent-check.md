@@ -165,5 +165,5 @@ Two findings came later:
   that its coflow had when its bytes came. Ranks improve as a coflow goes, so behind a standing backlog a flow's newer batches passed its older ones. The bound of 16 passes
   did not hold either: each batch that joined a write, chosen among those of as good a rank, reset the count. A coflow's waiting batches now take its latest rank,
   and each counts its own passes. Three kills then resent nothing. The store's tests had given every flow one rank for life.
-- **`saved_stays_readable` is stricter than guarantees.md**, where both ends have lost a flow's digest and a sibling flow's source is gone. It takes
-  three hosts that lose their disks at once.
+- **`saved_stays_readable` was stricter than guarantees.md**, where both ends had lost a flow's digest and a sibling flow's source was gone. It took
+  three hosts that lose their disks at once. The [system now meets it](source-sums.md), and the rule excuses only a flow's own source, not its sender's others.
