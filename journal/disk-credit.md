@@ -23,6 +23,10 @@ disks do not share the estimator of the paths. None of these constants was swept
 The limit alone was not enough, because a record's sync waits behind whatever the disk has been given. The store's loads shrank with it, and its
 backlog now goes in rank order: see [several-disks.md](several-disks.md).
 
+On a link of 100 Mbit/s that limit was too tight. A third of it was about 55 kB, so 70% of the writes were hurried at that size, and the store's threads ran
+twice as often as 0.2.0's. The buffer is now at least 512 KiB, scaled by the disks' share. With a thread that has just written also keeping the next batch's timer, 1 GB on
+16 hosts took 59,000 runs and 5.5 CPU-s of those threads, from 101,000 and 8.3. 0.2.0 took 51,000 and 4.0.
+
 ## Figures
 
 Mean stage time over the ideal, on seeds 4, 5 and 6. Seeds 1 and 2 were used for tuning. Real runs had 8 cores, and tmpfs behind `faults/slow`.
@@ -39,6 +43,9 @@ fast, and half-disk is 1.78 times. The simulator flattered 0.2.0, because its re
 
 Rank order in the simulated disk took the smallest quarter from 11 to 7 ms on slow-disk, and left the mean alone. Under `fifo-lm` it undid
 the sharing of a link, and the policy lost most of its lead over `fair`, so only `fifo-tiers` ranks its pieces.
+
+At `9e4c82e`, where a coflow's waiting batches take its latest rank, seeds 811 to 813 gave 1.21, 1.14 and 1.28 on slow-disk, and 1.13, 1.18 and 1.14 on half-disk. Up to 3% of the
+cores' time was stolen. The simulator's disk still ranks each piece as it came.
 
 ## What remains on slow-disk
 

@@ -14,7 +14,7 @@ The store had one directory, one queue, and one answer to a failed write: boot t
 | A home for each flow, and any free disk takes what the home is too busy for | Chosen. |
 
 Only the last was built, in `04b9550`. While the disks keep up, a flow stays on one. While they are the limit, large flows are spread over all, and
-a death then costs each of those flows whole, because a refetch is of a whole flow. To fetch only the lost ranges would mend that, and was not built.
+a death takes a part of each. See [Salvage](#salvage).
 
 Taking work when free gives a slow disk its fair part, but a stage then waits for that disk's one write. So a disk under a quarter of the fastest
 takes a batch only once the batch has waited as long as that write would last, and a sample after 50 such writes' time, or 5 s. With
@@ -95,6 +95,23 @@ The share is of the disks' summed rate over 8 s, and counts only the bytes of co
 | All alike, with one flow at a time | 90, 90, 88% | 88, 87, 87% |
 
 Four later runs of the failure at 8 Gbps, at `8408ee7` on a crowded machine, gave 76, 82, 86 and 92%. In the three that counted it, the
-rest of the disks' time went to fetching whole flows again. So fetching only the lost ranges is the next gain.
+rest of the disks' time went to fetching whole flows again.
 
 One flow at a time leaves the disks idle between coflows. The store was not run on four real devices.
+
+## Salvage
+
+How much a dead disk costs depends on how many stages are unreleased at that moment, which varies widely in so short a run. With one seed of the outside harness,
+whole refetches took 31% of the remaining disks' time and left a share of 68%. With salvage (`2529365`) they took 7 and 8.5%, and left 93 and 88%.
+
+| Option | Verdict |
+|---|---|
+| Patch the old copy in place | It would pass by the control plane's judgement of replacements, and destroy what a returning disk could still give |
+| Copy the surviving bytes into the replacement | As many writes as a refetch, and the disks are the limit |
+| Let the control plane ask for ranges | A new state in its most delicate code, for what only the store knows |
+| The replacement shares the surviving extents, and the transport skips them | Chosen |
+
+The store acts when the replacement's first piece is indexed, since only then does it know the sender's stamp. So one window of each flow comes twice. To the control plane
+the result is a flow that resumed: it has no digest, is read once, and is judged like any replacement. The simulator's disk never salvages, so the soak does not reach this.
+
+`tagflow bench --only disks` at `9e4c82e`, three runs on 8 cores: all alike 98, 98 and 98%; one slow 98, 97 and 98%; one failing 98, 94 and 90%.

@@ -43,9 +43,25 @@ So the store costs more CPU than it did, not less: about 0.1 s/GB on tmpfs and 0
 each has its own wake-ups. The first version cost 1.2 to 1.4 on tmpfs, with batches due at a quarter of a load. Loads of 2 ms brought
 ext4 back to 0.33 to 0.39, but every sync of a stage waits behind a load.
 
-The release is not solved. Some runs still show one hold of the ledger of 40 to 80 ms. We suspect the allocator, or a snapshot
-that skips the flows still to be swept, and did not find out. The first version of the steps was worse than none: each commit
+The first version of the steps was worse than none: each commit
 started another sweeper, and dozens fought over the lock.
+
+## Beside a million flows
+
+Links stood still for 250 ms when such a coflow was released, and the guess was that freeing it held the ledger. Logging each long wait for a latch, with its holder, showed
+three other causes. The figures are the longest wait of a small write in `measure /dev/shm many`.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A snapshot let go of the ledger between steps, but kept the journal. No record was synced meanwhile, nor any piece that awaits one. With 16 MiB of changes it also started again, without pauses | A large snapshot is a *draft*: all but its first block is written to the spare file beside the commits. One commit adds the changes since, and the header | 700 to 1,150 ms | 13 to 37 |
+| glibc keeps small freed blocks apart, and merges all of them in some later call | The daemon turns that off (`M_MXFAST`) | 20 ms | 6 |
+| A load of tiny flows was indexed in one hold | A batch has at most 512 pieces | Holds of 110 ms | Not measured |
+
+The first row's test also queues 400 deletions for each write, and what is left there is applying them. A draft's header cannot come first, because recovery takes the newest
+sound snapshot, and would lose the commits that went on in the other file. A start, and a journal that has failed, still write their snapshot at once.
+
+The store's lock and the daemon's latch were twins, but the store's slept in a futex, and a turn took it to poll. There is now one type, and a poll that finds it taken
+leaves the news to the holder's next notice.
 
 ## What tmpfs costs, and huge pages
 
