@@ -216,3 +216,27 @@ fn a_receiver_that_has_restarted_takes_no_other_bytes_though_the_sender_has_conf
     cluster.ok(5, id, Call::Seal);
     assert_eq!(fails(&mut cluster, id), Code::SourceChanged);
 }
+
+#[test]
+fn an_unproven_copy_is_served_as_soon_as_a_read_error_has_passed() {
+    let (mut cluster, id, _) = rerun_with_backup();
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+    cluster.files.insert("rerun".into(), Some(8));
+    // The moved flow has to be read for its digest, as after a restart in mid-flow.
+    let (&key, &right) = cluster.disks[&3].flows.first_key_value().unwrap();
+    let mut disk = cluster.disks[&3].clone();
+    disk.flows
+        .get_mut(&key)
+        .unwrap()
+        .sums
+        .as_mut()
+        .unwrap()
+        .digest = None;
+    boot_from(&mut cluster, 3, disk);
+    cluster.disks.get_mut(&3).unwrap().flows.insert(key, right);
+    cluster.unreadable.insert(key);
+    assert_eq!(read_first(&mut cluster, id), Err(Code::DataLost));
+    cluster.unreadable.clear();
+    assert_eq!(read_first(&mut cluster, id), Ok(9));
+}

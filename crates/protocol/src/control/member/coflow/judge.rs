@@ -332,12 +332,14 @@ impl Member {
         let doubts = self.content.doubts.as_deref().filter(|_| !needs_claim);
         let unproven = doubts.filter(|doubts| aside || doubts.unproven.contains(&flow));
         if let Some(at) = unproven.and_then(|doubts| doubts.disproved_at) {
-            if cx.now() < at + cx.link().patience() {
+            if at + cx.link().patience() <= cx.now() {
+                // Their sources may have been put right.
+                for flow in self.content.doubts().unproven.clone() {
+                    self.set_aside(cx, all, net, flow, true);
+                }
+            } else if !self.lacks_flows() {
+                // Otherwise the cause is a copy that could not be read, which may have passed.
                 return cx.reply(request, Response::Error(self.disproved(cx)));
-            }
-            // Their sources may have been put right.
-            for flow in self.content.doubts().unproven.clone() {
-                self.set_aside(cx, all, net, flow, true);
             }
         }
         if self.content.is_unproven(flow) {
