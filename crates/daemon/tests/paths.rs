@@ -232,3 +232,26 @@ async fn a_new_data_directory_is_closed_to_other_users_and_to_clients() {
         "{answer:?}"
     );
 }
+
+#[tokio::test]
+async fn a_wait_whose_caller_leaves_is_no_longer_in_progress() {
+    let pair = Pair::start(slow(), None);
+    let coflow = CoflowId(*tagflow_api::new_id().as_bytes());
+    let open = Call::Submit {
+        whole: None,
+        estimate: None,
+        lease_ms: None,
+    };
+    pair.call(0, coflow, open).await;
+    let calls_come_to = async |count| {
+        let engine = &pair.engines[0];
+        while engine.snapshot(0).await.unwrap().control.calls_in_progress != count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        answer = pair.call(0, coflow, Call::Wait) => panic!("{answer:?}"),
+        () = calls_come_to(1) => {}
+    }
+    tokio::time::timeout(HANG, calls_come_to(0)).await.unwrap();
+}
