@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use tagflow_measure::report::{Outcome, Timeline};
 use tagflow_measure::workload::{Numbering, Stage, Workload};
 use tagflow_protocol::request::{Call, Code, Estimate, Request, Response, Verdict};
-use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND};
+use tagflow_protocol::{CoflowId, FlowId, HostId, Nanos, SECOND, Ticket};
 
 use super::divergence::View;
 use super::ledger::Account;
@@ -31,6 +31,8 @@ pub struct Cast<'a> {
     mix: Mix,
     numberings: Vec<Numbering>,
     accounts: Vec<Mutex<Account>>,
+    /// The stage of each ticket whose sources have been opened.
+    tickets: Mutex<BTreeMap<Ticket, usize>>,
     pub stages_left: AtomicUsize,
     /// Queues are sampled at this many multiples of this interval.
     pub samples: (usize, Nanos),
@@ -55,6 +57,7 @@ impl<'a> Cast<'a> {
                 .iter()
                 .map(|stage| Mutex::new(Account::new(stage)))
                 .collect(),
+            tickets: Mutex::default(),
             stages_left: AtomicUsize::new(workload.stages.len()),
             samples,
         }
@@ -62,6 +65,10 @@ impl<'a> Cast<'a> {
 
     pub fn account(&self, stage: usize) -> MutexGuard<'_, Account> {
         self.accounts[stage].lock().expect("no shard panicked")
+    }
+
+    fn tickets(&self) -> MutexGuard<'_, BTreeMap<Ticket, usize>> {
+        self.tickets.lock().expect("no shard panicked")
     }
 }
 
@@ -283,6 +290,7 @@ impl<'a> Clients<'a> {
                 format!("had source {entry} opened wrongly on host {host}"),
             );
         }
+        self.cast.tickets().insert(request.ticket, number);
         let (batch, index) = self.cast.numberings[number].first(entry);
         let opened = Opened {
             coflow: number as u32,
@@ -296,9 +304,12 @@ impl<'a> Clients<'a> {
     /// Checks that a piece is the right range of the right flow, on the right host, and new.
     fn written(&mut self, world: &World, host: HostId, written: Written) {
         let (piece, origin) = (written.append.piece, written.append.origin);
-        // An empty flow has only its source's stamp to say where it came from.
-        let stamped = piece.meta.stamp.opening().unwrap_or(0) as u32 as usize;
-        let number = origin.map_or(stamped, |origin| origin.coflow as usize);
+        // An empty flow has only its source's stamp to say where it came from, and a digest does not.
+        let number = match (origin, piece.meta.stamp.opening()) {
+            (Some(origin), _) => origin.coflow as usize,
+            (None, Some(opening)) => opening as u32 as usize,
+            (None, None) => self.cast.tickets()[&piece.key.ticket],
+        };
         let stage = &self.cast.workload.stages[number];
         let FlowId { batch, index } = piece.key.flow;
         let Some((sender, receiver)) = self.cast.numberings[number].ends(stage, batch, index)

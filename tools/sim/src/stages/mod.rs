@@ -203,4 +203,25 @@ mod tests {
         // What the killed host had sent still counts.
         assert!(report.figures["sent_bytes"] >= run(&Options::default()).figures["sent_bytes"]);
     }
+
+    #[test]
+    fn an_empty_flow_that_is_offered_again_after_a_crash_counts_for_its_own_stage() {
+        let text = r#"{"hosts": 8, "link_gbps": 0.1}
+            {"id": "a", "arrival_ms": 0, "senders": [[0, 1, 0]], "receivers": [[1, 1000]]}
+            {"id": "b", "arrival_ms": 20, "senders": [[2, 1, 0]], "receivers": [[3, 900000], [4, 0]]}"#;
+        let workload = Workload::parse(text).unwrap();
+        let outage = Outage {
+            killed: vec![2],
+            at_ms: 10.0,
+            for_ms: 300.0,
+            ..Outage::default()
+        };
+        let options = Options {
+            outage,
+            ..Options::default()
+        };
+        let conditions = Conditions::new("test", &workload, Scale::default());
+        let report = simulate(&workload, conditions, &options, |_| {});
+        assert!(report.passed(), "{report}");
+    }
 }

@@ -124,6 +124,7 @@ pub struct SourceRequest {
     token: u64,
     boot: u32,
 
+    pub ticket: Ticket,
     pub source: Source,
     pub parts: u32,
     pub late: bool,

@@ -461,6 +461,7 @@ impl World {
                 let request = SourceRequest {
                     token,
                     boot: node.boots,
+                    ticket,
                     source,
                     parts,
                     late,
