@@ -54,8 +54,10 @@ Requiring both the CRC and the old times would have narrowed the wrong answers, 
 | A restarted receiver let a stand-in replace bytes that a reader had had, once the former sender had confirmed them | Reading | It remembers that it has restarted |
 | A slow reader's key could come to name a new, unproven copy, after the store had recovered in place. A read with an offset alone went on from a replacement without asking again | Reading. Neither was reproduced on a daemon | A read compares the digest that it located, and asks again |
 | A flow whose earlier copy could not be read was fetched every 30 s for ever. Its test counted checks of the source, which that sender never made | That test, once the sender did | It rests until the next reader |
+| For a second after an unproven copy had failed a read, its readers were refused unread | Seeds 4063277 and 4137770 at f8aa17d | It is read again first |
 | Flows waited for ever behind a scout that a stand-in had taken before the bar came | Seed 1099201 | The offer frees the place |
 
 The tally by which the steward sees that all receivers have compared is still 32 bits. It is a hash, not a CRC, and only counts where two versions are about.
 
-The soak's coflows are too small to reach pages, or senders' sums. So it was also run with both thresholds at 1 or 2.
+The soak's coflows are too small to reach pages, or senders' sums. So 40,000 seeds were also run with both thresholds at 1 or 2. They found one fault, which
+had nothing to do with either: once the verdict no longer cast doubt on a moved flow, nothing woke a reader that had been waiting for the stand-in's word.

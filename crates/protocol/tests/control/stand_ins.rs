@@ -240,3 +240,17 @@ fn an_unproven_copy_is_served_as_soon_as_a_read_error_has_passed() {
     cluster.unreadable.clear();
     assert_eq!(read_first(&mut cluster, id), Ok(9));
 }
+
+#[test]
+fn a_reader_that_waits_for_the_stand_ins_word_is_served_by_the_verdict() {
+    let (mut cluster, id, _) = rerun_with_backup();
+    cluster.network.cuts.insert((6, 3));
+    cluster.boot(3);
+    let request = cluster.start(3, id, locate(0, 0));
+    cluster.sleep(SECOND);
+    assert!(cluster.take_reply(request).is_none());
+    cluster.ok(5, id, Call::Seal);
+    cluster.sleep(10 * SECOND);
+    let reply = cluster.take_reply(request);
+    assert!(matches!(reply, Some(Response::Located { .. })), "{reply:?}");
+}

@@ -370,8 +370,11 @@ impl Member {
                 self.fetch_at = Some(cx.now() + refetch_interval(cx));
             }
         }
+        // The verdict has counted these copies, or else they are unproven by now.
+        let awaited = Vec::from_iter(self.awaiting_stand_ins());
         self.outcome = verdict.into();
         self.settle(cx, all, net);
+        (awaited.into_iter()).for_each(|flow| self.serve(cx, all, flow));
         self.recharge(cx, all, net);
     }
 
