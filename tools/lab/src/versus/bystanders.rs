@@ -28,6 +28,7 @@ const SLOW_FOR: Duration = Duration::from_secs(8);
 const PAUSE: Duration = Duration::from_secs(3);
 /// Stages count if they arrive from this long before the fault on.
 const BEFORE: Duration = Duration::from_secs(1);
+const PROMPT: Duration = Duration::from_secs(2);
 /// The fault comes at the end of the busiest such part of the arrivals.
 const PEAK_PARTS: u32 = 20;
 
@@ -66,9 +67,11 @@ pub struct Row {
     pub involved_mean_ms: f64,
     /// From the fault until the first client heard of its host.
     pub first_heard_ms: Option<f64>,
-    /// The stages that heard of it, and the longest that any ran during the fault before it heard or ended.
+    /// The stages that heard of it.
     pub told: usize,
-    pub longest_untold_ms: f64,
+    /// Those that need what the fault has hit and ran for `PROMPT` of it, and how many had not heard by then.
+    pub long: usize,
+    pub untold: usize,
     /// The stages that heard of a healthy host.
     pub false_alarms: usize,
     /// What the other hosts saved beyond their flows.
@@ -254,11 +257,17 @@ impl Scene<'_> {
             let (_, after) = seen.troubles.iter().find(|it| is_right(it.0.host))?;
             Some(stage.arrival + *after)
         };
-        let untold = |(stage, seen): (&Stage, &Watched)| {
-            let until = heard_at((stage, seen)).unwrap_or(stage.arrival + seen.took);
+        let during = |stage: &Stage, until: Duration| {
             (until.min(self.at + Self::lasts(fault))).saturating_sub(stage.arrival.max(self.at))
         };
-        let involved = all().filter(|(stage, _)| stage.has(self.host));
+        let is_long = |(stage, seen): &(&Stage, &Watched)| {
+            let receives = stage.flows.iter().any(|flow| flow.to == self.host);
+            let needs = receives || (fault != Mishap::SlowDisk && stage.has(self.host));
+            needs && during(stage, stage.arrival + seen.took) > PROMPT
+        };
+        let is_untold = |&(stage, seen): &(&Stage, &Watched)| {
+            heard_at((stage, seen)).is_none_or(|at| during(stage, at) > PROMPT)
+        };
         let is_misled = |seen: &&Watched| seen.troubles.iter().any(|it| !is_right(it.0.host));
         Row {
             fault,
@@ -267,7 +276,8 @@ impl Scene<'_> {
             involved_mean_ms: mean(times(true).into_iter()).unwrap_or_default(),
             first_heard_ms: (all().filter_map(heard_at).min()).map(|at| ms(at) - ms(self.at)),
             told: all().filter_map(heard_at).count(),
-            longest_untold_ms: ms(involved.map(untold).max().unwrap_or_default()),
+            long: all().filter(is_long).count(),
+            untold: all().filter(is_long).filter(is_untold).count(),
             false_alarms: watched.iter().filter(is_misled).count(),
             bytes_saved_again: 0,
             bytes_in_admission: 0,
@@ -285,7 +295,7 @@ impl fmt::Display for Trial {
         )?;
         writeln!(
             f,
-            "fault      bystander ms     their p99 ms  involved ms  first heard  told  untold ms  false  MB again"
+            "fault      bystander ms     their p99 ms  involved ms  first heard  told     untold  false  MB again"
         )?;
         for row in &self.rows {
             let over_health = |figure: fn(&Row) -> f64| {
@@ -297,14 +307,14 @@ impl fmt::Display for Trial {
             };
             writeln!(
                 f,
-                "{:<9}{:>14}{:>17}{:>13.0}{:>13}{:>6}{:>11.0}{:>7}{:>10.1}",
+                "{:<9}{:>14}{:>17}{:>13.0}{:>13}{:>6}{:>11}{:>7}{:>10.1}",
                 format!("{:?}", row.fault),
                 over_health(|row| row.bystander_mean_ms),
                 over_health(|row| row.bystander_p99_ms),
                 row.involved_mean_ms,
                 (row.first_heard_ms).map_or("-".into(), |ms| format!("{ms:.0}")),
                 row.told,
-                row.longest_untold_ms,
+                format!("{} of {}", row.untold, row.long),
                 row.false_alarms,
                 row.bytes_saved_again as f64 / 1e6,
             )?;
