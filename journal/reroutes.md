@@ -27,6 +27,21 @@ These were reasoned and then tried, not swept. On 8 real hosts at 1 Gbit/s, a di
 1.3 s in both runs, and a link at a tenth after 1.9 and 2.5 s. One of those runs also called a healthy host slow three times. Only 21 to 45
 of about 200 stages that involved the slow host were told: the finding is made for each coflow, and the others ended first or had one flow there.
 
+### A host's own account
+
+`tagflow bad-host` then showed how little that finds under load. A gray link was first reported after 2.4 to 3.3 s, and some stages ran for 7 s and heard nothing. The rule wants the slow host's peers idle,
+and they are busy with other coflows.
+
+The host itself knows: it measures its disks' rate and both links'. So each report now carries its *gait*, which is those rates and whether they hold it back. The steward only has to compare it with
+the other members', or a cluster of slow disks would call every host slow. This serves a coflow with one flow, and tells a new one in its first answer. The older rule stays for what a host cannot
+see, such as a slow source.
+
+| Trap | Rule |
+|---|---|
+| A disk's estimate stays low until traffic renews it. Clients would avoid the host, and it would be slow for ever | A span counts only if the host moved half of the rate that it claims |
+| A disk that has had no work counts as fast, so one that has would seem the slow one | Its rate is unknown until then |
+| On a real gray link, the downlink's estimate swings between 10% and 100% several times a second. Our first rule wanted 600 ms without a break, and seldom had it | A span of 150 ms counts by its least estimate. Other spans take off a third of their time, and one that moves a quarter of the link clears all |
+
 ## Changing the coflow
 
 | Question | Choice | Instead of |
@@ -69,8 +84,29 @@ a live host that has the same sources at once, as no real task would.
 | Bystanders' mean, over that with no fault | 1.08, 1.00, 1.10 | 1.20, 1.20, 1.24 | 1.03, 0.98, 0.99 |
 | Their p99, likewise | 1.18, 1.27, 1.39 | 1.29, 2.07, 2.07 | 1.00, 0.94, 0.99 |
 
-With 8 hosts the others take on an eighth more load, which probably explains the p99. With 24 the machine's cores were full, which may hide a difference.
+With 24 hosts the machine's cores were full, which may hide a difference.
 A pause of 3 s, taken for a death, failed no stage. Those that involved the host took 0.45 to 0.70 s, and 13 to 37 MB were stored twice.
+
+### The bystanders' p99
+
+It is the second longest of about 130 stages, a large one on a link that is 90% full. We suspected credit held by the dead host, or a dead keeper. Two controls say otherwise. In one no host dies, and the later
+stages are only placed as the clients would have rerouted them. In the other the stand-in is an idle ninth host. Eight hosts at 0.5 Gbps, with the p99 over that in health:
+
+| Seed | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|
+| Health again | 1.23 | 0.96 | 1.00 | 1.01 | 0.96 | 0.99 | 1.00 | 1.00 |
+| Killed, with busy stand-ins | 1.13 | 1.11 | 1.61 | 1.31 | 1.34 | 1.18 | 1.16 | 1.05 |
+| No death, and the same placing | 1.15 | 1.12 | 1.07 | 1.32 | 1.34 | 1.15 | 1.14 | 1.08 |
+| Killed, with an idle stand-in* | 0.77 | 0.97 | 0.91 | 0.94 | | 0.93 | | |
+
+\* With `tagflow bad-host`, which may pick another host.
+
+So the harm is that seven hosts do the work of eight, and a stage at the back of a nearly full link feels each added byte several times. In seed 7 a large stage from before the death was rerouted to the busiest host, which the control leaves out.
+With 24 hosts and busy stand-ins the p99 was 1.00 to 1.03 on five seeds and 1.21 on a sixth, while health against health gave 0.84 to 1.04.
+
+Ranking rerouted bytes last would hide this. But two thirds of the stages are then the involved ones, a coflow is to keep its rank, and a client that places its next stages on live hosts brings the same load. We did not build it.
+
+One count looked like saved bytes moved again: up to 190 kB, in some runs of a short workload. The host had died while admitting a stage, whose first bytes moved under a ticket that was never chosen. With no submission at that host there were none in eight runs.
 
 ## Mutations
 

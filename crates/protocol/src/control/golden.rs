@@ -16,6 +16,7 @@ use super::shares::routes::{Plan, Routed};
 use super::stored::golden::*;
 use super::survey::Survey;
 use crate::request::{Caller, Holdup, Inventory, Status, Stock, Trouble, Verdict};
+use crate::transport::{Gait, Level};
 use crate::{MILLISECOND, Run, SECOND};
 
 fn all<T: Serialize, const N: usize>(values: [T; N]) -> String {
@@ -158,6 +159,7 @@ fn votes() -> [(&'static str, String); 2] {
         holdup: Some(Holdup::Silent),
         fault: Some(error().into()),
         silent: vec![75],
+        gaits: [Gait::Keeps(Level::of(1)), Gait::Lags(Level::of(2))],
         pulse: Some(Pulse {
             at: 76,
             link_bytes_per_s: 77,

@@ -20,7 +20,7 @@ use super::tally::{ContentSum, Tally};
 use crate::request::{
     Caller, Error, Estimate, Holdup, Inventory, Status, Stock, Troubles, Verdict,
 };
-use crate::transport::Profile;
+use crate::transport::{Gait, Profile};
 use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -302,6 +302,8 @@ pub struct Report {
     pub fault: Option<Box<Error>>,
     /// Some hosts that it has found silent, in any coflow.
     pub silent: Vec<HostId>,
+    /// How the host fares in sending, and in receiving, in all its coflows.
+    pub gaits: [Gait; 2],
     /// Only in the answer to a poll.
     pub pulse: Option<Pulse>,
 }

@@ -3,14 +3,17 @@
 //! The two halves run apart, and meet only in [`Port::exchange`], which is short. So no manifest or
 //! vote holds up a burst. What a port says of the transport is as of the last exchange.
 
+mod gait;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use rustc_hash::FxHashMap;
 
+use self::gait::Stride;
 use super::Transport;
 use super::coflows::SavedFlows;
 use super::pieces::{FlowCopy, Piece, StoredFlow};
-use super::types::{Counters, Event, Outgoing, Profile, Stake};
+use super::types::{Counters, Event, Gait, Outgoing, Profile, Stake};
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Room that the queues keep while they are empty.
@@ -143,6 +146,8 @@ pub struct Port {
     /// Flows that are wholly saved, until their member takes them.
     saved: BTreeMap<FlowKey, FlowCopy>,
     disk_bound: bool,
+    strides: [Stride; 2],
+    gaits: [Gait; 2],
     links: Links,
     /// Large tables of closed coflows, which the next poll frees.
     litter: Vec<SavedFlows>,
@@ -276,6 +281,11 @@ impl Port {
 
     pub fn disk_bound(&self) -> bool {
         self.disk_bound
+    }
+
+    /// How this host fares in sending, and in receiving and saving.
+    pub fn gaits(&self) -> [Gait; 2] {
+        self.gaits
     }
 
     /// The better-ranked coflow that is served instead. This and the next six need an answer.
@@ -449,6 +459,18 @@ impl Port {
             };
         }
         self.disk_bound = net.disk_bound();
+        let ([up, down], link) = (net.real_rates(), net.common.config.link_bytes_per_s);
+        let disks = net.receiver.window.unsynced.bytes_per_s();
+        let (counters, [sends, saves]) = (&net.common.counters, &mut self.strides);
+        self.gaits = [
+            sends.gait(now, Some(up), link, counters.bytes_sent),
+            saves.gait(
+                now,
+                disks.map(|it| it.min(down)),
+                link,
+                counters.bytes_saved,
+            ),
+        ];
         if self.questions.is_empty() {
             return;
         }

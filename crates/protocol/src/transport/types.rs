@@ -172,3 +172,24 @@ pub struct Counters {
     /// The longest that a coflow with flows waiting for one of this host's links went unserved.
     pub longest_wait: Nanos,
 }
+
+/// How a host fares in one direction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Gait {
+    /// Its disks have yet to be tried.
+    #[default]
+    Unknown,
+    /// It can move so many bytes a second.
+    Keeps(Level),
+    /// The same, and that is what holds it far below its link's rate.
+    Lags(Level),
+}
+
+impl Gait {
+    pub fn rate(self) -> Option<u64> {
+        match self {
+            Self::Unknown => None,
+            Self::Keeps(level) | Self::Lags(level) => Some(level.bytes()),
+        }
+    }
+}

@@ -27,6 +27,7 @@ pub(super) struct Unsynced {
     pub bytes: u64,
     /// The disks' rate over the link's, up to 1. Only pressed disks can show that it is lower.
     share: f64,
+    is_tried: bool,
     /// The longest of the recent waits for a pressed disk's next answer. Unlike the time that a
     /// byte takes, it does not grow with the backlog, so the limit cannot feed on itself.
     longest_pause: Nanos,
@@ -53,6 +54,7 @@ impl Unsynced {
         Self {
             bytes: 0,
             share: 1.0,
+            is_tried: false,
             longest_pause: 0,
             busy_since: 0,
             pressed_since: None,
@@ -70,6 +72,12 @@ impl Unsynced {
         let buffer = (self.share * paused.max(LEAST_BUFFER_BYTES)).min(self.most_buffer as f64);
         let window = self.share * window as f64;
         self.least.max((window + buffer.max(window / 2.0)) as u64)
+    }
+
+    /// What the disks can take, up to the link's rate, once they have had work.
+    pub fn bytes_per_s(&self) -> Option<u64> {
+        let rate = self.share * self.link_bytes_per_nano * SECOND as f64;
+        self.is_tried.then_some(rate as u64)
     }
 
     /// Returns whether credit may soon wait for these bytes.
@@ -109,6 +117,7 @@ impl Unsynced {
     }
 
     fn learn_rate(&mut self) {
+        self.is_tried = true;
         let span = std::mem::take(&mut self.span);
         let shown = span.bytes as f64 / (span.busy as f64 * self.link_bytes_per_nano);
         if shown > self.share {

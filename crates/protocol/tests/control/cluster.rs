@@ -71,6 +71,8 @@ pub struct Cluster {
     pub digests_need_a_read: bool,
     /// The disks of limited size, whose hosts hear of each change in their free space.
     pub capacities: BTreeMap<HostId, u64>,
+    /// The disks of limited rate: their bytes a second, and when they will have written all.
+    pub paces: BTreeMap<HostId, (u64, Nanos)>,
     /// Every control datagram sent.
     pub datagrams: Vec<Vec<u8>>,
     /// Each host that reported an unknown message, its peer, and whether it was the sender.
@@ -116,6 +118,7 @@ impl Cluster {
             clock_jumps: BTreeMap::new(),
             digests_need_a_read: false,
             capacities: BTreeMap::new(),
+            paces: BTreeMap::new(),
             datagrams: Vec::new(),
             unknown: BTreeSet::new(),
             replies: BTreeMap::new(),
@@ -351,7 +354,12 @@ impl Cluster {
     }
 
     fn after_sync(&mut self, host: HostId, input: Input) {
-        self.network.schedule(self.now + SYNC, host, input);
+        let mut written = self.now;
+        if let (Input::Saved(piece), Some((rate, idle_at))) = (&input, self.paces.get_mut(&host)) {
+            written = self.now.max(*idle_at) + u64::from(piece.length) * SECOND / *rate;
+            *idle_at = written;
+        }
+        self.network.schedule(written + SYNC, host, input);
     }
 
     fn drain(&mut self, from: HostId) {

@@ -101,6 +101,43 @@ fn a_host_that_has_come_back_is_not_called_silent_on_hearsay() {
     assert_eq!(verdict, Some(Verdict::Complete));
 }
 
+/// Hosts whose disks have these percentages of their links' rate, and have all had work.
+fn with_disks(percents: [u64; 6]) -> Cluster {
+    let mut cluster = Cluster::new(6);
+    for (host, percent) in (0..).zip(percents) {
+        cluster.paces.insert(host, ((1 << 30) * percent / 100, 0));
+    }
+    cluster.flow_bytes = 20 << 20;
+    let id = cluster.submit(0, shuffle(&[0, 1], &[0, 1, 2, 3, 4, 5]));
+    cluster.ok(0, id, Call::Wait);
+    cluster.sleep(2 * SECOND);
+    cluster.flow_bytes = 300 << 20;
+    cluster
+}
+
+#[test]
+fn a_slow_disk_is_told_to_a_single_flow_and_to_a_newcomer_at_once() {
+    let mut cluster = with_disks([100, 100, 100, 10, 100, 100]);
+    let (id, start) = (cluster.submit(0, shuffle(&[1], &[3])), cluster.now);
+    let status = cluster.ok(0, id, Call::Watch(Vec::new()));
+    assert_eq!(status.troubles, [(3, Trouble::Slow)]);
+    assert!(cluster.now - start < 1_500 * MILLISECOND);
+    // A coflow that only sends from that host is not held up.
+    for (from, to, troubles) in [(2, 3, 1), (3, 2, 0)] {
+        let id = cluster.id();
+        let status = cluster.ok(5, id, whole(shuffle(&[from], &[to])));
+        assert_eq!(status.troubles.len(), troubles);
+    }
+}
+
+#[test]
+fn no_host_is_slow_where_all_disks_are() {
+    let mut cluster = with_disks([15, 20, 15, 10, 20, 15]);
+    let id = cluster.submit(0, shuffle(&[1], &[3, 4]));
+    let status = cluster.ok(0, id, Call::Watch(Vec::new()));
+    assert_eq!(status.verdict, Some(Verdict::Complete));
+}
+
 /// Each receiver, with the indexes of its saved and its missing flows.
 pub fn inventory(cluster: &mut Cluster, id: CoflowId) -> Vec<(HostId, Option<[Vec<u32>; 2]>)> {
     let Response::Inventory(all) = cluster.call(5, id, Call::Inventory) else {

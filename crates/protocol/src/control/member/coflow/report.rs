@@ -59,6 +59,7 @@ impl Member {
             holdup: self.holdup(net, ahead),
             fault: self.outcome.fault().cloned().map(Box::new),
             silent: cx.link().rumours(),
+            gaits: net.gaits(),
             pulse: self.polled.then(|| self.pulse(cx, net)),
         };
         (self.reported, self.report_at) = (Some(report.checked), None);

@@ -25,6 +25,7 @@ use crate::control::survey::Survey;
 use crate::control::tally::Tally;
 use crate::manifest::Batch;
 use crate::request::{Error, Holdup};
+use crate::transport::Gait;
 use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Ticket};
 
 /// How far the ticket has come. Members serve no reader of a draft.
@@ -82,6 +83,7 @@ struct MemberView {
     progress: Saved,
     sending: bool,
     holdup: Option<Holdup>,
+    gaits: [Gait; 2],
     /// When its answer to a poll was due, if it has not reported since.
     answer_by: Option<Nanos>,
 }
@@ -411,7 +413,7 @@ impl Crew {
             return;
         }
         member.heard_serial = report.serial;
-        member.answer_by = None;
+        (member.answer_by, member.gaits) = (None, report.gaits);
         member.checked = member.checked.max(report.checked);
         member.opened = report.opened;
         if report.serial >= member.retell_serial {

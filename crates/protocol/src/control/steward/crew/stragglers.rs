@@ -1,4 +1,4 @@
-//! Finds the members that are far slower than the rest.
+//! Finds the members that are far slower than the rest and do not know it, as with a slow source.
 //!
 //! A slow host holds up all its peers, and one that has more to move is late without being slow. So
 //! a straggler is a host whose link carries little, and where flows meet whose other ends are idle.
@@ -23,7 +23,6 @@ pub struct Contestant {
     pub flows: [u32; 2],
     /// It is silent or has a late source, which explains why its peers wait.
     pub excused: bool,
-    pub disk_bound: bool,
 }
 
 struct Gauge {
@@ -96,7 +95,6 @@ impl Stragglers {
         waiting.sort_unstable();
         let usual = waiting.get(waiting.len().saturating_sub(1) / 2);
         let is_slow = |member: &&Contestant| match self.left_if_idle(member, way) {
-            Ok(1..) if way == 1 && member.disk_bound => true,
             Ok(left) => {
                 usual.is_some_and(|&usual| left >= 2 * usual)
                     && left >= member.flows[way] / LEAST_PART_LEFT
@@ -135,7 +133,6 @@ mod tests {
             host,
             flows: [8, 8],
             excused: excused && host == 0,
-            disk_bound: false,
         };
         for at in (0..looks).map(|look| look * SECOND / 4) {
             for host in 0..8 {

@@ -1,14 +1,20 @@
 //! Tells a client which members to go on without: the silent ones, and the far slower.
 
+use std::cell::LazyCell;
+
 use super::stragglers::Contestant;
 use super::{Crew, MemberView};
 use crate::control::context::{Context, Stewardship};
 use crate::request::{Holdup, Trouble};
+use crate::transport::Gait;
 use crate::{HostId, MILLISECOND, Nanos};
 
 /// How often members are polled for a client that watches. Shorter stages cost nothing.
 /// See `journal/reroutes.md`.
 const LOOK_EVERY: Nanos = 250 * MILLISECOND;
+
+/// A host that lags is slow if the others can move this many times as much.
+const FAR_SLOWER: u64 = 3;
 
 impl MemberView {
     /// A receiver that has all its flows holds their only copies.
@@ -20,8 +26,15 @@ impl MemberView {
 impl Crew {
     pub fn troubles<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (HostId, Trouble)> {
         let needed = self.members.iter().filter(|member| member.is_needed());
-        needed.filter_map(|member| {
-            let slow = (self.stragglers.as_ref()).is_some_and(|all| all.is_slow(member.host));
+        let usual = LazyCell::new(|| [0, 1].map(|way| self.usual_rate(way)));
+        needed.filter_map(move |member| {
+            let left = [member.sending, !member.is_saved()];
+            let lags = |way: usize| match member.gaits[way] {
+                Gait::Lags(rate) => left[way] && FAR_SLOWER * rate.bytes() < usual[way],
+                _ => false,
+            };
+            let slow = (0..2).any(lags)
+                || (self.stragglers.as_ref()).is_some_and(|all| all.is_slow(member.host));
             let silent = cx.link().is_silent(member.host).then(|| {
                 match cx.link().is_behind(cx.now(), member.host) {
                     true => Trouble::Slow,
@@ -31,6 +44,13 @@ impl Crew {
             let trouble = silent.or((slow && !member.is_done()).then_some(Trouble::Slow));
             Some((member.host, trouble?))
         })
+    }
+
+    /// What the members can move in one direction: the median, or of two in the middle the higher.
+    fn usual_rate(&self, way: usize) -> u64 {
+        let mut rates = Vec::from_iter(self.members.iter().filter_map(|it| it.gaits[way].rate()));
+        rates.sort_unstable();
+        rates.get(rates.len() / 2).copied().unwrap_or(0)
     }
 
     /// Looks at the members from time to time, for as long as a client is `watching`.
@@ -54,7 +74,6 @@ impl Crew {
             flows: [member.sends, member.receives],
             excused: cx.link().is_silent(member.host)
                 || matches!(member.holdup, Some(Holdup::LateSource | Holdup::NoRoom)),
-            disk_bound: member.holdup == Some(Holdup::SlowDisk),
         };
         let busy = self.members.iter().filter(|member| !member.is_done());
         let busy: Vec<_> = busy.map(standing).collect();
