@@ -64,7 +64,30 @@ hall in racks of 40 at 4:1 the mean was the same on three seeds, and 0.3% higher
 
 ## What is left
 
-The goal was that no stage takes over twice its time under fair sharing. On the trace none does, and on fleet one of 5,009 (2.45 times). On rack 16 stages of 11,916 do, and 13 without this rule. All but three take under 60 ms,
-at 100 Mbit/s, where one full queue is 21 ms. We take them to be waits in queues, which no rank passes, and did not trace them.
-Shares are counted for each coflow, and `fair` gives them to each flow. So a stage with many flows on a link can lose more than the
-factor suggests. Counting flows cost 13% of the mean.
+The goal is that no stage takes over twice its time under fair sharing. [A few do](../docs/performance/order.md#the-worst-stage), of two kinds:
+
+- **Stages of a few milliseconds.** They are first in the order, and wait in the network's queues at each of seven hops. So they do under `fair`, by other luck: the worst took 5 ms there, having met no queue.
+- **Wide stages of 100 to 250 ms** that fair sharing hardly slows, since it serves flows and they have forty on each link. Their width ranks them behind narrow stages of up to four times their length.
+
+On rack, seeds 1 to 12, of 4,800 stages:
+
+| | Mean, ms | Over twice | Over 1.5 times | Worst |
+|---|---|---|---|---|
+| **As it is** | 557 | 6 | 23 | 3.1 |
+| Overdue at 1.5 | 557 | 10 | 31 | 3.7 |
+| At 1.25 | 559 | 14 | 38 | 5.6 |
+| At 2, less what it has left | 558 | 14 | 35 | 6.4 |
+| Shares by the root of a coflow's flows | 557 | 6 | 24 | 2.5 |
+| Shares by flows | 558 | 12 | 32 | 10.6 |
+| The same, overdue at 3 | 556 | 6 | 25 | 2.8 |
+| Two more quanta of first demand for all | 555 | 6 | 23 | 2.5 |
+| Width ^ 0.25 in place of 0.4 | 556 | 1 | 12 | 2.4 |
+| Width ^ 0.1 | 557 | 2 | 17 | 2.3 |
+
+We expected an earlier deadline to help. It does the reverse: the new worst stages are those that wait behind an overdue one.
+
+A lower exponent of the width does remove the second kind, and is free on rack and hall. But on seeds 13 to 30 the count over twice went from 5 to 6, all of the first kind, and the worst from 4.4 to 4.1.
+And it costs crowd 2.4% (1.6% at 0.3), where the mean is furthest from Sincronia's. So it stays.
+
+An urgent stage's [headroom](tenants.md#short-urgent-stages), given to every coflow of under 16 quanta, took the worst of seeds 19 to 30 from 6.0 to 3.2, the count over 1.5 from 43 to 32, and 0.3% off the mean. The count over
+twice went from 2 to 3. It lets more bytes wait for a slow disk, and we did not measure that, so it is not in.

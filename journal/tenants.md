@@ -40,8 +40,19 @@ Coarse steps gained as much as four times the lead.
 A tenant's lead outlives its coflows on the link, until the others catch up. Otherwise a client that sends one small stage at a time would start
 afresh with each.
 
-Weights stop at hosts' own links. Rack-mates' reports carry ranks and no tenants, so two tenants that meet only on a rack's link to the core are served by rank.
-Sharing that link needs the tenant and its weight in each report, and a division by weight before the one by rank. It is not built.
+### A rack's link to the core
+
+At first weights stopped at hosts' own links, since rack-mates' reports carried only ranks. Now each want names its class, and the link's rate is divided by
+priority, then by weight, then by rank. Rates are divided anew in each round, so no lead is kept there. Three things would each have let a tenant win by splitting:
+
+| Trap | Rule |
+|---|---|
+| A report names four coflows, and the rest count with the last | Each class's best is named first, and the rest count with their own class |
+| A host has 32 shares, and the worst waits | The class with the most gives one up |
+| A coflow is charged for the better ones on its host | Only for those of its own class, and higher priorities |
+
+Simulated, a stage beside fifty pieces of another tenant has 84 to 95% of its half, the learning of the link's rate included. The tenant with the pieces ended only 67 to 84% of its half meanwhile.
+A host whose piece ends idles until its mates' next reports, and each piece lasted about 14 rounds. Without weights the same pieces also leave 6 to 12% of the link unused.
 
 ## The default
 
@@ -58,8 +69,41 @@ one of weight 100, and a level that means "first" is easier to use. So priority 
 
 Each priority has its own tenants' counts. With one set, an urgent flow that took most of a link would push all other tenants to the same floor, and their weights would stop counting.
 
-A priority does not pass what is already queued in the network. Beside a busy rack, an urgent stage took up to 66 ms longer than alone at 100 Mbit/s, and 11 ms at
-5 Gbps. For a stage of a few milliseconds that is several times its time.
+### Short urgent stages
+
+With the order alone, a stage of 30 ms took 2.1 times as long beside a load. We first blamed the harness, whose clients shared Python's lock. With a process of its own the stage still took
+1.9 to 2.1 times. A simulated trace of one flow of 20 ms at 100 Mbit/s, beside a mesh of eight hosts, showed where its extra 24 ms went:
+
+| Cause | About |
+|---|---|
+| The share, the offer and the grant each wait 1 ms at an uplink and 2 to 3 at a downlink | 9 ms |
+| Demand starts at one quantum and grows by one, over a round trip of three or four | 7 ms |
+| The load's bytes fill the disk's limit, and stand before the stage's at the disk | 3 ms |
+| The verdict's hops | 5 ms |
+
+The network knows no order, and a link that is 98% full has a queue of one or two quanta. Options, simulated at 100 Mbit/s, in ms:
+
+| | Mesh of 4 in a load on 4 | Mesh of 8 in 8 | One flow in 8 | A tenth of the mesh of 8 |
+|---|---|---|---|---|
+| Alone | 30 | 32 | 25 | 7 |
+| The order alone | 42 | 48 | 49 | 25 |
+| Three more quanta of first demand | 42 | 48 | 42 | 25 |
+| Grants that run ahead of the pace | 42 | 50 | 51 | 25 |
+| Room beyond the disk's limit | 37 | 47 | 48 | 26 |
+| Lower priorities get one grant at a time | 42 | 45 | 42 | 21 |
+| Demand, offers, the disk's room and one grant at a time | 37 | 43 | 39 | 22 |
+| The same, and senders hold lower credit throughout | 53 | 71 | 46 | 22 |
+| **Instead they hand it back, and receivers grant none, for six quanta** | 36 | 39 | 38 | 18 |
+| The same throughout | 35 | 39 | 37 | 15 |
+
+Held credit probably lapses, and the sender then seems silent for the urgent flow too. Room beyond the window did nothing at 100 Mbit/s, and at 1 Gbps it raised the mesh of 8 from 33 to 38 ms, so it went.
+A rush that also covers the verdict's hops gains another 5%.
+
+Making way idles links. One client of tiny urgent stages could stop a host's other traffic while moving nothing. So rushes have a budget of a fifth of the time, beyond what their own bytes use.
+A stage that finds it spent has only the headroom.
+
+What remains is about eight quanta and a sync. The first hop meets the queue that was there, credit at senders outside the stage still comes, and keepers outside it do not make way.
+So a stage of under about 30 quanta can miss 1.3 times. Sending the first bytes with no grant would save two of the hops. Short queues at all times would cost every stage throughput.
 
 ## Where they are decided
 

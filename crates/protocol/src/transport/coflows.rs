@@ -1,10 +1,14 @@
 //! The coflows that this host takes part in: their progress, their ranks, and both links' queues.
 
+mod rush;
+
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::rush::Rushes;
+pub(super) use self::rush::Way;
 use super::config::Config;
 use super::progress::{Progress, Side, Step};
 use super::queue::{Place, Queue, Slot};
@@ -14,6 +18,9 @@ use super::wire::{Handle, Report};
 use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
 use crate::{FlowId, HostId, Nanos, Ticket};
+
+/// About a busy link's round trip: `journal/tenants.md`.
+const HEADROOM_QUANTA: f64 = 4.0;
 
 /// Reports held back by `Config::progress_delay`; more are dropped.
 const MOST_DELAYED: usize = 1 << 16;
@@ -58,6 +65,7 @@ pub(super) struct Coflows {
     slots: FxHashMap<Ticket, Slot>,
     pub uplink: Queue,
     pub downlink: Queue,
+    rushes: Rushes,
     delayed: VecDeque<(Nanos, Ticket, HostId, Side, Report)>,
 }
 
@@ -70,6 +78,7 @@ impl Coflows {
             slots: FxHashMap::default(),
             uplink: Queue::new(&config),
             downlink: Queue::new(&config),
+            rushes: Rushes::default(),
             delayed: VecDeque::new(),
             config,
         }
@@ -119,6 +128,7 @@ impl Coflows {
             held: Sparse::default(),
         });
         self.slots.insert(profile.ticket, slot);
+        (self.rushes).begin(now, &self.config, rank.class.priority, &profile);
         for queue in [&mut self.uplink, &mut self.downlink] {
             queue.open(now, slot, profile.ticket, rank, profile.size.is_some());
         }
@@ -152,6 +162,10 @@ impl Coflows {
             ends,
         };
         self.update(place.slot, |progress| progress.advance(host, side, step));
+        if side == Side::Receives {
+            let priority = self.all[place.slot].rank.class.priority;
+            self.rushes.refund(priority, self.config.time_of(bytes));
+        }
         for slot in self.queue_mut(side).carried(place.slot, bytes) {
             self.update(slot, Progress::fall_overdue);
         }
@@ -222,6 +236,21 @@ impl Coflows {
             self.uplink.rerank(slot, rank);
             self.downlink.rerank(slot, rank);
         }
+    }
+
+    /// How many more bytes than usual a coflow may offer, ask for and have unsynced. Beside a lower
+    /// priority, it must not wait for that one's bytes to be saved, or for its own demand to grow.
+    pub fn headroom(&self, slot: Slot) -> u64 {
+        let priority = self.all[slot].rank.class.priority;
+        match self.uplink.has_below(priority) || self.downlink.has_below(priority) {
+            true => self.config.quanta(HEADROOM_QUANTA),
+            false => 0,
+        }
+    }
+
+    /// How a coflow makes way for one that is rushed, if it does.
+    pub fn way(&self, now: Nanos, slot: Slot) -> Option<Way> {
+        self.rushes.way(now, self.all[slot].rank.class.priority)
     }
 
     pub fn queue(&self, side: Side) -> &Queue {

@@ -47,7 +47,12 @@ impl Window {
     }
 
     pub fn is_disk_bound(&self, paths: &Paths) -> bool {
-        self.granted + self.unsynced.bytes >= self.unsynced.limit(paths.window())
+        !self.has_disk_room(paths, 0)
+    }
+
+    /// For a coflow that may have so much more unsynced than others.
+    pub fn has_disk_room(&self, paths: &Paths, headroom: u64) -> bool {
+        self.granted + self.unsynced.bytes < self.unsynced.limit(paths.window()) + headroom
     }
 
     /// Sets aside the link's time for a grant.

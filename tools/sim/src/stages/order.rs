@@ -169,6 +169,52 @@ fn a_tenant_or_a_priority_lets_a_large_stage_keep_half_of_its_links_or_all() {
     }
 }
 
+/// The times of `urgent` stages and of a load that fills all their links until `load_ms`.
+fn beside_a_load(urgent: &[Stage], load_ms: u64) -> (Vec<f64>, f64) {
+    let everywhere = |mut stage: Stage| {
+        (stage.receivers.iter_mut()).for_each(|receiver| receiver.host -= 8);
+        stage
+    };
+    // Every second stage is urgent.
+    let others = [load_ms].into_iter().chain(std::iter::repeat(0));
+    let pairs = urgent.iter().zip(others);
+    let stages = pairs.flat_map(|(it, ms)| [it.clone(), mesh(8, it.arrival_ms, ms)]);
+    let workload = Workload {
+        hosts: 8,
+        link_gbps: 0.1,
+        stages: stages.map(everywhere).collect(),
+    };
+    let mix = Mix {
+        urgent_every: NonZeroUsize::new(2),
+        ..Mix::default()
+    };
+    let options = Options {
+        mix,
+        ..Options::default()
+    };
+    let report = run(&workload, &options);
+    let times = Vec::from_iter(report.stages.iter().map(|stage| stage.completion_ms));
+    (times.iter().copied().step_by(2).collect(), times[1])
+}
+
+#[test]
+fn a_short_urgent_stage_takes_little_longer_beside_a_saturating_load() {
+    let urgent = Vec::from_iter((0..10).map(|nth| mesh(8, f64::from(nth) * 171.0, 30)));
+    let total = |load_ms| beside_a_load(&urgent, load_ms).0[1..].iter().sum::<f64>();
+    let (alone, beside) = (total(0), total(2_000));
+    assert!(beside < 1.3 * alone, "{beside:.0} ms against {alone:.0} ms");
+}
+
+#[test]
+fn a_stream_of_tiny_urgent_stages_does_not_idle_the_links() {
+    let load_ms = |count: u16| {
+        let urgent = Vec::from_iter((0..count).map(|nth| mesh(8, f64::from(nth) * 8.0, 0)));
+        beside_a_load(&urgent, 2_000).1
+    };
+    let (alone, beside) = (load_ms(1), load_ms(500));
+    assert!(beside < 1.4 * alone, "{beside:.0} ms against {alone:.0} ms");
+}
+
 #[test]
 fn small_stages_on_other_hosts_cannot_keep_a_large_one_off_a_shared_core() {
     let small = |number: u16| {

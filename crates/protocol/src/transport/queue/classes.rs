@@ -88,6 +88,10 @@ impl Classes {
         }
     }
 
+    pub fn has_below(&self, priority: i8) -> bool {
+        (self.all.iter()).any(|held| held.coflows > 0 && held.class.priority < priority)
+    }
+
     /// Counts bytes that the link has carried for a class.
     pub fn count(&mut self, class: Class, bytes: u64) -> Option<&mut Lineup> {
         let at = self.find(class).filter(|&at| self.all[at].coflows > 0)?;

@@ -467,6 +467,11 @@ impl Queue {
         u64::try_from(self.bytes_left).unwrap_or(u64::MAX)
     }
 
+    /// Whether a coflow of a lower priority has unfinished flows.
+    pub fn has_below(&self, priority: i8) -> bool {
+        self.classes.has_below(priority)
+    }
+
     pub fn is_waiting(&self, slot: Slot) -> bool {
         self.backlog(slot).listed().is_some()
     }

@@ -5,6 +5,7 @@
 
 use super::Receiver;
 
+use crate::transport::coflows::Way;
 use crate::transport::common::Common;
 use crate::transport::outstanding::Cause;
 use crate::transport::paths::Issue;
@@ -76,7 +77,13 @@ impl Receiver {
     /// How much credit the flow whose turn it is may have now, if any.
     fn room_for(&mut self, now: Nanos, common: &Common, handle: Handle) -> Option<u64> {
         let flow = &self.flows[&handle];
-        if self.window.is_disk_bound(&common.paths) {
+        let headroom = common.coflows.headroom(flow.place.slot);
+        self.next_grant = match common.coflows.way(now, flow.place.slot) {
+            Some(Way::Stops(until)) => Some(until),
+            Some(Way::Crawls(until)) if self.window.granted > 0 => Some(until),
+            _ => None,
+        };
+        if self.next_grant.is_some() || !self.window.has_disk_room(&common.paths, headroom) {
             return None;
         } else if flow.is_from(common.host) {
             return Some(common.config.burst_bytes.into());

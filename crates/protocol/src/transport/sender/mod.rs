@@ -326,7 +326,8 @@ impl Sender {
     /// the round trip's, or on a long path together they would be granted the link many times over.
     fn opening_quanta(&self, common: &Common, slot: Slot) -> u8 {
         let flows = common.coflows.all[slot].outgoing.len().max(1) as u64;
-        let share = common.config.bytes_in(common.paths.round_trip()) / flows;
+        let round_trip = common.config.bytes_in(common.paths.round_trip());
+        let share = (round_trip + common.coflows.headroom(slot)) / flows;
         let quanta = 1 + share / common.config.quantum();
         u8::try_from(quanta).unwrap_or(u8::MAX)
     }
@@ -376,7 +377,8 @@ impl Sender {
             // with their own later credit, so offering more would only bring credit to hand back.
             let round_trip = common.config.bytes_in(common.paths.round_trip());
             let unfilled = round_trip.saturating_sub(flow.spec.meta.length - flow.sent);
-            if in_sight >= common.config.quanta(common.config.margins().offer_below) + unfilled {
+            let more = unfilled + common.coflows.headroom(flow.place.slot);
+            if in_sight >= common.config.quanta(common.config.margins().offer_below) + more {
                 return;
             }
             if !self.offering.take(now) {

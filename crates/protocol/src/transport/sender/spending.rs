@@ -3,6 +3,7 @@
 
 use super::recent::Sent;
 use super::{Flow, Sender};
+use crate::transport::coflows::Way;
 use crate::transport::common::Common;
 use crate::transport::config::{Config, Policy};
 use crate::transport::paths::Shape;
@@ -124,7 +125,10 @@ impl Sender {
         while self.pacer.is_open(now)
             && let Some((grant, came_at)) = self.hand.take_best(&common.config)
         {
-            if self.is_stalled(grant) {
+            let way = common
+                .coflows
+                .way(now, self.flows[&grant.sender].place.slot);
+            if self.is_stalled(grant) || (matches!(way, Some(Way::Stops(_))) && !grant.turn) {
                 self.give_back(now, common, grant, 0);
                 continue;
             }
