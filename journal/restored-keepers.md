@@ -83,7 +83,9 @@ With four keepers it took one that missed the release and one that forgot it. 0.
 Each row has one forgetful keeper, and the disks are the same. Only tombstones that are kept for ever would tell them apart. So neither answer is given: the coflow is disputed, and waits for
 a release, which is right in both rows. A copy that a peer passes on no longer clears a blank, except on an empty disk, or a stale copy would wear the blanks away.
 
-That did not yet pass the model's case of four keepers. One promises a term, forgets, and is caught up by an older term, which releases. A keeper that held the release would be news to the
+The first version ended a disputed term, and the next keeper took over at once: 9,000 datagrams a second, which no test counted. The term now stays, and its host warns.
+
+The rule did not yet pass the model's case of four keepers. One promises a term, forgets, and is caught up by an older term, which releases. A keeper that held the release would be news to the
 first term, and have it ask again. A blank one was not, so the forgotten promise still counted. Now it is.
 
 A live coflow is disputed only if it is older than a keeper's tombstones, that keeper lacks its copy, and most of the others have restarted. We considered narrowing that with a time in the record, which its

@@ -51,6 +51,8 @@ pub enum Output {
         coflow: CoflowId,
         host: HostId,
     },
+    /// For the log: nobody can tell whether this coflow was released, so it waits for an operator.
+    Disputed(CoflowId),
     /// For the log: a message that this host `sent` to `peer`, or else got from it, did not decode.
     Unknown {
         peer: HostId,

@@ -1,7 +1,7 @@
 //! Says which limits of the machine, its network or its peers are costing speed or service.
 
 use tagflow_protocol::transport::Shape;
-use tagflow_protocol::{HostId, Nanos, SECOND};
+use tagflow_protocol::{CoflowId, HostId, Nanos, SECOND};
 
 use crate::WIRE_VERSION;
 use crate::config::Config;
@@ -23,6 +23,7 @@ pub struct Limits {
     last_wrong_version: Option<(Nanos, String)>,
     pub unknown_messages: u64,
     last_unknown: Option<(Nanos, String)>,
+    last_dispute: Option<(Nanos, String)>,
 }
 
 impl Limits {
@@ -37,6 +38,7 @@ impl Limits {
             last_wrong_version: None,
             unknown_messages: 0,
             last_unknown: None,
+            last_dispute: None,
         }
     }
 
@@ -56,6 +58,13 @@ impl Limits {
         complain(now, &mut self.last_unknown, || match sent {
             true => format!("host {peer} did not know a message from this host: upgrade it"),
             false => format!("host {peer} sent a message that this release does not know"),
+        });
+    }
+
+    pub fn disputed(&mut self, now: Nanos, coflow: CoflowId) {
+        complain(now, &mut self.last_dispute, || {
+            let id = tagflow_api::CoflowId::from_bytes(coflow.0);
+            format!("coflow {id} may have been released: `tagflow status` on it says what to do")
         });
     }
 
@@ -110,8 +119,15 @@ impl Limits {
                  the network device's offloads"
             ),
         }));
-        let complaints = self.last_wrong_version.iter().chain(&self.last_unknown);
-        let lately = complaints.filter(|(at, _)| super::clock::now() < at + MEMORY);
+        let complaints = [
+            &self.last_wrong_version,
+            &self.last_unknown,
+            &self.last_dispute,
+        ];
+        let lately = complaints
+            .into_iter()
+            .flatten()
+            .filter(|(at, _)| super::clock::now() < at + MEMORY);
         met.extend(lately.map(|(_, message)| message.clone()));
         met
     }

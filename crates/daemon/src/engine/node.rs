@@ -270,6 +270,7 @@ impl Node {
                 let coflow = tagflow_api::CoflowId::from_bytes(coflow.0);
                 tracing::warn!(%coflow, silent = host, "giving up on a host");
             }
+            Output::Disputed(coflow) => self.limits.disputed(clock::now(), coflow),
             Output::Unknown { peer, sent } => self.limits.unknown(clock::now(), peer, sent),
             Output::Reply { id, response } => {
                 if let Some(caller) = self.calls.remove(&id) {

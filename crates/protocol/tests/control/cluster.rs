@@ -77,6 +77,7 @@ pub struct Cluster {
     pub datagrams: Vec<Vec<u8>>,
     /// Each host that reported an unknown message, its peer, and whether it was the sender.
     pub unknown: BTreeSet<(HostId, HostId, bool)>,
+    pub disputed: BTreeSet<CoflowId>,
     replies: BTreeMap<u64, Response>,
     counter: u64,
     rng: fastrand::Rng,
@@ -121,6 +122,7 @@ impl Cluster {
             paces: BTreeMap::new(),
             datagrams: Vec::new(),
             unknown: BTreeSet::new(),
+            disputed: BTreeSet::new(),
             replies: BTreeMap::new(),
             counter: 0,
             rng: fastrand::Rng::with_seed(1),
@@ -420,6 +422,7 @@ impl Cluster {
                     .for_each(|token| self.after_sync(host, Input::Persisted(token)));
             }
             Output::Unknown { peer, sent } => _ = self.unknown.insert((host, peer, sent)),
+            Output::Disputed(id) => _ = self.disputed.insert(id),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
             Output::Reread(key) => self.after_sync(host, Input::Reread(key)),

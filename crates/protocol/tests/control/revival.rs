@@ -23,6 +23,16 @@ fn make_blank(cluster: &mut Cluster, hosts: &[HostId]) {
 
 #[track_caller]
 fn assert_disputed(cluster: &mut Cluster, id: CoflowId) {
+    // Operators hear of it though nobody calls, and the keepers stay calm.
+    cluster.disputed.clear();
+    cluster.datagrams.clear();
+    cluster.sleep(60 * SECOND);
+    assert_eq!(cluster.disputed, [id].into());
+    assert!(
+        cluster.datagrams.len() < 10_000,
+        "{}",
+        cluster.datagrams.len()
+    );
     for call in [Call::Status, Call::Cancel, locate(0, 0), open()] {
         let error = cluster.refusal(1, id, call);
         assert_eq!(error.code, Code::Unavailable);

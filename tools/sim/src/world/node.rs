@@ -468,7 +468,7 @@ impl World {
                 };
                 Notice::OpenSource(Box::new(request))
             }
-            Output::Blame { .. } | Output::Unknown { .. } => return,
+            Output::Blame { .. } | Output::Disputed(_) | Output::Unknown { .. } => return,
             Output::Reply { id, response } => Notice::Reply(id, Box::new(response)),
         };
         self.notices.push_back((id, notice));

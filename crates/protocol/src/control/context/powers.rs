@@ -71,6 +71,7 @@ pub trait Stewardship {
     fn issue_ticket(&mut self) -> Ticket;
     fn count_admission(&mut self);
     fn count_verdict(&mut self, coflow: CoflowId, verdict: &Verdict);
+    fn note_dispute(&mut self, coflow: CoflowId);
     fn stewarded(&self) -> &Stewarded;
     fn stewarded_mut(&mut self) -> &mut Stewarded;
     /// Charges for polls of so many members, and returns when they will have been paid for.
@@ -100,6 +101,10 @@ impl Stewardship for Context {
                 }
             }
         }
+    }
+
+    fn note_dispute(&mut self, coflow: CoflowId) {
+        self.outputs.push_back(Output::Disputed(coflow));
     }
 
     fn stewarded(&self) -> &Stewarded {

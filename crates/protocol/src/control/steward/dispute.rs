@@ -5,12 +5,13 @@
 
 use super::{Asked, End, Steward};
 use crate::HostId;
-use crate::control::context::Context;
+use crate::control::context::{Context, Stewardship};
 use crate::control::message::{Answer, Op};
 use crate::control::record::Record;
 use crate::request::{Code, Error};
 
 impl Steward {
+    /// The term goes on asking, as one with no quorum does. If it ended, the next would start at once.
     pub(super) fn on_dispute(&mut self, cx: &mut Context, record: &Record, keeper: HostId) {
         self.scrap_draft(cx);
         let releases = |Asked { ask, .. }: &Asked| {
@@ -19,6 +20,7 @@ impl Steward {
         if self.parked.iter().any(releases) {
             return self.stop(End::Buried(record.ticket));
         }
+        cx.note_dispute(self.id);
         let message = format!(
             "this coflow may have been released: host {keeper} no longer knows of releases so old, \
              and too few keepers are sure. Release it, or to keep it, replace that host's disk"
@@ -27,6 +29,5 @@ impl Steward {
         for Asked { from, ask, .. } in self.parked.take() {
             cx.answer(from, ask.call, Answer::Error(error.clone()));
         }
-        self.stop(End::Resigned);
     }
 }
