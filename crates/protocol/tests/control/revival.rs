@@ -79,6 +79,8 @@ fn a_live_coflow_that_looks_the_same_is_kept_and_can_be_had_again() {
     assert_disputed(&mut cluster, id);
     assert_eq!(cluster.refusal(0, id, Call::Status).host, Some(2));
     cluster.replace(2);
+    cluster.sleep(5 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
     let read = cluster.call(1, id, locate(0, 0));
     assert!(matches!(read, Response::Located { .. }), "{read:?}");
 }
