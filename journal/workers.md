@@ -99,7 +99,7 @@ Mended:
 - **Tables that are freed.** Closing a million saved flows took 23 ms, which control now spends outside the latch. A sender had single holds of
   40 ms that we took for freeing its emptied table. Parts now shrink as they empty, and those holds are gone.
 
-Left, in order of size:
+Left at that point, in order of size, and taken up in [many-flows.md](many-flows.md):
 
 1. **A release stops the link with no long hold.** For the million, the link twice stood for 250 ms, which is the time between a starved flow's
    turns. The likely cause is that writes wait while the store frees the coflow, so that credit is withheld for the disk. That was not traced.
