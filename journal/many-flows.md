@@ -54,7 +54,7 @@ never enter the link's queue. A flow gives up its position when its last byte le
 
 ## Results
 
-RESULTS
+Not yet measured on a calm machine.
 
 ## What remains
 

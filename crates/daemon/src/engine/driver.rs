@@ -214,7 +214,7 @@ impl Driver {
         }
         node.perform(&hub);
         let mut state = hub.lock();
-        hub.poll_store(clock::now(), &mut state);
+        while hub.poll_store(clock::now(), &mut state) {}
         berth.put(&mut state, node);
         drop(state);
         waiters.start()?;

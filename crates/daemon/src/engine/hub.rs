@@ -28,6 +28,8 @@ use crate::source::Opened;
 
 /// Datagrams that may wait for the control plane. More are dropped, as by a socket's buffer.
 const MOST_POSTED: usize = 8_192;
+/// One sync can end thousands of tiny flows, at 2 us each: `journal/many-flows.md`.
+const DISK_NEWS_PER_HOLD: usize = 128;
 
 /// What workers leave for the control plane.
 pub enum Post {
@@ -73,6 +75,9 @@ pub struct State {
     pub node_due: Nanos,
     pub stopped: bool,
     pub stalls: Stalls,
+    /// What the store has told that the transport has yet to hear, and since when more may wait.
+    disk_news: std::vec::IntoIter<Event>,
+    disk_due: Option<Nanos>,
     stripe: u8,
 }
 
@@ -85,6 +90,8 @@ impl State {
             node_due: 0,
             stopped: false,
             stalls: Stalls::default(),
+            disk_news: Default::default(),
+            disk_due: None,
             stripe: 0,
         }
     }
@@ -172,7 +179,7 @@ impl Hub {
         }
         let outlook = Outlook {
             burst: (state.transport.next_burst()).map(|at| at.max(self.full_until.load(Relaxed))),
-            timer: state.transport.next_deadline(),
+            timer: (state.disk_due).or_else(|| state.transport.next_deadline()),
             control: state.control_due(),
             has_much_left: state.transport.has_much_left(),
         };
@@ -275,11 +282,13 @@ impl Hub {
         fills
     }
 
-    /// Passes on the disk's news, in its order. Returns whether there was any.
+    /// Passes on some of the disk's news, in its order. Returns whether there was any.
     pub fn poll_store(&self, now: Nanos, state: &mut State) -> bool {
-        let events = self.store.poll();
-        let any = !events.is_empty();
-        for event in events {
+        if state.disk_news.as_slice().is_empty() {
+            state.disk_news = self.store.poll().into_iter();
+        }
+        let any = !state.disk_news.as_slice().is_empty();
+        for event in state.disk_news.by_ref().take(DISK_NEWS_PER_HOLD) {
             match event {
                 Event::Saved(piece) => state.transport.handle_saved(now, piece),
                 Event::Salvaged(piece, ranges) => {
@@ -289,6 +298,10 @@ impl Hub {
                 event => state.posted.push(Post::Disk(event)),
             }
         }
+        // The store may have rung for more while these waited, so it is looked at once more.
+        state.disk_due = (state.disk_due.is_some() && any
+            || !state.disk_news.as_slice().is_empty())
+        .then_some(now);
         any
     }
 
