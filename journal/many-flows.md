@@ -54,10 +54,26 @@ never enter the link's queue. A flow gives up its position when its last byte le
 
 ## Results
 
-Not yet measured on a calm machine.
+**The aim is missed: narrowly for the list and the releases, and by more for the shuffle.** Three runs at `0d2d974`, the second with a trace, on a Zen 3 machine of 32 virtual cores that ran nothing else. Links were 8, 8
+and 2 Gbps. Each figure is the bound of the longest gap's class in ms, on the worse of the two links, and in brackets the count over 2 ms on both.
+
+| Phase | Gaps | The probe's longest pause, ms |
+|---|---|---|
+| The bulk alone, 5 s | 2 (0), 2 (0), 1.5 (0) | 8.9, 2.6, 1.3 |
+| The list, 1.3 to 3.1 s | 4 (1), 3 (1), 3 (2) | 8.4, 0.9, 3.9 |
+| Its release | 8 (1), 1.5 (0), 1 (0) | 6.9, 1.2, 0.9 |
+| The shuffle, 19 to 22 s | 64 (440), 4 (41), 8 (10) | 16, 10, 3.7 |
+| Its release | 3 (1), 3 (1), 2 (0) | 1.4, 1.9, 2.0 |
+
+The first run was also that machine's first use of its memory.
 
 ## What remains
 
+- The receiver of the shuffle holds the latch for 1 to 3 ms, more often as it goes on. On a crowded machine 95% of the holds over 1 ms were CPU with no page fault,
+  most of it in taking datagrams, and searches of the large trees led the profile. Limiting a turn to 50 offers and 128 of the disk's events took their number only from 1,950 to 1,550, so
+  it is the cost of each flow and not the size of a batch. The limit on events was kept, since nothing else bounds those. Next would be to take the table of saved flows, which is the only one
+  that reaches a million, out of the transport or make it dense.
+- A few holds in a run block for 5 to 30 ms, probably on an allocator's arena that a preempted thread has.
 - An uplink that has offered tiny flows to a late receiver waits for the answers before it offers lower flows, so that receiver's lateness shows at its senders too.
 - A stage that arrives during `malloc_trim`, in the second after a large coflow's garbage was left, waits for it.
 - Control's own passes grow with a manifest, as above.
