@@ -85,6 +85,37 @@ removed (`437275c`). In the store they cut writes to 0.6 to 1.0 s/GB, and reads 
 
 Our guess is that a collapse drains every core's page lists, and so waits for the core that is away.
 
+## The store's share of `fast`
+
+Samples of two daemons at 25 Gbps on Zen 5, in percent of their 2.9 CPU-s/GB:
+
+| In the store's threads | | In the receivers | |
+|---|---|---|---|
+| tmpfs: taking, charging and listing pages | 20.9 | Digest | 2.0 |
+| tmpfs: the copy | 5.7 | Copy into the batch | 1.6 |
+| Sleeping and waking | 2.5 | CRC | 1.0 |
+| The store's own code, and the allocator | 4.4 | The allocator, its faults and copies | 3.2 |
+
+A small program that only writes a warm buffer to new tmpfs pages takes 0.45 to 0.63 s/GB, and TCP's receivers pay that too. From a batch that has left the cache it takes 0.1 to 0.2 more. The
+three passes over a piece take 0.13, and each finds it in the core's cache, so we did not fuse them. The roofline is thus about 0.6 to 0.75 s/GB, against 1.2. With `O_DIRECT` there is only one copy and no page.
+
+Four changes were compared by switches in one binary, on `fast` for 4 s with seed 1, on 32 Zen 3 cores. Cubic took 67 ms at 1.40 CPU-s/GB.
+The fresh machine's first run of Tagflow (141 ms) and first two of cubic are left out.
+
+| | Mean, ms | CPU-s/GB |
+|---|---|---|
+| Each cut of a digest's block in two zeroed blocks of memory, as before | 43.5, 45.6 | 2.94, 2.99 |
+| **Cuts put together in their batch** | 43.8, 43.0, 43.5 | 2.94, 2.92, 2.85 |
+| That, and an ordinary copy into the batch | 44.1, 47.5, 47.9 | 3.03, 3.13, 3.17 |
+| That copy, and whoever fills a batch writes it, with loads of 0.5 ms | 47.9, 47.6 | 2.75, 2.78 |
+| Loads of 2 ms, and shorter ones towards a flow's end | 44.0, 43.8, 44.1 | 2.85, 2.86, 2.93 |
+
+Only the first change was kept. On Zen 5 the ordinary copy had saved 5%, so one machine would have misled us. A receiver that writes saves the wake-up and the cold copy, but leaves its
+socket for 0.3 ms at a time, and only memory could be written so. Reusing segments would spare the pages, but the yardstick releases nothing while it runs, and huge pages help only tmpfs.
+
+From a flow's last byte to its report takes 0.85 to 1.0 ms in `measure /dev/shm paced`. Shorter batches towards the end saved 0.1 ms. Loads of
+0.5 ms saved 0.2 ms, for 15% more of the store's CPU. Neither was kept.
+
 ## Mutations
 
 Of 20 on the new code, 12 failed the tests at once. Seven more do since `ead710a`. The last keeps a failed segment open, which the
