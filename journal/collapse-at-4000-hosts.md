@@ -123,7 +123,7 @@ With 6f1340d's change all four passed too. These runs end only once the load doe
 
 ### 1,000 hosts
 
-The run in [overload.md](../docs/performance/overload.md), at b01306c, and the same before.
+The method of [overload.md](../docs/performance/overload.md) on twelve machines, with 1,500 stages, at b01306c and before.
 
 ![Goodput returns with strain, and does not without](collapse.svg)
 
@@ -139,6 +139,22 @@ This is the first collapse again, on demand: with all its CPU back, the old code
 
 A wrong guess about the tool: 50 spinners left the daemons exactly half a core, as 4 would have. Linux shares a core between sessions
 first. Each spinner now has its own, and `starve.py` prints the CPU that the daemons really got.
+
+### Other degrees of starving, under 0.2.0
+
+500 hosts on six machines, with `--seed 3 --hosts 500 --stages 750` and `--at 70`. Unstarved, a machine uses about 1.7 cores
+just before.
+
+| Machines starved | Cores left to each | Goodput a host meanwhile | 5 to 10 s after | Stages complete |
+|---|---|---|---|---|
+| All | 0.48 | 54 kB/s | 524 kB/s | 750 of 750 |
+| All | 0.09 | 2 kB/s | 464 kB/s | 750 of 750 |
+| One | 0.02 | 155 kB/s | 290 kB/s | 667 of 750 |
+
+Every byte of every complete stage was right. In the last run, the starved machine's 83 hosts all but stopped, while their
+peers were under no strain. A host that is silent for `host_timeout_ms`, which is also a minute, cannot be told from a dead
+one, so 83 stages failed with `host_lost`. Each named one of those hosts. `replay` knows of no fault in such a run, and
+reports these failures as broken promises.
 
 ## What the checker says of starved runs
 

@@ -76,3 +76,17 @@ now has a test, but one: `check` may choose a draining peer to send data to. Suc
 
 The first run reported nine of them as caught. A test that had timed out had left a daemon behind, on an address that later tests were given.
 A run with no mutation would have shown that at once.
+
+## Reroutes, the port, the workers and the handshake
+
+This time nobody chose the mutations. A script made each one-line `if` of 32 files false behind a switch, which gave 72. A first run noted which tests reach each,
+so that only those ran, quickest first, for up to 40 s. The whole took eight minutes. Only the protocol's and the daemon's own tests ran.
+
+53 were caught. The other 19:
+
+| Change | Outcome |
+|---|---|
+| A reroute's new source need not name its entry. A scout that is set aside again is replaced. A worker's standby does not nap. An idle disk counts as stalled. A hung read pauses no source. Failing handshakes are never logged. No ECN mark counts. A greeting may have any length | Each has a test now, seen to fail with the change |
+| Four in the search for a path's shape: strikes are never forgotten, trials have no pause, a late answer is believed, trials do not restart | The same |
+| A call whose client has left is not abandoned | The tests of real processes missed it too. It has a test now |
+| Two early returns, and three that free memory. A lease is looked at more often | They change only the work done. The tests that reach them were not all run |

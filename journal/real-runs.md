@@ -55,6 +55,38 @@ Two figures look worse than earlier ones, on other seeds, and we have not looked
 are sent again, against about 6% in 0.1.0, at the same gain; the limits on lossy paths changed after that run, by a4cd56e. The rack's longest wait in a queue is 1.0 s on four machines, against 0.3 s on one.
 The trace, the 40 killed hosts and the 1,000 hosts on one machine have not been run for real since 0.1.0.
 
+## Figures of version 0.2.0
+
+### Changes of racks
+
+One cluster, made with `tagflow init` and with `link.realtime` off, goes through all the changes below in 18 minutes, by the steps in
+[operating.md](../docs/operating.md#maintain). It starts with 240 hosts and has 480 at most. `scripts/steady_load.py` (see its `--help`) runs on each machine, for about
+35 stages a second in all. Each stage is read back, held for 30 s, and then checked and read again. Of 36,961 stages none gave a wrong byte or
+a second verdict.
+
+**Every stage with no host in the changed rack completed.** The tables give the times of those that began during each change.
+With no change under way, p99 is 1.7 s and the longest 3.4 s.
+
+| Change, in the right order | Stages | p99 | Longest | `reload --wait` | Stages with a host in the rack |
+|---|---|---|---|---|---|
+| Drain and remove 40 live hosts | 3,090 | 2.8 s | 6.8 s | 18 s | All complete |
+| Kill 40, and remove them 20 s later | 2,971 | 19 s | 26 s | 20 s | Those that still needed a killed host are lost |
+| Kill 40, and replace them 20 s later | 2,746 | 25 s | 28 s | 11 s | The same. Later ones all complete |
+| Add 240 to 160 | 2,373 | 25 s | 30 s | 28 s | Counted here too |
+
+Both kills came within minutes of a removal. Removed hosts count as down for an hour, so two of five or six racks were out, and coflows
+with three keepers in those waited for the operator. Adding 240 took up to 98% of the CPU for 20 s, with up to 120 daemons on a machine.
+
+| Mistake | Stages | p99 | Longest | Stages with a host in the rack |
+|---|---|---|---|---|
+| 40 new hosts start and get work 90 s before half the cluster lists them, and 180 s before the rest | 5,393 | 3.4 s | 11 s | All 1,537 that were admitted wait and complete. 1,256 are refused by hosts that lack the list |
+| 40 new hosts are listed 90 s before they start | 4,492 | 3.9 s | 9.1 s | Counted here too. They get work once started |
+| A dead rack's replacement starts and gets work 90 s before the list is rolled out | 3,594 | 5.6 s | 8.6 s | 1,227 complete, and **370 fail** with `host_lost` |
+| 40 live hosts are taken off the list with no drain, and stopped 90 s later | 4,182 | 1.5 s | 3.6 s | **2 fail** with `host_lost`. 135 more have a receiver there, and cannot be ended, read or released through it |
+
+The last two mistakes cost coflows. In the first, the numbers still stand for the dead machines, and the failures name those. In the second
+they name running hosts that the cluster no longer accepts.
+
 ## Figures of version 0.1.0
 
 Gain is over ideal fair sharing, or under faults over the `fair` run in the same row.

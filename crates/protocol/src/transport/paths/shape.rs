@@ -164,3 +164,47 @@ impl Search {
         (self.strikes, self.doubted_bytes, self.unheard) = (0, 0, 0);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transport::Policy;
+
+    const TIMEOUT: Nanos = SECOND / 100;
+
+    fn burst(search: &mut Search, now: Nanos, repeat: bool) -> (u8, bool) {
+        let config = Config::new(Policy::default(), 1 << 30, 8_972);
+        search.choose(now, &config, (100_000, repeat), TIMEOUT)
+    }
+
+    /// Repeats a burst until it is tried on a costlier rung. Returns that, and the time.
+    fn strike_out(search: &mut Search) -> (u8, Nanos) {
+        let times = (1..100).map(|step| step * TIMEOUT);
+        let mut tries = times.map(|now| (burst(search, now, true).0, now));
+        tries.find(|&(rung, _)| rung > 0).unwrap()
+    }
+
+    #[test]
+    fn losses_that_are_far_apart_start_no_search() {
+        let mut search = Search::default();
+        assert!((1..100).all(|spell| burst(&mut search, spell * 2 * SPELL, true).0 == 0));
+    }
+
+    #[test]
+    fn a_late_answer_for_a_costlier_rung_does_not_undo_a_better_one() {
+        let mut search = Search::default();
+        let (rung, now) = strike_out(&mut search);
+        search.heard(now, 0);
+        search.heard(now, rung);
+        assert_eq!(search.rung, 0);
+    }
+
+    #[test]
+    fn a_better_rung_is_tried_again_only_after_a_pause() {
+        let mut search = Search::default();
+        let (rung, now) = strike_out(&mut search);
+        search.heard(now, rung);
+        assert_eq!(burst(&mut search, now, false), (rung, false));
+        assert_eq!(burst(&mut search, now + TRUST, false), (0, true));
+    }
+}
