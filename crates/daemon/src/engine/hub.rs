@@ -23,7 +23,7 @@ use super::stalls::Stalls;
 use super::{Mail, Mailer, clock};
 use crate::latch::Latch;
 use crate::net::{Job, Route, Shipped, Shipper, Sockets};
-use crate::seal::{Inbound, Item, Keyring, Kind, STRIPES, Signal};
+use crate::seal::{Inbound, Item, Keyring, Kind, Signal};
 use crate::source::Opened;
 
 /// Datagrams that may wait for the control plane. More are dropped, as by a socket's buffer.
@@ -78,7 +78,6 @@ pub struct State {
     /// What the store has told that the transport has yet to hear, and since when more may wait.
     disk_news: std::vec::IntoIter<Event>,
     disk_due: Option<Nanos>,
-    stripe: u8,
 }
 
 impl State {
@@ -92,7 +91,6 @@ impl State {
             stalls: Stalls::default(),
             disk_news: Default::default(),
             disk_due: None,
-            stripe: 0,
         }
     }
 
@@ -106,11 +104,6 @@ impl State {
         if self.posted.len() < MOST_POSTED {
             self.posted.push(post);
         }
-    }
-
-    pub fn next_stripe(&mut self) -> u8 {
-        self.stripe = (self.stripe + 1) % STRIPES;
-        self.stripe
     }
 }
 
@@ -306,11 +299,11 @@ impl Hub {
     }
 
     /// With no source or no keys a burst is dropped, like a loss.
-    pub fn job_for(&self, now: Nanos, burst: Burst, stripe: u8) -> Option<Job> {
+    pub fn job_for(&self, now: Nanos, burst: Burst) -> Option<Job> {
         let source = self.sources.lock().get(&burst.source.token).cloned()?;
         let route = match burst.to == self.outside.host {
             true => None,
-            false => Some(self.route(now, burst.to, stripe)?),
+            false => Some(self.route(now, burst.to, burst.stripe)?),
         };
         Some(Job {
             burst,

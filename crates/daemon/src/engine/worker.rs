@@ -137,7 +137,7 @@ impl Worker {
     }
 
     fn ship(&mut self, now: Nanos, errand: Errand) {
-        let Some(job) = self.hub.job_for(now, errand.burst, errand.stripe) else {
+        let Some(job) = self.hub.job_for(now, errand.burst) else {
             return;
         };
         let shipped = self.shipper.ship(&job, &errand.progress);
@@ -186,7 +186,7 @@ fn take_errands(now: Nanos, hub: &Hub, state: &mut State) -> Vec<Errand> {
     if let Some(errand) = abandoned
         && let Some(rest) = errand.progress.take_over(errand.burst)
     {
-        return vec![Errand::new(rest, errand.stripe)];
+        return vec![Errand::new(rest)];
     }
     let (mut errands, mut taken) = (Vec::new(), 0);
     while taken < TAKE_BYTES
@@ -194,7 +194,7 @@ fn take_errands(now: Nanos, hub: &Hub, state: &mut State) -> Vec<Errand> {
         && let Some(burst) = state.transport.poll_burst(now)
     {
         taken += burst.length;
-        errands.push(Errand::new(burst, state.next_stripe()));
+        errands.push(Errand::new(burst));
     }
     errands
 }

@@ -13,6 +13,7 @@
 use tagflow_protocol::HostId;
 use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
+pub use tagflow_protocol::transport::STRIPES;
 
 /// The version that brought this envelope and the handshake. Later ones keep both, and are agreed
 /// in the handshake.
@@ -21,9 +22,6 @@ pub const HEADER_BYTES: usize = 14;
 pub const TAG_BYTES: usize = 16;
 /// Where the kind and the stripe are.
 pub const KIND_AT: usize = 5;
-/// Successive bursts take successive stripes. A stripe has its own source port, and so perhaps its
-/// own path, and picks the thread that receives it.
-pub const STRIPES: u8 = 16;
 /// What a data datagram holds besides flow bytes and news.
 pub const DATA_OVERHEAD: usize = ENVELOPE_BYTES + DataHeader::BYTES;
 const _: () = assert!(HEADER_BYTES + TAG_BYTES == ENVELOPE_BYTES);

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use super::margins::Margins;
+use super::timing::LATE;
 use super::wire::{DataHeader, ENVELOPE_BYTES, News};
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 
@@ -69,7 +70,6 @@ const QUANTA: [(Nanos, u64); 3] = [
     // With less, its messages would pass 1% of the link.
     (2_120 * MICROSECOND, 26_500),
 ];
-const SMALL_QUANTUM_BYTES: u32 = 32 << 10;
 /// What the kernel takes in one call, and the most such calls in a burst.
 const OFFLOAD_BYTES: u32 = 65_000;
 const BURST_OFFLOADS: u32 = 4;
@@ -149,12 +149,13 @@ impl Config {
         self.quantum_bytes.into()
     }
 
-    pub(super) fn margins(&self) -> &'static Margins {
-        match self.quantum_bytes < SMALL_QUANTUM_BYTES {
-            true if self.policy == Policy::FifoLm => &Margins::SLOW_SHARED,
-            true => &Margins::SLOW,
-            false => &Margins::FAST,
-        }
+    pub(super) fn margins(&self) -> Margins {
+        Margins::new(self.quantum())
+    }
+
+    /// How far either end may run ahead of its link, to cover a late timer.
+    pub(super) fn lead(&self) -> Nanos {
+        self.time_of(self.quantum()).clamp(QUANTA[0].0, LATE)
     }
 
     /// The bytes of so many quanta.

@@ -97,7 +97,7 @@ impl Hand {
     /// Takes a credit that other flows would keep waiting too long, and counts the quanta before it
     /// that its flow keeps.
     pub fn take_stranded(&mut self, config: &Config) -> Option<(Grant, u64)> {
-        let most = config.margins().hold * config.quantum();
+        let most = config.margins().hold;
         let cost = |held: &Credit| config.cost_of(held.grant.length);
         let mut ahead = 0;
         for (at, credit) in self.0.iter().enumerate() {

@@ -1,56 +1,39 @@
-//! How far ahead of the link each end works. Each margin trades an idle link against a queue.
+//! How far ahead of the link each end works. Each margin trades an idle link against a queue, and on a
+//! slow link against messages too. The figures are from `journal/one-controller.md`.
 
-use crate::{MICROSECOND, Nanos};
+/// The window on a short path, in quanta. It covers late threads and a short wait at the senders.
+const WINDOW: f64 = 8.0;
+/// A flow is offered while fewer quanta than this are in sight ahead of it.
+const OFFER_BELOW: f64 = 2.0;
+/// Credit that would wait behind more quanta of other flows is handed back. Less makes for more
+/// messages, and more strands a receiver's window.
+const HOLD: f64 = 5.0;
+/// Grants are paced this much below the link's rate. That leaves room for messages, and lets a queue
+/// that has formed drain.
+const PACE_SLACK: f64 = 0.005;
+/// Under so many bytes a quantum's messages come near 1% of the link, and the margins widen in
+/// proportion, up to so many times.
+const THRIFT: (f64, f64) = (60_000.0, 2.4);
 
-/// All in quanta, unless they are times.
+/// In bytes, but for the slack.
+#[derive(Clone, Copy)]
 pub(super) struct Margins {
-    /// The window on a short path. It covers late threads and a short wait at the senders.
     pub window: u64,
-    /// How far grants may run ahead of the link.
-    pub grant_lead: f64,
-    /// Grants are paced this much below the link's rate. That leaves room for messages, and lets a
-    /// queue that has formed drain.
-    pub pace_slack: f64,
-    /// A flow is offered while less than this is in sight ahead of it.
-    pub offer_below: f64,
-    /// Credit that would wait behind more of other flows is handed back. Less makes for more
-    /// messages, and more strands a receiver's window.
+    pub offer_below: u64,
     pub hold: u64,
-    /// The least wait for an answer, which may stand in two queues and at a busy sender.
-    pub timeout: u64,
-    /// How far a sender may run ahead of its link, to cover a late timer: a burst, within these.
-    pub send_lead: (Nanos, Nanos),
+    pub pace_slack: f64,
 }
 
 impl Margins {
-    /// Where late threads are what idles a link.
-    pub const FAST: Self = Self {
-        window: 8,
-        grant_lead: 1.0,
-        pace_slack: 0.005,
-        offer_below: 2.0,
-        hold: 5,
-        timeout: 16,
-        send_lead: (300 * MICROSECOND, 500 * MICROSECOND),
-    };
-
-    /// Where a quantum outlasts a late thread, and is so small that its messages come near 1% of
-    /// the link.
-    pub const SLOW: Self = Self {
-        window: 10,
-        grant_lead: 0.5,
-        pace_slack: 0.015,
-        offer_below: 2.5,
-        hold: 12,
-        timeout: 24,
-        send_lead: (100 * MICROSECOND, 100 * MICROSECOND),
-    };
-
-    /// The same where coflows share a link. Their order then changes with each grant, so an early
-    /// offer costs more messages, and gains less.
-    pub const SLOW_SHARED: Self = Self {
-        window: 12,
-        offer_below: 1.75,
-        ..Self::SLOW
-    };
+    pub fn new(quantum: u64) -> Self {
+        let thrift = (THRIFT.0 / quantum as f64).clamp(1.0, THRIFT.1);
+        // These stand in a queue, so they widen far less.
+        let wider = thrift.sqrt().sqrt();
+        Self {
+            window: (WINDOW * wider).round() as u64 * quantum,
+            offer_below: (OFFER_BELOW * wider * quantum as f64) as u64,
+            hold: (HOLD * thrift).round() as u64 * quantum,
+            pace_slack: PACE_SLACK * thrift,
+        }
+    }
 }

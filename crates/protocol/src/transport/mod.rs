@@ -43,7 +43,7 @@ use rustc_hash::FxHashSet;
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
 pub use level::Level;
 pub use marks::{Line, Span};
-pub use paths::Shape;
+pub use paths::{STRIPES, Shape};
 pub use pieces::*;
 pub use port::{Notice, Port, Question};
 pub use ranges::Ranges;

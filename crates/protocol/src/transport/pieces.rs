@@ -14,6 +14,8 @@ pub struct Burst {
     pub offset: u64,
     pub length: u32,
     pub shape: Shape,
+    /// Which of the [`STRIPES`](super::STRIPES) it leaves by.
+    pub stripe: u8,
     /// Its coflow's place in the link's order. The lowest is read from its disk first.
     pub rank: u64,
 }

@@ -22,9 +22,7 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn new(config: &Config) -> Self {
-        let burst = config.time_of(config.burst_bytes.into());
-        let (least, most) = config.margins().send_lead;
-        let lead = burst.clamp(least, most);
+        let lead = config.lead();
         Self { idle_at: 0, lead }
     }
 

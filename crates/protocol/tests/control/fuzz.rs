@@ -31,6 +31,7 @@ fn forge(real: &Packet, tamper: impl FnOnce(&[u8]) -> Option<Vec<u8>>) -> Option
         match bytes.strip_prefix(&[DATA]).and_then(DataHeader::decode) {
             // A receiver sees only the header and the length.
             Some((header, payload)) => Packet::Data(Burst {
+                stripe: 0,
                 rank: 0,
                 offset: 0,
                 header,

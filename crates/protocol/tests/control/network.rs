@@ -80,6 +80,10 @@ pub struct Network<Input> {
     /// The largest datagram that passes, and whether batches of them vanish.
     pub mtu: u32,
     pub drops_batches: bool,
+    /// A bit for each stripe on which all bursts vanish.
+    pub dead_stripes: u16,
+    /// Downlinks take so many times as long as they should.
+    pub slowness: u64,
     /// The longest that a packet has taken, late copies aside.
     pub slowest: Nanos,
     relay_idle_at: Nanos,
@@ -107,6 +111,8 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             sockets_empty_at: BTreeMap::new(),
             mtu: u32::MAX,
             drops_batches: false,
+            dead_stripes: 0,
+            slowness: 1,
             slowest: 0,
             relay_idle_at: 0,
             downlinks_idle_at: BTreeMap::new(),
@@ -147,7 +153,7 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
             if let Some(link) = &self.link {
                 let idle_at = self.downlinks_idle_at.entry(to).or_default();
                 // A packet that is still in a narrow path's queue holds up no other.
-                let time = link.time_of(packet.bytes());
+                let time = link.time_of(self.slowness * packet.bytes());
                 *idle_at = direct_at.max(*idle_at) + time;
                 at = (at + time).max(*idle_at);
             }
@@ -166,11 +172,19 @@ impl<Input: From<(HostId, Packet)>> Network<Input> {
     }
 
     fn carries(&self, packet: &Packet) -> bool {
-        let Packet::Data(Burst { shape, length, .. }) = *packet else {
+        let Packet::Data(Burst {
+            shape,
+            length,
+            stripe,
+            ..
+        }) = *packet
+        else {
             return true;
         };
         let is_batch = shape.batched && length > shape.datagram_bytes;
-        length.min(shape.datagram_bytes) <= self.mtu && !(is_batch && self.drops_batches)
+        self.dead_stripes >> stripe & 1 == 0
+            && length.min(shape.datagram_bytes) <= self.mtu
+            && !(is_batch && self.drops_batches)
     }
 
     /// When a packet leaves the relay, if there is room for it.

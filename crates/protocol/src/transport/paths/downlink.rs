@@ -125,7 +125,9 @@ impl Downlink {
         match self.probe {
             Probe::Listens(since) if issue.at >= since => {
                 self.round_trip = Some(took);
-                let is_own = took < self.took_before / 2;
+                // A window that is already scaled leaves too short a queue for the first test.
+                let is_scaled = self.window(sizes) < self.sound_window(sizes);
+                let is_own = took < self.took_before / 2 || (is_scaled && !is_late);
                 self.own_until = if is_own { now + MEMORY } else { 0 };
                 self.probe = Probe::Rests(now + TRIPS_PER_PROBE * took.max(sizes.least_timeout));
             }

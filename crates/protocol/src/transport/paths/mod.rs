@@ -8,6 +8,7 @@ mod limit;
 mod shape;
 mod silence;
 mod sizes;
+mod stripes;
 mod uplink;
 
 use std::collections::BTreeSet;
@@ -22,8 +23,12 @@ pub use self::shape::Shape;
 use self::silence::Silent;
 pub(super) use self::silence::Step;
 use self::sizes::Sizes;
+pub use self::stripes::STRIPES;
+use self::stripes::Stripes;
 use self::uplink::Uplink;
 use super::config::Config;
+use super::pieces::Burst;
+use super::wire::Grant;
 use crate::delay::Delay;
 use crate::{HostId, Nanos, SECOND};
 
@@ -39,6 +44,7 @@ const GRANTS: u64 = 4;
 struct Path {
     /// To the peer.
     search: Search,
+    stripes: Option<Box<Stripes>>,
     sent_at: Nanos,
     /// From the peer, with when its data last came or was lost.
     limit: Option<(Limit, Nanos)>,
@@ -67,6 +73,8 @@ pub(super) struct Paths {
     /// The least timeout while overload lasts. The estimate is too slow to follow its end.
     pub strained: Nanos,
     uplink: Uplink,
+    /// That of the last burst.
+    stripe: u8,
     downlink: Downlink,
     /// The whole downlink's loss limit, and how many paths have their own.
     limit: Limit,
@@ -87,6 +95,7 @@ impl Paths {
             delay: Delay::new(0),
             strained: 0,
             uplink: Uplink::SOUND,
+            stripe: 0,
             downlink: Downlink::SOUND,
             limit: Limit::NONE,
             limited: 0,
@@ -166,25 +175,32 @@ impl Paths {
         self.uplink.hold(now, &self.sizes);
     }
 
-    /// Counts a burst of so many bytes, which may be a repeat. Gives its shape, and its rung if it asks
-    /// to be acknowledged.
+    /// Counts a burst that spends some credit and may be a repeat, and gives it its stripe and its
+    /// shape. Returns the shape's rung if the burst asks to be acknowledged.
     pub fn send(
         &mut self,
         now: Nanos,
         config: &Config,
-        to: HostId,
-        burst @ (bytes, repeat): (u32, bool),
-    ) -> (Shape, Option<u8>) {
+        burst: &mut Burst,
+        spent @ (_, repeat): (Grant, bool),
+    ) -> Option<u8> {
         self.sweep(now);
-        self.uplink.send(now, &self.sizes, bytes.into());
-        if !repeat && !self.table.contains_key(&to) {
-            return (Shape::at(config, 0), None);
+        self.uplink.send(now, &self.sizes, burst.length.into());
+        self.stripe = (self.stripe + 1) % STRIPES;
+        burst.stripe = self.stripe;
+        if !repeat && !self.table.contains_key(&burst.to) {
+            return None;
         }
         let timeout = self.timeout();
-        let path = self.table.entry(to).or_default();
+        let path = self.table.entry(burst.to).or_default();
         path.sent_at = now;
-        let (rung, asks) = path.search.choose(now, config, burst, timeout);
-        (Shape::at(config, rung), asks.then_some(rung))
+        if repeat || path.stripes.is_some() {
+            self.stripe =
+                (path.stripes.get_or_insert_default()).choose(now, self.stripe, spent, timeout);
+        }
+        let (rung, asks) = (path.search).choose(now, config, (burst.length, repeat), timeout);
+        (burst.stripe, burst.shape) = (self.stripe, Shape::at(config, rung));
+        asks.then_some(rung)
     }
 
     pub fn heard(&mut self, now: Nanos, by: HostId, rung: u8) {
@@ -221,7 +237,12 @@ impl Paths {
             self.limited -= usize::from(ended.is_some());
             path.delay.take_if(|delay| now > delay.1 + MEMORY);
             let is_shaped = !path.search.is_at_rest(now) && now < path.sent_at + SHAPE_MEMORY;
-            is_shaped || path.limit.is_some() || path.delay.is_some() || path.silent.is_some()
+            (path.stripes).take_if(|stripes| !is_shaped && stripes.is_at_rest(now));
+            is_shaped
+                || path.stripes.is_some()
+                || path.limit.is_some()
+                || path.delay.is_some()
+                || path.silent.is_some()
         });
     }
 }

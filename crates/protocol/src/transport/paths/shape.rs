@@ -16,8 +16,8 @@ const SIZES: [u32; 5] = [8_952, 1_472, 1_452, 1_352, 1_200];
 const STRIKES: u8 = 6;
 /// How long an acknowledgement is trusted although bytes are being lost. It is also the first pause
 /// between rounds of trials, each of which costs a few bursts if the path is still narrow.
-const TRUST: Nanos = 100 * MILLISECOND;
-const LONGEST_PAUSE: Nanos = 16 * SECOND;
+pub(super) const TRUST: Nanos = 100 * MILLISECOND;
+pub(super) const LONGEST_PAUSE: Nanos = 16 * SECOND;
 /// Repeats further apart than this are not of one spell of loss. No timeout is longer.
 const SPELL: Nanos = 3 * SECOND;
 

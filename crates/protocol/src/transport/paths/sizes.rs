@@ -31,16 +31,17 @@ impl Sizes {
     pub fn new(config: &Config) -> Self {
         let (quantum, margins) = (config.quantum(), config.margins());
         let turn = u64::from(config.turn_bytes());
-        let window = (margins.window * quantum).min(config.receive_buffer_bytes);
+        let window = margins.window.min(config.receive_buffer_bytes);
         let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
-        let queued = (margins.timeout * quantum).max(32 * u64::from(config.datagram_bytes));
+        let queued =
+            2 * (margins.window.max(margins.hold)).max(16 * u64::from(config.datagram_bytes));
         Self {
             quantum,
             window: window.max(quantum),
             least: (2 * quantum).max(GRANTS * u64::from(config.burst_bytes)),
             narrowest: GRANTS * turn,
             growth: quantum.saturating_sub(turn).max(turn).min(GROWTH_BYTES),
-            grant_lead: config.time_of(config.quanta(margins.grant_lead)),
+            grant_lead: config.lead(),
             least_timeout: config.time_of(queued).max(LEAST_TIMEOUT),
             nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
                 / f64::from(config.payload_bytes()),

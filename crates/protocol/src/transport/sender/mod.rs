@@ -378,7 +378,7 @@ impl Sender {
             let round_trip = common.config.bytes_in(common.paths.round_trip());
             let unfilled = round_trip.saturating_sub(flow.spec.meta.length - flow.sent);
             let more = unfilled + common.coflows.headroom(flow.place.slot);
-            if in_sight >= common.config.quanta(common.config.margins().offer_below) + more {
+            if in_sight >= common.config.margins().offer_below + more {
                 return;
             }
             if !self.offering.take(now) {

@@ -136,9 +136,7 @@ impl Sender {
             let mut burst = self.spend(now, common, grant);
             let demand = self.settle(now, common, grant);
             let flow = self.flows.get_mut(&grant.sender).expect("it has credit");
-            let sent = (burst.length, repeat);
-            let probe;
-            (burst.shape, probe) = (common.paths).send(now, &common.config, burst.to, sent);
+            let probe = (common.paths).send(now, &common.config, &mut burst, (grant, repeat));
             burst.header.news = Some(News {
                 demand,
                 waited: u16::try_from((now - came_at) / News::TICK).unwrap_or(u16::MAX),
@@ -201,6 +199,7 @@ impl Sender {
             offset: grant.offset,
             length: grant.length,
             shape: Shape::at(&common.config, 0),
+            stripe: 0,
             rank: match common.config.policy {
                 Policy::FifoTiers if !grant.turn => common.coflows.uplink.rank_of(slot),
                 _ => 0,

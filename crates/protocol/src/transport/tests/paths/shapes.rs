@@ -77,3 +77,45 @@ fn data_that_is_only_late_changes_no_shape() {
         assert_eq!(net.hosts[0].narrowest_path(net.now), None);
     }
 }
+
+#[test]
+fn dead_stripes_are_avoided_and_used_again_once_they_heal() {
+    for dead in [1 << 5, 0x5555] {
+        let (mut net, profile) = one_flow();
+        net.network.dead_stripes = dead;
+        net.run_until(5 * SECOND);
+        net.assert_each_byte_stored_once();
+        let (took, sent) = (net.finish_ms(profile), net.hosts[0].counters().bytes_sent);
+        assert!(took < 1_150 && sent < GIGABIT * 104 / 100, "{took}, {sent}");
+
+        net.network.dead_stripes = 0;
+        net.start(&[0], &[1], 5 * GIGABIT);
+        net.run_until(9 * SECOND);
+        // Only stripes that are in use can lose bytes.
+        net.network.dead_stripes = dead;
+        let before = net.hosts[1].counters().bytes_lost;
+        net.run_until(net.now + 50 * MILLISECOND);
+        assert!(net.hosts[1].counters().bytes_lost > before + 2 * net.config.quantum());
+    }
+}
+
+#[test]
+fn trials_of_a_shape_that_keeps_failing_grow_rare() {
+    let mut net = gigabit();
+    net.network.mtu = 1_472;
+    net.start(&[0], &[1], 10 * GIGABIT);
+    net.run_until(3 * SECOND);
+    let before = net.hosts[1].counters().bytes_lost;
+    net.run_until(6 * SECOND);
+    let lost = net.hosts[1].counters().bytes_lost - before;
+    assert!(lost <= 4 * net.config.quantum(), "{lost}");
+}
+
+#[test]
+fn a_stray_acknowledgement_of_a_costlier_shape_changes_nothing() {
+    let mut net = gigabit();
+    net.network.loss = 0.1;
+    assert_eq!(shape_after(&mut net, 1, 10 << 20), None);
+    net.hosts[0].handle_frame(net.now, 1, Frame::Heard { rung: 2 });
+    assert_eq!(net.hosts[0].narrowest_path(net.now), None);
+}

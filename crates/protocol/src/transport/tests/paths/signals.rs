@@ -125,3 +125,50 @@ fn a_limit_from_a_smaller_quantum_does_not_stop_all_grants() {
     net.run_until(SECOND);
     net.assert_each_byte_stored_once();
 }
+
+#[test]
+fn a_gray_downlink_that_drops_nothing_is_kept_full_with_a_short_queue() {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, GIGABIT, 8972), 5, 1);
+    net.start(&[0, 1, 2], &[4], GIGABIT);
+    net.run_until(100 * MILLISECOND);
+    net.network.slowness = 10;
+    net.run_until(SECOND);
+    let before = net.hosts[4].counters().bytes_received;
+    net.network.slowest = 0;
+    for _ in 0..200 {
+        net.run_until(net.now + 10 * MILLISECOND);
+        assert!(net.hosts[4].real_rates()[1] < GIGABIT / 5, "{}", net.now);
+    }
+    assert!(net.hosts[4].counters().bytes_received - before > GIGABIT * 18 / 100);
+    // The configured window would take 40 ms.
+    let slowest = net.network.slowest;
+    assert!(slowest < 15 * MILLISECOND, "{slowest}");
+
+    net.network.slowness = 1;
+    net.run_until(net.now + 50 * MILLISECOND);
+    assert!(net.hosts[4].real_rates()[1] > GIGABIT * 9 / 10);
+}
+
+#[test]
+fn one_slow_sender_does_not_make_the_downlink_seem_slow() {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, GIGABIT, 8972), 2, 1);
+    net.start(&[0], &[1], GIGABIT);
+    net.run_until(100 * MILLISECOND);
+    net.network.narrow.insert(0, 10 * SECOND / GIGABIT);
+    for _ in 0..200 {
+        net.run_until(net.now + 10 * MILLISECOND);
+        assert!(net.hosts[1].real_rates()[1] > GIGABIT / 2, "{}", net.now);
+    }
+}
+
+#[test]
+fn a_coflow_from_before_a_link_went_gray_does_not_pass_lighter_ones_from_after() {
+    let mut net = Net::with(Config::new(Policy::FifoTiers, GIGABIT, 8972), 3, 1);
+    net.basis.rate = Basis::rate_of(GIGABIT);
+    let mut queued = 0;
+    net.start(&[0], &[1], GIGABIT / 10);
+    run_on_gray_link(&mut net, &mut queued, SECOND / 4);
+    let light = net.start(&[0], &[2], GIGABIT / 50);
+    run_on_gray_link(&mut net, &mut queued, SECOND);
+    assert!(net.finish_ms(light) < 250 + 240, "{}", net.finish_ms(light));
+}
