@@ -169,7 +169,7 @@ fn votes() -> [(&'static str, String); 2] {
     };
     let (memory, promised) = (Memory::Sure, Default::default());
     let summands = super::sums::Summands {
-        before: 85.into(),
+        before: 85,
         parts: vec![(FLOW, 86.into())],
     };
     let to_steward = [

@@ -25,7 +25,15 @@ pub enum SourceSums {
 /// What one member adds to the sums of some sources. Each part is under any flow of its source.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summands {
-    /// The total of those that it sent before. If the steward has another, these are a repeat.
-    pub before: Digest,
+    /// The low bits of the total that it sent before. If the steward has others, these are a repeat.
+    pub before: u32,
     pub parts: Vec<(FlowId, Digest)>,
+}
+
+impl Summands {
+    /// What `before` must be in the next.
+    pub fn after(&self) -> u32 {
+        let low = self.parts.iter().map(|part| u128::from(part.1) as u32);
+        low.fold(self.before, u32::wrapping_add)
+    }
 }

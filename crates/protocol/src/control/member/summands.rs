@@ -13,8 +13,8 @@ const MOST_HELD: usize = 4_096;
 #[derive(Default)]
 pub struct Untold {
     parts: Sparse<Vec<(FlowId, Digest)>>,
-    /// The total of those that have been sent.
-    told: Digest,
+    /// See [`Summands::before`].
+    told: u32,
     /// Incoming flows that their senders speak for: the last index of each run, under its first flow.
     wide: Sparse<BTreeMap<FlowId, u32>>,
     /// The steward has asked the receivers to speak for all flows.
@@ -57,12 +57,13 @@ impl Untold {
     /// Forgets what has been told, and what was to be.
     pub fn clear(&mut self) {
         self.parts.clear();
-        self.told = Digest::default();
+        self.told = 0;
     }
 
     pub fn take(&mut self) -> Option<Summands> {
         let (before, parts) = (self.told, self.parts.take());
-        self.told = parts.iter().fold(before, |sum, part| sum.plus(part.1));
-        (!parts.is_empty()).then_some(Summands { before, parts })
+        let summands = Summands { before, parts };
+        self.told = summands.after();
+        (!summands.parts.is_empty()).then_some(summands)
     }
 }

@@ -74,8 +74,8 @@ struct MemberView {
     content: Option<Digest>,
     reopened: bool,
     revised: bool,
-    /// The total of its summands, and the serial of the last order to send them again.
-    told: Digest,
+    /// What its next summands must follow, and the serial of the last order to send them again.
+    told: u32,
     retell_serial: u32,
     /// A reroute has given it sources.
     stands_in: bool,

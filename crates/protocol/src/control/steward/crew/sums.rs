@@ -19,6 +19,7 @@ pub struct Gathering {
     /// The groups with several receivers, in order. In any other, each flow has its own source.
     fans: Sparse<Vec<Fan>>,
     sums: SmallMap<FlowId, Digest>,
+    total: Digest,
     /// Receivers have been asked for all flows, so no sender is awaited.
     restarted: bool,
     /// When to give up waiting for what senders have yet to say.
@@ -84,20 +85,19 @@ impl Crew {
         let (Some(told), Some(gathering)) = (told, &mut self.gathering) else {
             return;
         };
+        *told = summands.after();
         for (flow, part) in summands.parts {
             let source = gathering.source_of(flow);
             let sum = gathering.sums.get_or_insert(source, Digest::default());
-            (*sum, *told) = (sum.plus(part), told.plus(part));
+            (*sum, gathering.total) = (sum.plus(part), gathering.total.plus(part));
         }
     }
 
     /// Once every receiver has given its own sum, the sources' in order. If those are not to hand
     /// yet, it sees that they come.
     pub fn take_sums(&mut self, cx: &mut Context) -> Option<Vec<SourceSum>> {
-        let excess = self.members.iter().fold(Digest::default(), |sum, member| {
-            (sum.plus(member.told)).minus(member.content.unwrap_or_default())
-        });
-        if excess == Digest::default() {
+        let contents = self.members.iter().filter_map(|member| member.content);
+        if self.gathering.as_ref()?.total == contents.fold(Digest::default(), Digest::plus) {
             let sums = self.gathering.take()?.sums;
             let mut sums = Vec::from_iter(sums.iter().map(|(&first, &sum)| (first, sum)));
             sums.sort_unstable_by_key(|sum| sum.0);
@@ -107,8 +107,8 @@ impl Crew {
         let patience = gathering.awaits_senders().then(|| cx.link().patience());
         let until = cx.now() + patience.unwrap_or(0) / 4;
         if *gathering.until.get_or_insert(until) <= cx.now() {
-            (gathering.sums, gathering.restarted, gathering.until) =
-                (SmallMap::default(), true, None);
+            (gathering.sums, gathering.total, gathering.until) = Default::default();
+            gathering.restarted = true;
             for member in &mut self.members {
                 member.order(cx, ticket, Order::Retell);
                 // A receiver has work left until it has answered.
