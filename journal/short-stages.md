@@ -26,7 +26,8 @@ sender 30 to 50 µs, because it wakes a core, and the peer runs 60 to 100 µs la
 
 In that run the outside harness saw 4.3 ms for its smallest stages. The other 1.6 ms are its Python client and the socket, and alone are more than TCP's whole 1.1 ms.
 
-A stage took 109 wake-ups of workers, 23 of them the standby's naps, and 48 control datagrams.
+A stage took 109 wake-ups of workers, 23 of them the standby's naps, and 48 control datagrams. With the changes below it takes 62, 1 and 38.
+The second trace had 9% of its time stolen and took 3.1 ms, so only its counts compare.
 
 ## What was changed
 
