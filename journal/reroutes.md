@@ -41,6 +41,7 @@ see, such as a slow source.
 | A disk's estimate stays low until traffic renews it. Clients would avoid the host, and it would be slow for ever | A span counts only if the host moved half of the rate that it claims |
 | A disk that has had no work counts as fast, so one that has would seem the slow one | Its rate is unknown until then |
 | On a real gray link, the downlink's estimate swings between 10% and 100% several times a second. Our first rule wanted 600 ms without a break, and seldom had it | A span of 150 ms counts by its least estimate. Other spans take off a third of their time, and one that moves a quarter of the link clears all |
+| A ninth of the long stages still heard nothing of a gray link | The uplink's estimate is steady, and a link that fails is slow both ways as a rule. So it counts for receivers too |
 
 ## Changing the coflow
 

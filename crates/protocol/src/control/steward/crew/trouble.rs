@@ -28,7 +28,8 @@ impl Crew {
         let needed = self.members.iter().filter(|member| member.is_needed());
         let usual = LazyCell::new(|| [0, 1].map(|way| self.usual_rate(way)));
         needed.filter_map(move |member| {
-            let left = [member.sending, !member.is_saved()];
+            // A link that fails is slow both ways as a rule, and a host is surer of its uplink.
+            let left = [!member.is_done(), !member.is_saved()];
             let lags = |way: usize| match member.gaits[way] {
                 Gait::Lags(rate) => left[way] && FAR_SLOWER * rate.bytes() < usual[way],
                 _ => false,
