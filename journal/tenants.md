@@ -99,6 +99,9 @@ The network knows no order, and a link that is 98% full has a queue of one or tw
 Held credit probably lapses, and the sender then seems silent for the urgent flow too. Room beyond the window did nothing at 100 Mbit/s, and at 1 Gbps it raised the mesh of 8 from 33 to 38 ms, so it went.
 A rush that also covers the verdict's hops gains another 5%.
 
+Real daemons at 1 Gbps are slower than that allowed for, and the rush ended before the stage did. For a mesh that takes 34 ms alone, the medians of three runs were 57 ms with no rush and 49 with it. With a stop of at least 6 ms it took 40,
+with half as much time again for the bottleneck 43, and with both 38. Stopping lower priorities throughout gave 40.
+
 Making way idles links. One client of tiny urgent stages could stop a host's other traffic while moving nothing. So rushes have a budget of a fifth of the time, beyond what their own bytes use.
 A stage that finds it spent has only the headroom.
 

@@ -9,10 +9,12 @@ use crate::transport::config::Config;
 use crate::transport::types::{PRIORITIES, Profile};
 use crate::{MILLISECOND, Nanos};
 
-/// About three hops of a busy network. Lower priorities stop for so long.
+/// About three hops of a busy network, and at least what they take with late threads. Lower
+/// priorities stop for so long.
 const HOPS_QUANTA: f64 = 6.0;
-/// The rush then lasts for the coflow's bottleneck, its syncs and the hops of its verdict. The
-/// bottleneck counts up to so many quanta, since a longer coflow would gain little.
+const LEAST_HOPS: Nanos = 6 * MILLISECOND;
+/// The rush then lasts for 1.5 times the coflow's bottleneck, its syncs and the hops of its verdict.
+/// The bottleneck counts up to so many quanta, since a longer coflow would gain little.
 const SYNCS: Nanos = 3 * MILLISECOND;
 const MOST_QUANTA: f64 = 100.0;
 /// Beyond what its own bytes take of the downlink, one priority's rushes have at most one part in so
@@ -50,8 +52,8 @@ impl Rushes {
         let rush = &mut self.0[index(priority)];
         if rush.paid_at <= now + ONE_PART_IN * MOST_AT_ONCE {
             let bottleneck = profile.size.map_or(u64::MAX, |size| size.bottleneck());
-            let moves = config.time_of(bottleneck.min(config.quanta(MOST_QUANTA)));
-            let hops = config.time_of(config.quanta(HOPS_QUANTA));
+            let moves = config.time_of(bottleneck.min(config.quanta(MOST_QUANTA))) * 3 / 2;
+            let hops = config.time_of(config.quanta(HOPS_QUANTA)).max(LEAST_HOPS);
             rush.stop_ends = now + hops;
             let ends = rush.ends.max(rush.stop_ends + moves + SYNCS + hops);
             rush.paid_at = rush.paid_at.max(now) + ONE_PART_IN * (ends - rush.ends.max(now));
