@@ -89,7 +89,7 @@ impl Downlink {
     }
 
     pub fn slowness(&self) -> f64 {
-        self.gauge.slowness()
+        self.gauge.lasting()
     }
 
     /// Until when grants wait, with so much credit out.

@@ -6,6 +6,8 @@ use crate::Nanos;
 /// The most that one reading moves the estimate by. That makes it a running median, which a late
 /// thread's few bad readings leave alone: `journal/gray-links.md`.
 const STEP: f64 = 1.25;
+/// Ranks go by the worst reading of the last one or two such spans.
+const PEAK_SPAN: Nanos = MEMORY / 4;
 
 /// The same for the uplink, the downlink and a slow path.
 #[derive(Clone, Copy)]
@@ -15,6 +17,8 @@ pub(super) struct Gauge {
     bytes: u64,
     busy: Nanos,
     used_at: Nanos,
+    /// Of the last span and of this one, and when this one ends.
+    peaks: ([f64; 2], Nanos),
 }
 
 impl Gauge {
@@ -23,11 +27,17 @@ impl Gauge {
         bytes: 0,
         busy: 0,
         used_at: 0,
+        peaks: ([1.0; 2], 0),
     };
 
     /// The configured rate over the real one.
     pub fn slowness(&self) -> f64 {
         self.slowness
+    }
+
+    /// The same, but for short dips. A mesh whose bound fell in one would keep that rank.
+    pub fn lasting(&self) -> f64 {
+        self.peaks.0[0].max(self.peaks.0[1])
     }
 
     /// The bytes that may be on their way, where `sound` may at the configured rate. On a slow link they
@@ -47,6 +57,11 @@ impl Gauge {
             let (least, most) = (self.slowness / STEP, self.slowness * STEP);
             self.slowness = read.clamp(least, most).max(1.0);
             (self.bytes, self.busy) = (0, 0);
+            let ([last, this], ends_at) = self.peaks;
+            self.peaks = match now < ends_at {
+                true => ([last, this.max(self.slowness)], ends_at),
+                false => ([this, self.slowness], now + PEAK_SPAN),
+            };
         }
     }
 

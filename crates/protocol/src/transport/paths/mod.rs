@@ -163,7 +163,7 @@ impl Paths {
 
     /// The configured rates of the uplink and the downlink, over their real ones.
     pub fn slowness(&self) -> [f64; 2] {
-        [self.uplink.gauge.slowness(), self.downlink.slowness()]
+        [self.uplink.gauge.lasting(), self.downlink.slowness()]
     }
 
     pub fn most_unsent(&self) -> u64 {

@@ -146,6 +146,9 @@ fn a_gray_downlink_that_drops_nothing_is_kept_full_with_a_short_queue() {
 
     net.network.slowness = 1;
     net.run_until(net.now + 50 * MILLISECOND);
+    let before = net.hosts[4].counters().bytes_received;
+    net.run_until(net.now + 600 * MILLISECOND);
+    assert!(net.hosts[4].counters().bytes_received - before > GIGABIT * 57 / 100);
     assert!(net.hosts[4].real_rates()[1] > GIGABIT * 9 / 10);
 }
 
