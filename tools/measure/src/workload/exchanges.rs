@@ -6,7 +6,7 @@
 
 use fastrand::Rng;
 
-use super::{Receiver, Sender, Shape, Stage, Workload};
+use super::{Receiver, Sender, Shape, Workload};
 
 /// A burst of this many times the usual arrivals, over this part of the run.
 const BURST_FACTOR: f64 = 3.0;
@@ -30,11 +30,7 @@ impl Shape {
         let sketches: Vec<_> = (0..self.stages).map(|_| self.draw_size(rng)).collect();
         let mut times: Vec<_> = (0..self.stages).map(|_| arrival(rng)).collect();
         times.sort_by(f64::total_cmp);
-        let mut workload = Workload {
-            hosts: self.hosts,
-            link_gbps: self.link_gbps,
-            stages: Vec::new(),
-        };
+        let mut workload = self.empty();
         let link = workload.link_bytes_per_s() as f64;
         let each_host = self.load * link * self.seconds;
         let unit = each_host * self.hosts as f64 / sketches.iter().map(|s| s.2).sum::<f64>();
@@ -65,15 +61,8 @@ impl Shape {
                 bytes: bytes as u64,
             });
             let at = times[number] / times[self.stages - 1];
-            workload.stages.push(Stage {
-                id: format!("stage-{number}"),
-                arrival_ms: (at * self.seconds * 1e6).round() / 1e3,
-                senders: senders.collect(),
-                receivers: receivers.collect(),
-                declared: rng.f64() >= self.undeclared,
-                percents: Vec::new(),
-                open_batches: None,
-            });
+            let ends = (senders.collect(), receivers.collect());
+            self.add_stage(&mut workload, rng, at, ends);
         }
         workload
     }
@@ -144,7 +133,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::workload::Named;
+    use crate::workload::{Named, Stage};
 
     #[test]
     fn a_seed_gives_one_valid_workload_with_its_load_and_its_burst() {

@@ -51,15 +51,11 @@ impl Shape {
             .map(|_| self.sketch(rng, &mut uplinks, &mut downlinks))
             .collect();
 
-        let mut workload = Workload {
-            hosts: self.hosts,
-            link_gbps: self.link_gbps,
-            stages: Vec::new(),
-        };
+        let mut workload = self.empty();
         let link = workload.link_bytes_per_s() as f64;
         let offered = self.load * link * self.hosts as f64 * self.seconds;
         let unit = offered / sketches.iter().map(|sketch| sketch.volume).sum::<f64>();
-        for (number, (sketch, at)) in sketches.iter().zip(arrivals(rng, self.stages)).enumerate() {
+        for (sketch, at) in sketches.iter().zip(arrivals(rng, self.stages)) {
             let bytes = sketch.volume * unit;
             // A straggler is late by about the time that a sender needs for its part.
             let sending_ms = 1e3 * bytes / sketch.senders.len() as f64 / link;
@@ -84,17 +80,37 @@ impl Shape {
                 host,
                 bytes: (bytes * part) as u64,
             });
-            workload.stages.push(Stage {
-                id: format!("stage-{number}"),
-                arrival_ms: (at * self.seconds * 1e6).round() / 1e3,
-                senders: senders.collect(),
-                receivers: receivers.collect(),
-                declared: rng.f64() >= self.undeclared,
-                percents: Vec::new(),
-                open_batches: None,
-            });
+            let ends = (senders.collect(), receivers.collect());
+            self.add_stage(&mut workload, rng, at, ends);
         }
         workload
+    }
+
+    pub(super) fn empty(&self) -> Workload {
+        Workload {
+            hosts: self.hosts,
+            link_gbps: self.link_gbps,
+            stages: Vec::new(),
+        }
+    }
+
+    /// It arrives `at` this share of the run.
+    pub(super) fn add_stage(
+        &self,
+        workload: &mut Workload,
+        rng: &mut Rng,
+        at: f64,
+        (senders, receivers): (Vec<Sender>, Vec<Receiver>),
+    ) {
+        workload.stages.push(Stage {
+            id: format!("stage-{}", workload.stages.len()),
+            arrival_ms: (at * self.seconds * 1e6).round() / 1e3,
+            senders,
+            receivers,
+            declared: rng.f64() >= self.undeclared,
+            percents: Vec::new(),
+            open_batches: None,
+        });
     }
 
     fn sketch(&self, rng: &mut Rng, uplinks: &mut [f64], downlinks: &mut [f64]) -> Sketch {
