@@ -27,8 +27,9 @@ impl Spent {
 
 #[derive(Debug, Default)]
 pub struct Meter {
-    /// The span's steps that had traffic, oldest first, and their sum.
+    /// The span's steps that had traffic: the earlier ones, oldest first, the latest, and their sum.
     steps: VecDeque<(u64, Spent)>,
+    latest: (u64, Spent),
     recent: Spent,
     worst: Spent,
     total: Spent,
@@ -37,17 +38,15 @@ pub struct Meter {
 impl Meter {
     pub fn add(&mut self, now: Nanos, spent: Spent) {
         let step = now / STEP;
-        match self.steps.back_mut() {
-            Some((latest, sum)) if *latest >= step => sum.add(spent),
-            _ => {
-                while let Some((_, old)) = self.steps.pop_front_if(|old| old.0 + SPAN / STEP < step)
-                {
-                    self.recent.control -= old.control;
-                    self.recent.overhead -= old.overhead;
-                }
-                self.steps.push_back((step, spent));
+        if step > self.latest.0 {
+            let ended = std::mem::replace(&mut self.latest, (step, Spent::default()));
+            self.steps.push_back(ended);
+            while let Some((_, old)) = self.steps.pop_front_if(|old| old.0 + SPAN / STEP < step) {
+                self.recent.control -= old.control;
+                self.recent.overhead -= old.overhead;
             }
         }
+        self.latest.1.add(spent);
         self.recent.add(spent);
         self.total.add(spent);
         self.worst.control = self.worst.control.max(self.recent.control);
