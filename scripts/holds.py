@@ -83,7 +83,7 @@ def control(seed: int) -> Iterator[Check]:
         name = f"control bytes at {gbps} Gbps, {place}, % of the worst link"
         return Figure(name, 100 * report["control_share_max"], most=1)
 
-    for gbps, sizes in {0.1: [0, 12, 40], 1: [12, 40], 25: [12]}.items():
+    for gbps, sizes in {0.1: [0, 12, 40], 0.5: [12], 1: [12, 40], 25: [12]}.items():
         yield from (partial(share, gbps, size) for size in sizes)
 
 
@@ -119,6 +119,8 @@ def shallow(seed: int) -> Iterator[Check]:
         return Figure(name, 500 / mean_ms(report), least=0.85)
 
     def stages(gbps: float, kib: int, racks: list[str], sim: Simulator) -> Figure:
+        # About an eighth over 0.2.0's. A queue of one burst at 25 Gbps loses 6% of the bytes.
+        most = 1.35 if gbps < 5 else 2.0
         workload = uneven(sim, seed, gbps, 0.2 if racks else 0.5)
         small, usual = (
             mean_ms(sim.run(workload, *racks, *queue))
@@ -126,7 +128,7 @@ def shallow(seed: int) -> Iterator[Check]:
         )
         name = f"stages at {gbps} Gbps{' in racks' * bool(racks)}, queues of {kib} KiB"
         return Figure(
-            f"{name}, mean over that with usual ones", small / usual, most=1.25
+            f"{name}, mean over that with usual ones", small / usual, most=most
         )
 
     for gbps, kib in (25, 256), (1, 64):
@@ -136,7 +138,7 @@ def shallow(seed: int) -> Iterator[Check]:
 
 def stale(seed: int) -> Iterator[Check]:
     def change(racks: list[str], sim: Simulator) -> Figure:
-        shape = f"--hosts 48 --stages 600 --seconds 0.1 --load {8 if racks else 20}"
+        shape = f"--hosts 48 --stages 600 --seconds 0.04 --load {8 if racks else 30}"
         workload = sim.generate(f"crowd --seed {seed} {shape}")
         late, fresh = (sim.run(workload, *racks, "--stale-ms", it) for it in (50, 0))
         active = fresh["figures"]["peak_active_stages"]

@@ -9,6 +9,7 @@ mod coflows;
 mod common;
 mod config;
 mod early;
+mod gate;
 mod hand;
 mod handles;
 mod level;
@@ -402,7 +403,7 @@ impl Transport {
             } => sending.handle_saved(now, common, from, sender, digest, report),
             Frame::Heard { rung } => common.paths.heard(now, from, rung),
             Frame::Lost { bytes, load } => common.assign_loss(now, from, bytes, load),
-            Frame::Blamed { bytes } => common.rack.lose(now, Side::Receives, bytes),
+            Frame::Blamed { bytes } => common.rack.blame(now, Side::Receives, bytes),
             Frame::Usage(side, usage) => {
                 common.rack.hear(now, from, side, usage);
                 sending.stirred |= side == Side::Sends;
@@ -539,9 +540,7 @@ impl Transport {
             ..
         } = self;
         common.coflows.catch_up(now);
-        sender.stirred |= common
-            .rack
-            .poll(now, &mut common.outbox, &mut common.coflows);
+        sender.stirred |= common.poll_rack(now);
         receiver.make_grants(now, common);
         sender.make_offers(now, common);
         let (to, bytes) = common.outbox.pop()?;

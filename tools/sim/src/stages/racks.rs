@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 
 use tagflow_fabric::model::Racks;
+use tagflow_measure::fluid::{self, Scheduler};
 use tagflow_measure::report::{Conditions, Report};
 use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
 
@@ -64,17 +65,39 @@ fn times_ms(stages: Vec<Stage>, options: &Options) -> (Vec<f64>, f64) {
     (times.collect(), again)
 }
 
+/// Each stage's times on five seeds, from the shortest, and the most that was sent again. One run
+/// can learn a link's rate well by luck.
+fn on_five_seeds(stages: &[Stage], options: &Options) -> (Vec<[f64; 5]>, f64) {
+    let runs = [1, 2, 3, 4, 5].map(|seed| {
+        times_ms(
+            stages.to_vec(),
+            &Options {
+                seed,
+                ..options.clone()
+            },
+        )
+    });
+    let sorted = |stage: usize| {
+        let mut times = runs.each_ref().map(|run| run.0[stage]);
+        times.sort_by(f64::total_cmp);
+        times
+    };
+    let again = runs.iter().map(|run| run.1).fold(0.0, f64::max);
+    ((0..stages.len()).map(sorted).collect(), again)
+}
+
 #[test]
 fn a_light_stage_passes_a_heavy_one_that_shares_only_a_link_to_the_core_or_from_it() {
     for (heavy, light) in [((0, 8), (4, 16)), ((8, 0), (16, 4))] {
-        let stages = vec![
+        let stages = [
             mesh(heavy.0, heavy.1, 0.0, 2_000),
             mesh(light.0, light.1, 500.0, 400),
         ];
-        // Shared equally, the light one would take 800 ms.
-        let (times, again) = times_ms(stages, &in_racks());
-        assert!(times[1] < 600.0 && times[0] < 2_700.0, "{times:?}");
-        assert!(again < 0.06, "{again}");
+        // In order they take 2,400 and 400 ms. Shared equally, the light one would take 800.
+        let (times, again) = on_five_seeds(&stages, &in_racks());
+        let [.., median, _, worst] = times[1];
+        assert!(median < 520.0 && worst < 600.0, "{times:?}");
+        assert!(times[0][4] < 2_700.0 && again < 0.05, "{times:?} {again}");
     }
 }
 
@@ -98,6 +121,15 @@ fn a_tenant_keeps_its_share_of_a_racks_link_however_another_splits_its_stages() 
 }
 
 #[test]
+fn stages_of_one_rank_do_not_wait_for_each_other() {
+    // They are admitted in the same microsecond.
+    let stages = vec![mesh(0, 8, 0.0, 40); 50];
+    let (times, _) = on_five_seeds(&stages, &in_racks());
+    let last = times.iter().map(|stage| stage[4]).fold(0.0, f64::max);
+    assert!(last < 2_000.0 / 0.85, "{last}");
+}
+
+#[test]
 fn a_heavy_stage_within_a_rack_does_not_wait_for_the_core() {
     // It takes a second of its hosts' own links.
     let stages = vec![mesh(0, 8, 0.0, 1_500), mesh(4, 0, 300.0, 2_000)];
@@ -116,9 +148,10 @@ fn paused_rack_mates_soon_hold_nothing() {
         },
         ..in_racks()
     };
-    let stages = vec![mesh(0, 8, 0.0, 1_500), mesh(4, 16, 500.0, 300)];
-    let (times, _) = times_ms(stages, &options);
-    assert!(times[0] < 3_000.0, "{times:?}");
+    let stages = [mesh(0, 8, 0.0, 1_500), mesh(4, 16, 500.0, 300)];
+    // The light one has the link for 100 ms. The median, since a verdict can wait for a paused keeper.
+    let (times, _) = on_five_seeds(&stages, &options);
+    assert!(times[0][2] < 1_600.0 / 0.85, "{times:?}");
 }
 
 #[test]
@@ -128,16 +161,12 @@ fn random_loss_does_not_shut_a_racks_link() {
         ..in_racks()
     };
     let (times, _) = times_ms(vec![mesh(0, 8, 0.0, 2_000)], &options);
-    // Loss limits alone give 3 s.
-    assert!(times[0] < 4_000.0, "{times:?}");
+    // With no exchange it takes 2.2 s.
+    assert!(times[0] < 3_000.0, "{times:?}");
 }
 
-/// Any change to the protocol's timing moves these a little. If one is meant to move them more,
-/// pin the figures that the failure prints.
-#[test]
-fn a_seeded_workload_keeps_its_means_at_25_gbps() {
-    const PINNED_MS: [f64; 2] = [60.1, 32.1];
-    let shape = |load| Shape {
+fn uneven(load: f64) -> Workload {
+    let shape = Shape {
         hosts: 24,
         link_gbps: 25.0,
         stages: 150,
@@ -146,11 +175,26 @@ fn a_seeded_workload_keeps_its_means_at_25_gbps() {
         width: 12,
         undeclared: 0.0,
     };
+    shape.generate(1)
+}
+
+/// Any change to the protocol's timing moves these a little. If one is meant to move them more,
+/// pin the figures that the failure prints.
+#[test]
+fn a_seeded_workload_keeps_its_means_at_25_gbps() {
+    const PINNED_MS: [f64; 2] = [60.2, 32.5];
     let means = [(0.5, Options::default()), (0.2, in_racks())].map(|(load, options)| {
         let grain = Grain::Chunks(256 << 10);
-        let report = run(&shape(load).generate(1), &Options { grain, ..options });
+        let report = run(&uneven(load), &Options { grain, ..options });
         report.summary().mean_ms
     });
+    // New figures can be pinned, but not this. With no exchange among rack-mates it is 1.9.
+    let workload = uneven(0.2);
+    let core = fluid::Network::flat(&workload).in_racks(8, 4.0);
+    let step_ms = fluid::usual_step_ms(&workload);
+    let ideal = fluid::completion_ms(&workload, &core, Scheduler::Sincronia, step_ms);
+    let over_ideal = means[1] * ideal.len() as f64 / ideal.iter().sum::<f64>();
+    assert!(over_ideal < 1.7, "{over_ideal}");
     let near = |(mean, pinned): (&f64, f64)| (mean / pinned - 1.0).abs() < 0.05;
     assert!(means.iter().zip(PINNED_MS).all(near), "{means:.1?}");
 }

@@ -18,9 +18,9 @@ const MOST_TRUST: u8 = 8;
 const SAME: f32 = 1.1;
 /// Loss below this share of the proven rate was probably on another link.
 const NEAR: f32 = 0.8;
-/// A cut lowers the proven rate by this part of the share that was lost, near it and far below. A
-/// link that has really shrunk goes on losing, and so is found all the same.
-const FALL: f32 = 0.15;
+/// A cut lowers the proven rate by this part of the share that was lost, near it and far below.
+/// Shallow buffers lose at any rate, and a link that has really shrunk goes on losing.
+const FALL: f32 = 0.08;
 const FAR_FALL: f32 = 0.03;
 /// Loss that goes on until the rate has fallen to this share does not come from the rack's own flows.
 const FUTILE: f32 = 0.7;
@@ -34,9 +34,11 @@ pub struct Capacity {
     /// The most that it has delivered since it last went some rounds without a cut. It is 0 while cuts have
     /// proved futile: there is then no limit until the rounds run out.
     pub top: Rate,
+    /// The most that it has delivered since the last cut. A host that was idle has seen none of it.
+    pub peak: Rate,
     /// Rounds since the last cut in which the limit held traffic back, or was futile.
     pub rounds: u8,
-    /// How many cuts in a row found much the same rate.
+    /// How many cuts in a row found much the same rate again after a calm.
     pub trust: u8,
 }
 
@@ -45,6 +47,7 @@ impl Capacity {
         cuts: 0,
         proven: Rate::INFINITY,
         top: Rate::INFINITY,
+        peak: 0.0,
         rounds: 0,
         trust: 0,
     };
@@ -55,7 +58,7 @@ impl Capacity {
         }
         let calm = CALM_ROUNDS * self.trust.min(MOST_TRUST);
         let doublings = f32::from(self.rounds.saturating_sub(calm)) / DOUBLING_ROUNDS;
-        self.proven * (KEPT + STEP * doublings.exp2())
+        (self.proven * (KEPT + STEP * doublings.exp2())).max(self.peak)
     }
 
     fn is_known(&self) -> bool {
@@ -78,16 +81,18 @@ impl Capacity {
         }
     }
 
-    /// The link's traffic has lately `moved` so much, delivered up to `peak`, and lost this share.
-    pub fn cut(&mut self, moved: Rate, peak: Rate, loss: f32) {
-        let (was, delivered) = (self.proven, (moved * (1.0 - loss)).max(Rate::MIN_POSITIVE));
+    /// The link's traffic has lately `moved` so much, and lost this share. It carries at `least` so much.
+    pub fn cut(&mut self, moved: Rate, least: Rate, loss: f32) {
+        let (was, peak) = (self.proven, std::mem::take(&mut self.peak).max(least));
+        let delivered = (moved * (1.0 - loss)).min(peak).max(Rate::MIN_POSITIVE);
         self.cuts = self.cuts.wrapping_add(1);
         if self.limit().is_infinite() || peak > SAME * was {
             (self.proven, self.top, self.rounds, self.trust) = (peak, delivered, 0, 0);
         } else if self.is_near(moved.max(peak)) {
             self.proven = peak.max(was * (1.0 - FALL * loss));
             self.top = self.top.max(delivered);
-            (self.rounds, self.trust) = (0, self.trust.saturating_add(1).min(MOST_TRUST));
+            let again = std::mem::take(&mut self.rounds) >= CALM_ROUNDS;
+            self.trust = self.trust.saturating_add(again.into()).min(MOST_TRUST);
         } else {
             self.proven *= 1.0 - FAR_FALL * loss;
         }
@@ -101,9 +106,10 @@ impl Capacity {
         let ahead = other.cuts.wrapping_sub(self.cuts) as i16;
         if other.is_known() && (ahead > 0 || !self.is_known()) {
             *self = other;
-        } else if other.is_known() && ahead == 0 {
+        } else if ahead == 0 && other.is_known() == self.is_known() {
             self.proven = self.proven.max(other.proven);
             self.top = self.top.min(other.top);
+            self.peak = self.peak.max(other.peak);
             self.rounds = self.rounds.max(other.rounds);
             self.trust = self.trust.max(other.trust);
         }

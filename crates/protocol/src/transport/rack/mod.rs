@@ -7,7 +7,6 @@
 
 mod capacity;
 mod crossing;
-mod gate;
 mod parts;
 mod shares;
 
@@ -15,10 +14,11 @@ pub(super) use self::capacity::Capacity;
 use self::crossing::Crossing;
 pub(super) use self::crossing::Usage;
 pub(super) use self::parts::{MOST_WANTS, Want};
+pub(super) use self::shares::Claim;
 use super::coflows::Coflows;
 use super::config::Config;
 use super::progress::Side;
-use super::wire::{Frame, Outbox};
+use super::queue::Slot;
 use crate::{HostId, MICROSECOND, Nanos};
 
 /// Flow bytes a nanosecond.
@@ -29,7 +29,10 @@ const ROUND_QUANTA: f64 = 8.0;
 /// For each mate a round lasts at least this long, and the link's time for so many bytes. Reports then
 /// take about 1% of a core and 0.1% of the link: `journal/shared-core.md`.
 const ROUND_PER_MATE: Nanos = 400 * MICROSECOND;
-const ROUND_BYTES_PER_MATE: u64 = 100_000;
+const ROUND_BYTES_PER_MATE: u64 = 150_000;
+/// A coflow that comes or goes is news at once, but at most once in a round, and in the link's time for
+/// so many bytes for each mate. With more, control passes 1% of a slow link.
+const NEWS_BYTES_PER_MATE: u64 = 2_400_000;
 
 pub(super) struct Rack {
     /// The other hosts, in ascending order.
@@ -45,9 +48,10 @@ impl Rack {
         let each = config.time_of(ROUND_BYTES_PER_MATE).max(ROUND_PER_MATE);
         let least = config.time_of(config.quanta(ROUND_QUANTA));
         let round = least.max(mates.len() as u64 * each);
+        let news_gap = round.max(config.time_of(mates.len() as u64 * NEWS_BYTES_PER_MATE));
         Self {
             mates,
-            links: [(); 2].map(|()| Crossing::new(config, round)),
+            links: [(); 2].map(|()| Crossing::new(config, round, news_gap)),
             round,
             round_began: 0,
         }
@@ -57,32 +61,40 @@ impl Rack {
         &self.mates
     }
 
+    pub fn is_engaged(&self, now: Nanos, side: Side) -> bool {
+        self.links[side as usize].is_engaged(now)
+    }
+
+    /// A coflow has nothing left for one of the links.
+    pub fn remove(&mut self, side: Side, slot: Slot) {
+        self.links[side as usize].remove(slot);
+    }
+
     fn is_at_rest(&self) -> bool {
         self.links.iter().all(Crossing::is_at_rest)
     }
 
     /// One of the links, with a round under way.
-    fn wake(&mut self, now: Nanos, side: Side) -> &mut Crossing {
+    pub fn wake(&mut self, now: Nanos, side: Side) -> &mut Crossing {
         if self.is_at_rest() {
             self.round_began = now;
         }
         &mut self.links[side as usize]
     }
 
-    /// Starts the exchange, if bytes were lost. Gives what each host of the rack puts on the link, or
-    /// nothing if the link has proven that it carries far more.
-    fn suspect(&mut self, now: Nanos, side: Side, bytes: i64) -> Rate {
-        let link = &mut self.links[side as usize];
-        if bytes > 0 {
-            link.engage(now);
-        }
+    /// Counts bytes as lost somewhere on a path over one of the links, or with a negative number as
+    /// found. Gives what each host of the rack puts on the link, or nothing if the link has proven that
+    /// it carries far more.
+    pub fn suspect(&mut self, now: Nanos, side: Side, bytes: i64) -> Rate {
+        let link = self.wake(now, side);
+        link.lose(now, bytes as f32);
         link.load() / (self.mates.len() + 1) as Rate
     }
 
-    /// Counts bytes as lost on one of the links, or with a negative number as found.
-    pub fn lose(&mut self, now: Nanos, side: Side, bytes: i64) {
+    /// Holds a loss against one of the links, or with a negative number takes that back.
+    pub fn blame(&mut self, now: Nanos, side: Side, bytes: i64) {
         if !self.mates.is_empty() {
-            self.wake(now, side).lose(bytes as f32);
+            self.wake(now, side).blame(bytes as f32);
         }
     }
 
@@ -93,26 +105,32 @@ impl Rack {
     }
 
     pub fn deadline(&self) -> Option<Nanos> {
-        (!self.is_at_rest()).then_some(self.round_began + self.round)
+        let news = self.links.iter().filter_map(Crossing::news_at);
+        (!self.is_at_rest()).then(|| news.fold(self.round_began + self.round, Nanos::min))
     }
 
-    /// Ends a round if one is due, and says whether it did.
-    pub fn poll(&mut self, now: Nanos, outbox: &mut Outbox, coflows: &mut Coflows) -> bool {
-        if self.deadline().is_none_or(|at| now < at) {
-            return false;
+    /// What to tell the mates of each link, if a round has ended or there is news.
+    pub fn poll(
+        &mut self,
+        now: Nanos,
+        coflows: &mut Coflows,
+    ) -> Option<[Option<(Side, Usage)>; 2]> {
+        self.deadline().filter(|&at| at <= now)?;
+        let (took, sides) = (
+            now.saturating_sub(self.round_began),
+            [Side::Sends, Side::Receives],
+        );
+        if took < self.round {
+            return Some(sides.map(|side| Some((side, self.links[side as usize].poll_news(now)?))));
         }
-        let took = now - std::mem::replace(&mut self.round_began, now);
-        let frames = [Side::Sends, Side::Receives].map(|side| {
+        self.round_began = now;
+        Some(sides.map(|side| {
             let link = &mut self.links[side as usize];
-            let usage = link.end_round(now, took)?;
+            let usage = link.end_round(now, took);
             for (slot, rate) in link.shortfalls() {
                 coflows.pass_over(side, slot, (rate * took as f32) as u64);
             }
-            Some(Frame::Usage(side, usage))
-        });
-        for &mate in &self.mates {
-            (frames.iter().flatten()).for_each(|&frame| outbox.push(mate, frame));
-        }
-        true
+            Some((side, usage?))
+        }))
     }
 }

@@ -13,6 +13,8 @@ const MOST: usize = 32;
 const SAVED_QUANTA: f32 = 3.0;
 /// A coflow that had to wait wants more, unless it left this much of its part unused.
 const SPILLED: f32 = 0.2;
+/// One that does not wants this many times what it used.
+const HEADROOM: f32 = 1.15;
 /// A share ends after this many rounds without use.
 const IDLE_ROUNDS: u8 = 16;
 
@@ -52,7 +54,7 @@ struct Share {
 }
 
 pub struct Shares {
-    /// Best first.
+    /// Best first, with ties broken as every mate does. Otherwise each coflow could wait for another.
     all: Vec<Share>,
     /// Of this host's own link.
     link: Rate,
@@ -61,6 +63,8 @@ pub struct Shares {
     earned_at: Nanos,
     /// They must be divided again before use.
     pub stale: bool,
+    /// One has begun or ended since the mates were told.
+    pub changed: bool,
 }
 
 impl Shares {
@@ -72,6 +76,7 @@ impl Shares {
             round: round as f32,
             earned_at: 0,
             stale: false,
+            changed: false,
         }
     }
 
@@ -119,13 +124,16 @@ impl Shares {
             is_new: true,
             idle_rounds: 0,
         });
-        let at = self.all.partition_point(|s| s.claim.key <= claim.key);
+        let at = self
+            .all
+            .partition_point(|s| (s.claim.key, s.claim.name) <= (claim.key, claim.name));
         self.all.insert(at, Share { claim, ..share });
         let ousted = (self.all.len() > MOST).then(|| self.oust());
         if ousted == Some(at) {
             return None;
         }
         self.stale = true;
+        self.changed |= found.is_none();
         Some(at - usize::from(ousted.is_some_and(|ousted| ousted < at)))
     }
 
@@ -172,7 +180,9 @@ impl Shares {
     pub fn remove(&mut self, slot: Slot) {
         let before = self.all.len();
         self.all.retain(|share| share.claim.slot != slot);
-        self.stale |= self.all.len() < before;
+        if self.all.len() < before {
+            (self.stale, self.changed) = (true, true);
+        }
     }
 
     pub fn end_round(&mut self, now: Nanos, took: Nanos) {
@@ -205,7 +215,7 @@ impl Shares {
                 rate: if share.hungry {
                     most
                 } else {
-                    share.used.min(most)
+                    (HEADROOM * share.used).min(most)
                 },
             });
         }

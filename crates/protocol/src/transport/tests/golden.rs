@@ -116,11 +116,13 @@ fn frames_keep_their_bytes() {
             cuts: 0x0102,
             proven: 4.0,
             top: 8.0,
+            peak: 0.5,
             rounds: 3,
             trust: 4,
         },
         moved: 2.0,
         lost: 1.0,
+        blamed: 0.25,
         held_back: true,
         wants: [Some(want), Some(Want { class, ..want }), None, None],
     };
@@ -165,7 +167,7 @@ fn frames_keep_their_bytes() {
         (Frame::Blamed { bytes: 300 }, "c0d80400"),
         (
             Frame::Usage(Side::Receives, usage),
-            "d00102018040004103040040803f0101310605003f0001310605003f01ff07080000",
+            "d001020180400041003f03040040803f803e0101310605003f0001310605003f01ff07080000",
         ),
     ] {
         let mut outbox = Outbox::new(1_000, false);

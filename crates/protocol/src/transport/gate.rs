@@ -1,11 +1,10 @@
 //! Where a sender or a receiver meets its rack's link: which flow may go, and what it then owes.
 
-use super::Rate;
-use super::shares::Claim;
-use crate::transport::common::Common;
-use crate::transport::progress::Side;
-use crate::transport::queue::Slot;
-use crate::transport::wire::{Frame, Handle};
+use super::common::Common;
+use super::progress::Side;
+use super::queue::Slot;
+use super::rack::{Claim, Rate};
+use super::wire::{Frame, Handle};
 use crate::{HostId, Nanos};
 
 /// The search for a flow passes at most this many that cannot go. Behind a limit it passes only so many
@@ -18,12 +17,12 @@ const ALIKE: f32 = 0.85;
 
 impl Common {
     fn crosses(&self, peer: HostId) -> bool {
-        let mates = &self.rack.mates;
+        let mates = self.rack.mates();
         !mates.is_empty() && peer != self.host && mates.binary_search(&peer).is_err()
     }
 
     fn is_limited(&self, now: Nanos, side: Side, peer: HostId) -> bool {
-        self.rack.links[side as usize].is_engaged(now) && self.crosses(peer)
+        self.rack.is_engaged(now, side) && self.crosses(peer)
     }
 
     fn claim(&self, side: Side, slot: Slot) -> Claim {
@@ -31,7 +30,8 @@ impl Common {
         Claim {
             slot,
             key: coflow.rank.key(),
-            name: coflow.progress.profile().ticket.salt as u16,
+            // The high bits, which break a tie as the queues do.
+            name: (coflow.progress.profile().ticket.salt >> 16) as u16,
             class: coflow.rank.class,
             bytes_left: self.coflows.queue(side).bytes_left(slot),
         }
@@ -69,7 +69,7 @@ impl Common {
         if self.crosses(peer) {
             load = self.rack.suspect(now, Side::Sends, bytes);
             if load >= ALIKE * far_load {
-                self.rack.lose(now, Side::Sends, bytes);
+                self.rack.blame(now, Side::Sends, bytes);
             }
         }
         if far_load >= ALIKE * load {
@@ -77,10 +77,23 @@ impl Common {
         }
     }
 
+    /// Tells the mates what is due, and says whether anything was.
+    pub fn poll_rack(&mut self, now: Nanos) -> bool {
+        let Some(reports) = self.rack.poll(now, &mut self.coflows) else {
+            return false;
+        };
+        for &mate in self.rack.mates() {
+            for &(side, usage) in reports.iter().flatten() {
+                self.outbox.push(mate, Frame::Usage(side, usage));
+            }
+        }
+        true
+    }
+
     /// A flow has left its link's queue.
     pub fn left(&mut self, side: Side, slot: Slot) {
         if self.coflows.queue(side).bytes_left(slot) == 0 {
-            self.rack.links[side as usize].remove(slot);
+            self.rack.remove(side, slot);
         }
     }
 
@@ -93,7 +106,7 @@ impl Common {
         peer_of: impl Fn(&Self, Handle) -> Option<HostId>,
     ) -> (Option<Handle>, Option<Nanos>) {
         let (queue, mut opens_at, mut passed) = (self.coflows.queue(side), None, 0);
-        if !self.rack.links[side as usize].is_engaged(now) {
+        if !self.rack.is_engaged(now, side) {
             let mut waiting = queue.in_order().take(MOST_PASSED);
             return (waiting.find(|&flow| peer_of(self, flow).is_some()), None);
         }
