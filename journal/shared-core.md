@@ -79,10 +79,47 @@ With other TCP traffic offering 3% of each link, that traffic's transfers across
 
 ## Fleet
 
-All 300 s of `fleet` in racks would take over an hour on 8 cores. On 30 s of it at 3:1, a few stages took 40 minutes and more, and the mean was 62 s against Sincronia's 2.1. They moved by turns alone. The simulator shrinks a
+On 30 s of `fleet` at 3:1, a few stages took 40 minutes and more, and the mean was 62 s against Sincronia's 2.1. They moved by turns alone. The simulator shrinks a
 host's quantum around short stages, and a downlink limit that is cut then is too small for one coarse grant afterwards. We found that by reading the code, and with `b986e52` the same run takes 2.17 s. A daemon never changes its quantum.
 
+All 300 s, at 20% load, take 2.39 s against Sincronia's 2.31, and at 12% load 1.26 against 1.24. Those two runs had the shared peak and the quiet rounds of the next section, but
+not its news, and came before the one controller.
+
+## A second look at the learning
+
+The scene of two stages passed its test on one seed, by luck. Two more bytes in a report took the light stage from under 600 ms to 630, and over twelve seeds it took 425 to 1,310. Traces showed four faults.
+
+1. **One round doubled the proven rate.** A new stage's grants count at once, and their loss a round later. The guilty link then looked far from full, so the innocent ones were blamed, and cut until they stood aside.
+   Now a rise counts a round late, and the short proof takes the lesser of two rounds.
+2. **Loss that was blamed on the other rack counted as delivered.** A report now has both figures.
+3. **A host that had been idle made the cut from its own empty history.** The peak is now shared.
+4. **Coflows of equal rank deadlocked.** A host ordered its own by arrival and its mates' by name, so each of two could wait for the other. The rising limit hid it, as slowness: 50 equal stages took 3.3 s, and now 2.1.
+   With the rate given, they stood for 10 s.
+
+| Tried | Finding |
+|---|---|
+| The rate given, at 95% of the truth | Small hall 1.10 to 1.11 times Sincronia, against 1.14 to 1.19 for every way of learning it. So the learning is what stands between us and 1.1 |
+| Giving worse coflows the slack that the rack leaves, by feedback | Worse, 1.16 against 1.11. Overshoot costs more than idleness |
+| Worse coflows yield only to what better ones used | Worse, 1.14 to 1.23 |
+| **Wanting 1.15 times what was used** | The same mean, and small stages 1% sooner |
+| **News when a coflow comes or goes** | The light stage's median falls from about 520 ms to 450. Four times in a round took control to 1.29% at 100 Mbit/s, so it is rationed by bytes |
+| News, equal parts and one saved quantum, in racks of four | 1.2% lost, but 2.05 times Sincronia against 1.65. Resending 2% costs a fifth of the mean there, so we left it at about 5% |
+| **Quiet rounds while the link has room** | A twentieth fewer events on small hall, and no change in the mean |
+| Rounds that all mates end together | No faster to simulate, and no better |
+| Starting one direction from the other's rate; rising faster after a first cut | Within the noise, which is about 0.02 on three seeds |
+
+None of this moved the mean of `hall`. It made the scenes reliable: the light stage's worst seed is about 550 ms.
+
+**Shallow buffers in racks are worse than in 0.2.0.** With queues of 64 KiB at 1 Gbps, bursts overflow at any rate, so the rack is always crowded and its limit settles too low. The mean is 1.67 times that with usual
+queues. It was 1.54 before these changes and 1.22 before the one controller, and 0.2.0 has 1.16, of a mean that is a fifth longer. With the rate given it is 1.2, while losing twice as much. A slower fall of the proven rate helped, but the slowest
+lets random loss hold the limit for too long. Loss alone may not be enough to tell a full link from a shallow one.
+
+**The tests.** Each of these changes to the code now fails one: no exchange, ranks reversed, ranks ignored, either direction deaf, dead mates believed for 100 rounds, no standing aside, flows within a rack held back,
+both racks always blamed, and ties broken differently. The earlier bounds let the dead mates pass. The mean in racks is also held to the ideal, so that pinning a new figure cannot hide a lost order.
+
 ## What is left
+
+While the limit holds a host back, every event scans up to 128 waiting flows for one that may go. That is bounded, but with hundreds of active coflows it is most of the transport's time.
 
 In racks of four, flows last about one round, so what a host used says little of the next. The rack's traffic swings between a tenth and twice the limit, and the queue holds half a round. That
 is most of the 1.6 times Sincronia there. Shorter rounds made it worse. Charging each host for its mates' actual bytes, every millisecond, is untried.

@@ -66,3 +66,19 @@ I checked these together by running one workload three ways: the mean was 184.6 
 Means hid one error. On 1 Gbps links a queue of 1 MiB chunks is 60 ms deep, and short stages measured that:
 p99 slowdown on the Facebook trace was 13.8. With finer chunks on the hosts of short stages it is 2.9
 (e252cbd).
+
+## Slow, not hung
+
+A run of `tagflow generate fleet` was once given up after 3.2 hours of CPU, where the published time was 1.1 to 2.2. We suspected a hang, or a scan that grows with the cluster. It was neither: that time was of another
+generator's workload. On this one, seed 201, with four threads of an 8-core virtual machine:
+
+| | Events | Minutes | Hours of CPU |
+|---|---|---|---|
+| 0.2.0 | 1.93 billion | 40 | 2.6 |
+| `d610501` | 1.93 billion | 56 | 3.6 |
+| In racks of 40 at 3:1 and 20% load, on eight threads | 3.71 billion | 48 | 6.1 |
+
+The first two ran on different machines, beside different work. The profile is flat, with no function over 5%, and a quarter of it is threads that wait for a window to end.
+
+In racks, most events are rack-mates' reports: 39 in each round, where a host moves two chunks of 8 MiB. A daemon moves far more datagrams of data in that time, so the cost is the simulator's. Quiet rounds took a
+simulated second from 17 s on four threads to 8 on eight. Huge pages, a round trip of 500 us and rounds that end together each gained under 5%.
