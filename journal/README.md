@@ -20,6 +20,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
 | | [loss-limits.md](loss-limits.md) | A limit for each lossy path, and how low it may fall |
 | | [shared-core.md](shared-core.md) | An exchange among rack-mates against priority by delay, and learning a rack's rate |
+| | [one-controller.md](one-controller.md) | One estimate, one gauge and one failure detector; a probe to tell a long path from a slow link |
 | | [gray-links.md](gray-links.md) | A link that goes slow in silence: the kernel's queue against delay |
 | | [dead-paths.md](dead-paths.md) | Finding a path's datagram size and batching, and the cost of a late answer |
 | | [long-paths.md](long-paths.md) | Round trips of 1 and 2 ms, simulated with the daemon's own window |

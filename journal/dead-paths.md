@@ -28,9 +28,17 @@ Now one flow of each coflow wakes, and each that is served calls up the next. So
 
 The test for plain loss found another fault. Pings backed off from the sender's timeout, which on a host that only receives is lengthened by every late answer and shortened by nothing. It reached a second. Pings now take the shorter of the two timeouts.
 
-## What was not merged
+## Dead stripes
 
-Loss limits, timeouts and shapes now share one table, and the constants of the loss limits are unchanged. The sender and the receiver still each have a round trip and a timeout: one samples offers, which are few, and the other data. The transport's
-detector of silence stays apart from the control plane's. They run on different threads, and ask different questions: whether to hold credit for milliseconds, and whether to fail a coflow.
+A dead path among the 16 stripes lost a sixteenth of the bursts for as long as it lasted, and each loss cut the limit.
 
-A dead path among the 16 stripes still loses a sixteenth of the bursts, since nothing learns which stripe it is.
+| Option | Fault |
+|---|---|
+| Each stripe asks to be acknowledged on a lossy path | Up to 16 more messages for each peer in 0.1 s, which a link of 100 Mbit/s has no room for |
+| The stripe is a function of the offset, so a repeat names it | Ends the even rotation on paths that lose nothing |
+| **The sender remembers one burst of each stripe, and sees whether it is granted again** | 512 bytes for each path that has lost something |
+
+One lost burst is not enough to shun a stripe: a full queue drops those of all stripes at once, and the few that are left would share one receiving thread.
+In the in-memory test, with one or eight stripes dead, a flow of one second ends within 1.15 s and sends under 4% again. It was not run on a real network.
+
+[one-controller.md](one-controller.md) has how the estimates and the two failure detectors were merged.

@@ -33,9 +33,31 @@ flow on the uplink, with queues of 1, 5 and 20 ms, a transfer got 81, 75 and 71%
 
 The count is one call for each of 16 sockets, and is asked for only when enough has been sent to pass the limit. On a sound link that is once in 8 quanta.
 
+## Where the rest went
+
+`tagflow sim --slow-link` gave 1.45 on six seeds, as the real runs did, in a second each. Stage by stage, the queues were the small part. Coflows from before the fault ended seconds sooner than in the ideal, and
+small ones from after it took 5 s where 0.3 were due. Only new coflows counted at the real rate, so a running one passed all that were up to ten times lighter.
+
+With the true rate told to the host, simulated, on the same seeds:
+
+| Ranks | Stages on that host, over the ideal | The others |
+|---|---|---|
+| Ignore the rate | 1.32 | 3.7 |
+| New coflows count at it, as before | 1.48 | 1.8 |
+| The slow link alone serves by its own bytes left | 1.32 | 3.9 |
+| The same, and nothing is overdue there | 1.20 | 3.4 |
+| **All coflows count at it** | 1.18 | 1.5 |
+| That, with the width in time too | 1.18 | 1.5 |
+| That, and the slow link serves by its own bytes left | 1.20 | 1.6 |
+
+We had expected the width and the link's own order to matter, and neither did. An order for the slow link alone fails because a coflow that waits for it falls overdue at its fast hosts.
+
+With the rates learnt, as [one-controller.md](one-controller.md) describes, the simulator gives 1.19 and 1.18, and the stages that take the ideal under 30 ms take 38 ms in place of 67. Two changes to the simulator and other work on the rank came between.
+Bursts that shrink with the uplink's rate made it worse, 1.33 against 1.26, because the gauge then read too high a rate. They would save a message about 2 ms, so we dropped them.
+
 ## What is left
 
-- A slow downlink is learnt only from loss. Its queue stays full, so each hop of a small stage waits 30 ms there. If that queue never dropped, the window would still grow with it.
-- A coflow keeps the rate at which it was opened, both when the fault starts and when it ends.
-- The rank still weighs a coflow's width, though only one of its links then matters.
-- On these machines, stages that avoid the gray host already take 1.2 to 1.8 times the ideal.
+- A coflow that is not a mesh keeps its worse rank when the link recovers, since the projection only rises.
+- Turns take 3% of the configured rate, which is up to 30% of the real one. Turns of 1 kB gave 1.17 against 1.20.
+- A message waits for a batch of each busy stripe in the host's own fair queue.
+- The ideal has no round trips, headers or syncs.
