@@ -101,12 +101,13 @@ A rush that also covers the verdict's hops gains another 5%.
 
 Real daemons at 1 Gbps are slower than that allowed for, and the rush ended before the stage did. For a mesh that takes 34 ms alone, the medians of three runs were 57 ms with no rush and 49 with it. With a stop of at least 6 ms it took 40,
 with half as much time again for the bottleneck 43, and with both 38. Stopping lower priorities throughout gave 40.
+The final build then took 33 to 42 ms on the same machine, against 29 alone, so these runs are noisy and the gain is less sure than it looked.
 
 Making way idles links. One client of tiny urgent stages could stop a host's other traffic while moving nothing. So rushes have a budget of a fifth of the time, beyond what their own bytes use.
 A stage that finds it spent has only the headroom.
 
 What remains is about eight quanta and a sync. The first hop meets the queue that was there, credit at senders outside the stage still comes, and keepers outside it do not make way.
-So a stage of under about 30 quanta can miss 1.3 times. Sending the first bytes with no grant would save two of the hops. Short queues at all times would cost every stage throughput.
+So a stage of under about 30 quanta can miss 1.3 times, and on real daemons at 1 Gbps one of under 40 ms. We did not trace why those lose twice what the simulator does. Sending the first bytes with no grant would save two of the hops. Short queues at all times would cost every stage throughput.
 
 ## Where they are decided
 
