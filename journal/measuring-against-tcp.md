@@ -137,3 +137,33 @@ measures. The replay now reads each host's own queue in rounds, 50 ms apart. On 
 for that workload. We suspected the method, but a gap of 253 ms that we traced was real: a stage's last receiver was
 serving another, and the stage waited for its turn. The queue's wait stays as `queue_wait_max_ms`: 261 to 275 ms
 real, and 269 simulated.
+
+## Figures of version 0.2.0
+
+These came from a harness and a generator outside the project, on 32 Zen 5 cores. Load is 60%. Each cell has the median of three seeds, and the worst.
+
+| Case | Cubic's mean, ms | Tagflow's mean, ms | Times sooner | p99 over cubic's | CPU over cubic's |
+|---|---|---|---|---|---|
+| `fast`: 4 hosts at 25 Gbps | 73 to 131 | 47 to 57 | **2.2** (1.4) | 0.63 (1.10) | 1.4 (1.7) |
+| `fast --mtu 1500` | 98 to 150 | 48 to 64 | **2.0** (1.9) | 0.59 (0.62) | 1.6 (1.7) |
+| `pod`: 8 hosts at 5 Gbps | 268 to 280 | 109 to 116 | **2.5** (2.4) | 0.76 (0.91) | 1.2 (1.4) |
+| `shelf`: 16 hosts at 1 Gbps | 708 to 1,039 | 200 to 254 | **4.0** (3.5) | 0.51 (0.83) | 1.0 (1.1) |
+| `pod --beside 0.2 --queue-ms 5` | 381 to 447 | 211 to 238 | **1.9** (1.6) | 1.12 (1.20) | 1.4 (1.5) |
+| `pod --busy 32 --no-realtime` | 307 to 319 | 156 to 182 | **1.8** (1.7) | 1.07 (1.58) | 1.3 (1.5) |
+
+Beside Tagflow, the other traffic takes 0.45 (0.54) times as long as beside cubic. At 25 Gbps the other tenants matter: three
+runs of one seed gave Tagflow 47, 51 and 67 ms.
+
+### One transfer between two machines
+
+Three pairs of virtual machines with 4 cores, joined by tunnels, with `link.gbps` left at 25. One flow of 300 MiB and one cubic connection
+with the same segment size take turns, eight times each. Both save into memory. The last flow of each set was read back.
+
+| Pair | Cubic, Gbps | Tagflow's rate over cubic's, MTU 9000 | MTU 1500 |
+|---|---|---|---|
+| 1 | 1.5 to 2.1 | 1.05 | 0.92 |
+| 2 | 0.6 to 0.7 | 1.05 | 1.01 |
+| 3 | 0.6 to 1.1 | 0.82 | 0.81 |
+
+The third tunnel gives a TCP connection 0.65 or 1.05 Gbps, depending on its port, and plain UDP 0.70 from any port. On these paths, far
+slower than the daemons were told, 5 to 9% of the bytes are dropped and sent again.

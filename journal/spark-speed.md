@@ -131,3 +131,50 @@ still use TCP, beside a transport that keeps the link full. On separate machines
 from the daemons took the queries from 3.08 to 2.69 s (2.30 alone), and the sorts from 13.8 to 14.6 s. It is
 advice and not a default, since it wastes that tenth where there is no other traffic. Spark's plugin interfaces
 have no place to carry broadcasts.
+
+## Version 0.3.0 against 0.2.0
+
+Each release ran with its own plugin. Cells are stock shuffle's time over Tagflow's, from one run of three or four rounds. A column is one machine, or one set of five.
+
+| | Congested, first build | Congested, later | Idle, machine A | B | B, later | C |
+|---|---|---|---|---|---|---|
+| Queries, 0.2.0 | 1.54 | | 1.00 | 0.98 | | |
+| Queries, 0.3.0 | 1.51 | 1.63 | 1.01 | 0.95 | 0.95 | 0.95 |
+| Largest sort, 0.2.0 | 0.70 | | 0.98 | 1.02 | | |
+| Largest sort, 0.3.0 | 0.64 | 0.74 | 0.92 | 0.91 | 0.91 | 0.97 |
+
+Congested links are level or better. On an idle network with full cores, queries are about 2% worse and the sort 7%, and we did not find why. The daemons take about 1.3% of a core each
+there. We suspected the plugin's new hash of each block, but it runs at 3 GB/s, which is 40 ms of a sort's stage and not the 200 or more that were lost.
+
+### Other layouts, under 0.2.0
+
+*Used* is the links' mean load under stock shuffle, and *full* the share of the time in which one was over 90%. *Alone* is a query's time with no sorts.
+
+The mix as it is:
+
+| Links | Layout | Rounds | Used, full | Alone | Whole queries | Ratio | All stages | All sorts | Largest sort |
+|---|---|---|---|---|---|---|---|---|---|
+| 200 Mbit/s | One machine | 5 | 71%, 82% | 1.93 | 3.87 / 2.70 | **1.43** (1.37 to 1.49) | 1.27 | 1.09 | 0.79 |
+| 200 Mbit/s | Separate | 3 | 56%, 70% | 2.32 | 5.13 / 3.08 | **1.66** (1.64 to 1.69) | 1.31 | 1.13 | 0.76 |
+| 200 Mbit/s | Separate, 16 workers | 4 | 24%, 32% | 3.38 | 4.17 / 3.50 | **1.19** (1.11 to 1.25) | 1.81 | 2.07 | 1.29 |
+| 1 Gbps | One machine | 6 | 30%, 32% | 1.52 | 1.75 / 1.69 | **1.04** (1.01 to 1.07) | 1.26 | 1.15 | 1.12 |
+
+The mix does not congest faster or more links. These runs have **more data**, so that it does:
+
+| Links | Layout | Rounds | Used, full | Alone | Whole queries | Ratio | All stages | All sorts | Largest sort |
+|---|---|---|---|---|---|---|---|---|---|
+| 200 Mbit/s, sorts × 4 | Separate, 16 workers | 3 | 30%, 41% | 3.02 | 6.56 / 4.03 | **1.63** (1.34 to 1.85) | 1.96 | 1.98 | 0.85 |
+| 1 Gbps, sorts × 5, TPC-H scale 3 | Separate | 5 | 61%, 75% | 2.61 | 3.97 / 2.89 | **1.37** (1.32 to 1.44) | 1.15 | 0.99 | 0.82 |
+
+With 16 workers and more data, stock shuffle left the links idle for long spells: its rounds took 107 to 159 s, where
+Tagflow's took 49 to 55 s and used 66% of the links. That may come from how the tunnels apply their
+caps, so do not count on that gain for the sorts.
+
+#### Leave room for Spark's own traffic
+
+Broadcasts and Spark's calls still go by TCP, and wait where Tagflow fills a link. Setting the daemons' `link.gbps`
+to 90% of the link (`--share 0.9`) speeds up the queries and slows down the sorts:
+
+| Links | Layout | Rounds | Whole queries | Ratio | All sorts | Largest sort |
+|---|---|---|---|---|---|---|
+| 200 Mbit/s | Separate | 3 | 4.93 / 2.69 | **1.84** (1.80 to 1.91) | 1.08 | 0.70 |
