@@ -91,3 +91,6 @@ And it costs crowd 2.4% (1.6% at 0.3), where the mean is furthest from Sincronia
 
 An urgent stage's [headroom](tenants.md#short-urgent-stages), given to every coflow of under 16 quanta, took the worst of seeds 19 to 30 from 6.0 to 3.2, the count over 1.5 from 43 to 32, and 0.3% off the mean. The count over
 twice went from 2 to 3. It lets more bytes wait for a slow disk, and we did not measure that, so it is not in.
+
+On fresh seeds, 301 to 312, four stages of 4,800 are over twice. The worst is of neither kind: in seed 303 a stage of 1.0 s alone took 5.6 s, against 1.35 under `fair`. We did not trace it. The overdue rule would allow that
+if its links had several other coflows with few flows each.
