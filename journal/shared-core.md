@@ -82,7 +82,7 @@ With other TCP traffic offering 3% of each link, that traffic's transfers across
 On 30 s of `fleet` at 3:1, a few stages took 40 minutes and more, and the mean was 62 s against Sincronia's 2.1. They moved by turns alone. The simulator shrinks a
 host's quantum around short stages, and a downlink limit that is cut then is too small for one coarse grant afterwards. We found that by reading the code, and with `b986e52` the same run takes 2.17 s. A daemon never changes its quantum.
 
-All 300 s, at 20% load, take 2.39 s against Sincronia's 2.31, and at 12% load 1.26 against 1.24. Those two runs had the shared peak and the quiet rounds of the next section, but
+All 300 s, at 20% load, take 2.39 s against Sincronia's 2.29, and at 12% load 1.26 against 1.24. Those two runs had the shared peak and the quiet rounds of the next section, but
 not its news, and came before the one controller.
 
 ## A second look at the learning
@@ -108,11 +108,17 @@ The scene of two stages passed its test on one seed, by luck. Two more bytes in 
 | Rounds that all mates end together | No faster to simulate, and no better |
 | Starting one direction from the other's rate; rising faster after a first cut | Within the noise, which is about 0.02 on three seeds |
 
-None of this moved the mean of `hall`. It made the scenes reliable: the light stage's worst seed is about 550 ms.
+None of this moved the mean of `hall`. On seeds 41 to 43 it was 228, 261 and 283 ms before, and 229, 259 and 283 with the first three faults mended. The one controller took it to 232, 287 and 295 by itself,
+which we did not trace. But the scenes are reliable: the light stage's worst of 48 runs is 518 ms.
+
+Real `racks`, from the outside harness on 32 busy cores, has gains of 1.93, 1.46 and 1.75 with 5.0, 4.6 and 5.5% sent again.
 
 **Shallow buffers in racks are worse than in 0.2.0.** With queues of 64 KiB at 1 Gbps, bursts overflow at any rate, so the rack is always crowded and its limit settles too low. The mean is 1.67 times that with usual
 queues. It was 1.54 before these changes and 1.22 before the one controller, and 0.2.0 has 1.16, of a mean that is a fifth longer. With the rate given it is 1.2, while losing twice as much. A slower fall of the proven rate helped, but the slowest
 lets random loss hold the limit for too long. Loss alone may not be enough to tell a full link from a shallow one.
+
+**Beside one greedy TCP flow across the core,** one Tagflow flow takes 62 to 71% with queues of 1 and 5 ms, so that flow is slower than beside cubic. Loss limits set that share, and it is as on a host's downlink.
+Views 50 ms stale cost 7% in racks, against 1% without. We did not look into why.
 
 **The tests.** Each of these changes to the code now fails one: no exchange, ranks reversed, ranks ignored, either direction deaf, dead mates believed for 100 rounds, no standing aside, flows within a rack held back,
 both racks always blamed, and ties broken differently. The earlier bounds let the dead mates pass. The mean in racks is also held to the ideal, so that pinning a new figure cannot hide a lost order.

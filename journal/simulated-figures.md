@@ -52,3 +52,18 @@ by 0.3% at most from there on.
 We dropped fleet with views 500 ms stale and with skewed clocks. Each run takes over an hour of CPU, and crowd is the harder test.
 
 The simulator needs 1.5 times the CPU for the trace that it did in 0.1.0, and 1.7 times for fleet, though those ran on different machines.
+
+## 0.3.0 against 0.2.0
+
+Means on the workloads of `tagflow generate`, beside `770b50c`.
+
+| Case | Seeds | 0.2.0 | `d610501` | `e918e76`, or a few commits before |
+|---|---|---|---|---|
+| rack | 201-206 | 0.5215 | 0.5205 | 0.5246 |
+| crowd | 201-203 | 1.090 | 1.090 | 1.090 |
+| trace | | 21.83 | 21.85 | 21.78, at about `07d221d` |
+| fleet | 201 | 4.57 | 4.57 | Not run |
+| 20 s of fleet | 301 | 3.40 | | 3.44 |
+
+The published mean of fleet is from `d610501`, and the tables of loads, guards and stale views were not run again. The longest wait grew: on the trace from 315 to 770 ms, on crowd from 256 to 392, and on fleet from 270 to 337.
+The simulated disk now writes in rank order and lets 16 pieces pass the oldest, which in coarse chunks is long. That is our guess at the cause, and we did not confirm it.
