@@ -1,6 +1,7 @@
 //! `tagflow cluster`, and that nothing outlives it.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -99,6 +100,14 @@ fn a_foreground_cluster_ends_with_its_command() {
     for (label, signal) in [("int", Signal::INT), ("kill", Signal::KILL)] {
         let name = Name::new(label);
         let mut command = name.command("start --hosts 2 --foreground");
+        // A shell's `&` starts the tests with SIGINT ignored, which children inherit.
+        let heed = || {
+            // SAFETY: the default action runs no code of ours.
+            unsafe { libc::signal(libc::SIGINT, libc::SIG_DFL) };
+            Ok(())
+        };
+        // SAFETY: between fork and exec the closure makes one system call and allocates nothing.
+        unsafe { command.pre_exec(heed) };
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
         assert!(lines.any(|line| line.unwrap().contains("Ctrl-C")));
