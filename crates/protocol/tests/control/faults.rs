@@ -316,3 +316,20 @@ fn malformed_datagrams_do_not_stop_a_host() {
         Some(Verdict::Complete)
     );
 }
+
+/// The transport stops pinging a silent peer, and relies on the control plane to say that it is back.
+#[test]
+fn flows_cross_a_healed_cut_within_a_second() {
+    for lasts_ms in [50, 300, 1_100, 3_700, 9_300, 25_900, 50_500] {
+        let mut cluster = Cluster::new(8);
+        let cuts = [1, 2].map(|from| [3, 4].map(|to| [(from, to), (to, from)]));
+        (cluster.network.cuts).extend(cuts.as_flattened().as_flattened());
+        let id = cluster.submit(0, shuffle(&[1, 2], &[3, 4]));
+        cluster.sleep(lasts_ms * MILLISECOND);
+        cluster.network.cuts.clear();
+        let healed = cluster.now;
+        let verdict = cluster.ok(0, id, Call::Wait).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+        assert!(cluster.now - healed < SECOND, "after {lasts_ms} ms");
+    }
+}

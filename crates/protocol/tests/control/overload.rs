@@ -47,12 +47,9 @@ fn lookups_of_unknown_and_expired_ids_leave_nothing() {
         ] {
             for _ in 0..LIMIT {
                 let id = dated(&mut cluster, ahead_ms);
+                let mut calls = vec![Call::Status, Call::Wait, Call::Cancel, locate(0, 0)];
                 // The release of an ID that could still be admitted must be recorded.
-                let end = match code {
-                    Code::Expired => Call::Release,
-                    _ => Call::Cancel,
-                };
-                let calls = [Call::Status, Call::Wait, end, locate(0, 0)];
+                calls.extend((code == Code::Expired).then_some(Call::Release));
                 let hosts = (0..size).cycle();
                 let start = |(call, host)| cluster.start(host, id, call);
                 for call in Vec::from_iter(calls.into_iter().zip(hosts).map(start)) {

@@ -113,6 +113,30 @@ pub fn saved_and_open(cluster: &mut Cluster) -> CoflowId {
     id
 }
 
+/// Bytes move before the admission is chosen. Only those of one that is never chosen may move again.
+#[test]
+fn no_flow_moves_again_once_the_host_that_dies_has_admitted_its_coflow() {
+    let mut answered = 0;
+    for hops in 0..40 {
+        let mut cluster = Cluster::new(8);
+        let (id, submit) = (cluster.id(), || whole(shuffle(&[1, 2], &[3, 4])));
+        // It saves nothing, so there is no verdict before it dies.
+        cluster.paces.insert(3, (1, 0));
+        let request = cluster.start(3, id, submit());
+        cluster.sleep(hops * HOP);
+        let is_answered = cluster.take_reply(request).is_some();
+        answered += u64::from(is_answered);
+        cluster.kill(3);
+        let is_kept = cluster.ok(5, id, submit()).ticket.host == 3;
+        assert!(is_kept || !is_answered, "after {hops} hops");
+        cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+        completes(&mut cluster, id);
+        let received = [4, 6].map(|host| flows_received(&cluster, host));
+        assert!(!is_kept || received == [2, 2], "after {hops} hops");
+    }
+    assert!((1..40).contains(&answered));
+}
+
 #[test]
 fn a_dead_receivers_flows_go_to_its_stand_in_and_no_others_move() {
     let mut cluster = Cluster::new(8);

@@ -79,10 +79,12 @@ fn a_live_coflow_that_looks_the_same_is_kept_and_can_be_had_again() {
     assert_disputed(&mut cluster, id);
     assert_eq!(cluster.refusal(0, id, Call::Status).host, Some(2));
     cluster.replace(2);
-    cluster.sleep(5 * SECOND);
-    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+    // The term answers from the old disk's promise until it hears of the restart.
+    cluster.sleep(SECOND / 2);
     let read = cluster.call(1, id, locate(0, 0));
     assert!(matches!(read, Response::Located { .. }), "{read:?}");
+    cluster.sleep(5 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
 }
 
 #[test]

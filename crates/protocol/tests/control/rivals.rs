@@ -70,10 +70,10 @@ fn nor_does_it_if_the_right_copy_must_be_read_for_its_digest_and_cannot_yet() {
     cluster.boot(2);
     stored(&mut cluster).insert(key, right);
     assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
-    cluster.sleep(10 * SECOND);
-    let checks = cluster.checks;
+    // The fetch that the read set off may still be on its way.
+    let most = cluster.checks + 1;
     cluster.sleep(100 * SECOND);
-    assert_eq!(cluster.checks, checks, "it is fetched for ever");
+    assert!(cluster.checks <= most, "it is fetched for ever");
     cluster.unreadable.clear();
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
     assert_eq!(stored(&mut cluster).len(), 2);

@@ -152,6 +152,7 @@ fn paused_rack_mates_soon_hold_nothing() {
     // The light one has the link for 100 ms. The median, since a verdict can wait for a paused keeper.
     let (times, _) = on_five_seeds(&stages, &options);
     assert!(times[0][2] < 1_600.0 / 0.85, "{times:?}");
+    assert!(times[0][4] < 3_000.0, "{times:?}");
 }
 
 #[test]

@@ -112,3 +112,30 @@ impl Paths {
         self.silences.first().map(|&(due, _)| due)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SECOND;
+    use crate::transport::{Config, Policy};
+
+    /// How often each of 4,000 peers is pinged before `end`.
+    fn pings(paths: &mut Paths, end: Nanos) -> Vec<u32> {
+        let mut pings = vec![0; 4000];
+        while let Some(now) = paths.deadline().filter(|&due| due < end) {
+            let (peer, step) = paths.poll_silence(now, |_, _| true).unwrap();
+            pings[usize::from(peer)] += u32::from(step == Step::Ping);
+        }
+        pings
+    }
+
+    #[test]
+    fn thousands_of_suspects_get_two_pings_each_and_then_one_for_each_sign_of_life() {
+        let mut paths = Paths::new(4000, &Config::new(Policy::default(), 625_000, 8972));
+        (0..4000).for_each(|peer| _ = paths.suspect(0, peer));
+        assert_eq!(pings(&mut paths, 56 * SECOND), [2; 4000]);
+        (0..4000).for_each(|peer| paths.try_again(56 * SECOND, peer));
+        assert_eq!(pings(&mut paths, 56 * SECOND + 1), [1; 4000]);
+        assert_eq!(pings(&mut paths, 112 * SECOND), [0; 4000]);
+    }
+}
