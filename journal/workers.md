@@ -128,7 +128,7 @@ Beside 32 spinners cubic takes 103 to 112 ms.
 That is still 0.75 of cubic's speed. In a run, about 780 holds of the latch last over 1 ms, and other threads wait 1 to 1.6 CPU-s/GB for them. Our reading of the
 scheduler is that a thread which has had its share is preempted by any wake-up on its core, and then waits for a tick of 4 ms. No slice protects it.
 
-## What remains
+## What remained after the first pass
 
 Milliseconds of a mean stage under B, from a trace in the daemons:
 
@@ -180,3 +180,57 @@ One run each of seed 7 at `44b3b3b`, 0.2.0 first:
 | One way, both ways, from cold sources, in Gbps | 35, 23, 22 | 44, 32, 21 |
 
 Slow links cost 10 to 40% more CPU. The causes of that, and of the loss in `beside`, were not isolated: the controller and the store changed too.
+
+## A second pass over the cost of a byte
+
+The CPU floor of twice cubic's was missed at 2.09, and MTU 1500 was slow. All figures are single runs of seed 1 on Zen 3, traced, with no read-back. Two such machines
+differ by up to 15% with one build, so only rows of one table, which share a machine, can be compared.
+
+**Where it goes.** Workers had 45% of the CPU, receivers 29% and the store 26%. The largest parts were the kernel's copy into a packet (6.7%), its copy into tmpfs (6.3),
+encrypting (6.3), decrypting (5.0), the copies out of a packet (4.6) and out of the page cache (4.2), and the lock of a queue discipline (3.0). In a tiny program, reading costs 0.07 s/GB and
+sending 0.2, so with 0.25 for sealing a burst should cost 0.52. It costs 1.05. The rest is the test bed's bridge, filters and queues, at about 30 µs for each send, and a send cannot pass 64 kB.
+
+| `fast` | Mean, ms | CPU-s/GB | Of it, sending | Receiving |
+|---|---|---|---|---|
+| Before (on another machine) | 48.0 | 3.11 | 1.13 | 0.42 |
+| Four sends sealed before any leaves | 47.7 | 3.10 | 1.11 | 0.42 |
+| Only whole cache lines: datagrams of 8,960 bytes, aligned buffers | 44.3 | 3.01 | 1.08 | 0.39 |
+| Both | 43.5, 42.4 | 2.97, 2.90 | 1.08 | 0.41 |
+| **Whole lines, and two sends at a time** (`c68b4ed`) | 43.5 | 2.92 | 1.05 | 0.39 |
+
+The guess was that a receiver's wake-up for each send was the cost. Grouping alone gained nothing, though it saved a quarter in the tiny program. Alignment was an afterthought,
+prompted by MTU 1500 once costing less than 9000: 1,472 is a multiple of 64.
+
+**The fourth sender.** A burst takes 250 µs of CPU and 80 µs of the link, so three workers top out at 70 to 90% of it, at light load too. A fourth now joins only while a burst is two ticks
+overdue (`4556b98`). That took `fast` from 44.0 to 41.0 ms, and MTU 1500 from about 49 to 46. It costs 5% more CPU (2.98 to 3.13), all inside the sends, presumably on the
+queues' locks. So it trades the CPU floor for the mean, which is what the product is for.
+
+No gain, or a loss:
+
+| Tried | Result |
+|---|---|
+| Five senders, a tick of 60 µs | Level, at 12% more CPU |
+| A window of 12 quanta and a longer lead | Worse, with drops |
+| Grants two quanta ahead | Level at light load |
+| Two receivers | 5 to 10% less CPU, but the window fills, and the last burst takes 1.4 ms for 0.6 |
+| Two or three successive bursts to one receiver; receivers that nap on a timer; one receiver alone keeping the timer | Level or worse |
+| Mapping 4 MB of a source at a time (tiny program) | 0.12 s/GB against 0.08 |
+
+Not built: reading straight into the datagrams, which the tiny program puts at 0.04 s/GB where ring seals. With receivers that write to the store themselves
+([store-threads.md](store-threads.md)) and more of them, that might reach the floor.
+
+**Busy cores with no priority.** A log of context switches showed that the spinners are not what preempts us. Of about 8,500 stalls over 1 ms in 3 s, all but a few hundred began with another of the daemons' own
+threads waking on that core. The victim then waits for the next tick. Most of those wake-ups were waiters for a latch, napping 50 µs at a time. Cubic took 118 ms.
+
+| `busy-plain` | Mean, ms |
+|---|---|
+| Before | 102, 91 |
+| **Naps of 300 µs at a latch** (kept, as naps that double up to 400) | 86 |
+| **Standbys that look after 1 ms, for 0.4** (kept) | 84 |
+| Workers, receivers and the store on separate sets of cores | 92, 90. They preempt their own kind instead |
+| Sleeping for 1.5 times as long as a turn ran, to be eligible on waking | 156 |
+| A tick of 160 µs; half the threads | 177; 168. Each turn sends one burst, so the tick caps the rate |
+| A window of 24 quanta; slices of 2.5 ms; 16 receivers | 117; 111; 118 |
+
+On later machines a shorter tick with 16 workers, and naps that skip the line when behind, stayed within the spread, which is 78 to 118 ms for one build.
+One daemon on a host could give each thread a core of its own, and end this. Four on one machine cannot, so it was not measured.
