@@ -199,7 +199,7 @@ Later runs of that seed with the fix left 15 and 5 stages with no answer. The la
   A client's 150 s can run out before the hosts are back.
 
 `--starved` (1610fb3) changes those three things, and [overload.md](../docs/performance/overload.md#with-faults-as-well) says how. It was meant as a
-replacement. Its reviewer found it **not as strict**, so it is an extra test, and plain `--chaos` is unchanged:
+replacement. On a second look it was **not as strict**, so it is an extra test, and plain `--chaos` is unchanged:
 
 - A fair verdict need no longer be heard soon.
 - Clients no longer repeat every 3 s, which is the load that fed the first storms.

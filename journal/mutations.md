@@ -52,7 +52,7 @@ simulator's. The tests on real processes were not run, and may have caught some 
 
 ## The keepers again
 
-A review found three more survivors: no sync when a new term writes the same value, a verdict that does not wait for the senders, and an error believed from a host that no longer has the call. Each has a test in `votes::`.
+A second look found three more survivors: no sync when a new term writes the same value, a verdict that does not wait for the senders, and an error believed from a host that no longer has the call. Each has a test in `votes::`.
 
 Of 35 fresh mutations of catching up, proof, clocks and joining, 15 survived at first, and all but one now have a test. That one lets a tombstone stop the steward of another ticket, which takes an ID that was admitted twice.
 The scene for one survivor passed for the wrong reason, and so showed a bug: in a cluster of over twelve, the first change of the host list had every host restock from every other.

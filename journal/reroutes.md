@@ -108,6 +108,7 @@ With 24 hosts and busy stand-ins the p99 was 1.00 to 1.03 on five seeds and 1.21
 Ranking rerouted bytes last would hide this. But two thirds of the stages are then the involved ones, a coflow is to keep its rank, and a client that places its next stages on live hosts brings the same load. We did not build it.
 
 One count looked like saved bytes moved again: up to 190 kB, in some runs of a short workload. The host had died while admitting a stage, whose first bytes moved under a ticket that was never chosen. With no submission at that host there were none in eight runs.
+Killing the admitting host after each hop of a simulated admission agrees: flows moved again only if it died in the first 1.2 ms, before the keepers had its ticket, and the client's answer came at 2.4 ms.
 
 ## Mutations
 
