@@ -130,7 +130,9 @@ impl Outstanding {
             })
         });
         self.awaited.edit(handle, |own| {
+            let mut is_turn = false;
             if let Some((older, used)) = own.covering(&bytes) {
+                is_turn = used.turn;
                 sighting = Some(Sighting {
                     issue: used.issue,
                     quiet: now.saturating_sub(own.since(used)),
@@ -145,7 +147,10 @@ impl Outstanding {
                 }
                 own.cut(&bytes, drop);
             }
-            own.hear(now);
+            // A turn says nothing of the credit that it passed, which would never lapse between turns.
+            if !is_turn {
+                own.hear(now);
+            }
         });
         sighting
     }

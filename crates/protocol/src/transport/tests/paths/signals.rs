@@ -175,3 +175,17 @@ fn a_coflow_from_before_a_link_went_gray_does_not_pass_lighter_ones_from_after()
     run_on_gray_link(&mut net, &mut queued, SECOND);
     assert!(net.finish_ms(light) < 250 + 240, "{}", net.finish_ms(light));
 }
+
+#[test]
+fn turns_do_not_keep_lost_credit_from_lapsing() {
+    let (mut net, profile) = one_flow();
+    net.run_until(100 * MILLISECOND);
+    // The timeout is longer than the time between turns, and then a whole window is lost.
+    net.hosts[1].set_strained_timeout(2 * PATIENCE);
+    net.network.mtu = 0;
+    net.run_until(150 * MILLISECOND);
+    net.network.mtu = u32::MAX;
+    net.run_until(5 * SECOND);
+    net.assert_each_byte_stored_once();
+    assert!(net.finish_ms(profile) < 2_000, "{}", net.finish_ms(profile));
+}
