@@ -55,9 +55,13 @@ We had expected the width and the link's own order to matter, and neither did. A
 With the rates learnt, as [one-controller.md](one-controller.md) describes, the simulator gives 1.19 and 1.18, and the stages that take the ideal under 30 ms take 38 ms in place of 67. Two changes to the simulator and other work on the rank came between.
 Bursts that shrink with the uplink's rate made it worse, 1.33 against 1.26, because the gauge then read too high a rate. They would save a message about 2 ms, so we dropped them.
 
+Real runs then gave 1.52, 1.37 and 1.39 on three seeds where the simulator gave 1.26. The downlink's gauge dips whenever its queue drains, and a mesh's bound, which only falls, kept the rank of the dip. Ranks now go by the
+worst reading of the last 0.25 to 0.5 s (`b02c992`). That took those seeds to 1.24, 1.11 and 1.20, and the simulator to the figure that it has with the true rate. Six fresh seeds gave 1.15, 1.00, 1.24, 1.97, 1.20 and 1.19.
+
 ## What is left
 
 - A coflow that is not a mesh keeps its worse rank when the link recovers, since the projection only rises.
+- The seed of 1.97 gives 1.36 in the simulator, where small stages wait seconds for the slow uplink. We suspect a large coflow that has fallen overdue, and did not trace it.
 - Turns take 3% of the configured rate, which is up to 30% of the real one. Turns of 1 kB gave 1.17 against 1.20.
 - A message waits for a batch of each busy stripe in the host's own fair queue.
 - The ideal has no round trips, headers or syncs.

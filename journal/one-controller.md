@@ -61,7 +61,28 @@ cost it 1.6% on the simulated rack. A least timeout of two windows, 20 quanta in
 
 Growth of half a quantum at 1 Gbps was kinder to TCP, and took a tenant's share of a rack's link from 86 to 78%. The released figures stand.
 
+## Real runs
+
+One flow of 200 MiB between virtual machines, through tunnels of 0.4 to 1.8 Gbps, with `link.gbps` left at 25. One of eleven stalled until its receiver was restarted. The sender's gaps suggested that it moved by turns alone.
+A test then gave the same: each turn counted as news of the flow, so under a timeout of over 250 ms, a window that was lost whole never lapsed. A path's own timeout can be that long. Turns no longer count.
+
+| Rate over that of one cubic connection, in turn | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| Before that fix | 0.78, 0.97, 0.79, 0.91 | 1.00, 0.98, stalled | 0.95, 1.03, 1.07, 1.03 |
+| After it | 0.75, 0.75, 0.79 | 0.87, 0.88, 0.96 | 1.04, 1.02, 0.98 |
+
+On the first pair a tenth of the bytes were lost and sent again.
+
+| Mean stage time in ms, in turn | 0.2.0 | Now | The other traffic, beside those and beside cubic |
+|---|---|---|---|
+| `beside`, 32 quiet cores | 175, 175 | 177, 221 | 113; 121, 112; 251 |
+| The same at 1 Gbps on 8 cores, the median of three runs on each of three seeds | 602, 324, 431 | 393, 336, 351 | 125, 260, 151; 125, 213, 115; 310, 295, 453 |
+| `pause`, likewise | 512, 410, 438 | 487, 419, 446 | |
+
+We did not find why `beside` has slow runs. With one cubic flow on the downlink and a queue of 5 or 20 ms, one flow now takes 54 to 72% of the link, where it took 74 to 88.
+
 ## What is left
 
 - Paced grants still leave a queue of up to a window at a sound, full downlink. Only the part that came from the window's own growth is gone.
+- On `hall` in racks, three seeds took 232, 287 and 295 ms just after the first commit, against 228, 261 and 283 at `d610501`. Other changes came between.
 - One flow beside one cubic flow takes from a quarter to nine tenths of the link, by the queue and the rate.
