@@ -47,6 +47,8 @@ pub struct State {
     pub holding: u32,
     /// This thread can open no file until syncs are next held or let go.
     pub held_reader: Option<std::thread::ThreadId>,
+    /// How long each block of a segment takes to write.
+    pub block_time: std::time::Duration,
 }
 
 impl State {
@@ -275,6 +277,10 @@ impl File for MemoryFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         assert_aligned(bytes, offset);
         let (start, end) = (offset as usize, offset as usize + bytes.len());
+        if self.name.starts_with("segment") {
+            let block_time = self.disk.state().block_time;
+            std::thread::sleep(block_time * (bytes.len() / BLOCK) as u32);
+        }
         let mut state = self.disk.state();
         state.step()?;
         state.allocate(self.number, start, end)?;

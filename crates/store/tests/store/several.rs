@@ -165,6 +165,25 @@ fn one_flow_uses_every_disk_when_they_are_the_limit_and_a_slow_one_gets_less() {
     host.assert_holds(flow);
 }
 
+/// A late thread can make the others look as slow for a while, so it takes the first round without one.
+#[test]
+fn a_disk_whose_writes_prove_slow_gets_no_more_flows() {
+    let disks = disks(3);
+    disks[2].state().block_time = Duration::from_millis(10);
+    let (mut host, mut round) = (open(&disks), 0);
+    eventually("it gets none of forty flows", || {
+        round += 2;
+        // Each disk is the home of some of these, and so is timed.
+        (0..12).for_each(|index| host.save(Flow::new(round, index, 100_000)));
+        let before = written(&host);
+        save_flows(&mut host, round + 1);
+        let gained = [0, 1, 2].map(|disk| written(&host)[disk] > before[disk]);
+        host.store.discard(Flow::new(round, 0, 0).key.ticket);
+        host.store.discard(Flow::new(round + 1, 0, 0).key.ticket);
+        before[2] > 0 && gained == [true, true, false]
+    });
+}
+
 #[test]
 fn space_adds_up_and_a_full_disk_leaves_its_flows_to_the_others() {
     let disks = disks(2);
