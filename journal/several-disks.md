@@ -53,11 +53,30 @@ looked like second writes of old loads, and were freed. The same start dropped t
 | Note the segments that could not be read, each with its end and the number at that time | Chosen |
 
 Only the discards of single copies are remembered against those frames, and only while their coflow lives. A released coflow's frames may return, as with an old disk,
-and the owner's inquiry deletes them. A disk that returns to a running store keeps such segments whole until the next start, because the control plane learns of stored
-flows only when it boots. One case is left: a flow that the journal knows in part on the missing disk is dropped when its first bytes come again, though unheard frames might have completed it.
+and the owner's inquiry deletes them. A disk that returns to a running store keeps such segments whole until the next start.
 
 Reading that code showed a second window. Space was freed once one copy of the journal allowed it, so a start from another copy could point at a segment that a compaction had emptied.
 Freeing now waits for every copy that works, which costs each disk a sync for each release.
+
+## Spares
+
+The owner takes a flow whose end is unheard for unfinished, and fetches it again under the same key. That lost a confirmed flow in three ways, if the source went and the disk came back.
+A start that lay on the missing disk was dropped at the first new piece. A start on another disk was discarded when the sender offered a stamp that could not be joined.
+And a flow that was all unheard was passed over, because another version had its key. A disk that returned to a running daemon also left readers with `data_lost` until a restart.
+
+| Option | Verdict |
+|---|---|
+| Do not drop the start | Mends one of the three, and leaves two versions under one key |
+| Fetch under the next copy number after such a start | The control plane would have to keep unfinished copies that it cannot use, across boots |
+| Move the old bytes aside when they are displaced | A move cannot be replayed over a snapshot that is taken in steps, and each write would have to check for it |
+| At such a start, share each unfinished flow's extents with a hidden copy, which gets the unheard frames | Chosen |
+
+Only the last was built. A spare is an ordinary flow with a copy number from 128 up, so the format is the same, and writes and discards know nothing of it. Once whole it is an
+earlier copy like any other, which the control plane already judges beside a replacement. That also lets a running daemon take it, with no race against the key that the transport is writing.
+An unfinished spare goes with its coflow, or at a start that finds its flow replaced.
+
+A discard of a flow's own key no longer bars its unheard frames from the spare. The owner never saw those bytes, so it cannot have judged them. A flow has one spare, from the first start
+that lacked a disk. So a refetch that ends in the last second before a second crash, on a second disk that then goes missing, has no spare of its own. The simulator has one disk, so the soak reaches none of this.
 
 ## No boot after a failed write
 

@@ -81,7 +81,10 @@ impl Host {
                     Event::Saved(piece) => self.unsaved -= u64::from(piece.length),
                     Event::Persisted(_) => self.persisted = true,
                     Event::Whole(..) | Event::FreeSpace(_) => {}
-                    news @ (Event::Lost(_) | Event::Salvaged(..) | Event::Notice(_)) => {
+                    news @ (Event::Lost(_)
+                    | Event::Found(_)
+                    | Event::Salvaged(..)
+                    | Event::Notice(_)) => {
                         panic!("{news:?}")
                     }
                 }

@@ -49,7 +49,7 @@ pub struct Frame {
 
 impl Frame {
     /// Each entry, with its piece's number and place.
-    fn pieces(&self) -> impl Iterator<Item = (u64, &Entry, Extent)> {
+    pub fn pieces(&self) -> impl Iterator<Item = (u64, &Entry, Extent)> {
         let mut position = self.start + HEADER_BYTES as u32;
         (self.first_piece..)
             .zip(&self.entries)
@@ -181,7 +181,7 @@ impl Catalog {
             Change::Record { key, value } => self.records.set(&key, value.as_deref()),
             Change::Discard { target, before } => {
                 self.remove(target);
-                self.unheard.discard(target, before.max(self.next_piece));
+                self.unheard.discard(target, before);
                 self.unused_piece = self.unused_piece.max(before);
                 if before > self.next_piece {
                     self.tombstones.insert(target, before);

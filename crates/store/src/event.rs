@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tagflow_protocol::io::Piece;
+use tagflow_protocol::io::{Piece, StoredFlow};
 use tagflow_protocol::{Checksums, FlowKey};
 
 /// News from the disk.
@@ -23,6 +23,9 @@ pub enum Event {
     /// Some bytes of these flows were on a disk that has failed, or was missing at the start.
     /// Nothing of them is deleted.
     Lost(Vec<FlowKey>),
+    /// A disk that was missing at the start has returned with the rest of these whole copies, which
+    /// it saved just before a crash. Their keys are new.
+    Found(Vec<StoredFlow>),
     /// For the log: a disk has failed, or works again.
     Notice(String),
 }

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{Checksums, Digest, FlowId, FlowKey, FlowMeta, Ticket};
 
 use crate::crc;
@@ -73,6 +74,19 @@ impl Flow {
             .iter()
             .try_fold(0, reachable)
             .unwrap_or_else(|end| end)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.durable() >= self.meta.length
+    }
+
+    pub fn stored_as(&self, key: FlowKey) -> StoredFlow {
+        StoredFlow {
+            key,
+            meta: self.meta,
+            durable: self.durable(),
+            sums: self.sums,
+        }
     }
 
     fn edge_count(&self) -> usize {

@@ -48,8 +48,8 @@ pub struct Ledger {
     pub reclaims: VecDeque<(u64, VolumeId, Reclaim)>,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
-    /// Unfinished flows that lie partly on a disk that was missing at the start. The owner was not
-    /// told of them. They can resume if that disk returns before other bytes come under their keys.
+    /// Unfinished flows that lie partly on a disk that was missing at the start, and unfinished
+    /// [spares](crate::spare). The owner was not told of them, so each goes if bytes come under its key.
     pub absent: FxHashSet<FlowKey>,
 }
 
@@ -93,7 +93,7 @@ impl Ledger {
     pub fn index(&mut self, frame: Frame, events: &mut Vec<Event>) {
         for entry in &frame.entries {
             if !self.absent.is_empty() && self.absent.remove(&entry.key) {
-                let (target, before) = (Target::Flow(entry.key), 0);
+                let (target, before) = (Target::Flow(entry.key), self.catalog.next_piece);
                 self.record(Change::Discard { target, before });
             }
         }

@@ -43,6 +43,7 @@ mod seat;
 mod segment;
 mod snapshot;
 mod space;
+mod spare;
 mod storage;
 mod store;
 mod unheard;

@@ -12,18 +12,17 @@ use crate::buffer::Pool;
 use crate::catalog::{Catalog, Change, Frame, Version};
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
-use crate::index::SegmentId;
+use crate::index::{Flow, SegmentId};
 use crate::jobs::HOLE_TIDYINGS;
 use crate::journal::{Found, Journal};
 use crate::latch::Latch;
 use crate::ledger::Ledger;
 use crate::queue::Queue;
 use crate::seat::{Part, Seat};
-use crate::segment;
 use crate::storage::Storage;
 use crate::unheard::Tail;
 use crate::volume::{Volume, VolumeId};
-use crate::{Event, Options};
+use crate::{Event, Options, segment, spare};
 
 /// More than the changes or the pieces of any one boot. So a copy that missed a start is the older,
 /// and new pieces have higher numbers than any on a missing disk.
@@ -91,23 +90,18 @@ pub fn recover(
         note_unheard(&mut ledger.catalog, &listed, options.segment_bytes);
     }
     let hears = (listed.keys()).any(|&id| ledger.catalog.unheard.tail(id).is_some());
-    let away = index_tails(&mut ledger, &mut listed, disks.len() > 1);
+    let away = index_tails(&mut ledger, &mut listed, disks.len() > 1, misses);
     let pruned = prune(&mut ledger.catalog, &listed, &away, &mut recovered.damage);
-    let is_whole = |key: &FlowKey| {
-        (ledger.catalog.index.get(*key)).is_some_and(|flow| flow.durable() >= flow.meta.length)
-    };
+    let is_whole = |key: &FlowKey| (ledger.catalog.index.get(*key)).is_some_and(Flow::is_whole);
     let (lost, begun): (Vec<_>, Vec<_>) = away.into_iter().partition(is_whole);
     ledger.absent.extend(begun);
     let catalog = &ledger.catalog;
     let records = catalog.records.iter();
     recovered.records = records.map(|(k, v)| (k.to_vec(), v.to_vec())).collect();
     let flows = (catalog.index.flows()).filter(|(key, _)| !ledger.absent.contains(key));
-    recovered.flows.extend(flows.map(|(key, flow)| StoredFlow {
-        key,
-        meta: flow.meta,
-        durable: flow.durable(),
-        sums: flow.sums,
-    }));
+    recovered
+        .flows
+        .extend(flows.map(|(key, flow)| flow.stored_as(key)));
 
     let seats = (disks.iter().zip(&mut opened))
         .map(|(disk, opened)| Seat::new(&**disk, opened.journal.take()));
@@ -307,6 +301,7 @@ fn index_tails(
     ledger: &mut Ledger,
     listed: &mut BTreeMap<SegmentId, Listed>,
     several: bool,
+    misses: bool,
 ) -> BTreeSet<FlowKey> {
     let mut tails: Vec<_> = (listed.values_mut().flat_map(|file| file.tail.drain(..))).collect();
     tails.sort_by_key(|frame| frame.first_piece);
@@ -315,8 +310,12 @@ fn index_tails(
     for frame in tails {
         ledger.record(Change::Frame(frame));
     }
+    while ledger.catalog.sweep() {}
+    if misses {
+        spare::make(ledger);
+    }
+    let completed = spare::complete(ledger, &unheard);
     let catalog = &mut ledger.catalog;
-    while catalog.sweep() {}
     catalog.add_unheard(&unheard);
     for (&id, file) in &*listed {
         catalog.unheard.hear(id);
@@ -333,6 +332,7 @@ fn index_tails(
             next_segment,
         });
     }
+    spare::sort_out(ledger, &completed);
 
     let is_away = |segment| several && !listed.contains_key(&segment);
     let flows = ledger.catalog.index.flows();

@@ -164,6 +164,9 @@ impl Node {
             Event::Persisted(token) => self.plane.handle_persisted(now, token),
             Event::FreeSpace(bytes) => self.plane.handle_free_space(now, bytes),
             Event::Lost(keys) => self.handle_damage(now, &keys, "their disk has failed"),
+            Event::Found(flows) => {
+                (flows.into_iter()).for_each(|flow| self.plane.handle_found(now, flow))
+            }
             Event::Notice(notice) => {
                 tracing::warn!("{notice}");
                 self.disk.watch();

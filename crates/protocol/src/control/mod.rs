@@ -61,7 +61,7 @@ pub use self::plane::Plane;
 pub use self::portion::DEFAULT_TENANT;
 pub use self::roster::{Racks, Roster};
 use self::steward::{End, Steward};
-use crate::io::{Boot, Output, SourceInfo};
+use crate::io::{Boot, Output, SourceInfo, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::{Notice, Port};
 use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -155,6 +155,10 @@ impl Control {
 
     pub fn handle_damage(&mut self, net: &mut Port, key: FlowKey) {
         self.members.on_damage(&mut self.cx, net, key);
+    }
+
+    pub fn handle_found(&mut self, net: &mut Port, flow: StoredFlow) {
+        self.members.on_found(&mut self.cx, net, flow);
     }
 
     pub fn handle_free_space(&mut self, net: &mut Port, bytes: u64) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Control;
 use super::context::Pump;
 use crate::control;
-use crate::io::{Boot, Output, SourceInfo};
+use crate::io::{Boot, Output, SourceInfo, StoredFlow};
 use crate::request::{Error, Request, RequestId};
 use crate::transport::Port;
 use crate::{Checksums, CoflowId, FlowKey, HostId, Nanos, Ticket};
@@ -67,6 +67,11 @@ impl Plane {
     /// A reader could not read this copy. It is kept until another is saved.
     pub fn handle_damage(&mut self, now: Nanos, key: FlowKey) {
         self.control(now, |control, net| control.handle_damage(net, key));
+    }
+
+    /// A disk that was missing at boot has returned with this whole copy, under a key that is new.
+    pub fn handle_found(&mut self, now: Nanos, flow: StoredFlow) {
+        self.control(now, |control, net| control.handle_found(net, flow));
     }
 
     /// Bytes of flow data that the disk can still take. Called at boot and when it changes much.

@@ -2,10 +2,12 @@
 //! directory may by now be on another disk.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::buffer::BUFFER_BYTES;
+use crate::catalog::Frame;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
 use crate::index::SegmentId;
@@ -14,8 +16,9 @@ use crate::pace::Pace;
 use crate::seat::Part;
 use crate::segment::{self, Writer};
 use crate::storage::Storage;
+use crate::unheard::Tail;
 use crate::volume::VolumeId;
-use crate::{Error, Event, snapshot};
+use crate::{Error, Event, snapshot, spare};
 
 /// Not a segment's name, so recovery ignores it.
 const TRIAL_FILE: &str = "segment-trial";
@@ -99,6 +102,14 @@ fn try_segment(storage: &Storage, disk: &dyn Disk) -> Result<(), Error> {
     outcome.or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
 }
 
+fn read_tail(storage: &Storage, disk: &dyn Disk, id: SegmentId, tail: Tail) -> Option<Vec<Frame>> {
+    let file = disk.open(&segment::name(id), Access::Read).ok()?;
+    // They will be reported as durable. A disk that cannot be written has no more to sync.
+    let is_read_only = |error: io::Error| error.kind() == io::ErrorKind::ReadOnlyFilesystem;
+    file.sync().err().is_none_or(is_read_only).then_some(())?;
+    segment::scan(&*file, &storage.pool, id, tail.start, tail.first_piece).ok()
+}
+
 /// Reports the flows whose segments are gone, and takes up the segments that have appeared. Returns
 /// whether the volume still has any that is in use.
 fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bool {
@@ -116,7 +127,7 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         |used: &&(SegmentId, u32)| !(listed.contains(&used.0) && (trusted || can_read(used)));
     let lost: BTreeSet<_> = in_use.iter().filter(is_lost).map(|(id, _)| *id).collect();
 
-    let (mut has_any, mut pinned) = (lost.len() < in_use.len(), false);
+    let (mut has_any, mut unheard) = (lost.len() < in_use.len(), Vec::new());
     for id in listed.into_iter().filter(|id| !lost.contains(id)) {
         if storage.ledger.lock().catalog.space.volume_of(id).is_some() {
             continue;
@@ -131,21 +142,38 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         {
             break;
         }
+        let end = allocated.last().map_or(0, |last| last.end);
+        let tail = storage.ledger.lock().catalog.unheard.tail(id);
+        let tail = tail.filter(|tail| end > tail.start.into());
+        // If this fails, the next start reads them.
+        unheard.extend(
+            tail.and_then(|tail| read_tail(storage, disk, id, tail))
+                .into_iter()
+                .flatten(),
+        );
         // One that nothing points at is removed after the next commit.
         storage
             .next_segment
             .fetch_max(id.saturating_add(1), Relaxed);
         let catalog = &mut storage.ledger.lock().catalog;
         catalog.space.adopt(id, volume, &allocated);
-        let end = allocated.last().map_or(0, |last| last.end);
-        if (catalog.unheard.tail(id)).is_some_and(|tail| end > tail.start.into()) {
+        if tail.is_some() {
             catalog.space.pin(id);
-            pinned = true;
         }
         has_any = true;
     }
-    if pinned {
-        let what = "has bytes from just before a crash, which can be read after a restart";
+    if !unheard.is_empty() {
+        unheard.sort_by_key(|frame| frame.first_piece);
+        let mut ledger = storage.ledger.lock();
+        let whole = spare::complete(&mut ledger, &unheard);
+        ledger
+            .absent
+            .retain(|key| whole.binary_search(key).is_err());
+        let stored = |&key| Some(ledger.catalog.index.get(key)?.stored_as(key));
+        storage.post(vec![Event::Found(
+            whole.iter().filter_map(stored).collect(),
+        )]);
+        let what = "has bytes from just before a crash, whose space is freed only after a restart";
         storage.notice(volume, format_args!("{what}"));
     }
     if !lost.is_empty() {

@@ -143,6 +143,7 @@ impl Host {
                 Event::Persisted(token) => self.tokens.push(token),
                 Event::FreeSpace(bytes) => self.free_space.push(bytes),
                 Event::Lost(keys) => self.lost.extend(keys),
+                Event::Found(flows) => self.found.flows.extend(flows),
                 Event::Salvaged(_, ranges) => self.salvaged.extend(ranges),
                 Event::Notice(notice) => self.notices.push(notice),
             }

@@ -21,9 +21,18 @@ fn save_on(host: &mut Host, disks: &[MemoryDisk], disk: usize, flow: Flow, range
 
 /// Two disks. The second's journal lacks all that `work` did, as if that took under a second.
 fn crash_after(work: impl FnOnce(&mut Host, &[MemoryDisk])) -> Vec<MemoryDisk> {
+    crash_between(|_, _| (), work)
+}
+
+/// The same, but both journals know what was done `before`.
+fn crash_between(
+    before: impl FnOnce(&mut Host, &[MemoryDisk]),
+    work: impl FnOnce(&mut Host, &[MemoryDisk]),
+) -> Vec<MemoryDisk> {
     let disks = vec![MemoryDisk::default(), MemoryDisk::default()];
     let mut host = open(&disks);
     save_on(&mut host, &disks, 0, Flow::new(9, 0, 10), 0..10);
+    before(&mut host, &disks);
     host.set("key", Some(b"indexed"));
     eventually("both have the journal", || {
         disks.iter().all(|disk| disk.holds(b"indexed"))
@@ -65,7 +74,7 @@ fn what_a_missing_disk_saved_last_is_found_when_it_returns() {
         let mut host = open(&disks);
         for flow in [alone, spread] {
             assert_eq!(host.durable_at_boot(flow), Some(30_000));
-            host.assert_holds(flow);
+            assert_one_whole_copy(&host, flow);
         }
         host.set("key", None);
     }
@@ -91,8 +100,98 @@ fn a_disk_that_returns_to_a_running_store_keeps_them_for_the_next_start() {
     open(&disks).assert_holds(flow);
 }
 
+/// The whole copies of a flow that the store has told of, under any number.
+fn whole_copies(host: &Host, flow: Flow) -> Vec<Flow> {
+    let found = (host.found.flows.iter()).filter(|it| it.key.with_copy(0) == flow.key);
+    let whole = found.filter(|it| it.whole().is_some());
+    Vec::from_iter(whole.map(|it| Flow {
+        key: it.key,
+        meta: it.meta,
+    }))
+}
+
+/// Three whole flows, whose starts the second disk's journal has on the first disk, has on its own,
+/// and lacks. With the first missing, each is begun again in another version, as the owner would.
+fn begin_refetches() -> (Host, Vec<MemoryDisk>, [Flow; 3]) {
+    let flows = [0, 1, 2].map(|index| Flow::new(1, index, 30_000));
+    let disks = crash_between(
+        |host, disks| (0..2).for_each(|n| save_on(host, disks, n, flows[n], 0..10_000)),
+        |host, disks| {
+            (0..2).for_each(|n| save_on(host, disks, 0, flows[n], 10_000..30_000));
+            save_on(host, disks, 0, flows[2], 0..30_000);
+        },
+    );
+    let host = run_without_the_first(&disks, |host| {
+        let durable = flows.map(|flow| host.durable_at_boot(flow));
+        assert_eq!(durable, [None, Some(10_000), None]);
+        assert_eq!(host.found.flows.len(), 2);
+        host.store.discard_flow(flows[1].key);
+        for mut flow in flows {
+            flow.meta.stamp = Stamp::Doubted(77);
+            host.append(flow, 0..5_000);
+        }
+        host.wait_for_pieces();
+    });
+    (host, disks, flows)
+}
+
+fn assert_one_whole_copy(host: &Host, flow: Flow) {
+    let copies = whole_copies(host, flow);
+    assert_eq!(Vec::from_iter(copies.iter().map(|it| it.meta)), [flow.meta]);
+    host.assert_holds(copies[0]);
+}
+
 #[test]
-fn a_disk_that_returns_brings_back_no_copy_that_was_discarded_or_replaced() {
+fn a_refetch_that_never_ends_costs_none_of_the_flows_that_a_missing_disk_completes() {
+    let (host, disks, flows) = begin_refetches();
+    drop(host);
+    drop(run_without_the_first(&disks, |_| ()));
+    for _ in 0..2 {
+        let mut host = open(&disks);
+        (flows.into_iter()).for_each(|flow| assert_one_whole_copy(&host, flow));
+        host.set("key", None);
+    }
+    let host = open(&disks);
+    for coflow in [1, 8, 9] {
+        host.store.discard(Flow::new(coflow, 0, 0).key.ticket);
+    }
+    host.store.commit();
+    eventually("all is freed", || host.store.stats().disk_bytes == 0);
+}
+
+#[test]
+fn a_disk_that_returns_to_a_running_store_completes_them_at_once() {
+    let (mut host, disks, flows) = begin_refetches();
+    host.wait(|host| host.notices.iter().any(|n| n.contains("works again")));
+    (flows.into_iter()).for_each(|flow| assert_one_whole_copy(&host, flow));
+    host.store
+        .discard_flow(whole_copies(&host, flows[0])[0].key);
+    host.set("key", None);
+    drop(host);
+    let host = open(&disks);
+    assert_eq!(whole_copies(&host, flows[0]), []);
+    (flows[1..].iter()).for_each(|&flow| assert_one_whole_copy(&host, flow));
+}
+
+#[test]
+fn a_replacement_that_was_sent_in_doubt_does_not_displace_what_a_missing_disk_saved() {
+    let old = Flow::new(1, 0, 30_000);
+    let disks = crash_after(|host, disks| save_on(host, disks, 0, old, 0..30_000));
+    let mut new = old;
+    new.meta.stamp = Stamp::Doubted(77);
+    drop(run_without_the_first(&disks, |host| host.save(new)));
+    let host = open(&disks);
+    let copies = whole_copies(&host, old);
+    assert_eq!(
+        Vec::from_iter(copies.iter().map(|it| it.meta)),
+        [new.meta, old.meta]
+    );
+    copies.into_iter().for_each(|copy| host.assert_holds(copy));
+}
+
+/// A discard of bytes that the owner never saw proves nothing, so those return under another key.
+#[test]
+fn a_disk_that_returns_brings_back_no_key_that_was_discarded_and_no_copy_that_was_replaced() {
     let [discarded, replaced] = [0, 1].map(|index| Flow::new(1, index, 30_000));
     let disks = crash_after(|host, disks| {
         save_on(host, disks, 0, discarded, 0..30_000);
@@ -107,6 +206,8 @@ fn a_disk_that_returns_brings_back_no_copy_that_was_discarded_or_replaced() {
     drop(run_without_the_first(&disks, |_| ()));
     let host = open(&disks);
     assert_eq!(host.durable_at_boot(discarded), None);
+    assert_one_whole_copy(&host, discarded);
+    assert_eq!(whole_copies(&host, replaced), [newer]);
     host.assert_holds(newer);
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use tagflow_api::{Flow, State, Submission, new_id};
+use tagflow_api::{Code, Flow, FlowId, State, Submission, new_id};
 use tagflow_store::faults::Switches;
 
 use super::storage::until;
@@ -108,4 +108,77 @@ async fn a_disk_that_returns_in_the_middle_of_a_refetch_gives_its_flow_with_the_
     std::fs::rename(&away, &old).unwrap();
     cluster.restart(1).unwrap();
     assert_saved(&receiver, id, 0, &bytes).await;
+}
+
+/// The flow ends on a disk that is missing after a crash, and the other's journal has only its start.
+/// In the refetch, the source is removed or gets `other` bytes.
+async fn a_disk_returns_with_the_end_of_a_flow(restarts: bool, other: Option<u8>) {
+    let cluster = start(0.05, &[]);
+    let (driver, receiver) = (client(&cluster, 3), client(&cluster, 1));
+    let first = cluster.disk_path(1);
+    let [second, away] = ["second", "away"].map(|name| first.with_file_name(name));
+    let config = std::fs::read_to_string(cluster.config_path(1)).unwrap();
+    let config = config.replace(&format!("{first:?}"), &format!("{:?}", [&first, &second]));
+    std::fs::write(cluster.config_path(1), config).unwrap();
+    cluster.restart(1).unwrap();
+    let switches = Switches::install(&second).unwrap();
+    switches.fail_writes(Some("segment")).unwrap();
+
+    let received = async || receiver.host().await.unwrap().counters.bytes_received;
+    let (flow, bytes) = flow(&cluster, 0, 1, 1, 14_000_000);
+    let source = flow.path.clone().unwrap();
+    let id = submit(&driver, flow).await;
+    until("most has come", async || received().await > 8_000_000).await;
+    let journals = ["journal-0", "journal-1"].map(|name| second.join(name));
+    let early = (journals.each_ref()).map(|path| std::fs::read(path).unwrap());
+    assert_eq!(verdict(&driver, id).await.state, State::Complete);
+
+    cluster.kill(1).unwrap();
+    (journals.iter().zip(early)).for_each(|(path, early)| std::fs::write(path, early).unwrap());
+    std::fs::rename(&first, &away).unwrap();
+    std::fs::write(&first, "no directory").unwrap();
+    switches.fail_writes(None).unwrap();
+    switches.set_rate(Some(2_000_000)).unwrap();
+    cluster.restart(1).unwrap();
+    until("part has come again", async || received().await > 2_000_000).await;
+    cluster.kill(0).unwrap();
+    switches.set_rate(None).unwrap();
+    match other {
+        Some(byte) => std::fs::write(source, vec![byte; bytes.len()]).unwrap(),
+        None => std::fs::remove_file(source).unwrap(),
+    }
+    cluster.restart(0).unwrap();
+    let read = receiver.read(id, FlowId { batch: 0, index: 0 }).await;
+    assert_eq!(read.err().unwrap().code(), Some(Code::DataLost));
+
+    if restarts {
+        cluster.kill(1).unwrap();
+    }
+    std::fs::remove_file(&first).unwrap();
+    std::fs::rename(&away, &first).unwrap();
+    if !restarts {
+        let log = || std::fs::read_to_string(cluster.log_path(1)).unwrap();
+        let works = format!("{} works again", first.display());
+        until("it takes the disk", async || log().contains(&works)).await;
+        assert_saved(&receiver, id, 0, &bytes).await;
+    }
+    cluster.restart(1).unwrap();
+    assert_saved(&receiver, id, 0, &bytes).await;
+}
+
+#[tokio::test]
+async fn a_refetch_that_fails_costs_nothing_that_a_missing_disk_saved_just_before_a_crash() {
+    a_disk_returns_with_the_end_of_a_flow(true, None).await;
+}
+
+#[tokio::test]
+async fn what_a_missing_disk_saved_just_before_a_crash_is_served_with_no_restart() {
+    a_disk_returns_with_the_end_of_a_flow(false, None).await;
+}
+
+#[tokio::test]
+async fn what_a_missing_disk_saved_just_before_a_crash_outranks_a_changed_source() {
+    for restarts in [false, true] {
+        a_disk_returns_with_the_end_of_a_flow(restarts, Some(7)).await;
+    }
 }

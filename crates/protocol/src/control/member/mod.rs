@@ -368,6 +368,21 @@ impl Members {
         });
     }
 
+    pub fn on_found(&mut self, cx: &mut Context, net: &mut Port, found: StoredFlow) {
+        let ticket = found.key.ticket;
+        let member = self.members.get(&ticket);
+        if member.is_some_and(|member| member.term().is_some()) {
+            self.with(cx, net, ticket, |member, cx, _, _| {
+                member.on_found(cx, found)
+            });
+            return;
+        }
+        if member.is_none() {
+            cx.hasten_timer(Timer::Inquiry, cx.now() + cx.config().host_timeout);
+        }
+        self.all.stored.entry(ticket).or_default().push(found);
+    }
+
     /// Starts looking for a new steward for the coflows whose term is `over`.
     pub fn lose_stewards(
         &mut self,

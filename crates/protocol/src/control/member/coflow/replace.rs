@@ -50,6 +50,33 @@ impl Member {
         }
     }
 
+    /// A disk has returned with a whole copy that this boot never had. If the flow is lacking or
+    /// unproven, that copy is taken for one that was set aside.
+    pub fn on_found(&mut self, cx: &mut Context, found: StoredFlow) {
+        let flow = found.key.with_copy(0).flow;
+        let lacks = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
+        let is_doubted = |stamp| matches!(stamp, Stamp::Doubted(_));
+        let yields = |old: Aside| is_doubted(old.copy.meta.stamp) && !is_doubted(found.meta.stamp);
+        let wanted = lacks && self.content.aside(flow).is_none_or(yields);
+        let Some(copy) = found.whole().filter(|_| wanted) else {
+            return;
+        };
+        let may_differ = self.content.revised == Some(true) || self.is_inherited(flow);
+        let unproven = is_doubted(copy.meta.stamp)
+            || (self.is_complete() && may_differ && !copy.meta.stamp.is_vouched_for());
+        let aside = Aside {
+            copy,
+            unproven,
+            readable: false,
+            resting: false,
+        };
+        let doubts = self.content.doubts();
+        doubts.aside.insert(flow, aside);
+        // Readers wait for it, whatever the copies before it were found to be.
+        doubts.disproved_at = None;
+        self.retry_aside(cx, flow);
+    }
+
     /// A reader could not read this copy, or its disk has failed.
     pub fn on_damage(&mut self, cx: &mut Context, key: FlowKey) {
         let flow = key.with_copy(0).flow;
