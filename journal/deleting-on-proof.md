@@ -86,4 +86,11 @@ Seeds 1,000,000 to 1,199,999 at d610501 broke seven promises. Four were about so
 | 1131212 | A host with an empty disk was handed released records, but not the previous list. It took them for a past, and vouched for added hosts, which denied a coflow | Records count only once it has voted or been accepted, which it stores |
 | 1176811 | A detour led into a cut link. The repeats that followed looked like strain, which grew faster than time passed, so the tick that knocks on the direct path never came | Under strain a repeat knocks too |
 
+Seeds 8,000,000 to 8,199,999 at 7d55dd1 broke two:
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 8146937 | A keeper came back with only a promise, and passed it to each empty disk, where it answered in place of the tombstone. Wrong clocks had kept the mark low, so the ID was admitted again | A tombstone drops any copy |
+| 8187785 | A host that was steward of all it may be answered `overloaded` for an expired ID, so its client tried for ever | A keeper with the tombstone lets the call through |
+
 The soak never has several keepers forget while a clock is wrong, since [that is not safe](restored-keepers.md#new-ids). Nor does it pause clients with their hosts, so only a scene shows the lease.

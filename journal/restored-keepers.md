@@ -107,7 +107,7 @@ It now has boots, unsure votes, second polls and catching up, and no term hears 
 | 3 | 1 | Twice; three terms | 275,280; 775,926 | Yes |
 | 4 | 1 | Three restarts; three terms | 760,051; 7,916,168 | Yes |
 | 6 | 1 | Two writes a term | 3,339,628 | Yes |
-| 4 | 1 | A release expires, and its tombstones go | 2,907,034 | Yes |
+| 4 | 1; 2 | A release expires, and its tombstones go | 2,907,034; 43,374,355 | Yes |
 | 3 | 1 | It recalls, as a steward's host or as the third | 609,523; 358,022 | Yes |
 | 4 | 3 | A whole quorum | | No |
 | 4 | 2 | Both think themselves sure, as in 0.2.0 | | No |

@@ -104,7 +104,8 @@ impl Control {
             Some(term) != avoid && term.host != cx.host() && !cx.link().is_suspect(term.host)
         });
         let full = self.stewards.len() >= cx.config().max_coflows;
-        if other.is_none() && full && matches!(ask.op, Op::Submit { .. }) {
+        let admits = matches!(ask.op, Op::Submit { .. });
+        if other.is_none() && full && admits && !self.keeper.has_tombstone(id) {
             let message = format!(
                 "host {} is steward of as many coflows as it may be",
                 cx.host()

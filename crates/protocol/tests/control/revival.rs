@@ -108,6 +108,44 @@ fn among_three_a_stale_copy_that_is_passed_on_revives_nothing() {
 }
 
 #[test]
+fn a_stale_promise_that_is_passed_on_hides_no_tombstone() {
+    let mut cluster = brisk(4);
+    let id = cluster.id();
+    cluster.network.loss = 1.0;
+    cluster.start(3, id, open());
+    cluster.sleep(SECOND / 10);
+    cluster.kill(3);
+    cluster.network.loss = 0.0;
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Release);
+    // By these clocks the ID is not old, so no low-water mark stands for it.
+    cluster.clock_jumps = (0..4).map(|host| (host, -3_600 * SECOND as i64)).collect();
+    cluster.sleep(2 * RETENTION);
+    cluster.boot(3);
+    for host in 0..3 {
+        // The promise reaches each empty disk before the tombstone does.
+        cluster.network.cuts = (0..3).filter(|&h| h != host).map(|h| (h, host)).collect();
+        cluster.replace(host);
+        cluster.sleep(SECOND / 10);
+        cluster.network.cuts.clear();
+        cluster.sleep(2 * SECOND);
+    }
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+}
+
+#[test]
+fn a_full_host_still_says_that_an_id_has_expired() {
+    let mut cluster = brisk(1);
+    let id = cluster.id();
+    cluster.call(0, id, Call::Release);
+    cluster.sleep(2 * RETENTION);
+    cluster.limits.max_coflows = 1;
+    cluster.boot(0);
+    cluster.submit(0, shuffle(&[0], &[0]));
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+}
+
+#[test]
 fn a_keeper_that_drops_its_copy_for_a_tombstone_keeps_the_tombstone() {
     let mut cluster = brisk(2);
     let id = complete(&mut cluster, 1)[0];

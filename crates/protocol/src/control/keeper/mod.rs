@@ -85,7 +85,7 @@ impl Keeper {
             }
         }
         for (id, slot) in slots {
-            let slot = slot.filter(|_| keeper.archive.get(id).is_none());
+            let slot = slot.filter(|_| keeper.last(id).is_none() && !keeper.has_tombstone(id));
             match slot.and_then(|slot| RegisterCopy::load(id, slot, &mut batches)) {
                 Some(copy) => _ = keeper.copies.insert(id, Box::new(copy)),
                 None => cx.erase(Key::Slot(id)),
@@ -137,6 +137,10 @@ impl Keeper {
 
     pub fn last(&self, id: CoflowId) -> Option<Final> {
         self.archive.get(id)
+    }
+
+    pub fn has_tombstone(&self, id: CoflowId) -> bool {
+        self.archive.tombstones.get(id).is_some()
     }
 
     /// Those of these tickets that this keeper knows to be released.
@@ -387,15 +391,11 @@ impl Keeper {
     }
 
     pub fn on_tombstones(&mut self, cx: &mut Context, all: TombstonePage) {
-        let is_new = |(id, _): &&(CoflowId, Ticket)| self.archive.tombstones.get(*id).is_none();
+        let is_new = |(id, _): &&(CoflowId, Ticket)| !self.has_tombstone(*id);
         let new = Vec::from_iter(all.iter().filter(is_new).copied());
         self.archive.bury(cx, &new);
-        for (id, ticket) in all {
-            let held = self.copies.get(&id).and_then(|copy| copy.value());
-            if held.is_some_and(|record| record.ticket == ticket) {
-                self.forget(cx, id);
-            }
-        }
+        // Any copy is stale, and would answer in the tombstone's place.
+        all.into_iter().for_each(|(id, _)| self.forget(cx, id));
     }
 
     /// Drops the copy of a register that is final, has expired, or is now kept by others.
