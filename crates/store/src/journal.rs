@@ -55,9 +55,21 @@ pub struct Renewal {
 
 impl Spare {
     /// After a failure there are no more drafts until a commit's own snapshot, which meets the cause.
-    pub fn draft(&mut self, pool: &Pool, snapshot: Update) -> Option<Update> {
+    /// `take` makes the snapshot, and shows it to its argument as it grows.
+    pub fn draft(
+        &mut self,
+        pool: &Pool,
+        take: impl FnOnce(&mut dyn FnMut(&mut Update)) -> Update,
+    ) -> Option<Update> {
+        let (file, mut spilled) = (&*self.file, Ok(()));
+        let snapshot = take(&mut |update| {
+            if spilled.is_ok() {
+                spilled = update.spill(file);
+            }
+        });
         self.size = capacity_for(&snapshot);
-        let draft = resize(&*self.file, self.size).and_then(|()| snapshot.draft(pool, &*self.file));
+        let resized = spilled.and_then(|()| resize(file, self.size));
+        let draft = resized.and_then(|()| snapshot.draft(pool, file));
         self.failed = draft.is_err();
         draft.ok()
     }

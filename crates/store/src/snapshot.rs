@@ -13,8 +13,18 @@ use crate::update::Update;
 /// gather in `since`.
 pub fn take<'a>(
     storage: &'a Storage,
+    ledger: MutexGuard<'a, Ledger>,
+    since: impl Fn(&mut Ledger) -> &mut Option<Vec<u8>>,
+) -> Update {
+    take_with(storage, ledger, since, |_| ())
+}
+
+/// As [`take`], and hands what there is so far to `between` steps, while the ledger is free.
+pub fn take_with<'a>(
+    storage: &'a Storage,
     mut ledger: MutexGuard<'a, Ledger>,
     since: impl Fn(&mut Ledger) -> &mut Option<Vec<u8>>,
+    mut between: impl FnMut(&mut Update),
 ) -> Update {
     let pool = &storage.pool;
     'afresh: loop {
@@ -24,6 +34,7 @@ pub fn take<'a>(
         let mut step = catalog.begin_snapshot(update.writer(pool));
         while let Some(next) = ledger.catalog.continue_snapshot(step, update.writer(pool)) {
             drop(ledger);
+            between(&mut update);
             (step, ledger) = (next, storage.ledger.lock_last());
             // Too many changes at once are not kept.
             let Some(changes) = since(&mut ledger).replace(Vec::new()) else {

@@ -74,25 +74,42 @@ impl Update {
         frame::frame_bytes(0, self.table_bytes + written) as u64
     }
 
+    /// Writes what a draft has gathered, if that makes a part, so that it is never whole in memory.
+    pub fn spill(&mut self, file: &dyn File) -> io::Result<()> {
+        match self.table_bytes < PART_BYTES {
+            true => Ok(()),
+            false => self.write_middle(file),
+        }
+    }
+
     /// Writes and syncs all but the first block and the last, and returns those. Without the first,
     /// which has the header, the frame counts for nothing.
-    pub fn draft(self, pool: &Pool, file: &dyn File) -> io::Result<Self> {
-        let end = HEADER_BYTES + self.table_bytes;
-        let middle = BLOCK..BLOCK.max(end - end % BLOCK);
-        let parts = self.buffer[middle.clone()].chunks(PART_BYTES);
-        for (part, at) in parts.zip((BLOCK as u64..).step_by(PART_BYTES)) {
-            file.write_at(part, at)?;
-        }
+    pub fn draft(mut self, pool: &Pool, file: &dyn File) -> io::Result<Self> {
+        self.write_middle(file)?;
         file.sync()?;
         let mut ends = Self {
             buffer: pool.take(2 * BLOCK, false),
             table_bytes: 0,
-            written: Some((middle.len(), frame::checksum(&self.buffer[middle.clone()]))),
             ..self
         };
-        ends.add(pool, &self.buffer[HEADER_BYTES..end.min(BLOCK)]);
-        ends.add(pool, &self.buffer[middle.end.min(end)..end]);
+        ends.add(pool, &self.buffer[HEADER_BYTES..][..self.table_bytes]);
         Ok(ends)
+    }
+
+    /// Writes the whole blocks after the first, and leaves them out.
+    fn write_middle(&mut self, file: &dyn File) -> io::Result<()> {
+        let end = HEADER_BYTES + self.table_bytes;
+        let middle = BLOCK..BLOCK.max(end - end % BLOCK);
+        let (mut written, mut checksum) = self.written.unwrap_or_default();
+        for part in self.buffer[middle.clone()].chunks(PART_BYTES) {
+            file.write_at(part, (BLOCK + written) as u64)?;
+            checksum = crc::join(checksum, frame::checksum(part), part.len() as u32);
+            written += part.len();
+        }
+        self.buffer.copy_within(middle.end.min(end)..end, BLOCK);
+        self.table_bytes -= middle.len();
+        self.written = Some((written, checksum));
+        Ok(())
     }
 
     /// Brings a draft to `version` with the changes `since` it was taken. It fails only if the

@@ -11,9 +11,10 @@ use crate::volume::VolumeId;
 pub fn renew(storage: &Storage, volume: VolumeId, renewal: Renewal) {
     let mut spare = renewal.spare.lock().expect("no holder panics");
     let draft = renewal.drafts.then(|| {
-        let ledger = storage.ledger.lock();
-        let snapshot = snapshot::take(storage, ledger, |ledger| &mut ledger.drafts[volume].since);
-        spare.draft(&storage.pool, snapshot)
+        spare.draft(&storage.pool, |spill| {
+            let ledger = storage.ledger.lock();
+            snapshot::take_with(storage, ledger, |l| &mut l.drafts[volume].since, spill)
+        })
     });
     if draft.is_none() {
         spare.fit();

@@ -197,6 +197,32 @@ fn records_do_not_wait_for_a_large_snapshot_and_outlast_a_crash_before_or_after_
 }
 
 #[test]
+fn a_snapshot_that_is_written_while_it_is_taken_has_every_record() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let value = |number: u64| Flow::new(1, 0, 0).bytes(number..number + 1_001);
+    // Several steps' worth, and several parts'.
+    for number in 0..4_000u64 {
+        (host.store).persist(number.to_be_bytes().into(), Some(value(number)), None);
+    }
+    let generation = || ["journal-0", "journal-1"].map(|name| disk.contents(name)[12]);
+    host.set("churn", None);
+    let before = generation();
+    eventually("the journal has begun again", || {
+        host.set("churn", Some(&[7; 400_000]));
+        generation() != before
+    });
+    host.set("churn", None);
+    drop(host);
+    disk.cut_power(&mut fastrand::Rng::with_seed(1));
+
+    let found = Host::on(&disk, Options::default()).found;
+    let values = found.records.into_iter().map(|(_, value)| value);
+    assert!(values.eq((0..4_000).map(value)));
+    assert_eq!(found.damage, [""; 0]);
+}
+
+#[test]
 fn a_backlog_of_tiny_flows_is_written_and_indexed_in_small_steps() {
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
