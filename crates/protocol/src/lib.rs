@@ -15,6 +15,7 @@ mod ids;
 pub mod io;
 pub mod manifest;
 pub mod meter;
+mod on_demand;
 pub mod request;
 pub mod reroute;
 mod runs;

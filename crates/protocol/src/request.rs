@@ -230,7 +230,7 @@ pub enum Holdup {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
     Complete,
-    Failed(Error),
+    Failed(Box<Error>),
 }
 
 /// Why a call was refused or a coflow failed.

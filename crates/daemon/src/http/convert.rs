@@ -228,7 +228,7 @@ pub fn ticket(Ticket { micros, host, .. }: Ticket) -> api::Ticket {
 pub fn status(id: api::CoflowId, status: request::Status) -> api::Status {
     let (state, failure) = match status.verdict {
         Some(Verdict::Complete) => (api::State::Complete, None),
-        Some(Verdict::Failed(error)) => (api::State::Failed, Some(problem(error))),
+        Some(Verdict::Failed(error)) => (api::State::Failed, Some(problem(*error))),
         None if status.sealed => (api::State::Running, None),
         None => (api::State::Open, None),
     };

@@ -9,6 +9,8 @@
 
 use std::ops::Range;
 
+use crate::sparse::Sparse;
+
 use serde::{Deserialize, Serialize};
 
 const MARKS: u64 = u32::BITS as u64;
@@ -104,20 +106,22 @@ impl Marks {
 #[derive(Debug, Default)]
 pub(super) struct OwnMarks(
     /// The next one due is last.
-    Vec<(u64, Marks)>,
+    Sparse<Vec<(u64, Marks)>>,
 );
 
 impl OwnMarks {
     /// Takes on the marks of a stretch, which is the range `work` of all that this host receives.
     pub fn add(&mut self, span: Span, numbers: Range<u8>, work: Range<u64>) {
-        self.0.retain(|(_, mark)| mark.on(span.max(mark.span)) != 0);
-        for number in numbers.take_while(|&number| u64::from(number) < MARKS) {
-            let share = 1.0 - (f64::from(number + 1) * GOLDEN).fract();
-            let due = work.start + (share * (work.end - work.start) as f64) as u64;
-            let set = 1 << number;
-            self.0.push((due, Marks { span, set }));
-        }
-        self.0.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
+        self.0.edit(|all| {
+            all.retain(|(_, mark)| mark.on(span.max(mark.span)) != 0);
+            for number in numbers.take_while(|&number| u64::from(number) < MARKS) {
+                let share = 1.0 - (f64::from(number + 1) * GOLDEN).fract();
+                let due = work.start + (share * (work.end - work.start) as f64) as u64;
+                let set = 1 << number;
+                all.push((due, Marks { span, set }));
+            }
+            all.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -126,7 +130,7 @@ impl OwnMarks {
 
     /// Sets those that are due once so much work is done.
     pub fn reach(&mut self, work: u64, marks: &mut Marks) {
-        while let Some((_, mark)) = self.0.pop_if(|&mut (due, _)| due <= work) {
+        while let Some((_, mark)) = self.0.edit(|all| all.pop_if(|&mut (due, _)| due <= work)) {
             marks.merge(mark);
         }
     }

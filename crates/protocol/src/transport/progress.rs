@@ -122,13 +122,13 @@ pub(super) struct Step {
 /// This host's flows in one direction, apart from those to itself.
 #[derive(Debug, Default)]
 struct SideTotals {
-    flows: u64,
-    ended: u64,
+    flows: u32,
+    ended: u32,
     declared: u64,
     moved: u64,
     /// The pilots that have begun, those that have ended, and the bytes that they have moved.
-    pilots: u64,
-    landed: u64,
+    pilots: u32,
+    landed: u32,
     sampled: u64,
 }
 
@@ -334,7 +334,7 @@ impl Progress {
             return;
         }
         for (tally, load) in self.sides.iter_mut().zip(stake.loads) {
-            tally.flows += u64::from(load.flows);
+            tally.flows = tally.flows.saturating_add(load.flows);
             tally.declared = tally.declared.saturating_add(load.bytes.unwrap_or(0));
             self.blind |= load.bytes.is_none();
         }
@@ -359,17 +359,22 @@ impl Progress {
         let tally = &mut self.sides[side as usize];
         let before = (tally.moved > 0).then(|| tally.left());
         tally.moved += step.bytes;
-        tally.pilots += u64::from(step.pilot && step.begins);
-        tally.landed += u64::from(step.pilot && step.ends);
+        tally.pilots = tally
+            .pilots
+            .saturating_add(u32::from(step.pilot && step.begins));
+        tally.landed = tally
+            .landed
+            .saturating_add(u32::from(step.pilot && step.ends));
         tally.sampled += if step.pilot { step.bytes } else { 0 };
-        tally.ended += u64::from(step.ends);
+        tally.ended = tally.ended.saturating_add(u32::from(step.ends));
         let projected = match (self.tiers, self.profile.size, side) {
             (false, _, Side::Sends) => tally.moved * u64::from(self.profile.senders.max(1)),
             (false, _, Side::Receives) => tally.moved * u64::from(self.profile.receivers.max(1)),
             (true, Some(_), _) => 0,
             // The other flows are taken to be like the pilots. No file's length counts.
             (true, None, _) if self.blind => {
-                (tally.sampled.saturating_mul(tally.flows) / tally.pilots.max(1)).max(tally.moved)
+                let (flows, pilots) = (u64::from(tally.flows), u64::from(tally.pilots));
+                (tally.sampled.saturating_mul(flows) / pilots.max(1)).max(tally.moved)
             }
             (true, None, _) => tally.moved,
         };
@@ -405,7 +410,7 @@ impl Progress {
         };
         let moved = tally.moved as f64 * self.slowness_of(Side::Receives);
         let by_bytes = whole.map_or(0.0, |whole| moved / whole.max(1) as f64);
-        let by_flows = tally.ended as f64 / tally.flows as f64;
+        let by_flows = f64::from(tally.ended) / f64::from(tally.flows);
         (by_flows.max(by_bytes) * self.work as f64) as u64
     }
 }

@@ -275,7 +275,7 @@ fn fewer_bytes_than_either_end_declares_fail_the_coflow() {
         let error = match cluster.call(0, id, whole(batch)) {
             Response::Error(error) => error,
             _ => match cluster.ok(0, id, Call::Wait).verdict {
-                Some(Verdict::Failed(error)) => error,
+                Some(Verdict::Failed(error)) => *error,
                 other => panic!("{other:?}"),
             },
         };

@@ -233,7 +233,7 @@ impl<'a> Clients<'a> {
         let (outcome, error) = match response {
             Response::Status(status) => match status.verdict {
                 Some(Verdict::Complete) => (Outcome::Complete, None),
-                Some(Verdict::Failed(error)) => (Outcome::Failed, Some(error)),
+                Some(Verdict::Failed(error)) => (Outcome::Failed, Some(*error)),
                 None => {
                     *step = match step {
                         _ if status.sealed => Step::Wait,

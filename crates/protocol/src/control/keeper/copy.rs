@@ -48,7 +48,7 @@ pub struct RegisterCopy {
     pub vacant: bool,
     /// The terms that have been promised, if nothing else has ever happened to this copy. Once all
     /// have withdrawn, it is as if their requests had been lost, and the copy can go.
-    pub bidders: Option<SmallVec<[Ballot; 1]>>,
+    pub bidders: Option<Box<SmallVec<[Ballot; 1]>>>,
 }
 
 impl RegisterCopy {
@@ -72,7 +72,7 @@ impl RegisterCopy {
             } else {
                 Past::Unseen
             },
-            bidders: Some(SmallVec::new()),
+            bidders: Some(Box::default()),
             ..Self::new(slot, Log::default())
         }
     }

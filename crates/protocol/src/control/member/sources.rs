@@ -1,7 +1,7 @@
 //! A member's sending side: opens its sources, and offers their flows until they are delivered.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use rustc_hash::FxHashSet;
 
@@ -15,6 +15,7 @@ use crate::control::shares::{Part, Retarget};
 use crate::control::sums::SourceSum;
 use crate::control::tally::Tally;
 use crate::io::SourceInfo;
+use crate::on_demand::{Blank, OnDemand};
 use crate::request::{Code, Error};
 use crate::sparse::Sparse;
 use crate::transport::Port;
@@ -27,6 +28,15 @@ type Links<'a> = (&'a mut Port, &'a mut Tokens);
 
 pub struct Sources {
     ticket: Ticket,
+    phase: Phase,
+    /// What the steward has yet to hear, of these sources and of the flows that this host receives.
+    pub untold: Untold,
+    /// Apart, because a host only receives in many of its coflows.
+    own: OnDemand<Own>,
+}
+
+#[derive(Default)]
+struct Own {
     /// By first flow.
     sources: BTreeMap<FlowId, Box<Source>>,
     /// Fingerprints found on disk, of sources that the steward has yet to name.
@@ -43,35 +53,29 @@ pub struct Sources {
     reopening: u32,
     /// How many owe the steward a sum that they do not know yet.
     unsummed: u32,
-    phase: Phase,
-    /// What the steward has yet to hear, of these sources and of the flows that this host receives.
-    pub untold: Untold,
     /// Sources that may have been written to, and when to open them again.
     shaken: Option<Box<(Vec<FlowId>, Nanos)>>,
+}
+
+impl Blank for Own {
+    fn blank() -> &'static Self {
+        static BLANK: LazyLock<Own> = LazyLock::new(Own::default);
+        &BLANK
+    }
 }
 
 impl Sources {
     pub fn new(ticket: Ticket) -> Self {
         Self {
             ticket,
-            sources: BTreeMap::new(),
-            stored: Sparse::default(),
-            checking: Sparse::default(),
-            absent: Sparse::default(),
-            intake: Intake::default(),
-            flows: 0,
-            opened: Tally::default(),
-            busy: 0,
-            reopening: 0,
-            unsummed: 0,
             phase: Phase::Undecided,
             untold: Untold::default(),
-            shaken: None,
+            own: OnDemand::default(),
         }
     }
 
     pub fn restore(&mut self, first: FlowId, fingerprint: Fingerprint) {
-        self.stored.edit(|all| all.insert(first, fingerprint));
+        self.own.stored.edit(|all| all.insert(first, fingerprint));
     }
 
     pub fn complete(&mut self) {
@@ -87,30 +91,31 @@ impl Sources {
 
     /// Whether it knows all the sums that it speaks for.
     pub fn has_wide_sums(&self) -> bool {
-        self.unsummed == 0 || self.untold.receivers_only
+        self.own.unsummed == 0 || self.untold.receivers_only
     }
 
     /// Lists again the sums that this host speaks for.
     pub fn retell(&mut self) {
-        for (&first, source) in &self.sources {
+        for (&first, source) in &self.own.sources {
             (source.wide_sum()).inspect(|&sum| self.untold.add_sent(first, sum));
         }
     }
 
     /// Runs an event on one source, and keeps the totals.
     fn with<T>(&mut self, first: FlowId, event: impl FnOnce(&mut Source) -> T) -> Option<T> {
-        let source = self.sources.get_mut(&first)?;
+        let source = self.own.made()?.sources.get_mut(&first)?;
         let (before, old_sum) = (shares(source), source.wide_sum());
         let result = event(source);
         let (after, new_sum) = (shares(source), source.wide_sum());
-        self.unsummed = self.unsummed + u32::from(old_sum.is_some()) - u32::from(new_sum.is_some());
+        self.own.unsummed =
+            self.own.unsummed + u32::from(old_sum.is_some()) - u32::from(new_sum.is_some());
         if new_sum != old_sum && self.phase == Phase::Undecided {
             let change = (new_sum.unwrap_or_default()).minus(old_sum.unwrap_or_default());
             self.untold.add_sent(first, change);
         }
-        self.busy = self.busy + after.0 - before.0;
-        self.reopening = self.reopening + after.1 - before.1;
-        self.opened = self.opened.minus(before.2).plus(after.2);
+        self.own.busy = self.own.busy + after.0 - before.0;
+        self.own.reopening = self.own.reopening + after.1 - before.1;
+        self.own.opened = self.own.opened.minus(before.2).plus(after.2);
         Some(result)
     }
 
@@ -120,27 +125,28 @@ impl Sources {
             batch: part.batch,
             index: feed.first,
         });
-        first.is_some_and(|first| self.sources.contains_key(&first))
+        first.is_some_and(|first| self.own.sources.contains_key(&first))
     }
 
     /// What the steward may count on. That is nothing while a source is being checked.
     pub fn opened(&self) -> Tally {
-        match self.reopening {
-            0 => self.opened,
+        match self.own.reopening {
+            0 => self.own.opened,
             _ => Tally::default(),
         }
     }
 
     pub fn is_vouched_for(&self) -> bool {
-        self.opened().flows == self.flows
+        self.opened().flows == self.own.flows
     }
 
     fn has_opened_all(&self) -> bool {
-        self.opened.flows == self.flows
+        self.own.opened.flows == self.own.flows
     }
 
     pub fn open_count(&self) -> usize {
-        self.sources
+        self.own
+            .sources
             .values()
             .filter(|source| source.is_open())
             .count()
@@ -148,23 +154,24 @@ impl Sources {
 
     /// Returns how many things it looked at.
     pub fn audit(&self) -> usize {
-        let sources = || self.sources.values();
+        let sources = || self.own.sources.values();
         let add = |(a, b, c): (u32, u32, Tally), more: (_, _, _)| {
             (a + more.0, b + more.1, c.plus(more.2))
         };
         let totals = sources()
             .map(|source| shares(source))
             .fold(Default::default(), add);
-        assert_eq!((self.busy, self.reopening, self.opened), totals);
+        assert_eq!((self.own.busy, self.own.reopening, self.own.opened), totals);
         sources().map(|source| source.audit()).sum()
     }
 
     pub fn is_busy(&self) -> bool {
-        self.busy > 0 || self.shaken.is_some()
+        self.own.busy > 0 || self.own.shaken.is_some()
     }
 
     pub fn undelivered(&self) -> u32 {
         let wanted = self
+            .own
             .sources
             .values()
             .flat_map(|source| source.wanted_parts());
@@ -172,25 +179,27 @@ impl Sources {
     }
 
     pub fn awaits_late(&self) -> bool {
-        !self.has_opened_all() && !self.absent.is_empty()
+        !self.has_opened_all() && !self.own.absent.is_empty()
     }
 
     /// Whether a source that is not late has yet to open, or a read of one hangs.
     pub fn is_blocked(&self, net: &Port) -> bool {
         let mut present = self
+            .own
             .sources
             .iter()
-            .filter(|(first, _)| !self.absent.contains(first));
+            .filter(|(first, _)| !self.own.absent.contains(first));
         present.any(|(_, source)| source.is_opening() || source.is_stalled(net))
     }
 
     /// How much of a log of length `upto` has had its sources checked.
     pub fn checked(&self, upto: u32) -> u32 {
-        self.checking.first().map_or(upto, |first| first.0)
+        self.own.checking.first().map_or(upto, |first| first.0)
     }
 
     pub fn awaited(&self) -> BTreeSet<HostId> {
-        self.sources
+        self.own
+            .sources
             .values()
             .flat_map(|source| source.awaited())
             .collect()
@@ -212,7 +221,7 @@ impl Sources {
                     batch: part.batch,
                     index: feed.first,
                 };
-                if self.sources.contains_key(&flow) {
+                if self.own.sources.contains_key(&flow) {
                     continue;
                 }
                 let first = FlowKey {
@@ -220,16 +229,16 @@ impl Sources {
                     flow,
                 };
                 let source = Source::new(first, feed, sends.targets.clone(), start.unwrap_or(0));
-                self.flows += source.parts() as u32;
-                self.unsummed += u32::from(source.is_wide());
+                self.own.flows += source.parts() as u32;
+                self.own.unsummed += u32::from(source.is_wide());
                 if let Some(before) = start {
                     match source.late {
-                        true => self.absent.edit(|all| all.insert(flow)),
-                        false => self.checking.edit(|all| all.insert((before, flow))),
+                        true => self.own.absent.edit(|all| all.insert(flow)),
+                        false => self.own.checking.edit(|all| all.insert((before, flow))),
                     };
                 }
-                self.sources.insert(flow, Box::new(source));
-                let stored = self.stored.edit(|all| all.remove(&flow));
+                self.own.sources.insert(flow, Box::new(source));
+                let stored = self.own.stored.edit(|all| all.remove(&flow));
                 self.with(flow, |source| {
                     (source.fingerprint, source.again) = (stored, again || stored.is_some());
                     if start.is_some() {
@@ -248,7 +257,7 @@ impl Sources {
         first: FlowId,
         result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
-        let (phase, Some(source)) = (self.phase, self.sources.get(&first)) else {
+        let (phase, Some(source)) = (self.phase, self.own.sources.get(&first)) else {
             return Ok(());
         };
         let (before, parts) = (source.before, source.parts());
@@ -256,11 +265,11 @@ impl Sources {
         if !source.is_opening() && result.as_ref().is_err_and(doubt) {
             self.with(first, |source| source.withdraw(cx, tokens, net));
             let later = || Box::new((Vec::new(), cx.now() + DOUBT_PAUSE));
-            self.shaken.get_or_insert_with(later).0.push(first);
+            self.own.shaken.get_or_insert_with(later).0.push(first);
             return Ok(());
         }
-        self.checking.edit(|all| all.remove(&(before, first)));
-        self.absent.edit(|all| all.remove(&first));
+        self.own.checking.edit(|all| all.remove(&(before, first)));
+        self.own.absent.edit(|all| all.remove(&first));
         let accept = |source: &mut Source| {
             let accepted = result.and_then(|info| source.accept(cx.host(), info, phase));
             accepted
@@ -271,23 +280,26 @@ impl Sources {
                 })
         };
         self.with(first, accept).expect("it was just found")?;
-        self.intake.push(first, parts);
+        self.own.intake.push(first, parts);
         self.offer_opened(cx, net);
         Ok(())
     }
 
     /// Offers the flows of the opened sources whose slice has come.
     fn offer_opened(&mut self, cx: &Context, net: &mut Port) {
-        while let Some(first) = self.intake.pop(cx.now()) {
-            if let Some(source) = self.sources.get(&first) {
+        while let Some(first) = self.own.intake.pop(cx.now()) {
+            if let Some(source) = self.own.sources.get(&first) {
                 (source.wanted_parts()).for_each(|part| source.offer(net, part));
             }
         }
     }
 
     pub fn on_timer(&mut self, cx: &mut Context, (net, tokens): Links) {
+        if self.own.made().is_none() {
+            return;
+        }
         self.offer_opened(cx, net);
-        let Some(shaken) = self.shaken.take_if(|shaken| shaken.1 <= cx.now()) else {
+        let Some(shaken) = self.own.shaken.take_if(|shaken| shaken.1 <= cx.now()) else {
             return;
         };
         let (firsts, phase) = (shaken.0, self.phase);
@@ -298,7 +310,9 @@ impl Sources {
             return;
         }
         // What other flows have taken from the same files must still be there too.
-        let sources = firsts.iter().filter_map(|first| self.sources.get(first));
+        let sources = firsts
+            .iter()
+            .filter_map(|first| self.own.sources.get(first));
         let paths: FxHashSet<String> = sources.flat_map(|source| source.paths()).collect();
         let shares_a_file =
             |source: &Source| source.paths().iter().any(|path| paths.contains(path));
@@ -308,8 +322,8 @@ impl Sources {
     /// When to call [`Self::on_timer`].
     pub fn deadline(&self) -> Option<Nanos> {
         earlier(
-            self.intake.deadline(),
-            self.shaken.as_ref().map(|shaken| shaken.1),
+            self.own.intake.deadline(),
+            self.own.shaken.as_ref().map(|shaken| shaken.1),
         )
     }
 
@@ -321,6 +335,7 @@ impl Sources {
         chosen: impl Fn(&Source) -> bool,
     ) {
         let sources = self
+            .own
             .sources
             .iter()
             .filter(|_| self.phase == Phase::Undecided);
@@ -338,12 +353,13 @@ impl Sources {
             source.close(cx, tokens, net);
             source.fingerprint = None;
         });
-        if let Some(source) = self.sources.remove(&first) {
-            self.flows -= source.parts() as u32;
-            self.unsummed -= u32::from(source.is_wide());
-            self.checking
+        if let Some(source) = self.own.sources.remove(&first) {
+            self.own.flows -= source.parts() as u32;
+            self.own.unsummed -= u32::from(source.is_wide());
+            self.own
+                .checking
                 .edit(|all| all.remove(&(source.before, first)));
-            self.absent.edit(|all| all.remove(&first));
+            self.own.absent.edit(|all| all.remove(&first));
             cx.erase(Key::Stamp(self.ticket, first));
         }
     }
@@ -352,7 +368,7 @@ impl Sources {
     pub fn retarget(&mut self, net: &mut Port, batch: u32, retarget: &Retarget) -> Vec<FlowId> {
         let (mut flows, mut shared) = (Vec::new(), None);
         for &index in &retarget.firsts {
-            let Some(source) = self.sources.get_mut(&FlowId { batch, index }) else {
+            let Some(source) = self.own.sources.get_mut(&FlowId { batch, index }) else {
                 continue;
             };
             let targets = shared.get_or_insert_with(|| {
@@ -406,27 +422,31 @@ impl Sources {
     }
 
     pub fn close_all(&mut self, cx: &mut Context, (net, tokens): Links) {
-        for source in self.sources.values_mut() {
+        let Some(own) = self.own.made() else {
+            return;
+        };
+        for source in own.sources.values_mut() {
             source.close(cx, tokens, net);
         }
-        self.checking.clear();
-        self.absent.clear();
-        (self.busy, self.reopening, self.shaken) = (0, 0, None);
+        own.checking.clear();
+        own.absent.clear();
+        (own.busy, own.reopening, own.shaken) = (0, 0, None);
     }
 
     /// A flow's source, and which of its parts the flow is.
     fn find(&self, flow: FlowId) -> Option<(FlowId, usize)> {
-        let (&first, source) = self.sources.range(..=flow).next_back()?;
+        let (&first, source) = self.own.sources.range(..=flow).next_back()?;
         let part = flow.index.checked_sub(first.index)? as usize;
         (first.batch == flow.batch && part < source.parts()).then_some((first, part))
     }
 
     pub fn erase(&self, cx: &mut Context) {
         let opened = self
+            .own
             .sources
             .iter()
             .filter(|(_, source)| source.fingerprint.is_some());
-        for first in opened.map(|(first, _)| first).chain(self.stored.keys()) {
+        for first in opened.map(|(first, _)| first).chain(self.own.stored.keys()) {
             cx.erase(Key::Stamp(self.ticket, *first));
         }
     }

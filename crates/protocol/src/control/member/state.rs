@@ -120,7 +120,7 @@ impl From<Verdict> for Outcome {
     fn from(verdict: Verdict) -> Self {
         match verdict {
             Verdict::Complete => Self::Complete,
-            Verdict::Failed(error) => Self::Failed(Box::new(error)),
+            Verdict::Failed(error) => Self::Failed(error),
         }
     }
 }

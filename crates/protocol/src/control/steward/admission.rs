@@ -144,7 +144,7 @@ impl Steward {
             complete_ms: None,
         };
         let record = Record {
-            verdict: Some(Verdict::Failed(record::not_found())),
+            verdict: Some(Verdict::Failed(record::not_found().into())),
             released: true,
             ..empty_record(cx, &asked.ask, lease)
         };

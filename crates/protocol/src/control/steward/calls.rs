@@ -275,7 +275,7 @@ impl Steward {
     pub(super) fn fail(&mut self, cx: &mut Context, mut error: Error) {
         // A member's refusal may pass, but the failure that it causes does not.
         error.retry_after_ms = None;
-        self.decide(cx, Verdict::Failed(error));
+        self.decide(cx, Verdict::Failed(error.into()));
     }
 
     pub(super) fn release(&mut self, cx: &mut Context, if_undecided: Error) {

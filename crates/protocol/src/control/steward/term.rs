@@ -34,11 +34,11 @@ struct Wait {
 }
 
 impl Wait {
-    fn starting(now: Nanos) -> Self {
-        Self {
+    fn starting(now: Nanos) -> Box<Self> {
+        Box::new(Self {
             since: now,
             repeated_at: now,
-        }
+        })
     }
 }
 
@@ -87,7 +87,7 @@ pub struct Term {
     unchosen: Sparse<VecDeque<Write>>,
     /// The latest write that is chosen.
     pub chosen: Write,
-    waiting: Option<Wait>,
+    waiting: Option<Box<Wait>>,
     /// Keepers that were sent the log again, and with which write.
     repaired: Sparse<Vec<(HostId, u32)>>,
     /// Keepers that lack the log and whose links are busy, with how much of it they have.
@@ -192,7 +192,7 @@ impl Term {
             sent_at: cx.now(),
         };
         self.unchosen.edit(|all| all.push_back(write));
-        self.waiting.get_or_insert(Wait::starting(cx.now()));
+        self.waiting.get_or_insert_with(|| Wait::starting(cx.now()));
         let from = std::mem::replace(&mut self.sent, self.log.len());
         for keeper in self.proposer.keepers() {
             self.send_write(cx, keeper, from);
@@ -377,13 +377,14 @@ impl Term {
 
     fn repeat_at(&self, cx: &Context) -> Option<Nanos> {
         self.waiting
+            .as_ref()
             .map(|wait| wait.repeated_at + 2 * cx.link().patience())
     }
 
     /// Returns false once the keepers have had long enough.
     pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
         let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now());
-        let Some(Wait { since, .. }) = self.waiting.filter(|_| due) else {
+        let Some(&Wait { since, .. }) = self.waiting.as_deref().filter(|_| due) else {
             return true;
         };
         // A new term would not wait for the keepers of a host list that no longer counts.
@@ -399,10 +400,10 @@ impl Term {
         {
             return false;
         }
-        self.waiting = Some(Wait {
+        self.waiting = Some(Box::new(Wait {
             since,
             repeated_at: cx.now(),
-        });
+        }));
         self.repeat_to_all(cx);
         cx.now() < since + cx.config().call_timeout + cx.link().patience()
     }

@@ -76,7 +76,7 @@ pub fn record() -> Arc<Record> {
         flows: 22,
         bytes: Some(23),
         sealed: true,
-        verdict: Some(Verdict::Failed(error())),
+        verdict: Some(Verdict::Failed(error().into())),
         saved: Saved {
             flows: 24,
             bytes: 25,

@@ -45,7 +45,7 @@ fn a_register_of_format_2_keeps_every_field() {
     assert_eq!((r.whole, r.tip.len, r.tip.chain), (Some(21), 10, 11));
     assert_eq!((r.flows, r.bytes), (22, Some(23)));
     assert_eq!((r.saved.flows, r.saved.bytes), (24, 25));
-    assert_eq!(r.verdict, Some(Verdict::Failed(error())));
+    assert_eq!(r.verdict, Some(Verdict::Failed(error().into())));
     let crcs = crate::control::tally::ContentSum::Crcs(127);
     assert_eq!((r.contents[0], r.revised), ((126, crcs), None));
     assert!(r.sealed && !r.released && !slot.blank);

@@ -190,12 +190,12 @@ fn verdict(old: Verdict) -> request::Verdict {
             message,
             host,
             retry_after_ms,
-        } => request::Verdict::Failed(request::Error {
+        } => request::Verdict::Failed(Box::new(request::Error {
             code,
             message,
             host,
             retry_after_ms,
-        }),
+        })),
     }
 }
 

@@ -30,6 +30,7 @@ use crate::control::tally::Tally;
 use crate::io::{FlowCopy, Output, SourceInfo};
 use crate::request::{Error, Verdict};
 use crate::small_map::SmallMap;
+use crate::sparse::Sparse;
 use crate::transport::{Port, Question};
 use crate::{CoflowId, Digest, FlowId, FlowKey, Nanos, Ticket};
 
@@ -47,7 +48,7 @@ pub struct Member {
     pub incoming: SmallMap<FlowId, Option<FlowCopy>>,
     saved: Tally,
     /// By batch, the entries whose declared sizes have yet to be compared with what came.
-    declared: Vec<(u32, Receives)>,
+    declared: Sparse<Vec<(u32, Receives)>>,
     pub content: Content,
     pub sources: Sources,
     pub room: Room,
@@ -84,7 +85,7 @@ impl Member {
             lease: Lease::default(),
             incoming: SmallMap::default(),
             saved: Tally::default(),
-            declared: Vec::new(),
+            declared: Sparse::default(),
             content: Content::default(),
             sources: Sources::new(ticket),
             room: Room::default(),
@@ -303,7 +304,7 @@ impl Member {
                 .receives
                 .iter()
                 .filter(|run| send.is_some() && run.bytes.is_some());
-            self.declared.extend(declared.map(|run| (part.batch, *run)));
+            (self.declared).edit(|all| all.extend(declared.map(|run| (part.batch, *run))));
             self.incoming.reserve(part.flows_in() as usize);
             for index in part.incoming() {
                 let flow = FlowId {
@@ -347,9 +348,8 @@ impl Member {
                 let what = format!("host {host}, the receiver of flow {first} in batch {batch},");
                 return self.blame(too_short(&what, bytes, declared).at(host));
             }
-            self.declared.pop();
+            self.declared.edit(Vec::pop);
         }
-        self.declared.shrink_to_fit();
     }
 
     fn learn(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port, decision: Decision) {

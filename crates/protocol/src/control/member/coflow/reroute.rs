@@ -103,7 +103,8 @@ impl Member {
         }
         let left = change.leaving.iter().map(|(run, _)| run.first);
         let unbound = BTreeSet::from_iter(left.chain(change.resized.iter().copied()));
-        (self.declared).retain(|(of, run)| *of != batch || !unbound.contains(&run.first));
+        (self.declared)
+            .edit(|all| all.retain(|(of, run)| *of != batch || !unbound.contains(&run.first)));
         for &(index, sender) in &change.barred {
             net.bar(self.key_of(flow(index)), Some(sender));
             (self.rerouted.get_or_insert_default().inherited).insert(flow(index), true);
