@@ -1,6 +1,7 @@
 //! What this host has promised to the coflows that it takes part in: space, flows and quotas.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use crate::Ticket;
 use crate::control::context::Context;
@@ -122,7 +123,7 @@ pub struct Ledger {
     claims: Claims,
     flows: u64,
     coflows: usize,
-    tenants: BTreeMap<String, Usage>,
+    tenants: BTreeMap<Arc<str>, Usage>,
 }
 
 impl Ledger {
@@ -277,6 +278,12 @@ impl Ledger {
         // A new coflow of unknown size needs room for something.
         let more = (new.bytes() - was.bytes()).max(is_new.into());
         self.check_room(cx, Some(tenant), more, None)
+    }
+
+    /// A tenant's name, in the memory that its other coflows share.
+    pub fn name(&self, tenant: &str) -> Arc<str> {
+        let known = self.tenants.get_key_value(tenant);
+        known.map_or_else(|| tenant.into(), |(name, _)| name.clone())
     }
 
     /// Refuses, for good, a coflow of more `bytes` than the tenant's whole quota or the whole disk.

@@ -164,7 +164,7 @@ impl Members {
         Some(Listed {
             id,
             ticket: member.ticket,
-            tenant: member.term().map(|_| member.tenant.clone()),
+            tenant: member.term().map(|_| member.tenant.to_string()),
             label: member.label.to_string(),
             all_bytes: None,
             stray: self.steward_of(id).is_none(),

@@ -10,6 +10,8 @@ mod reroute;
 mod rivals;
 mod room;
 
+use std::sync::Arc;
+
 use self::lease::Lease;
 use self::repair::refetch_interval;
 use self::reroute::Rerouted;
@@ -41,7 +43,7 @@ pub struct Member {
     pub admission: Admission,
     outcome: Outcome,
     past: Past,
-    pub tenant: String,
+    pub tenant: Arc<str>,
     pub label: Box<str>,
     pub lease: Lease,
     /// The flows that this host receives, with what it has saved of each.
@@ -80,7 +82,7 @@ impl Member {
             admission: Admission::Unheard,
             outcome: Outcome::Open,
             past: Past::Settled,
-            tenant: String::new(),
+            tenant: Arc::default(),
             label: Box::default(),
             lease: Lease::default(),
             incoming: SmallMap::default(),
@@ -167,7 +169,7 @@ impl Member {
     ) {
         let (fresh, restored) = (self.term().is_none(), self.room.restored());
         if fresh {
-            self.tenant = brief.tenant;
+            self.tenant = all.ledger.name(&brief.tenant);
             net.open(brief.profile);
             self.restore(cx, all, net);
             self.keep_room(all, net);
