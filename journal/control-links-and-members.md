@@ -67,6 +67,42 @@ members' views 235 and the store's index 212. `ac749b2` brought the peak to 241 
 The boxed table costs about 64 bytes for each map that has several entries. Next would be the store's copy of every record,
 which only snapshots use, and the transport's progress of a coflow that is complete.
 
+### The peak is what is held, plus a snapshot
+
+The peak later varied from 248 to 270 MiB by machine and commit. Sampling one daemon's mappings twice a second, with a heap profile of 5,000 IDs, gave:
+
+| Part | MiB |
+|---|---|
+| The allocator's arenas: members, stewards, records, the store's copy of the records, its index | 185 |
+| The transport's slab of coflows, its two queues and two hash tables | 35 |
+| The program | 15 |
+| Buffers, while flows are read and released | 10 to 13 |
+| A snapshot of the store, for under a second | 13 |
+
+A snapshot was whole in memory before it was written, so the peak depended on whether one fell in the busiest moment. That is the likely cause of
+the spread between commits, but those commits were not profiled. I had suspected the arenas and tables that double. But trimming returns
+2 MiB, and the unused half of the slab is never touched.
+
+| Change | Gain, from its size |
+|---|---|
+| `b6fbb5e`: a draft is written a part at a time, between the snapshot's steps | 12 MiB while one is taken |
+| `c17b9bf`: a member has state for sources only once it has a source (`OnDemand`) | 80 bytes an ID, where it sends in one of six |
+| The same: a verdict's error is boxed | 32 |
+| The same: a side's counts of flows have 32 bits | 32 |
+| The same: declared entries, own marks, a term's wait and a keeper's bidders take one word when empty | 72 |
+| `d09e0e4`: members share their tenant's name | 40 |
+
+Each row below is three runs at once, on 32 shared cores at MTU 9000. The first had a much busier machine, and the rows did not take turns.
+
+| MiB | At rest | The kernel's high-water mark | The highest sample |
+|---|---|---|---|
+| `7d55dd1` | 231, 231, 231 | 248, 247, 248 | 249, 244, 245 |
+| With the first two commits | 220, 220, 220 | 231, 230, 234 | 236, 235, 238 |
+| With all three | 218, 217, 218 | 229, 228, 231 | 233, 232, 236 |
+
+The benchmark reports the high-water mark, which the kernel updates only at some events, so samples can pass it.
+Not done: the store's copy of the records (about 500 bytes an ID) could lie in pages, which would save about 150, and nine `Option<Nanos>` take 16 bytes each.
+
 ## Admitting 40,000 listed flows
 
 As one shuffle they are admitted in 10 to 25 ms. Listed one by one they took 327 ms on a loaded

@@ -77,4 +77,4 @@ The first run was also that machine's first use of its memory.
 - An uplink that has offered tiny flows to a late receiver waits for the answers before it offers lower flows, so that receiver's lateness shows at its senders too.
 - A stage that arrives during `malloc_trim`, in the second after a large coflow's garbage was left, waits for it.
 - Control's own passes grow with a manifest, as above.
-- With 50,000 live coflows, `tagflow bench --only live-ids` held 233 to 250 MiB in four runs on 8 cores. But it peaked at 251 and 257 at `0d2d974`, and at 268 and 270 from `07d221d` on. The cause was not found.
+- With 50,000 live coflows, `tagflow bench --only live-ids` held 233 to 250 MiB in four runs on 8 cores. But it peaked at 251 and 257 at `0d2d974`, and at 268 and 270 from `07d221d` on. [control-links-and-members.md](control-links-and-members.md) has the likely cause, a snapshot, and what was cut.
