@@ -46,7 +46,7 @@ handover, and nothing tells it so.
 
 | Runs | Commit |
 |---|---|
-| The rack workload, and the cut with seed 14 | c7f9269 |
+| The rack workload under 0.2.0, and the cut with seed 14 | c7f9269 |
 | The changes of racks | c29289e |
 | 4,000 hosts | 6e6da9f |
 | 500 hosts, and the other cuts | 67c700a |
@@ -55,7 +55,54 @@ Two figures look worse than earlier ones, on other seeds, and we have not looked
 are sent again, against about 6% in 0.1.0, at the same gain; the limits on lossy paths changed after that run, by a4cd56e. The rack's longest wait in a queue is 1.0 s on four machines, against 0.3 s on one.
 The trace, the 40 killed hosts and the 1,000 hosts on one machine have not been run for real since 0.1.0.
 
+## 4,000 hosts under 0.3.0
+
+The threads, the controller, the keepers and the handshake had all changed, and one run costs over 100 core-hours. So we rehearsed with 66 hosts on each of four machines, where the means were
+level (5.11 and 5.16 s, against 5.19 for 0.2.0). We also simulated the scaled run itself, datagram by datagram, to look for work that grows with the peers: 5.60 s against 5.57.
+
+The workload is that of 0.2.0's run, from a generator outside the project, so that the two compare. Ideal fair sharing takes 24.3 s on it and Sincronia 4.69, a gain of 5.2. On
+`tagflow generate fleet`, whose busiest hosts are less busy, Sincronia gains 4.4 to 4.7, so the same daemons would show about 3.6. One run was made, at 7d55dd1.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Mean, and gain | 5.80 s, 4.20 | **5.89 s, 4.13** |
+| Median, p99, largest 1% | 1.19, 91, 138 s | 1.18, 93, 141 s |
+| CPU for each host, mean and most | 6.7, 15.5 s | 12.6, 29.9 s |
+| Peak memory, mean and most | 21.7, 25.9 MiB | 26.1, 37.6 MiB |
+| Most threads, and open files | 11, 24 | 18, 31 |
+| Control bytes for each host, and the worst link's share | 2.8 MB, 11% | 2.9 MB, **49%** |
+| The busiest machine | 71% | 90% |
+
+All 5,039 stages completed, and all 20.8 million flows were read back and were right. The machines were not the same ones, and the rehearsals showed only 3 to 9% more CPU, so
+we do not know how much of the rise is the code's. Nor did we find what took half of one link for 10 s: the median machine's worst link had 9%, and five had over 15%.
+
+### The rack, and CPU on slow links
+
+The three releases took turns on 32 Zen 3 cores, on `generate rack --stages 300 --seconds 30`. Cells have the mean in ms and the daemons' CPU-seconds.
+
+| Seed | 99c106d | 0.2.0 | dcde2a1 |
+|---|---|---|---|
+| 70 | 631, 200 | 570, 186 | 568, 232 |
+| 71 | 815, 202 | 617, 167 | 611, 225 |
+| 72 | 948, 223 | 501, 194 | 501, 242 |
+
+The means are level with 0.2.0's, for a quarter to a third more CPU. On 8 cores, which the rack fills, that made the mean 16 to 38% longer (834afa4). Half of the extra was the store's threads. We blamed
+the rest on the standby worker, which woke about once for each burst. Without it the wake-ups fell to those of 0.2.0, and the CPU did not. The profile has no hot spot.
+
+A rack's cut also cost bystanders 1.55 times their mean at 026d1ec, in the half minute after it healed, with 12,000 drops. With the one controller there were 400, and 1.01 and 1.09 on two sets of machines.
+
 ## Figures of version 0.2.0
+
+### 4,000 hosts
+
+| Policy | Links | Moved | Mean | Gain | Median | p99 | Largest 1% | p99 slowdown |
+|---|---|---|---|---|---|---|---|---|
+| `fair` | 5 Mbit/s | 263 GB | 27.58 s | | 12.2 s | 199 s | 184 s | 441 |
+| `fifo-tiers` | 5 Mbit/s | 263 GB | **5.80 s** | **4.20** | 1.19 s | 91 s | 138 s | 27 |
+| `fifo-tiers` | 10 Mbit/s | 525 GB | 5.42 s | 4.49 | 0.94 s | 85 s | 136 s | 15 |
+| Ideal fair | any | | 24.35 s | | 9.9 s | 192 s | 168 s | 210 |
+| Ideal Sincronia | any | | 4.69 s | 5.19 | 0.72 s | 78 s | 118 s | 2.9 |
+
 
 ### Changes of racks
 

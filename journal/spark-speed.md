@@ -144,7 +144,7 @@ Each release ran with its own plugin. Cells are stock shuffle's time over Tagflo
 | Largest sort, 0.3.0 | 0.64 | 0.74 | 0.92 | 0.91 | 0.91 | 0.97 |
 
 Congested links are level or better. On an idle network with full cores, queries are about 2% worse and the sort 7%, and we did not find why. The daemons take about 1.3% of a core each
-there. We suspected the plugin's new hash of each block, but it runs at 3 GB/s, which is 40 ms of a sort's stage and not the 200 or more that were lost.
+there. We suspected the plugin's new hash of each block, but it runs at 3 GB/s, which is 40 ms of a sort's stage and not the 200 or more that were lost. The old plugin on the new daemons gave 0.95 for queries and 0.98 for the sort, on machine B.
 
 ### Other layouts, under 0.2.0
 
