@@ -13,67 +13,16 @@ use std::time::{Duration, Instant};
 use crate::backlog::LINGER;
 use crate::jobs;
 use crate::queue::{Queue, TIDY_PERIOD};
+use crate::roll::Call;
 use crate::storage::Storage;
-
-/// A thread that has a core answers a call well within this (`journal/store-threads.md`).
-const RECALL: Duration = Duration::from_micros(200);
-/// If this many calls are unanswered, the machine has no core to give.
-const MOST_CALLED: usize = 3;
 
 /// A thread that is writing looks at the queue sooner than this, as a rule. To wake another only
 /// to set so distant a timer would double the wake-ups.
 const DISTANT: Duration = Duration::from_millis(5);
 
-#[derive(Default)]
-pub struct Crew {
-    workers: usize,
-    /// With the time that each wakes by itself. The last slept last, and has the warmest cache.
-    sleepers: Vec<(Thread, Option<Instant>)>,
-    /// Those that were woken or started and have not looked at the queue, and when the last was.
-    called: usize,
-    called_at: Option<Instant>,
-    /// Waits for the last worker to leave a stopped store.
-    closer: Option<Thread>,
-}
-
-/// To be made once the queue's lock is free.
-enum Call {
-    Wake(Thread),
-    Start,
-}
-
-impl Crew {
-    fn looks_by(&self, time: Instant) -> bool {
-        let by_then = |(_, until): &(_, Option<Instant>)| until.is_some_and(|at| at <= time);
-        self.sleepers.iter().any(by_then)
-    }
-
-    fn call(&mut self, now: Instant) -> Call {
-        (self.called, self.called_at) = (self.called + 1, Some(now));
-        self.workers += usize::from(self.sleepers.is_empty());
-        (self.sleepers.pop()).map_or(Call::Start, |(thread, _)| Call::Wake(thread))
-    }
-
-    fn awaits_answer(&self, now: Instant) -> bool {
-        let lately = self.called_at.is_some_and(|at| now < at + RECALL);
-        self.called >= MOST_CALLED || (self.called > 0 && lately)
-    }
-
-    pub fn has_unanswered_call(&self) -> bool {
-        self.called > 0
-    }
-
-    fn answer(&mut self, me: &Thread) {
-        match (self.sleepers.iter()).position(|(thread, _)| thread.id() == me.id()) {
-            Some(uncalled) => drop(self.sleepers.remove(uncalled)),
-            None => self.called -= 1,
-        }
-    }
-}
-
 /// Starts the thread that stays.
 pub fn start(storage: &Arc<Storage>) -> io::Result<()> {
-    let call = storage.queue.lock().crew.call(Instant::now());
+    let call = storage.queue.lock().roll.call(Instant::now());
     make(storage, call)
 }
 
@@ -95,13 +44,13 @@ pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: MutexGuard<'a, Queue>) {
 /// Unlocks the queue, and makes sure that a worker looks at it when its next job is due.
 pub fn schedule(storage: &Arc<Storage>, mut queue: MutexGuard<Queue>) {
     let now = Instant::now();
-    if queue.crew.awaits_answer(now) || storage.stopped.load(Relaxed) {
+    if queue.roll.awaits_answer(now) || storage.stopped.load(Relaxed) {
         return;
     }
     let Some(due) = queue.next_due(now) else {
         return;
     };
-    let crew = &queue.crew;
+    let roll = &queue.roll;
     let left_to_writer = due > now + DISTANT && queue.is_writing();
     let by = due
         + if left_to_writer {
@@ -109,8 +58,8 @@ pub fn schedule(storage: &Arc<Storage>, mut queue: MutexGuard<Queue>) {
         } else {
             Duration::ZERO
         };
-    if due <= now || !(crew.called > 0 || crew.looks_by(by)) {
-        let call = queue.crew.call(now);
+    if due <= now || !(roll.called > 0 || roll.looks_by(by)) {
+        let call = queue.roll.call(now);
         drop(queue);
         // Without another thread, those that there are do the job in their turn.
         let _ = make(storage, call);
@@ -126,7 +75,7 @@ fn make(storage: &Arc<Storage>, call: Call) -> io::Result<()> {
     let started = builder.spawn(move || work(&shared));
     started.map(drop).inspect_err(|_| {
         let mut queue = storage.queue.lock();
-        queue.crew.called -= 1;
+        queue.roll.called -= 1;
         leave(queue);
     })
 }
@@ -135,7 +84,7 @@ fn work(storage: &Arc<Storage>) {
     (storage.options.on_thread_start)();
     let (me, mut last_job) = (thread::current(), Instant::now());
     let mut queue = storage.queue.lock();
-    queue.crew.answer(&me);
+    queue.roll.answer(&me);
     while !storage.stopped.load(Relaxed) {
         let now = Instant::now();
         if let Some(job) = queue.take_job(now) {
@@ -144,29 +93,29 @@ fn work(storage: &Arc<Storage>) {
             (last_job, queue) = (Instant::now(), storage.queue.lock());
             continue;
         }
-        let watch = queue.next_due(now).filter(|due| !queue.crew.looks_by(*due));
+        let watch = queue.next_due(now).filter(|due| !queue.roll.looks_by(*due));
         let spare_until = Some(last_job + TIDY_PERIOD).filter(|until| *until > now);
         // In a trickle of writes, this spares the wake-up that would set the next batch's timer.
-        let lingered = Some(last_job + LINGER).filter(|at| *at > now && !queue.crew.looks_by(*at));
+        let lingered = Some(last_job + LINGER).filter(|at| *at > now && !queue.roll.looks_by(*at));
         let until = [watch, spare_until, lingered].into_iter().flatten().min();
-        if until.is_none() && !queue.crew.sleepers.is_empty() {
+        if until.is_none() && !queue.roll.sleepers.is_empty() {
             break;
         }
-        queue.crew.sleepers.push((me.clone(), until));
+        queue.roll.sleepers.push((me.clone(), until));
         drop(queue);
         match until {
             Some(until) => thread::park_timeout(until.saturating_duration_since(now)),
             None => thread::park(),
         }
         queue = storage.queue.lock();
-        queue.crew.answer(&me);
+        queue.roll.answer(&me);
     }
     leave(queue);
 }
 
 fn leave(mut queue: MutexGuard<Queue>) {
-    queue.crew.workers -= 1;
-    let closer = queue.crew.closer.clone();
+    queue.roll.workers -= 1;
+    let closer = queue.roll.closer.clone();
     drop(queue);
     closer.inspect(Thread::unpark);
 }
@@ -174,11 +123,11 @@ fn leave(mut queue: MutexGuard<Queue>) {
 /// Ends the threads of a stopped store, and waits for the jobs that they have begun.
 pub fn dismiss(storage: &Storage) {
     let mut queue = storage.queue.lock();
-    queue.crew.closer = Some(thread::current());
-    let sleepers = queue.crew.sleepers.clone();
+    queue.roll.closer = Some(thread::current());
+    let sleepers = queue.roll.sleepers.clone();
     drop(queue);
     sleepers.iter().for_each(|(thread, _)| thread.unpark());
-    while storage.queue.lock().crew.workers > 0 {
+    while storage.queue.lock().roll.workers > 0 {
         thread::park();
     }
 }

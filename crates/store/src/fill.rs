@@ -68,7 +68,7 @@ impl<'a> Fill<'a> {
         batch.filled(gap, crc32c, partial);
         // The bytes in the middle of a batch change nothing of what is due.
         let news = !batch.is_filling() && (batch.due <= now || !replace(&mut batch.timed, true));
-        if news || queue.crew.has_unanswered_call() {
+        if news || queue.roll.has_unanswered_call() {
             crew::help(storage, queue);
         }
     }

@@ -19,6 +19,7 @@ mod era;
 mod error;
 mod event;
 pub mod faults;
+mod fetch;
 mod fill;
 mod frame;
 #[cfg(test)]
@@ -38,6 +39,7 @@ mod read;
 mod recent;
 mod records;
 mod recover;
+mod roll;
 mod salvage;
 mod seat;
 mod segment;
@@ -52,9 +54,10 @@ mod volume;
 
 pub use error::Error;
 pub use event::Event;
+pub use fetch::ReadError;
 pub use fill::Fill;
 pub use options::Options;
-pub use read::{Content, ReadError, Reader, Span};
+pub use read::{Content, Reader, Span};
 pub use recover::Recovered;
 pub use store::{DiskStats, Stats, Store};
 

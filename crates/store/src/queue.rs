@@ -9,12 +9,12 @@ use crate::backlog::Backlog;
 use crate::batch::{Batch, Shape};
 use crate::buffer::BUFFER_BYTES;
 use crate::changes::Changes;
-use crate::crew::Crew;
 use crate::index::STEP_ITEMS;
 use crate::journal::{Journal, Renewal};
 use crate::ledger::Ledger;
 use crate::load::{Cargo, Load, Taken};
 use crate::placement::Placement;
+use crate::roll::Roll;
 use crate::seat::{Part, Seat};
 use crate::segment::Writer;
 use crate::space::Reclaim;
@@ -73,7 +73,7 @@ pub struct Queue {
     pub sweeping: bool,
     pub compaction_wanted: bool,
     pub compacting: bool,
-    pub crew: Crew,
+    pub roll: Roll,
 }
 
 impl Queue {
@@ -93,7 +93,7 @@ impl Queue {
             sweeping: false,
             compaction_wanted: false,
             compacting: false,
-            crew: Crew::default(),
+            roll: Roll::default(),
         }
     }
 

@@ -6,7 +6,6 @@
 //! `journal/store-space.md` has the measurements behind its numbers.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tagflow_protocol::FlowKey;
@@ -18,7 +17,7 @@ use crate::index::{Extent, STEP_ITEMS, SegmentId};
 use crate::segment::Writer;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, Reader};
+use crate::{Error, fetch};
 
 /// The most that one compaction moves. Segments that it leaves unfinished are offered again.
 const MOST_EXTENTS: usize = 1 << 16;
@@ -27,7 +26,7 @@ const MOST_BYTES: u64 = 32 << 20;
 /// A frame of moved bytes lists no piece, so recovery never takes them for new ones.
 const EMPTY_TABLE: [u8; 1] = [0];
 
-pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
+pub fn compact(storage: &Storage, volume: VolumeId) {
     let segments = storage.ledger.lock().catalog.space.take_sparse();
     let (extents, mut writer) = (find(storage, &segments), None);
     // After an error the old places stand, and the volume's next write meets the cause.
@@ -74,12 +73,12 @@ fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Vec<(FlowKey, Exte
 }
 
 fn copy(
-    storage: &Arc<Storage>,
+    storage: &Storage,
     volume: VolumeId,
     writer: &mut Option<Writer>,
     mut extents: &[(FlowKey, Extent)],
 ) -> Result<Vec<Change<'static>>, Error> {
-    let (reader, disk) = (Reader::new(storage.clone()), &*storage.volumes[volume].disk);
+    let disk = &*storage.volumes[volume].disk;
     let (mut buffer, mut moves) = (storage.pool.take(BUFFER_BYTES, false), Vec::new());
     while !extents.is_empty() && !storage.stopped.load(Relaxed) {
         let mut room = BUFFER_BYTES - HEADER_BYTES - EMPTY_TABLE.len();
@@ -91,7 +90,7 @@ fn copy(
         let group = extents.split_off(..count).expect("they were counted");
         let (mut end, mut starts) = (HEADER_BYTES, Vec::new());
         // A damaged extent stays where it is, for its reader to find.
-        for (key, from, bytes) in reader.read_sound(group) {
+        for (key, from, bytes) in fetch::read_sound(storage, group) {
             buffer[end..][..bytes.len()].copy_from_slice(&bytes);
             starts.push((key, from, end as u32));
             end += bytes.len();

@@ -1,0 +1,401 @@
+//! Brings extents from the disks, or from frames that are still in memory, and checks them.
+//!
+//! `journal/store-reading.md` has the measurements behind its numbers.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tagflow_protocol::FlowKey;
+
+use crate::buffer::{BUFFER_BYTES, Buffer, POOLED_BYTES, Pool};
+use crate::disk::{Access, BLOCK, File};
+use crate::index::{Extent, SegmentId};
+use crate::storage::Storage;
+use crate::{frame, segment};
+
+/// Reading through a gap of this size is quicker than a second read.
+const MOST_GAP: usize = 16 << 10;
+
+/// Flows that arrive together lie interleaved, and a disk runs out of operations long before it
+/// runs out of bytes. So a call that needs several reads, of under this size on average, brings
+/// whole neighbourhoods into the page cache, where the calls for the other flows find them.
+const LEAST_DIRECT_READ: usize = 96 << 10;
+const LEAST_SCATTERED_READS: usize = 4;
+const NEIGHBOURHOOD: usize = 512 << 10;
+
+/// A read is handed over as it is if it is huge or its extents are this long on average, and most
+/// of it is wanted. The rest is copied out, so that an answer takes little memory and few chunks.
+const LEAST_UNCOPIED: usize = 32 << 10;
+
+/// This many bytes are worth a huge page, which a disk fills several times as fast.
+const LEAST_HUGE: usize = BUFFER_BYTES / 4;
+
+/// Why a read gave no bytes.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The stored copy is gone, short or corrupt, and must be fetched again.
+    #[error("the saved copy {reason}")]
+    Damaged { key: FlowKey, reason: String },
+    /// The process is short of memory or descriptors, or the store has stopped. The copy may be sound.
+    #[error("cannot read the saved copy: {0}")]
+    Busy(io::Error),
+}
+
+/// An extent that must be read and checked whole, for the part of it that is wanted.
+#[derive(Clone)]
+pub struct Need {
+    pub key: FlowKey,
+    pub extent: Extent,
+    pub wanted: Range<usize>,
+}
+
+impl Need {
+    fn blocks(&self) -> Range<usize> {
+        let Range { start, end } = self.extent.place();
+        start as usize / BLOCK * BLOCK..(end as usize).next_multiple_of(BLOCK)
+    }
+
+    /// Checks the extent in `window`, which holds its segment from `start` on, and returns where
+    /// the wanted bytes are in it.
+    fn check(&self, window: &[u8], start: usize) -> Result<Range<usize>, ReadError> {
+        let at = self.extent.position as usize - start;
+        let bytes = window.get(at..at + self.extent.length as usize);
+        if frame::checksum(bytes.ok_or_else(|| self.damaged("is cut short"))?)
+            != self.extent.checksum
+        {
+            return Err(self.damaged("fails its checksum"));
+        }
+        Ok(at + self.wanted.start..at + self.wanted.end)
+    }
+
+    fn damaged(&self, what: impl std::fmt::Display) -> ReadError {
+        let (name, position) = (segment::name(self.extent.segment), self.extent.position);
+        ReadError::Damaged {
+            key: self.key,
+            reason: format!("{what} at byte {position} of {name}"),
+        }
+    }
+
+    fn unreadable(&self, error: io::Error) -> ReadError {
+        if frame::is_gone(&error) {
+            self.damaged(format_args!("cannot be read ({error})"))
+        } else {
+            ReadError::Busy(error)
+        }
+    }
+}
+
+/// Those of the extents that pass their checks, with their bytes.
+pub fn read_sound(
+    storage: &Storage,
+    extents: &[(FlowKey, Extent)],
+) -> Vec<(FlowKey, Extent, Bytes)> {
+    let need = |&(key, extent): &(FlowKey, Extent)| Need {
+        key,
+        extent,
+        wanted: 0..extent.length as usize,
+    };
+    match load(storage, &extents.iter().map(need).collect::<Vec<_>>()) {
+        Ok(chunks) => {
+            let mut all = Bytes::from(chunks.concat());
+            let cut = |&(key, e): &(FlowKey, Extent)| (key, e, all.split_to(e.length as usize));
+            extents.iter().map(cut).collect()
+        }
+        Err(_) if extents.len() == 1 => Vec::new(),
+        Err(_) => {
+            let halves = extents.chunks(extents.len().div_ceil(2));
+            halves.flat_map(|half| read_sound(storage, half)).collect()
+        }
+    }
+}
+
+/// From the frames that are still in memory, and the rest from the disk.
+pub fn fetch(storage: &Storage, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
+    let kept = find_kept(storage, needs);
+    if kept.iter().all(Option::is_none) {
+        return load(storage, needs);
+    }
+    let missed = needs.iter().zip(&kept).filter(|(_, kept)| kept.is_none());
+    let missed: Vec<Need> = missed.map(|(need, _)| need.clone()).collect();
+    let mut loaded = load(storage, &missed)?.into_iter();
+    let (mut chunks, mut rest) = (Vec::new(), Bytes::new());
+    for (need, kept) in needs.iter().zip(kept) {
+        chunks.push(kept.unwrap_or_else(|| {
+            if rest.is_empty() {
+                rest = loaded.next().expect("a load returns every need");
+            }
+            rest.split_to(need.wanted.len())
+        }));
+    }
+    Ok(chunks)
+}
+
+fn find_kept(storage: &Storage, needs: &[Need]) -> Vec<Option<Bytes>> {
+    let (now, mut recent) = (Instant::now(), storage.recent.lock());
+    let find = |need: &Need| recent.read(now, &need.extent, need.wanted.len());
+    let frames: Vec<_> = needs.iter().map(find).collect();
+    drop(recent);
+    let checked = |(need, found): (&Need, Option<(Bytes, usize)>)| {
+        let (frame, start) = found?;
+        Some(frame.slice(need.check(&frame, start).ok()?))
+    };
+    needs.iter().zip(frames).map(checked).collect()
+}
+
+fn open(storage: &Storage, need: &Need, cached: bool) -> Result<Box<dyn File>, ReadError> {
+    let segment = need.extent.segment;
+    let volume = storage.ledger.lock().catalog.space.volume_of(segment);
+    let volume = volume.map(|volume| &storage.volumes[volume]);
+    let volume = volume.filter(|volume| !volume.hung.load(Relaxed));
+    let volume = volume.ok_or_else(|| need.damaged("is on no working disk"))?;
+    let access = if cached {
+        Access::ReadCached
+    } else {
+        Access::Read
+    };
+    let file = volume.disk.open(&segment::name(segment), access);
+    file.map_err(|error| need.unreadable(error))
+}
+
+/// No need is split between two chunks.
+fn load(storage: &Storage, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
+    let mut order: Vec<usize> = (0..needs.len()).collect();
+    order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
+    let runs = join_neighbours(needs, &order);
+    let bytes: usize = runs.iter().map(|run| run.blocks.len()).sum();
+    let scattered = runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
+    let mut answer = Answer::new(&storage.pool, needs, &runs, scattered);
+    for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
+        let file = open(storage, &needs[runs[0].needs[0]], scattered)?;
+        if scattered {
+            prefetch(&*file, runs);
+        }
+        runs.iter().try_for_each(|run| answer.read(&*file, run))?;
+    }
+    storage.meters.bytes_read.fetch_add(bytes as u64, Relaxed);
+    Ok(answer.into_chunks())
+}
+
+/// The wanted bytes, gathered in any order.
+struct Answer<'a> {
+    pool: &'a Pool,
+    needs: &'a [Need],
+    /// First those that copies go to, then those that dense runs are read into, end to end.
+    buffers: Vec<Buffer>,
+    /// What is left of the last of those, and the bytes of the dense runs that are still to come.
+    room: usize,
+    unread: usize,
+    /// Where the other runs are read, to be copied.
+    scratch: Option<Buffer>,
+    /// For each need, its buffer and its place there. Copies lie in the order of the answer.
+    places: Vec<(usize, Range<usize>)>,
+}
+
+impl<'a> Answer<'a> {
+    fn new(pool: &'a Pool, needs: &'a [Need], runs: &[Run], cached: bool) -> Self {
+        let (dense, sparse): (Vec<_>, Vec<_>) = runs.iter().partition(|run| run.is_dense(needs));
+        let mut copied: Vec<usize> = sparse.iter().flat_map(|run| run.needs).copied().collect();
+        copied.sort_unstable();
+        let mut left: usize = copied.iter().map(|&i| needs[i].wanted.len()).sum();
+        let (mut buffers, mut places) = (Vec::new(), vec![(0, 0..0); needs.len()]);
+        let mut used = BUFFER_BYTES;
+        for i in copied {
+            let bytes = needs[i].wanted.len();
+            if used + bytes > BUFFER_BYTES {
+                buffers.push(pool.take(BUFFER_BYTES, left >= LEAST_HUGE));
+                used = 0;
+            }
+            places[i] = (buffers.len() - 1, used..used + bytes);
+            (used, left) = (used + bytes, left - bytes);
+        }
+        let bytes_of = |runs: &[&Run]| runs.iter().map(|run| run.blocks.len()).sum::<usize>();
+        let scratch = || pool.take(BUFFER_BYTES, !cached && bytes_of(&sparse) >= LEAST_HUGE);
+        Self {
+            pool,
+            needs,
+            buffers,
+            room: 0,
+            unread: bytes_of(&dense),
+            scratch: (!sparse.is_empty()).then(scratch),
+            places,
+        }
+    }
+
+    fn read(&mut self, file: &dyn File, run: &Run) -> Result<(), ReadError> {
+        let bytes = run.blocks.len();
+        if !run.is_dense(self.needs) {
+            let scratch = self.scratch.as_mut().expect("`new` saw the run");
+            for (i, found) in run.read(file, self.needs, &mut scratch[..bytes])? {
+                let (number, place) = self.places[i].clone();
+                self.buffers[number][place].copy_from_slice(&scratch[found]);
+            }
+            return Ok(());
+        }
+        if bytes > self.room {
+            self.buffers
+                .push(self.pool.take(POOLED_BYTES, self.unread >= LEAST_HUGE));
+            self.room = POOLED_BYTES;
+        }
+        let (number, start) = (self.buffers.len() - 1, POOLED_BYTES - self.room);
+        for (i, found) in run.read(
+            file,
+            self.needs,
+            &mut self.buffers[number][start..][..bytes],
+        )? {
+            self.places[i] = (number, start + found.start..start + found.end);
+        }
+        (self.room, self.unread) = (self.room - bytes, self.unread - bytes);
+        Ok(())
+    }
+
+    fn into_chunks(mut self) -> Vec<Bytes> {
+        // Fewer chunks mean fewer writes to the client's socket.
+        self.places.dedup_by(|next, last| {
+            let adjacent = last.0 == next.0 && last.1.end == next.1.start;
+            if adjacent {
+                last.1.end = next.1.end;
+            }
+            adjacent
+        });
+        let buffers: Vec<Bytes> = self.buffers.into_iter().map(Bytes::from_owner).collect();
+        self.places
+            .into_iter()
+            .map(|(number, place)| buffers[number].slice(place))
+            .collect()
+    }
+}
+
+/// One read, and the needs that it serves.
+struct Run<'a> {
+    segment: SegmentId,
+    blocks: Range<usize>,
+    needs: &'a [usize],
+}
+
+impl Run<'_> {
+    fn is_dense(&self, needs: &[Need]) -> bool {
+        let wanted: usize = self.needs.iter().map(|&i| needs[i].wanted.len()).sum();
+        wanted >= LEAST_HUGE.min(LEAST_UNCOPIED * self.needs.len())
+            && wanted >= self.blocks.len() * 3 / 4
+    }
+
+    /// Reads its blocks into `window`, checks them, and returns where each need's bytes are.
+    fn read(
+        &self,
+        file: &dyn File,
+        needs: &[Need],
+        window: &mut [u8],
+    ) -> Result<Vec<(usize, Range<usize>)>, ReadError> {
+        let start = self.blocks.start;
+        let whole = match file.read_at(window, start as u64) {
+            Ok(filled) => Some(filled),
+            // Only the flows that lie on the sector are damaged, so each is tried by itself.
+            Err(error) if self.needs.len() > 1 && frame::is_bad_sector(&error) => None,
+            Err(error) => return Err(needs[self.needs[0]].unreadable(error)),
+        };
+        let check = |&i: &usize| {
+            let (need, blocks) = (&needs[i], needs[i].blocks());
+            let at = blocks.start - start;
+            let filled = match whole {
+                Some(filled) => filled,
+                None => {
+                    let read = file.read_at(&mut window[at..][..blocks.len()], blocks.start as u64);
+                    at + read.map_err(|error| need.unreadable(error))?
+                }
+            };
+            Ok((i, need.check(&window[..filled], start)?))
+        };
+        self.needs.iter().map(check).collect()
+    }
+}
+
+/// `order` lists the needs as they lie on the disk.
+fn join_neighbours<'a>(needs: &[Need], order: &'a [usize]) -> Vec<Run<'a>> {
+    let mut runs: Vec<Run> = Vec::new();
+    for (at, &i) in order.iter().enumerate() {
+        let (segment, blocks) = (needs[i].extent.segment, needs[i].blocks());
+        match runs.last_mut() {
+            Some(run)
+                if run.segment == segment
+                    && blocks.start <= run.blocks.end + MOST_GAP
+                    && blocks.end <= run.blocks.start + BUFFER_BYTES =>
+            {
+                run.blocks.end = run.blocks.end.max(blocks.end);
+                run.needs = &order[at - run.needs.len()..=at];
+            }
+            _ => runs.push(Run {
+                segment,
+                blocks,
+                needs: &order[at..=at],
+            }),
+        }
+    }
+    runs
+}
+
+/// Starts reading the neighbourhoods of `runs`, all at once.
+fn prefetch(file: &dyn File, runs: &[Run]) {
+    let mut next = 0;
+    for Run { blocks, .. } in runs {
+        let end = blocks.end.div_ceil(NEIGHBOURHOOD);
+        for number in next.max(blocks.start / NEIGHBOURHOOD)..end {
+            file.prefetch((number * NEIGHBOURHOOD) as u64, NEIGHBOURHOOD as u64);
+        }
+        next = end;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagflow_protocol::{FlowId, Ticket};
+
+    use super::*;
+    use crate::Options;
+    use crate::directory::Directory;
+    use crate::mounts::Mounts;
+    use crate::recent::Place;
+    use crate::recover::recover;
+
+    #[test]
+    fn a_kept_frame_is_checked_like_the_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Directory::new(directory.path(), 0, true, Mounts::survey(&[], "", None));
+        let opened = recover(vec![Box::new(disk)], Options::default(), Box::new(|| {}));
+        let storage = opened.unwrap().0;
+        let (ticket, flow) = (
+            Ticket {
+                micros: 0,
+                host: 0,
+                salt: 0,
+            },
+            FlowId { batch: 0, index: 0 },
+        );
+        let need = Need {
+            key: FlowKey { ticket, flow },
+            extent: Extent {
+                offset: 0,
+                segment: 0,
+                position: 100,
+                length: 3,
+                checksum: frame::checksum(b"abc"),
+            },
+            wanted: 0..3,
+        };
+        let kept = || find_kept(&storage, std::slice::from_ref(&need)).remove(0);
+        assert_eq!(kept(), None);
+        for (bytes, expected) in [(b"abc", Some("abc".into())), (b"abd", None)] {
+            let mut buffer = storage.pool.take(BLOCK, false);
+            buffer[100..103].copy_from_slice(bytes);
+            let place = Place {
+                segment: 0,
+                range: 0..BLOCK as u32,
+                data_bytes: 3,
+            };
+            storage.recent.lock().offer(Instant::now(), place, buffer);
+            assert_eq!(kept(), expected);
+        }
+    }
+}
