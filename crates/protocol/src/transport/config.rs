@@ -8,9 +8,12 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use super::margins::Margins;
-use super::timing::LATE;
 use super::wire::{DataHeader, ENVELOPE_BYTES, News};
 use crate::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+
+/// How late a thread may be at no cost to its link, which works so far ahead and makes up so much.
+/// The queue that this builds rides out the next delay: `journal/fast-links.md`.
+pub(super) const LATE: Nanos = 500 * MICROSECOND;
 
 /// The order in which a link serves its coflows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,9 +1,9 @@
 //! Where a sender or a receiver meets its rack's link: which flow may go, and what it then owes.
 
 use super::common::Common;
-use super::progress::Side;
 use super::queue::Slot;
 use super::rack::{Claim, Rate};
+use super::side::Side;
 use super::wire::{Frame, Handle};
 use crate::{HostId, Nanos};
 

@@ -9,7 +9,7 @@
 //! known. When a slower one shows, every bound is stretched to match.
 
 use super::level::Level;
-use super::progress::Side;
+use super::side::Side;
 use super::types::Size;
 use crate::HostId;
 use crate::small_map::SmallMap;

@@ -28,6 +28,7 @@ mod rank;
 mod receiver;
 mod reserve;
 mod sender;
+mod side;
 mod stint;
 #[cfg(test)]
 mod tests;
@@ -44,7 +45,7 @@ use rustc_hash::FxHashSet;
 pub use config::{Config, PATIENCE, Policy, UnknownPolicy};
 pub use level::Level;
 pub use marks::{Line, Span};
-pub use paths::{STRIPES, Shape};
+pub use paths::STRIPES;
 pub use pieces::*;
 pub use port::{Notice, Port, Question};
 pub use ranges::Ranges;
@@ -57,10 +58,10 @@ use self::common::Common;
 use self::early::EarlyOffers;
 use self::handles::Handles;
 use self::paths::{Paths, Step};
-use self::progress::Side;
 use self::rack::Rack;
 use self::receiver::Receiver;
 use self::sender::Sender;
+use self::side::Side;
 use self::wire::{Frame, Outbox};
 use crate::{Checksums, FlowKey, HostId, Nanos, Ticket};
 

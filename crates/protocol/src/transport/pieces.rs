@@ -1,6 +1,5 @@
 //! Flow bytes, as the transport and its driver name them to each other.
 
-use super::paths::Shape;
 use super::wire::DataHeader;
 use crate::{Checksums, Digest, FlowKey, FlowMeta, HostId, Stamp};
 
@@ -18,6 +17,15 @@ pub struct Burst {
     pub stripe: u8,
     /// Its coflow's place in the link's order. The lowest is read from its disk first.
     pub rank: u64,
+}
+
+/// How the driver cuts a burst and hands it to the kernel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// The largest UDP payload.
+    pub datagram_bytes: u32,
+    /// Several datagrams may go in one call.
+    pub batched: bool,
 }
 
 /// One receiver's part of an opened source.

@@ -11,6 +11,7 @@ use super::config::{Config, Policy};
 use super::level::Level;
 use super::marks::{Marks, OwnMarks, Span};
 use super::mesh::Bounds;
+use super::side::Side;
 use super::types::{Basis, Profile, Stake};
 use super::wire::Report;
 use crate::{FlowId, HostId};
@@ -20,13 +21,6 @@ const OPEN_STRIDE: u32 = 4;
 
 /// A span has 0 to 32 marks.
 const MARK_COUNTS: u16 = 33;
-
-/// The direction in which a host takes part in a coflow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Side {
-    Sends,
-    Receives,
-}
 
 /// All that the rank depends on, apart from the profile.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -173,8 +173,9 @@ fn unsized_left(view: View) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::super::coflows::Coflows;
-    use super::super::progress::{Side, Step};
+    use super::super::progress::Step;
     use super::super::queue::Pending;
+    use super::super::side::Side;
     use super::super::wire::Report;
     use super::super::{Basis, Config, Line, Load, Size, Stake};
     use super::*;

@@ -1,12 +1,7 @@
 //! Pacing of the uplink, and what either link allows for late threads.
 
-use super::config::Config;
-
-use crate::{MICROSECOND, Nanos};
-
-/// How late a thread may be at no cost to its link, which works so far ahead and makes up so much.
-/// The queue that this builds rides out the next delay: `journal/fast-links.md`.
-pub(super) const LATE: Nanos = 500 * MICROSECOND;
+use super::config::{Config, LATE};
+use crate::Nanos;
 
 /// When to count work as begun that was ready at `ready`, and is done `now`.
 pub(super) fn catch_up(ready: Nanos, now: Nanos) -> Nanos {

@@ -1,9 +1,8 @@
 //! The credit that a receiver has outstanding, and when it may grant more: at its link's pace, and
 //! within what the [`Paths`] and its disks can take.
 
-use super::config::Config;
+use super::config::{Config, LATE};
 use super::paths::Paths;
-use super::timing::LATE;
 use super::unsynced::Unsynced;
 use crate::Nanos;
 

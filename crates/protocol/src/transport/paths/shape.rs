@@ -6,6 +6,7 @@
 //! acknowledged. A path that loses nothing costs nothing. See `journal/dead-paths.md`.
 
 use crate::transport::config::Config;
+use crate::transport::pieces::Shape;
 use crate::transport::wire::{DataHeader, ENVELOPE_BYTES};
 use crate::{MILLISECOND, Nanos, SECOND};
 
@@ -20,15 +21,6 @@ pub(super) const TRUST: Nanos = 100 * MILLISECOND;
 pub(super) const LONGEST_PAUSE: Nanos = 16 * SECOND;
 /// Repeats further apart than this are not of one spell of loss. No timeout is longer.
 const SPELL: Nanos = 3 * SECOND;
-
-/// How the driver cuts a burst and hands it to the kernel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shape {
-    /// The largest UDP payload.
-    pub datagram_bytes: u32,
-    /// Several datagrams may go in one call.
-    pub batched: bool,
-}
 
 impl Shape {
     /// The rungs of a ladder, cheapest first. The last is the safest.

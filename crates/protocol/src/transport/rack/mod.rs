@@ -17,8 +17,8 @@ pub(super) use self::parts::{MOST_WANTS, Want};
 pub(super) use self::shares::Claim;
 use super::coflows::Coflows;
 use super::config::Config;
-use super::progress::Side;
 use super::queue::Slot;
+use super::side::Side;
 use crate::{HostId, MICROSECOND, Nanos};
 
 /// Flow bytes a nanosecond.

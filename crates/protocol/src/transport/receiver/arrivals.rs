@@ -6,7 +6,7 @@ use crate::transport::common::Common;
 use crate::transport::config::Policy;
 use crate::transport::outstanding::Cause;
 use crate::transport::pieces::{FlowCopy, Fresh, Piece};
-use crate::transport::progress::Side;
+use crate::transport::side::Side;
 use crate::transport::types::Event;
 use crate::transport::wire::{DataHeader, Frame, News};
 use crate::{Checksums, FlowKey, HostId, Nanos};

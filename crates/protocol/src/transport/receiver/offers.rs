@@ -4,8 +4,8 @@ use super::{Receiver, claim};
 
 use crate::transport::common::Common;
 use crate::transport::pieces::{Piece, StoredFlow};
-use crate::transport::progress::Side;
 use crate::transport::queue::Slot;
+use crate::transport::side::Side;
 use crate::transport::types::Event;
 use crate::transport::wire::{FIELD_MASK, Frame, Handle, Offer, Reoffer};
 use crate::{HostId, Nanos};

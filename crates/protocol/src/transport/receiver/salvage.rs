@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::Nanos;
 use crate::transport::Transport;
 use crate::transport::pieces::Piece;
-use crate::transport::progress::Side;
+use crate::transport::side::Side;
 
 impl Transport {
     /// The copy that `piece` went to also has these ranges, synced. Those that have no credit yet

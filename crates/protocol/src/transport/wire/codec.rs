@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::fields::{Report, Six};
 use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
 use super::usage::{Fields, Rough};
-use crate::transport::progress::Side;
+use crate::transport::side::Side;
 use crate::{FlowKey, Ticket};
 
 // No type is 0, which marks a datagram of the control plane.

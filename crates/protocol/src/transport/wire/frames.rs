@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::fields::{Demand, Handle, Report, Tail};
-use crate::transport::progress::Side;
 use crate::transport::rack::{Rate, Usage};
+use crate::transport::side::Side;
 use crate::{Digest, FlowKey, FlowMeta};
 
 /// Sender to receiver: this flow is ready, and I have room for it.
