@@ -84,7 +84,7 @@ impl Common {
         };
         for &mate in self.rack.mates() {
             for &(side, usage) in reports.iter().flatten() {
-                self.outbox.push(mate, Frame::Usage(side, usage));
+                self.outbox.push(mate, Frame::Usage(side, usage.into()));
             }
         }
         true

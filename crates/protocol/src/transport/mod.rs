@@ -406,7 +406,7 @@ impl Transport {
             Frame::Lost { bytes, load } => common.assign_loss(now, from, bytes, load),
             Frame::Blamed { bytes } => common.rack.blame(now, Side::Receives, bytes),
             Frame::Usage(side, usage) => {
-                common.rack.hear(now, from, side, usage);
+                common.rack.hear(now, from, side, usage.into());
                 sending.stirred |= side == Side::Sends;
             }
             Frame::Ping => common.outbox.push(from, Frame::Pong),

@@ -7,22 +7,21 @@
 
 mod capacity;
 mod crossing;
+mod fields;
 mod parts;
 mod shares;
 
-pub(super) use self::capacity::Capacity;
 use self::crossing::Crossing;
 pub(super) use self::crossing::Usage;
-pub(super) use self::parts::{MOST_WANTS, Want};
 pub(super) use self::shares::Claim;
+#[cfg(test)]
+pub(super) use self::{capacity::Capacity, parts::Want};
 use super::coflows::Coflows;
 use super::config::Config;
 use super::queue::Slot;
 use super::side::Side;
+pub(super) use super::wire::Rate;
 use crate::{HostId, MICROSECOND, Nanos};
-
-/// Flow bytes a nanosecond.
-pub(super) type Rate = f32;
 
 /// A shorter round would measure single grants.
 const ROUND_QUANTA: f64 = 8.0;

@@ -3,9 +3,7 @@
 
 use super::Rate;
 use crate::transport::rank::Class;
-
-/// A report has room for this many coflows.
-pub const MOST_WANTS: usize = 4;
+pub(super) use crate::transport::wire::MOST_WANTS;
 
 /// What one coflow at one host could use of the link.
 #[derive(Clone, Copy, Debug, PartialEq)]

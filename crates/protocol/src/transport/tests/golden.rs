@@ -2,7 +2,7 @@
 
 use super::super::rack::{Capacity, Usage, Want};
 use super::super::rank::Class;
-use super::super::wire::{Demand, Grant, More, Offer, Reoffer, Report};
+use super::super::wire::{Demand, Grant, More, Offer, Reoffer, Report, UsageFields};
 use super::*;
 
 const REPORT: Report = Report([1, 2, 3, 4, 5, 6, 7, 8]);
@@ -126,6 +126,7 @@ fn frames_keep_their_bytes() {
         held_back: true,
         wants: [Some(want), Some(Want { class, ..want }), None, None],
     };
+    assert_eq!(Usage::from(UsageFields::from(usage)), usage);
     for (frame, expected) in [
         (
             Frame::Offer(offer),
@@ -166,7 +167,7 @@ fn frames_keep_their_bytes() {
         ),
         (Frame::Blamed { bytes: 300 }, "c0d80400"),
         (
-            Frame::Usage(Side::Receives, usage),
+            Frame::Usage(Side::Receives, usage.into()),
             "d001020180400041003f03040040803f803e0101310605003f0001310605003f01ff07080000",
         ),
     ] {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fields::{Report, Six};
 use super::frames::{Frame, Grant, More, Offer, Reoffer, Return};
-use super::usage::{Fields, Rough};
+use super::usage::{Rough, UsageFields};
 use crate::transport::side::Side;
 use crate::{FlowKey, Ticket};
 
@@ -110,12 +110,7 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
         Frame::Heard { rung } => out.put(HEARD, false, rung, None),
         Frame::Lost { bytes, load } => out.put(LOST, false, (bytes, Some(Rough::of(load))), None),
         Frame::Blamed { bytes } => out.put(LOST, false, (bytes, None::<Rough>), None),
-        Frame::Usage(side, usage) => out.put(
-            USAGE,
-            false,
-            (side == Side::Receives, Fields::from(usage)),
-            None,
-        ),
+        Frame::Usage(side, usage) => out.put(USAGE, false, (side == Side::Receives, usage), None),
     }
 }
 
@@ -228,11 +223,8 @@ impl<'a> Reader<'a> {
                 (bytes, None) => Frame::Blamed { bytes },
             },
             USAGE => {
-                let (inward, fields): (bool, Fields) = self.take()?;
-                Frame::Usage(
-                    if inward { Side::Receives } else { Side::Sends },
-                    fields.into(),
-                )
+                let (inward, fields): (bool, UsageFields) = self.take()?;
+                Frame::Usage(if inward { Side::Receives } else { Side::Sends }, fields)
             }
             HEARD => Frame::Heard { rung: self.take()? },
             _ => return None,

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::fields::{Demand, Handle, Report, Tail};
-use crate::transport::rack::{Rate, Usage};
+use super::usage::{Rate, UsageFields};
 use crate::transport::side::Side;
 use crate::{Digest, FlowKey, FlowMeta};
 
@@ -167,5 +167,5 @@ pub enum Frame {
         bytes: i64,
     },
     /// To a rack-mate, about the link to the core or the one from it.
-    Usage(Side, Usage),
+    Usage(Side, UsageFields),
 }

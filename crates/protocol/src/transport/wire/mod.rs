@@ -13,3 +13,4 @@ pub(super) use frames::{Frame, Grant, More, Offer, Reoffer, Return};
 pub use header::{DataHeader, News};
 pub use outbox::ENVELOPE_BYTES;
 pub(super) use outbox::Outbox;
+pub(super) use usage::{MOST_WANTS, Rate, Rough, UsageFields, WantFields};
