@@ -39,6 +39,7 @@ mod window;
 mod wire;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use rustc_hash::FxHashSet;
 
@@ -460,6 +461,14 @@ impl Transport {
     pub fn handle_saved(&mut self, now: Nanos, piece: Piece) {
         self.touched.insert(piece.key.ticket);
         self.receiver.handle_saved(now, &mut self.common, piece);
+    }
+
+    /// The copy that `piece` went to also has these ranges, synced. Those that have no credit yet
+    /// are not fetched.
+    pub fn handle_salvaged(&mut self, now: Nanos, piece: Piece, ranges: &[Range<u64>]) {
+        if self.receiver.salvage(now, &mut self.common, piece, ranges) {
+            self.handle_saved(now, Piece { length: 0, ..piece });
+        }
     }
 
     /// All of a copy is stored. Say so before its last piece is reported saved.

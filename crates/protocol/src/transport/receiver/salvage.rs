@@ -2,17 +2,23 @@
 
 use std::ops::Range;
 
+use super::Receiver;
 use crate::Nanos;
-use crate::transport::Transport;
+use crate::transport::common::Common;
 use crate::transport::pieces::Piece;
 use crate::transport::side::Side;
 
-impl Transport {
-    /// The copy that `piece` went to also has these ranges, synced. Those that have no credit yet
-    /// are not fetched.
-    pub fn handle_salvaged(&mut self, now: Nanos, piece: Piece, ranges: &[Range<u64>]) {
-        let Some(flow) = self.receiver.flows.get_mut(&piece.handle) else {
-            return;
+impl Receiver {
+    /// Says whether the flow is still being received.
+    pub fn salvage(
+        &mut self,
+        now: Nanos,
+        common: &mut Common,
+        piece: Piece,
+        ranges: &[Range<u64>],
+    ) -> bool {
+        let Some(flow) = self.flows.get_mut(&piece.handle) else {
+            return false;
         };
         let (before, mut bytes) = (flow.durable.prefix(), 0);
         for range in ranges {
@@ -24,7 +30,7 @@ impl Transport {
             }
         }
         flow.bytes_left -= bytes;
-        let coflows = &mut self.common.coflows;
+        let coflows = &mut common.coflows;
         coflows.all[flow.place.slot].saved_bytes += flow.durable.prefix() - before;
         coflows
             .downlink
@@ -33,7 +39,7 @@ impl Transport {
         if let Some((from, _)) = flow.sender {
             coflows.advance(&mut flow.place, Side::Receives, from, bytes);
         }
-        (self.receiver).settle(now, &mut self.common, piece.handle);
-        self.handle_saved(now, Piece { length: 0, ..piece });
+        self.settle(now, common, piece.handle);
+        true
     }
 }
