@@ -44,6 +44,9 @@ class Client:
         self.apis, self.recorder, self.token = apis, recorder, token
         self.hosts = list(range(len(apis)))
         self.give_up = float("inf")
+        # The token of the tenant with a quota, if there is one, and the coflows that are called with it.
+        self.rationed_token = ""
+        self.rationed: set[str] = set()
 
     def once(self, call: Call, timeout: float = 25.0) -> Call:
         call = replace(call, start=time.time(), got=[], crcs=[])
@@ -98,8 +101,8 @@ class Client:
         method, path = ROUTES[call.op].split()
         headers = {"Content-Type": "application/json"}
         headers["Tagflow-Key"] = ("another-" if call.stranger else "owner-") + call.id
-        if self.token:
-            headers["Authorization"] = f"Bearer {self.token}"
+        if token := self.rationed_token if call.id in self.rationed else self.token:
+            headers["Authorization"] = f"Bearer {token}"
         body = (
             json.dumps(call.request)
             if call.op in ("submit", "add", "reroute", "read_many")

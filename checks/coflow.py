@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from .record import RATIONED, Call, Fault, Json, Record
+from .record import RATIONED, RATIONED_UNDER_LOAD, Call, Fault, Json, Record
 from .reroutes import rerouted
 from .sources import BRIEF_S, SMALL_BYTES, flows_of
 
@@ -133,30 +133,39 @@ class Coflow:
                 return True
         return False
 
-    def was_unreadable(self, read: Call) -> bool:
+    def was_unreadable(self, host: int, call: Call) -> bool:
         return any(
-            fault.kind == "unreadable" and read.host in fault.hosts
+            fault.kind == "unreadable" and host in fault.hosts
             for fault in self.record.faults
-            if fault.start < read.end and fault.end > read.start
+            if fault.start < call.end and fault.end > call.start
         )
 
     def may_have_two_versions(self, read: Call) -> bool:
-        """Whether a host could be unsure that nobody has had other bytes of the flow."""
-        faults, verdict = self.record.faults, min(read.end, self.completed_at)
-        if self.tried(read.end, "reroute") or any(
-            fault.start < verdict and fault.end + NOTICE_S > self.born
-            for fault in faults
-        ):
+        """By docs/api.md: a source was opened twice before the verdict, and a receiver has restarted or joined late."""
+        if self.tried(read.end, "reroute"):
             return True
+        verdict, start = min(read.end, self.completed_at), self.born - NOTICE_S
+        stewards = {call.host for call in self.tries("submit")}
+        receivers = {flow["to"] for flow in self.named()}
+        twice = self.record.hindered(start, verdict, self.members() | stewards)
         # A host that has lately started takes a repeated message for one that it had before.
-        starts = [f.end for f in faults if f.kind == "down" and f.start < self.born]
-        young = (
-            max([self.record.calls[0].start, *starts]) + 2 * self.record.host_timeout
+        starts = [
+            fault.end
+            for fault in self.record.faults
+            if fault.kind in ("down", "machine") and fault.start < self.born
+            if self.members() & {*fault.hosts}
+        ]
+        booted = max([self.record.calls[0].start, *starts])
+        twice |= self.born < booted + 2 * self.record.host_timeout
+        late = self.record.hindered(start, verdict, receivers | stewards)
+        restarted = any(
+            self.suffered(host, read.end, "down", "disk", "machine")
+            for host in receivers
         )
-        opened = self.accepted[0].request.get("open")
-        return self.born < young and (
-            bool(opened) or self.suffered(read.host, read.end, "down", "machine")
-        )
+        return twice and (late or restarted)
+
+    def members(self) -> set[int]:
+        return {flow[end] for flow in self.named() for end in ("from", "to")}
 
     def source_may_be_gone(self, at: float, flows: list[Json] | None = None) -> bool:
         for flow in flows or self.named():
@@ -194,7 +203,8 @@ class Coflow:
         return [flow for flows in sent + self.routes for flow in flows]
 
     def rationed(self) -> bool:
-        return any(c.request.get("label") == RATIONED for c in self.tries("submit"))
+        labels = {call.request.get("label") for call in self.tries("submit")}
+        return bool(labels & {RATIONED, RATIONED_UNDER_LOAD})
 
     def overstated(self) -> bool:
         return any(

@@ -8,8 +8,16 @@ from dataclasses import replace
 from pathlib import Path
 
 from .coflow import NEVER, Coflow
-from .judge import COFLOW_RULES, RECORD_RULES, coflows_of, judge
-from .record import RATIONED, Call, Fault, Record, read_record
+from .judge import COFLOW_RULES, JOINT_RULES, RECORD_RULES, coflows_of, judge
+from .record import (
+    QUOTA_BYTES,
+    RATIONED,
+    RATIONED_UNDER_LOAD,
+    Call,
+    Fault,
+    Record,
+    read_record,
+)
 
 Forgery = Callable[[Record], object]
 
@@ -121,8 +129,27 @@ def low_priority_starved(record: Record) -> None:
         call.answer["downlink"] = calls[0].answer["downlink"][:1]
 
 
-def offset_refused_for_nothing(record: Record) -> None:
+def starved_while_another_host_is_down(record: Record) -> None:
+    record.faults = [Fault("down", [99], 0, NEVER)]
+    entry = tagged(record, "crowd")[0].answer["downlink"][0]
+    for call in tagged(record, "queues"):
+        call.answer["downlink"] = [entry | {"coflow": last_status(record).id}]
+
+
+def coflow_stalled(record: Record) -> None:
     record.faults = []
+    wait = replace(last_status(record), op="wait", http=0, answer={})
+    record.calls.append(replace(wait, start=wait.end, end=wait.end + 14))
+
+
+def quota_passed_under_faults(record: Record) -> None:
+    record.faults = []
+    first = plain(record).verdicts[0]
+    first.answer |= {"label": RATIONED_UNDER_LOAD, "bytes_saved": QUOTA_BYTES + 1}
+
+
+def offset_refused_for_another_hosts_fault(record: Record) -> None:
+    record.faults = [Fault("down", [99], 0, NEVER)]
     request, answer = {"index": 0, "offset": 1}, {"code": "source_changed"}
     read = replace(full_read(record), op="read", request=request, answer=answer, got=[])
     record.calls.append(read)
@@ -216,7 +243,8 @@ def dead_host_awaited(record: Record) -> None:
 
 
 def bad_copy_hidden(record: Record) -> None:
-    record.damage.append((99, "fetching flows again"))
+    record.faults.append(Fault("unreadable", [99], 0, 0, "failed disk"))
+    record.damage.append((99, "the saved copy fails its checksum"))
 
 
 def bystander_blamed(record: Record) -> None:
@@ -247,6 +275,7 @@ def quota_passed(record: Record) -> None:
 
 
 def release_undone(record: Record) -> None:
+    record.faults = []
     call = last_status(record)
     call.start, call.end = call.start + 60, call.end + 60
     call.answer["released"] = False
@@ -303,7 +332,7 @@ FORGERIES: dict[str, list[Forgery]] = {
         complete_though_short,
     ],
     "saved_stays_readable": [saved_flow_lost, lost_for_another_flows_source],
-    "offsets_are_served": [offset_refused_for_nothing],
+    "offsets_are_served": [offset_refused_for_another_hosts_fault],
     "tenants_keep_their_portions": [tenant_locked_out, tenant_takes_all],
     "resumes": [flow_restarted_from_zero, flow_stored_twice],
     "nobody_starves": [coflow_starved, low_priority_starved],
@@ -325,6 +354,9 @@ FORGERIES: dict[str, list[Forgery]] = {
     "copies_stay_sound": [bad_copy_hidden],
     "release_is_final": [release_undone, released_early, complete_coflow_expired],
     "quotas_hold": [quota_passed],
+    "quotas_hold_under_faults": [quota_passed_under_faults],
+    "queues_move": [starved_while_another_host_is_down],
+    "nothing_stalls": [coflow_stalled],
     "reroutes_hold": [former_receiver_serves, chosen_reroute_too_late],
     "keys_keep_out": [stranger_let_in],
     "hosts_end_clean": [bytes_left_behind],
@@ -347,7 +379,9 @@ def sample(record: Record) -> Record:
     for tag in ("other version", "slow reader", "lone receiver"):
         ids.add(next(call.id for call in record.calls if call.tag == tag))
     ids |= {call.id for call in record.calls if call.tag.startswith("limit")}
-    return replace(record, calls=[c for c in record.calls if c.id in ids])
+    calls = [c for c in record.calls if c.id in ids and c.tag != "queues"]
+    looks = [c for c in tagged(record, "queues") if c.host == 0]
+    return replace(record, calls=calls + looks[:20])
 
 
 def main() -> None:
@@ -358,7 +392,8 @@ def main() -> None:
     clean = sample(read_record([parser.parse_args().record]))
     if judge(clean):
         sys.exit("The record already breaks a rule.")
-    assert set(FORGERIES) == {rule.__name__ for rule in [*COFLOW_RULES, *RECORD_RULES]}
+    rules = *COFLOW_RULES, *RECORD_RULES, *JOINT_RULES
+    assert set(FORGERIES) == {rule.__name__ for rule in rules}
     missed = 0
     for rule, forgeries in FORGERIES.items():
         for forge in forgeries:

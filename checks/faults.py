@@ -3,13 +3,19 @@
 import argparse
 import json
 import random
+import re
 import shutil
 import subprocess
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from .client import Client
-from .record import Call, Fault
+from .progress import STALL_S
+from .record import Call, Fault, Json
+
+Step = Callable[["Faults", list[int]], None]
 
 
 class Cluster:
@@ -21,6 +27,11 @@ class Cluster:
         return subprocess.run(
             command, check=True, stdout=subprocess.PIPE, text=True
         ).stdout.strip()
+
+    def hosts(self) -> dict[int, Json]:
+        """The state of each host's process."""
+        states = json.loads(self("status", "--json"))["processes"]["hosts"]
+        return {int(host): state for host, state in states.items()}
 
 
 class Faults:
@@ -36,10 +47,10 @@ class Faults:
         )
         self.wipes_until = 0.0
 
-    def run(self, end: float) -> None:
+    def run(self, more: list[Step], end: float) -> None:
         keep_disks = self.args.keep_disks
         self.wipes_until = (time.time() + end) / 2
-        faults = [
+        faults: list[Callable[[list[int]], None]] = [
             self.kill,
             self.pause,
             self.cut,
@@ -51,9 +62,14 @@ class Faults:
             self.stutter,
             self.slow_disk,
             self.shift_clock,
+            self.rest,
+            *[partial(fault, self) for fault in more],
         ]
         if self.args.disks > 1 and not keep_disks:
             faults += [self.fail_one_disk, self.empty_one_disk]
+        if self.args.only:
+            named = {getattr(f, "func", f).__name__: f for f in faults}
+            faults = [named[name] for name in self.args.only.split(",")]
         self.heal()
         time.sleep(1)
         self.kill(self.victims)
@@ -74,6 +90,10 @@ class Faults:
         if self.args.network:
             self.cluster("fault", *self.args.network.split())
 
+    def rest(self, hosts: list[int]) -> None:
+        """Long enough for what the last fault has left stuck to show."""
+        time.sleep(STALL_S + 3)
+
     def outage(self) -> None:
         time.sleep(self.rng.choice([0.01, 0.3, 1.5, 3, 7]) * self.rng.uniform(0.7, 1))
 
@@ -81,15 +101,13 @@ class Faults:
         self.client.recorder.write("fault", Fault(kind, hosts, start, time.time(), how))
 
     def note_exits(self) -> None:
-        for host, state in json.loads(self.cluster("status", "--json"))["processes"][
-            "hosts"
-        ].items():
+        for host, state in self.cluster.hosts().items():
             if "running" not in state:
                 self.client.recorder.write("exit", f"host {host}: {state}")
                 self.cluster("restart", host)
 
     def disk(self, host: int) -> Path:
-        return next(self.data.glob(f"*.data/disk-{host}"))
+        return next(self.data.glob("*.data")) / f"disk-{host}"
 
     def disks(self, host: int) -> list[Path]:
         first = self.disk(host)
@@ -102,10 +120,13 @@ class Faults:
             first, *more = disks = self.disks(host)
             for disk in more:
                 shutil.copytree(first / "faults", disk / "faults")
-            config = Path(self.client.apis[host]).with_name("tagflow.toml")
-            names = json.dumps([str(disk) for disk in disks])
-            config.write_text(config.read_text().replace(f'"{first}"', names))
+            self.list_disks(host, disks)
             self.cluster("restart", host)
+
+    def list_disks(self, host: int, disks: list[Path]) -> None:
+        config = Path(self.client.apis[host]).with_name("tagflow.toml")
+        line = f"dir = {json.dumps([str(disk) for disk in disks])}"
+        config.write_text(re.sub("(?m)^dir = .*", line, config.read_text()))
 
     def files(self, disks: list[Path]) -> list[Path]:
         return [path for disk in disks for path in disk.iterdir() if path.is_file()]
@@ -113,15 +134,18 @@ class Faults:
     def backup(self, disk: Path) -> Path:
         return self.data / "backups" / disk.name
 
+    def back_up(self, hosts: list[int]) -> None:
+        for disk in [disk for host in hosts for disk in self.disks(host)]:
+            shutil.rmtree(self.backup(disk), ignore_errors=True)
+            switches = shutil.ignore_patterns("faults")
+            shutil.copytree(disk, self.backup(disk), ignore=switches)
+
     def kill(self, hosts: list[int]) -> None:
         start = time.time()
         self.cluster("kill", *hosts)
         for host in sorted({*hosts} & {*self.victims}):
             if not self.backup(self.disk(host)).exists() or self.rng.random() < 0.3:
-                for disk in self.disks(host):
-                    shutil.rmtree(self.backup(disk), ignore_errors=True)
-                    switches = shutil.ignore_patterns("faults")
-                    shutil.copytree(disk, self.backup(disk), ignore=switches)
+                self.back_up([host])
         self.outage()
         self.cluster("restart", *hosts)
         self.note("down", hosts, start, "kill")

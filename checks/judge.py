@@ -1,22 +1,32 @@
 """Checks a record against the promises. It sees nothing but the record."""
 
 import argparse
+import multiprocessing
+import os
 import sys
 from collections import Counter
 from collections.abc import Callable
+from itertools import chain
 from pathlib import Path
 
-from . import rules
-from .coflow import Coflow, Finding, Findings
-from .record import QUOTA_BYTES, RATIONED, SMALL_LIMITS, Call, Json, Record, read_record
+from . import progress, rules
+from .coflow import NEVER, Coflow, Finding, Findings
+from .record import (
+    QUOTA_BYTES,
+    RATIONED,
+    RATIONED_UNDER_LOAD,
+    SMALL_LIMITS,
+    Call,
+    Json,
+    Record,
+    read_record,
+)
 
 # Bytes that were in flight or unsynced at a crash may be sent again: 4 MiB at 100 Mbps.
 RESENT_SHARE = 1 / 8
 LONGEST_WAIT_S = 1.0
 # For a round trip, a sync and a busy machine.
 SLACK_S = 0.5
-# From docs/protocol.md: a coflow's wait for a turn at each of its two links.
-PATIENCE_S, TURN_BYTES, TURN_SHARE = 0.25, 8192, 0.03
 # How long after the host timeout a silent host's coflows may still run.
 GRACE_S = 6.0
 
@@ -51,9 +61,10 @@ def resumes(record: Record) -> Findings:
 def nobody_starves(record: Record) -> Findings:
     since: dict[tuple[str, int], float] = {}
     looks = [call for call in record.calls if call.tag in ("crowd", "flood")]
-    backlog = max((len(call.answer.get("downlink", [])) for call in looks), default=0)
-    turns = backlog * TURN_BYTES / (TURN_SHARE * record.link_gbps * 1e9 / 8)
-    limits = {"crowd": LONGEST_WAIT_S, "flood": 2 * (PATIENCE_S + turns) + SLACK_S}
+    limits = {
+        "crowd": LONGEST_WAIT_S,
+        "flood": progress.turn_bound(record, looks) + SLACK_S,
+    }
     for call in looks:
         queue: list[Json] = call.answer.get("downlink", [])
         for entry in queue:
@@ -105,10 +116,12 @@ def dead_hosts_are_given_up(record: Record) -> Findings:
 
 def copies_stay_sound(record: Record) -> Findings:
     """A refetch gives the reader the right bytes, so only the log shows a bad copy."""
-    causes = ("corrupt disk", "one empty disk", "failed disk")
-    damaged = {h for f in record.faults if f.how in causes for h in f.hosts}
     for host, line in record.damage:
-        if host not in damaged:
+        causes = {"corrupt disk"}
+        # A disk that was away or gave errors has kept its bytes.
+        if not any(words in line for words in ("checksum", "corrupt", "short")):
+            causes |= {"one empty disk", "failed disk", "unplugged disk"}
+        if not any(f.how in causes and host in f.hosts for f in record.faults):
             yield None, f"nobody damaged the disk of host {host}: {line}"
 
 
@@ -133,6 +146,25 @@ def quotas_hold(record: Record) -> Findings:
         yield calls[-1], f"{sum(held.values())} bytes held of a quota of {QUOTA_BYTES}"
 
 
+def quotas_hold_under_faults(record: Record, coflows: list[Coflow]) -> Findings:
+    """They all go to host 0. One whose flows that host has lost no longer counts."""
+    complete = [
+        coflow
+        for coflow in coflows
+        if coflow.completed_at < NEVER
+        if coflow.verdicts[0].answer.get("label") == RATIONED_UNDER_LOAD
+    ]
+    for call in (coflow.verdicts[0] for coflow in complete):
+        held = sum(
+            coflow.verdicts[0].answer["bytes_saved"]
+            for coflow in complete
+            if coflow.completed_at <= call.end and not coflow.may_be_released(call.end)
+            if not coflow.suffered(0, call.end, "disk", "machine", "unreadable")
+        )
+        if held > QUOTA_BYTES:
+            yield call, f"{held} bytes held of a quota of {QUOTA_BYTES}"
+
+
 def hosts_end_clean(record: Record) -> Findings:
     for line in record.exits:
         yield None, f"a daemon exited unasked: {line}"
@@ -154,6 +186,7 @@ COFLOW_RULES: list[Callable[[Coflow], Findings]] = [
     rules.complete_is_whole,
     rules.saved_stays_readable,
     rules.everything_ends,
+    progress.nothing_stalls,
     rules.clear_refusals,
     rules.one_admission,
     rules.never_forgotten,
@@ -172,6 +205,10 @@ RECORD_RULES: list[Callable[[Record], Findings]] = [
     tenants_keep_their_portions,
     hosts_end_clean,
 ]
+JOINT_RULES: list[Callable[[Record, list[Coflow]], Findings]] = [
+    progress.queues_move,
+    quotas_hold_under_faults,
+]
 
 
 def coflows_of(record: Record) -> list[Coflow]:
@@ -182,13 +219,25 @@ def coflows_of(record: Record) -> list[Coflow]:
     return [Coflow(group, record) for group in calls.values()]
 
 
+def judge_coflows(record: Record, part: int, parts: int) -> list[tuple[str, Finding]]:
+    return [
+        (rule.__name__, finding)
+        for coflow in coflows_of(record)[part::parts]
+        for rule in COFLOW_RULES
+        if (finding := next(rule(coflow), None))
+    ]
+
+
 def judge(record: Record) -> dict[str, list[Finding]]:
     """Each broken rule's findings, at most one for a coflow."""
     found = {rule.__name__: list(rule(record)) for rule in RECORD_RULES}
     coflows = coflows_of(record)
-    for rule in COFLOW_RULES:
-        firsts = (next(rule(coflow), None) for coflow in coflows)
-        found[rule.__name__] = [finding for finding in firsts if finding]
+    found |= {rule.__name__: list(rule(record, coflows)) for rule in JOINT_RULES}
+    parts = min(len(os.sched_getaffinity(0)), 4, 1 + len(coflows) // 300)
+    with multiprocessing.Pool(parts) as pool:
+        jobs = [(record, part, parts) for part in range(parts)]
+        for name, finding in chain(*pool.starmap(judge_coflows, jobs)):
+            found.setdefault(name, []).append(finding)
     return {name: findings for name, findings in found.items() if findings}
 
 

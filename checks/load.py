@@ -31,13 +31,20 @@ class Load:
         clients, end = self.args.clients, time.time() + self.args.seconds
         self.client.give_up = end + DRAIN_S
         together(
-            partial(faults, end), *[partial(self.work, n, end) for n in range(clients)]
+            partial(faults, end),
+            *[partial(self.work, n, end) for n in range(clients)],
+            *[partial(self.watch, host, end) for host in self.client.hosts],
         )
         self.client.give_up = time.time() + DRAIN_S
         with ThreadPoolExecutor(clients) as pool:
             list(pool.map(Story.finish, [story for _, story in self.held]))
             await_empty_hosts(self.client)
             list(pool.map(lambda story: story.ask_around(2), self.stories))
+
+    def watch(self, host: int, end: float) -> None:
+        while time.time() < end:
+            self.client.once(Call("host", host, tag="queues"), 1.0)
+            time.sleep(0.5)
 
     def work(self, number: int, end: float) -> None:
         count = 0
@@ -47,6 +54,7 @@ class Load:
             self.stories.append(story)
             story.run(self.args.bulk, self.args.wide)
             forever = story.rng.random() < HELD_TO_THE_END
+            forever &= story.id not in self.client.rationed
             with self.lock:
                 until = (
                     float("inf")

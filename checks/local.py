@@ -9,13 +9,28 @@ import time
 from functools import partial
 from pathlib import Path
 
-from . import judge, limits, probes, sources
+from . import disks, judge, limits, probes, sources
 from .client import Client
-from .faults import Cluster, Faults
+from .faults import Cluster, Faults, Step
 from .load import DRAIN_S, Load, add_arguments, await_empty_hosts
-from .record import QUOTA_BYTES, Fault, Recorder, read_record
+from .record import DAMAGE_WORDS, QUOTA_BYTES, Fault, Recorder, read_record
 
 TOKEN = "of-the-rationed-tenant"
+
+
+def probe(args: argparse.Namespace, faults: Faults, root: str) -> None:
+    cluster, client = faults.cluster, faults.client
+    for victim in (0, 1):
+        restart = partial(cluster, "restart", victim)
+        probes.resume(restart, client, root, victim, args.link_gbps)
+    probes.crowd(client, root)
+    probes.flood(client, root, args.link_gbps, args.seconds / 6)
+    rationed = Client(client.apis, client.recorder, TOKEN)
+    rationed.give_up = client.give_up
+    probes.fill_quota(cluster, rationed, root)
+    probes.slow_reader(client, root)
+    probes.lone_receiver(cluster, client, root)
+    probes.touched_source(faults, client, root)
 
 
 def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> None:
@@ -43,24 +58,19 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> N
         client.recorder.write("link_gbps", args.link_gbps)
         faults = Faults(cluster, client, data, args)
         faults.add_disks()
-        for victim in (0, 1):
-            restart = partial(cluster, "restart", victim)
-            probes.resume(restart, client, str(root), victim, args.link_gbps)
-        probes.crowd(client, str(root))
-        probes.flood(client, str(root), args.link_gbps, args.seconds / 6)
-        rationed = Client(apis, client.recorder, TOKEN)
-        rationed.give_up = client.give_up
-        probes.fill_quota(cluster, rationed, str(root))
-        probes.slow_reader(client, str(root))
-        probes.lone_receiver(cluster, client, str(root))
-        probes.touched_source(faults, client, str(root))
+        if not args.only:
+            probe(args, faults, str(root))
         start = time.time()
-        Load(client, str(root), args).run(faults.run)
+        client.rationed_token = TOKEN
+        more: list[Step] = [] if args.keep_disks else [disks.forget]
+        if args.disks > 1:
+            more += [disks.unplug_one_disk, disks.remove_one_disk]
+        Load(client, str(root), args).run(partial(faults.run, more))
         if args.network:
             lasting = Fault("nuisance", hosts, start, time.time(), "network")
             client.recorder.write("fault", lasting)
         # With fewer hosts, a verdict may need the paused one's vote.
-        if args.hosts >= 4 and args.host_timeout < args.seconds:
+        if args.hosts >= 4 and args.host_timeout < args.seconds and not args.only:
             probes.dead_receiver(cluster, client, str(root))
             await_empty_hosts(client)
         faults.note_exits()
@@ -71,9 +81,9 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> N
                 client.recorder.note_damage(host, text)
                 log.write(f"== host {host}\n{text}")
         cluster("stop")
-    limits.exhaust(
-        Cluster(cluster.binary, cluster.name + "-small"), client.recorder, data, root
-    )
+    if not args.only:
+        small = Cluster(cluster.binary, cluster.name + "-small")
+        limits.exhaust(small, client.recorder, data, root)
 
 
 def main() -> None:
@@ -98,6 +108,9 @@ def main() -> None:
     parser.add_argument(
         "--set", action="append", default=[], help="a line of the hosts' configuration"
     )
+    parser.add_argument(
+        "--only", help="the faults to draw from, such as kill,forget; no probe runs"
+    )
     parser.add_argument("--host-timeout", type=float, default=60)
     parser.add_argument(
         "--keep-disks",
@@ -107,6 +120,9 @@ def main() -> None:
     args = parser.parse_args()
     if args.binary is None or args.hosts < 2:
         parser.error("the check needs the tagflow binary, and two hosts or more")
+    program = Path(args.binary).read_bytes()
+    if not all(words.encode() in program for words in DAMAGE_WORDS):
+        parser.error("it logs damage in other words than checks/record.py looks for")
     with (
         tempfile.TemporaryDirectory(prefix="check-") as data,
         sources.published(Path(data) / "sources", list(range(args.hosts))) as root,

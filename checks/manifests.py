@@ -5,6 +5,7 @@ import time
 
 from .record import Json
 from .sources import (
+    MAP_BYTES,
     MOST_RECEIVERS,
     POOL_BYTES,
     SMALL_BYTES,
@@ -131,6 +132,13 @@ class Manifests:
         flow = self.ends()
         short = {"path": self.path(flow["from"], "small"), "bytes": SMALL_BYTES + 1}
         return {"flows": [self.flow(1 << 16), flow | short]}
+
+    def rationed(self) -> Json:
+        """Up to half of a tenant's quota on host 0, with sizes right, understated or left out."""
+        declared = self.rng.choice([{"bytes": MAP_BYTES}] * 3 + [{"bytes": 1}, {}])
+        senders = self.rng.choices(self.hosts, k=self.rng.randint(1, 4))
+        flows = [{"from": h, "to": 0, "path": self.path(h, "map")} for h in senders]
+        return {"flows": [flow | declared for flow in flows]}
 
     def brief(self) -> Json:
         return {"flows": [self.timed("brief") for _ in range(self.rng.randint(1, 6))]}

@@ -10,6 +10,9 @@ Json = dict[str, Any]
 # The coflows with this label are of a tenant that may hold QUOTA_BYTES on a host.
 RATIONED = "rationed"
 QUOTA_BYTES = 4_500_000
+RATIONED_UNDER_LOAD = "rationed under load"
+# How a host logs a damaged copy.
+DAMAGE_WORDS = "cannot read saved flows", "the disk has lost data"
 # The limits of the hosts that one tenant tries to exhaust.
 SMALL_LIMITS = {
     "max_coflows": 48,
@@ -86,6 +89,15 @@ class Record:
     lease: float = 600.0
     link_gbps: float = 0.1
 
+    def hindered(self, start: float, end: float, hosts: set[int] | None = None) -> bool:
+        """Whether a fault in that time could hold up these hosts, or any."""
+        return any(
+            hosts is None or fault.kind == "cut" or hosts & {*fault.hosts}
+            for fault in self.faults
+            if fault.start < end and fault.end > start and fault.hosts
+            if fault.how not in ("clock jump", "network")
+        )
+
 
 class Recorder:
     def __init__(self, path: Path) -> None:
@@ -99,7 +111,7 @@ class Recorder:
 
     def note_damage(self, host: int, log: str) -> None:
         for line in log.splitlines():
-            if "fetching flows again" in line:
+            if any(words in line for words in DAMAGE_WORDS):
                 self.write("damage", [host, line])
 
 

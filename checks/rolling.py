@@ -1,12 +1,13 @@
 """Rolls a new release out and back under load, one host at a time, and judges every call."""
 
 import argparse
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 from .client import Client
-from .daemons import HOSTS, Daemons, check
+from .daemons import HOSTS, LINK_GBPS, Daemons, check
 from .load import Load, add_arguments
 from .record import Fault
 
@@ -39,12 +40,36 @@ def roll(
         )
 
 
+def rekey(
+    args: argparse.Namespace, daemons: Daemons, client: Client, end: float
+) -> None:
+    """Replaces every key as docs/operating.md says. One host restarts in each step, and needs new sessions."""
+    steps = ["add", "switch", "finish"]
+    pause = (end - time.time()) / (len(steps) * len(HOSTS) + 1)
+
+    def tagflow(*words: str) -> None:
+        subprocess.run([args.old, *words], check=True, stdout=subprocess.DEVNULL)
+
+    for step in steps:
+        tagflow("rekey", step, f"--dir={daemons.homes[0].parent}")
+        for host in HOSTS:
+            time.sleep(pause)
+            tagflow("reload", f"--socket={client.apis[host]}")
+            if host == len(HOSTS) // 2:
+                start = time.time()
+                daemons.restart(host, args.old)
+                fault = Fault("down", [host], start, time.time(), "kill")
+                client.recorder.write("fault", fault)
+
+
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
     client.recorder.write("lease", args.lease)
+    client.recorder.write("link_gbps", LINK_GBPS)
     for home in daemons.homes:
         configure(home, "limits", "lease_ms", str(int(args.lease * 1000)))
     daemons.start(args.old)
-    Load(client, root, args).run(lambda end: roll(args, daemons, client, end))
+    change = rekey if args.rekey else roll
+    Load(client, root, args).run(lambda end: change(args, daemons, client, end))
     if any(daemon.poll() is not None for daemon in daemons.running):
         sys.exit("A daemon ended unasked.")
 
@@ -55,6 +80,9 @@ def main() -> None:
         "--as-next-version",
         action="store_true",
         help="the new one plays the release after it",
+    )
+    parser.add_argument(
+        "--rekey", action="store_true", help="replace the keys, and not the release"
     )
     add_arguments(parser)
     check(parser, run)

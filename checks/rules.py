@@ -148,7 +148,7 @@ def saved_stays_readable(coflow: Coflow) -> Findings:
             continue
         places = [call.answer["flow"]] if "flow" in call.answer else call.asked
         lost = coflow.suffered(call.host, call.end, "disk", "machine")
-        lost |= coflow.was_unreadable(call)
+        lost |= coflow.was_unreadable(call.host, call)
         flows = [coflow.flows[batch, index] for batch, index in places]
         if lost and coflow.source_may_be_gone(call.end, flows):
             continue
@@ -195,6 +195,9 @@ def clear_refusals(coflow: Coflow) -> Findings:
             yield call, "a refusal without a reason"
         # A host that takes no bytes at all does not look at the size.
         if hopeless and coflow.disk_may_be_given_up(call.answer, call.end):
+            continue
+        # Nor does one know how much a disk holds that is away.
+        if hopeless and coflow.was_unreadable(call.answer["host"], call):
             continue
         if bool(call.answer.get("retry_after_ms")) == hopeless:
             yield call, "a retry hint must come exactly when a retry can succeed"
@@ -267,8 +270,7 @@ def failures_have_causes(coflow: Coflow) -> Findings:
         elif code == "lease_expired":
             fair = coflow.lease_may_be_over(at)
         elif code == "host_lost":
-            ends = {flow[end] for flow in coflow.named() for end in ("from", "to")}
-            fair = failure.get("host") in ends and coflow.out_of_reach(
+            fair = failure.get("host") in coflow.members() and coflow.out_of_reach(
                 failure["host"], at
             )
         elif code == "conflict":

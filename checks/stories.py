@@ -10,7 +10,7 @@ from functools import partial
 from . import reroutes
 from .client import Client, new_id
 from .manifests import Manifests
-from .record import Call, Json
+from .record import RATIONED_UNDER_LOAD, Call, Json
 from .sources import expected, flows_of
 
 LONG_LEASE: Json = {"lease_ms": 3_600_000}
@@ -51,6 +51,7 @@ class Story:
             self.refused: 1,
             self.changing: 1,
             self.leased: 0.3,
+            self.rationed: 1.5 if self.client.rationed_token else 0,
         }
         self.rng.choices(list(plots), list(plots.values()))[0]()
         if self.admitted and not self.abandoned:
@@ -94,6 +95,11 @@ class Story:
 
     def overstated(self) -> None:
         self.submit(self.make.overstated())
+
+    def rationed(self) -> None:
+        self.client.rationed.add(self.id)
+        self.terms = {"label": RATIONED_UNDER_LOAD} | LONG_LEASE
+        self.submit(self.make.rationed())
 
     def brief(self) -> None:
         self.submit(self.make.brief())
@@ -247,8 +253,8 @@ class Story:
         for host, asked in list(places.items())[:most]:
             if len(asked) == 1 or self.rng.random() < 0.3:
                 self.read_one(host, *asked.pop(self.rng.randrange(len(asked))))
-            if asked:
-                self.rng.shuffle(asked)
+            self.rng.shuffle(asked)
+            while asked:
                 ranges = [{"batch": batch, "index": index} for batch, index in asked]
                 request = {
                     "flows": ranges,
@@ -256,7 +262,12 @@ class Story:
                     "checksums": self.rng.random() < 0.5,
                 }
                 call = Call("read_many", host, self.id, request=request, asked=asked)
-                self.fetch(call)
+                # A flow that is lost ends the answer, and must not hide what became of the rest.
+                read = self.fetch(call)
+                if read.code != "data_lost" or "flow" not in read.answer:
+                    break
+                done = {(*read.answer["flow"],), *[(b, i) for b, i, _, _ in read.got]}
+                asked = [place for place in asked if (*place,) not in done]
 
     def read_one(self, host: int, batch: int, index: int) -> None:
         flow, offset = self.flows[batch][index], 0

@@ -1,0 +1,108 @@
+"""Faults that take a disk away and give it back, or have several keepers forget the same votes."""
+
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from .faults import Faults
+
+
+def unplug(disk: Path) -> None:
+    """Leaves a path that can be neither read nor made into a directory."""
+    disk.rename(f"{disk}-away")
+    disk.touch()
+
+
+def plug(disk: Path) -> None:
+    disk.unlink()
+    Path(f"{disk}-away").rename(disk)
+
+
+def unplug_one_disk(faults: Faults, hosts: list[int]) -> None:
+    """A host crashes, and starts without one disk. Another may go when that returns.
+
+    The missing disk may have the only copy of the latest records, so the host is a victim.
+    """
+    host, rng, start = faults.rng.choice(faults.victims), faults.rng, time.time()
+    absent: Path | None = None
+
+    def restart_without(disk: Path | None) -> None:
+        down = time.time()
+        faults.cluster("kill", host)
+        if absent:
+            plug(absent)
+        if disk:
+            unplug(disk)
+        faults.cluster("restart", host)
+        faults.note("down", [host], down, "kill")
+
+    for disk in rng.choices(faults.disks(host), k=rng.choice([1, 1, 2])):
+        restart_without(disk)
+        absent = disk
+        time.sleep(rng.choice([0.3, 2, 5]))
+    if absent and rng.random() < 0.5:
+        plug(absent)
+        # It is tried each second.
+        time.sleep(2)
+    else:
+        restart_without(None)
+    faults.note("unreadable", [host], start, "unplugged disk")
+
+
+def remove_one_disk(faults: Faults, hosts: list[int]) -> None:
+    """Removes a disk as docs/storage.md says, and adds an empty one. That may lose nothing."""
+    host, start = hosts[0], time.time()
+    gone, *others = faults.rng.sample(faults.disks(host), faults.args.disks)
+    os.kill(faults.cluster.hosts()[host]["running"]["pid"], signal.SIGTERM)
+    while "running" in faults.cluster.hosts()[host]:
+        time.sleep(0.02)
+    for file in faults.files([gone]):
+        if file.name.startswith("segment-"):
+            shutil.move(file, others[0])
+        else:
+            file.unlink()
+    for listed in others, faults.disks(host):
+        faults.list_disks(host, listed)
+        faults.cluster("restart", host)
+        faults.note("down", [host], start, "removed disk")
+        time.sleep(faults.rng.uniform(0, 2))
+        start = time.time()
+
+
+def forget(faults: Faults, hosts: list[int]) -> None:
+    """The victims vote with just enough others, and are then restored to before that.
+
+    Those others are cut off meanwhile, so every host that can be reached has missed the votes.
+    """
+    victims, rng = faults.victims, faults.rng
+    others = [host for host in faults.client.hosts if host not in victims]
+    rng.shuffle(others)
+    # The victims never get back the released coflows, so no other host may lose them now.
+    faults.wipes_until = 0
+    # A quorum is one more than the keepers that may forget.
+    ignorant = others[1:3]
+    witnesses = [host for host in others if host not in ignorant]
+    # docs/guarantees.md allows only one restored keeper whose clock is behind.
+    for host in victims:
+        (faults.disk(host) / "faults" / "clock-offset").write_text("0")
+    start = time.time()
+    faults.cluster("kill", *victims)
+    faults.back_up(victims)
+    faults.cluster("restart", *victims)
+    faults.note("down", victims, start, "kill")
+    time.sleep(2)
+    start = time.time()
+    if ignorant:
+        faults.cluster("partition", *ignorant)
+    time.sleep(rng.uniform(3, 6))
+    faults.cluster("kill", *victims)
+    faults.note("cut", ignorant, start, "cut")
+    start = time.time()
+    faults.heal()
+    faults.cluster("partition", *witnesses)
+    faults.replace_disks(victims, victims, "old")
+    time.sleep(rng.uniform(3, 6))
+    faults.heal()
+    faults.note("cut", witnesses, start, "cut")
