@@ -85,7 +85,9 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
 
     let mut queue = storage.settle(ledger);
     let seat = &mut queue.seats[volume];
-    seat.writers.extend(writer);
+    if let Some(writer) = writer {
+        super::grow::hand_back(storage, (volume, seat), writer, load.frame_bytes() as usize);
+    }
     seat.end_write();
     seat.writing_part = seat.writing_part.filter(|_| !small);
     seat.retry_at = full.then(|| Instant::now() + FULL_RETRY);
