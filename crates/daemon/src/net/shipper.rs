@@ -1,5 +1,6 @@
 //! Reads one burst from its source, seals it and sends it.
 
+use std::io::IoSliceMut;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -62,6 +63,7 @@ pub struct Shipper {
     sockets: Arc<Sockets>,
     wait: Wait,
     pub cursor: Cursor,
+    /// For flows within this host.
     plain: Vec<u8>,
     read: usize,
     sealed: Box<[u8]>,
@@ -82,21 +84,15 @@ impl Shipper {
     /// Reads a job's bytes, and sends them if it has a route.
     pub fn ship(&mut self, job: &Job, progress: &Progress) -> Shipped {
         let Some(route) = &job.route else {
-            return (self.read(job, 0, job.burst.length as usize).err()).unwrap_or(Shipped::Read);
+            self.read = job.burst.length as usize;
+            self.plain.resize(self.plain.len().max(self.read), 0);
+            let whole = &mut [IoSliceMut::new(&mut self.plain[..self.read])];
+            return (read(&mut self.cursor, job, 0, whole).err()).unwrap_or(Shipped::Read);
         };
         let mut counted = Count::default();
         let sent = self.send(job, route, progress, &mut counted);
         self.sockets.count_sent(counted);
         sent.err().unwrap_or(Shipped::Sent)
-    }
-
-    fn read(&mut self, job: &Job, from: usize, length: usize) -> Result<(), Shipped> {
-        let Burst { source, offset, .. } = job.burst;
-        self.read = length;
-        self.plain.resize(self.plain.len().max(length), 0);
-        let (at, plain) = (offset + from as u64, &mut self.plain[..length]);
-        let read = self.cursor.read(&job.source, source.part, at, plain);
-        (read.map_err(Shipped::Failed)?.then_some(())).ok_or(Shipped::NotReady)
     }
 
     pub fn last_read(&self) -> &[u8] {
@@ -123,14 +119,17 @@ impl Shipper {
         let (mut header, mut sent) = (job.burst.header, 0);
         while sent < length {
             let mut news = header.news_bytes();
-            self.read(job, sent, (length - sent).min(per_load - news))?;
+            let bytes = (length - sent).min(per_load - news);
             let skipped = self.sealed.as_ptr().align_offset(LINE_BYTES);
-            let (plain, out) = (&self.plain[..self.read], &mut self.sealed[skipped..]);
+            let out = &mut self.sealed[skipped..];
+            let load = (route.session).seal_data(
+                (header, route.stripe),
+                (bytes, size),
+                out,
+                |bodies| read(&mut self.cursor, job, sent, bodies),
+            )?;
             // A key that is worn out loses the burst.
-            let Some((load, _)) = (route.session).seal_data(header, route.stripe, plain, size, out)
-            else {
-                break;
-            };
+            let Some(load) = load else { break };
             for batch in load.chunks(per_call * size) {
                 if progress.taken_over.load(Relaxed) {
                     return Ok(());
@@ -147,7 +146,7 @@ impl Shipper {
                 sent += flow_bytes;
                 progress.sent.store(sent as u32, Relaxed);
             }
-            header = header.after(plain.len());
+            header = header.after(bytes);
         }
         Ok(())
     }
@@ -157,4 +156,16 @@ impl Shipper {
         (self.plain, self.read) = (Vec::new(), 0);
         tuning::release(&mut self.sealed);
     }
+}
+
+/// Fills `buffers` with the job's bytes after the first `skipped`.
+fn read(
+    cursor: &mut Cursor,
+    job: &Job,
+    skipped: usize,
+    buffers: &mut [IoSliceMut],
+) -> Result<(), Shipped> {
+    let Burst { source, offset, .. } = job.burst;
+    let read = cursor.read(&job.source, source.part, offset + skipped as u64, buffers);
+    (read.map_err(Shipped::Failed)?.then_some(())).ok_or(Shipped::NotReady)
 }

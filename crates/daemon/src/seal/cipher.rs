@@ -37,25 +37,22 @@ impl Cipher {
         cipher.expect("the key has the algorithm's length")
     }
 
-    /// Fills `out` with `body` and `trailer`, encrypted, and then the tag.
-    pub fn seal(&self, counter: u64, head: &[u8], body: &[u8], trailer: &[u8], out: &mut [u8]) {
+    /// Encrypts `bytes`, up to the room for the tag at their end.
+    pub fn seal(&self, counter: u64, head: &[u8], bytes: &mut [u8]) {
+        let (text, tail) = bytes.split_at_mut(bytes.len() - TAG_BYTES);
         let sealed = match self {
             Self::Aws(key) => {
-                let (text, tail) = out.split_at_mut(body.len());
                 let nonce = aws::Nonce::assume_unique_for_key(nonce(counter));
-                let head = aws::Aad::from(head);
-                (key.seal_out_of_place_scatter(nonce, head, body, text, trailer, tail)).is_ok()
+                let tag = key.seal_in_place_separate_tag(nonce, aws::Aad::from(head), text);
+                tag.map(|tag| tail.copy_from_slice(tag.as_ref())).is_ok()
             }
             Self::Ring(key) => {
-                let (text, tail) = out.split_at_mut(out.len() - TAG_BYTES);
-                text[..body.len()].copy_from_slice(body);
-                text[body.len()..].copy_from_slice(trailer);
                 let nonce = ring::Nonce::assume_unique_for_key(nonce(counter));
                 let tag = key.seal_in_place_separate_tag(nonce, ring::Aad::from(head), text);
                 tag.map(|tag| tail.copy_from_slice(tag.as_ref())).is_ok()
             }
         };
-        assert!(sealed, "the buffers have matching lengths");
+        assert!(sealed, "a datagram is not too long to seal");
     }
 
     /// Decrypts `bytes[from..]`, which end in their tag, to the start of `bytes`. Returns whether
@@ -89,8 +86,8 @@ mod tests {
         let body = Vec::from_iter((0..1_000).map(|n| n as u8));
         for use_ring in [false, true] {
             let [sealer, opener] = [use_ring, !use_ring].map(|ring| Cipher::with(&[7; 16], ring));
-            let mut sealed = vec![0; 5 + 1_003 + TAG_BYTES];
-            sealer.seal(9, b"head", &body, b"end", &mut sealed[5..]);
+            let mut sealed = [&[0; 5], &body[..], b"end", &[0; TAG_BYTES]].concat();
+            sealer.seal(9, b"head", &mut sealed[5..]);
             let open = |counter, head: &[u8], mut bytes: Vec<u8>| {
                 (opener.open(counter, head, &mut bytes, 5)).then(|| bytes[..1_003].to_vec())
             };

@@ -1,17 +1,17 @@
 //! One pair of AES-GCM keys shared with a peer. Keys live only in memory and come from fresh
 //! randomness on both sides, so no restart or restored disk can repeat a nonce.
 
+use std::io::IoSliceMut;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use tagflow_protocol::io::ENVELOPE_BYTES;
 use tagflow_protocol::transport::DataHeader;
 use tagflow_protocol::{HostId, Nanos, SECOND};
 
 use super::Settings;
 use super::cipher::Cipher;
-use super::envelope::{DATA_OVERHEAD, HEADER_BYTES, Header, Kind};
+use super::envelope::{DATA_OVERHEAD, HEADER_BYTES, Header, Kind, TAG_BYTES};
 use super::handshake::Agreed;
 use super::replay::ReplayWindow;
 use crate::config::HostEntry;
@@ -96,52 +96,46 @@ impl Session {
         }
     }
 
-    fn seal_into(&self, header: Header, body: &[u8], trailer: &[u8], out: &mut [u8]) {
-        let (head, rest) = out.split_at_mut(HEADER_BYTES);
+    /// Seals a datagram whose body is in place.
+    fn seal_in_place(&self, header: Header, datagram: &mut [u8]) {
+        let (head, rest) = datagram.split_at_mut(HEADER_BYTES);
         head.copy_from_slice(&header.encode());
-        self.sealing.seal(header.counter, head, body, trailer, rest);
+        self.sealing.seal(header.counter, head, rest);
     }
 
     pub fn seal(&self, kind: Kind, body: &[u8]) -> Option<Vec<u8>> {
-        let mut datagram = vec![0; body.len() + ENVELOPE_BYTES];
-        self.seal_into(
-            self.header(kind, 0, self.reserve(1)?),
-            body,
-            &[],
-            &mut datagram,
-        );
+        let mut datagram = [&[0; HEADER_BYTES], body, &[0; TAG_BYTES]].concat();
+        self.seal_in_place(self.header(kind, 0, self.reserve(1)?), &mut datagram);
         Some(datagram)
     }
 
-    /// Cuts flow bytes into datagrams of `size`, the last perhaps shorter, and lays as many as fit
-    /// end to end in `out`. Returns those, and how many flow bytes they hold.
-    pub fn seal_data<'a>(
+    /// Lays datagrams of `size` for `length` flow bytes end to end in `out`, the last perhaps shorter.
+    /// `read` puts those bytes straight into them. There are none if the key is worn out.
+    pub fn seal_data<'a, E>(
         &self,
-        mut header: DataHeader,
-        stripe: u8,
-        bytes: &[u8],
-        size: usize,
+        (mut header, stripe): (DataHeader, u8),
+        (length, size): (usize, usize),
         out: &'a mut [u8],
-    ) -> Option<(&'a [u8], usize)> {
-        let news = header.news_bytes();
-        let count = (news + bytes.len()).div_ceil(size - DATA_OVERHEAD);
-        let count = count.min(out.len() / size);
-        let (mut rest, mut filled) = (bytes, 0);
-        for counter in (self.reserve(count)?..).take(count) {
-            let trailer = header.encode();
-            let body;
-            (body, rest) = rest.split_at(rest.len().min(size - ENVELOPE_BYTES - trailer.len()));
-            let datagram = &mut out[filled..][..ENVELOPE_BYTES + body.len() + trailer.len()];
-            self.seal_into(
-                self.header(Kind::Data, stripe, counter),
-                body,
-                &trailer,
-                datagram,
-            );
-            filled += datagram.len();
+        read: impl FnOnce(&mut [IoSliceMut]) -> Result<(), E>,
+    ) -> Result<Option<&'a [u8]>, E> {
+        let carried = header.news_bytes() + length;
+        let count = carried.div_ceil(size - DATA_OVERHEAD);
+        let out = &mut out[..carried + count * DATA_OVERHEAD];
+        let mut bodies = Vec::from_iter(out.chunks_mut(size).map(|datagram| {
+            let (trailer, end) = (header.encode(), datagram.len() - TAG_BYTES);
+            let text = &mut datagram[HEADER_BYTES..end];
+            let (body, tail) = text.split_at_mut(text.len() - trailer.len());
+            tail.copy_from_slice(&trailer);
             header = header.after(body.len());
-        }
-        Some((&out[..filled], bytes.len() - rest.len()))
+            IoSliceMut::new(body)
+        }));
+        read(&mut bodies)?;
+        Ok(self.reserve(count).map(|first| {
+            for (counter, datagram) in (first..).zip(out.chunks_mut(size)) {
+                self.seal_in_place(self.header(Kind::Data, stripe, counter), datagram);
+            }
+            &*out
+        }))
     }
 
     /// Decrypts the datagram in `bytes[from..]` to the start of `bytes`. Returns whether it is

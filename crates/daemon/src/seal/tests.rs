@@ -35,6 +35,15 @@ fn boot(host: HostId, seed: u32, rotate_datagrams: u64) -> Peers {
 }
 
 /// That of a burst's first datagram.
+fn seal_sevens<'a>(session: &Session, offset: u64, length: usize, out: &'a mut [u8]) -> &'a [u8] {
+    let (header, sizes) = (data_header(offset), (length, DATAGRAM_BYTES));
+    let sealed = session.seal_data((header, 5), sizes, out, |bodies| {
+        bodies.iter_mut().for_each(|body| body.fill(7));
+        Ok::<_, ()>(())
+    });
+    sealed.unwrap().unwrap()
+}
+
 fn data_header(offset: u64) -> DataHeader {
     let mut bytes = [0; News::MOST_BYTES + DataHeader::BYTES];
     *bytes.last_mut().unwrap() = News::MOST_BYTES as u8;
@@ -89,10 +98,9 @@ impl Pair {
         let session = self.hosts[0].keyring().sealing(self.now, 1);
         self.settle();
         if let Some(session) = session {
-            let (plain, size) = (vec![7; length as usize], DATAGRAM_BYTES);
-            let mut out = vec![0; 2 * plain.len() + size];
-            let sealed = session.seal_data(data_header(offset), 5, &plain, size, &mut out);
-            let datagrams: Vec<_> = sealed.unwrap().0.chunks(size).map(Vec::from).collect();
+            let mut out = vec![0; 2 * length as usize + DATAGRAM_BYTES];
+            let sealed = seal_sevens(&session, offset, length as usize, &mut out);
+            let datagrams: Vec<_> = sealed.chunks(DATAGRAM_BYTES).map(Vec::from).collect();
             self.carry(1, &datagrams);
         }
         self.settle();
@@ -435,14 +443,7 @@ fn a_congestion_mark_counts_only_beside_authentic_data_of_its_host() {
     let mut pair = Pair::new(1_000);
     pair.burst(0, 5);
     let session = pair.hosts[0].keyring().sealing(pair.now, 1).unwrap();
-    let sealed = session.seal_data(
-        data_header(105),
-        5,
-        &[7; 100],
-        DATAGRAM_BYTES,
-        &mut batch.plain,
-    );
-    let length = sealed.unwrap().0.len();
+    let length = seal_sevens(&session, 105, 100, &mut batch.plain).len();
     (pair.hosts[1].keyring()).open(std::iter::once(0..length), &mut batch, |_, _| {});
     batch.mark(0, 100);
     batch.mark(2, 100);

@@ -1,11 +1,12 @@
 //! Reads opened sources, with one descriptor.
 
 use std::fs::File;
+use std::io::IoSliceMut;
 use std::sync::Arc;
 
 use tagflow_protocol::request::Error;
 
-use super::pinned::Pinned;
+use super::pinned::{Pinned, length_of};
 use super::{Fault, Obstacle, Opened, Roots, Wait};
 
 pub struct Cursor {
@@ -32,23 +33,23 @@ impl Cursor {
         self.open = None;
     }
 
-    /// Fills `buffer` from one receiver's part, or returns false if the bytes cannot be read just
+    /// Fills `buffers` from one receiver's part, or returns false if the bytes cannot be read just
     /// now, or lie outside the part. `SourceChanged` means that the source must be opened again.
     pub fn read(
         &mut self,
         source: &Opened,
         part: u32,
         offset: u64,
-        buffer: &mut [u8],
+        buffers: &mut [IoSliceMut],
     ) -> Result<bool, Error> {
         let part = source.part(part);
-        if offset.saturating_add(buffer.len() as u64) > part.end - part.start {
+        if offset.saturating_add(length_of(buffers)) > part.end - part.start {
             return Ok(false);
         }
         match self.read_runs(
             source,
             part.start + offset,
-            buffer,
+            buffers,
             source.digests.is_empty(),
         ) {
             Ok(()) => Ok(true),
@@ -62,18 +63,18 @@ impl Cursor {
         &mut self,
         source: &Opened,
         mut at: u64,
-        mut buffer: &mut [u8],
+        mut buffers: &mut [IoSliceMut],
         guarded: bool,
     ) -> Result<(), Fault> {
         let mut runs = source.runs_from(at).iter();
-        let bytes = at..at + buffer.len() as u64;
-        if self.wait == Wait::Never && source.obstacle_in(bytes) != Obstacle::Other {
+        let bytes = at..at + length_of(buffers);
+        if self.wait == Wait::Never && source.obstacle_in(bytes.clone()) != Obstacle::Other {
             return Err(Fault::Busy);
         }
-        while !buffer.is_empty() {
+        while at < bytes.end {
             let run = runs.next().expect("the bytes are the source's");
             let left = run.end - at;
-            let (now, later) = buffer.split_at_mut(left.min(buffer.len() as u64) as usize);
+            let count = left.min(bytes.end - at);
             let open = match self
                 .open
                 .take()
@@ -82,11 +83,23 @@ impl Cursor {
                 Some(open) => open,
                 None => (run.file.clone(), run.file.reopen(&self.roots, self.wait)?),
             };
+            let now = &mut start_of(buffers, count as usize);
             (run.file).read(&open.1, run.range.end - left, now, self.wait, guarded)?;
             self.open = Some(open);
-            at += now.len() as u64;
-            buffer = later;
+            at += count;
+            IoSliceMut::advance_slices(&mut buffers, count as usize);
         }
         Ok(())
     }
+}
+
+/// The first `bytes` of the buffers.
+fn start_of<'a>(buffers: &'a mut [IoSliceMut], mut bytes: usize) -> Vec<IoSliceMut<'a>> {
+    let mut start = Vec::with_capacity(buffers.len());
+    start.extend(buffers.iter_mut().map_while(|buffer| {
+        let (any, count) = (bytes > 0, bytes.min(buffer.len()));
+        bytes -= count;
+        any.then(|| IoSliceMut::new(&mut buffer[..count]))
+    }));
+    start
 }

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::future::poll_fn;
+use std::io::IoSliceMut;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
@@ -119,7 +120,7 @@ impl Measure {
                 let bytes = STEP_BYTES.min(self.opened.runs_from(at)[0].end.min(end) - at) as usize;
                 buffer.resize(buffer.len().max(bytes), 0);
                 let step = &mut buffer[..bytes];
-                cursor.read_runs(&self.opened, at, step, guarded)?;
+                cursor.read_runs(&self.opened, at, &mut [IoSliceMut::new(step)], guarded)?;
                 partial.add(end - start, at - start, step);
                 if declared.is_some() {
                     crc32c = crc::join(crc32c, crc_fast::crc32_iscsi(step), bytes as u32);
@@ -260,7 +261,13 @@ impl Measure {
                 None => index.reopen(&self.roots, self.wait)?,
             };
             let mut bytes = vec![0; STEP_BYTES.min(range.end - at) as usize];
-            index.read(&file, at, &mut bytes, self.wait, false)?;
+            index.read(
+                &file,
+                at,
+                &mut [IoSliceMut::new(&mut bytes)],
+                self.wait,
+                false,
+            )?;
             for bound in bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes) {
                 if bound < std::mem::replace(&mut previous, bound) {
                     let cause = "is not an index: its big-endian offsets do not rise";

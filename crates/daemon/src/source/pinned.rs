@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, IoSliceMut};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, RwLock};
 use std::time::SystemTime;
 
 use rustix::fs::OFlags;
-use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::request::Code;
 
 use super::quiet::Guard;
@@ -83,7 +83,9 @@ impl Pinned {
             TMPFS => Medium::Memory,
             _ if known.is_some() => Medium::Disk,
             // The first read may also write the access time, which must not fall to the engine.
-            _ if (disk || kind == OVERLAY) && read_cached(&file, 0, &mut [0]).is_ok() => {
+            _ if (disk || kind == OVERLAY)
+                && read_cached(&file, 0, &mut [IoSliceMut::new(&mut [0])]).is_ok() =>
+            {
                 Medium::Disk
             }
             _ => Medium::Other,
@@ -147,13 +149,14 @@ impl Pinned {
         &self,
         file: &File,
         at: u64,
-        buffer: &mut [u8],
+        buffers: &mut [IoSliceMut],
         wait: Wait,
         guarded: bool,
     ) -> Result<(), Fault> {
+        let length = length_of(buffers);
         let read = if wait == Wait::AsNeeded || self.medium == Medium::Memory {
-            file.read_exact_at(buffer, at)
-        } else if read_cached(file, at, buffer).is_ok_and(|read| read == buffer.len()) {
+            read_whole(file, at, buffers)
+        } else if read_cached(file, at, buffers).is_ok_and(|read| read as u64 == length) {
             Ok(())
         } else {
             self.cold.store(true, Relaxed);
@@ -166,7 +169,7 @@ impl Pinned {
             None => Ok(false),
         };
         let same = identity(&meta) == self.identity
-            && meta.len() >= at + buffer.len() as u64
+            && meta.len() >= at + length
             && (!guarded || (meta.len() == self.length && holds()?));
         if !same {
             return Err(self.changed());
@@ -180,7 +183,22 @@ impl Pinned {
     }
 }
 
-fn read_cached(file: &File, at: u64, buffer: &mut [u8]) -> io::Result<usize> {
-    let buffers = &mut [IoSliceMut::new(buffer)];
+fn read_cached(file: &File, at: u64, buffers: &mut [IoSliceMut]) -> io::Result<usize> {
     Ok(preadv2(file, buffers, at, ReadWriteFlags::NOWAIT)?)
+}
+
+fn read_whole(file: &File, mut at: u64, mut buffers: &mut [IoSliceMut]) -> io::Result<()> {
+    while !buffers.is_empty() {
+        let count = retry_on_intr(|| preadv(file, buffers, at))?;
+        if count == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        IoSliceMut::advance_slices(&mut buffers, count);
+        at += count as u64;
+    }
+    Ok(())
+}
+
+pub(super) fn length_of(buffers: &[IoSliceMut]) -> u64 {
+    buffers.iter().map(|buffer| buffer.len() as u64).sum()
 }

@@ -2,6 +2,7 @@ mod changes;
 mod sharing;
 
 use std::fs;
+use std::io::IoSliceMut;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -123,7 +124,9 @@ impl Disk {
         let mut bytes = vec![0; opened.info().lengths[part as usize] as usize];
         let mut cursor = Cursor::new(self.roots.clone(), Wait::AsNeeded);
         for (n, chunk) in bytes.chunks_mut(3).enumerate() {
-            assert!(cursor.read(opened, part, 3 * n as u64, chunk)?);
+            let (first, rest) = chunk.split_at_mut(1);
+            let buffers = &mut [first, rest].map(IoSliceMut::new);
+            assert!(cursor.read(opened, part, 3 * n as u64, buffers)?);
         }
         Ok(bytes)
     }

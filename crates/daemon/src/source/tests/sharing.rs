@@ -92,7 +92,12 @@ fn a_thread_that_may_not_wait_leaves_a_burst_of_many_extents_to_another() {
         .open(disk.extents(&[("in/a", 0, None); 3_000], None), 1)
         .unwrap();
     let read = |wait, bytes| {
-        Cursor::new(disk.roots.clone(), wait).read(&opened, 0, 0, &mut vec![0; bytes])
+        Cursor::new(disk.roots.clone(), wait).read(
+            &opened,
+            0,
+            0,
+            &mut [IoSliceMut::new(&mut vec![0; bytes])],
+        )
     };
     let obstacles = [Obstacle::Other, Obstacle::Fragments, Obstacle::Shreds];
     assert_eq!(
