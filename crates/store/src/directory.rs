@@ -337,10 +337,6 @@ impl File for RealFile {
         }
     }
 
-    fn grow_huge(&self, range: Range<u32>) -> io::Result<()> {
-        crate::huge::provide(&self.file, range)
-    }
-
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.file.set_len(size)
     }

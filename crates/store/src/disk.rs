@@ -70,10 +70,6 @@ pub trait File: Send + Sync {
     fn allocated(&self) -> io::Result<Vec<Range<u64>>>;
     /// Grows the file to at least `size`, with space set aside for all of it.
     fn reserve(&self, size: u64) -> io::Result<()>;
-    /// Grows a file in memory by a range of whole huge pages.
-    fn grow_huge(&self, _range: Range<u32>) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Frees a range's space. It reads as zeros afterwards.
     fn punch(&self, offset: u64, length: u64) -> io::Result<()>;

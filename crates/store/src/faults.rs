@@ -271,11 +271,6 @@ impl File for FaultyFile {
         self.file.reserve(size)
     }
 
-    fn grow_huge(&self, range: Range<u32>) -> io::Result<()> {
-        self.faults.refuse_if_full(|| Ok(true))?;
-        self.file.grow_huge(range)
-    }
-
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.file.truncate(size)
     }

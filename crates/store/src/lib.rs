@@ -24,7 +24,6 @@ mod fill;
 mod frame;
 #[cfg(test)]
 mod golden;
-mod huge;
 mod index;
 mod jobs;
 mod journal;

@@ -35,7 +35,6 @@ const CALM: Duration = Duration::from_micros(200);
 
 pub enum Job {
     Write(VolumeId, Option<Writer>, Cargo),
-    Grow(VolumeId, Writer),
     /// With the number below which every piece is indexed.
     Commit(VolumeId, Journal, u64),
     Renew(VolumeId, Renewal),
@@ -127,7 +126,6 @@ impl Queue {
         self.flights.clear();
         for seat in &mut self.seats {
             (seat.journal, seat.renewal, seat.writers) = (None, None, Vec::new());
-            seat.to_grow.clear();
         }
     }
 
@@ -211,9 +209,7 @@ impl Queue {
     /// When the next job can start, unless a running one ends first.
     pub fn next_due(&self, now: Instant) -> Option<Instant> {
         let commits = [self.next_commit(), self.next_catch_up()].map(|c| c.map(|(due, _)| due));
-        let has_chore = |seat: &Seat| {
-            Self::can_reclaim(seat) || seat.renewal.is_some() || !seat.to_grow.is_empty()
-        };
+        let has_chore = |seat: &Seat| Self::can_reclaim(seat) || seat.renewal.is_some();
         let upkeep =
             (self.seats.iter()).flat_map(|seat| [seat.mend_due(), has_chore(seat).then_some(now)]);
         let compaction = self.next_compaction(now).map(|_| now);
@@ -276,8 +272,6 @@ impl Queue {
             if reached(seat.mend_due()) {
                 (seat.mend_at, seat.mending, seat.journal) = (None, true, None);
                 return Some(Job::Mend(volume, take(&mut seat.writers)));
-            } else if let Some(writer) = seat.to_grow.pop() {
-                return Some(Job::Grow(volume, writer));
             } else if let Some(renewal) = seat.renewal.take() {
                 return Some(Job::Renew(volume, renewal));
             } else if Self::can_reclaim(seat) {

@@ -25,11 +25,8 @@ pub struct Seat {
     pub pace: Pace,
     pub in_memory: bool,
     pub wrote_at: Option<Instant>,
-    /// The segments that no job has. The last is written next.
+    /// The segments that no write has.
     pub writers: Vec<Writer>,
-    /// Those that wait for huge pages, and how many wait for them or are getting them.
-    pub to_grow: Vec<Writer>,
-    pub growing: usize,
     pub writing: usize,
     /// When a write of a small batch began that has not ended.
     pub writing_part: Option<Instant>,
@@ -70,8 +67,6 @@ impl Seat {
             in_memory: disk.is_memory(),
             wrote_at: None,
             writers: Vec::new(),
-            to_grow: Vec::new(),
-            growing: 0,
             writing: 0,
             writing_part: None,
             retry_at: None,
@@ -131,10 +126,8 @@ impl Seat {
 
     /// A mend may take up another directory, so it waits for the jobs on the old one.
     pub fn mend_due(&self) -> Option<Instant> {
-        let busy = self.mending
-            || self.renewing
-            || self.writing + self.growing > 0
-            || self.committing_since.is_some();
+        let busy =
+            self.mending || self.renewing || self.writing > 0 || self.committing_since.is_some();
         self.mend_at.filter(|_| !busy)
     }
 }

@@ -9,7 +9,6 @@ use crate::catalog::{Entry, Frame};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
 use crate::frame::{self, Header, Scanner};
-use crate::huge::PAGE_BYTES;
 use crate::index::SegmentId;
 use crate::pace::Timing;
 
@@ -37,16 +36,6 @@ pub struct Writer {
     name: String,
     file: Box<dyn File>,
     name_synced: bool,
-    /// How far huge pages reach, or `None` once they were refused.
-    grown: Option<u32>,
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        if self.has_pages() {
-            let _ = self.file.truncate(self.end.into());
-        }
-    }
 }
 
 impl Writer {
@@ -60,29 +49,7 @@ impl Writer {
             name,
             file,
             name_synced: false,
-            grown: Some(0),
         })
-    }
-
-    /// Whether the file has huge pages past its frames.
-    pub fn has_pages(&self) -> bool {
-        self.grown > Some(self.end)
-    }
-
-    /// Whether it is in its last huge page or past it, and another would end by `limit`.
-    pub fn wants_pages(&self, limit: u32) -> bool {
-        let next = self.end.next_multiple_of(PAGE_BYTES);
-        self.grown.is_some_and(|grown| grown <= next) && next + PAGE_BYTES <= limit
-    }
-
-    /// Adds huge pages after the one that it is in.
-    pub fn grow(&mut self, bytes: u32, limit: u32) {
-        let start = self.end.next_multiple_of(PAGE_BYTES);
-        let end = (start + bytes).min(limit - limit % PAGE_BYTES);
-        self.grown = self.file.grow_huge(start..end).ok().map(|()| end);
-        if self.grown.is_none() {
-            let _ = self.file.truncate(self.end.into());
-        }
     }
 
     /// Writes frames and syncs them. It can be repeated after it fails for lack of space.

@@ -2,7 +2,6 @@
 
 mod commit;
 mod compact;
-mod grow;
 mod mend;
 mod renew;
 mod tidy;
@@ -18,7 +17,6 @@ pub use tidy::HOLE_TIDYINGS;
 pub fn run(storage: &Arc<Storage>, job: Job) {
     match job {
         Job::Write(volume, writer, cargo) => write::write(storage, volume, writer, cargo),
-        Job::Grow(volume, writer) => grow::grow(storage, volume, writer),
         Job::Commit(volume, journal, floor) => commit::commit(storage, volume, journal, floor),
         Job::Renew(volume, renewal) => renew::renew(storage, volume, renewal),
         Job::Reclaim(volume, reclaims) => tidy::reclaim(storage, volume, reclaims),

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::ledger::Ledger;
-use crate::queue::{Queue, TIDY_PERIOD};
+use crate::queue::Queue;
 use crate::segment::{self, Writer};
 use crate::space::Reclaim;
 use crate::storage::Storage;
@@ -100,14 +100,7 @@ fn retire(storage: &Storage) -> Vec<Writer> {
 
     let (mut queue, mut retired) = (storage.queue.lock(), Vec::new());
     for seat in &mut queue.seats {
-        let is_idle = (seat.wrote_at).is_some_and(|at| at.elapsed() > TIDY_PERIOD / 2);
-        retired.extend((seat.writers).extract_if(.., |writer| {
-            let wastes_pages = is_idle && writer.has_pages();
-            if wastes_pages {
-                space.close(writer.id);
-            }
-            wastes_pages || space.retire(writer.id, punching)
-        }));
+        retired.extend((seat.writers).extract_if(.., |writer| space.retire(writer.id, punching)));
     }
     if punching || !retired.is_empty() {
         queue.commit_within(Duration::ZERO);

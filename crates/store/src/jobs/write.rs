@@ -85,9 +85,7 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
 
     let mut queue = storage.settle(ledger);
     let seat = &mut queue.seats[volume];
-    if let Some(writer) = writer {
-        super::grow::hand_back(storage, (volume, seat), writer, load.frame_bytes() as usize);
-    }
+    seat.writers.extend(writer);
     seat.end_write();
     seat.writing_part = seat.writing_part.filter(|_| !small);
     seat.retry_at = full.then(|| Instant::now() + FULL_RETRY);
