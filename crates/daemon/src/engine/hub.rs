@@ -19,7 +19,7 @@ use tagflow_store::{Event, Fill, Store};
 
 use super::errand::Errand;
 use super::rota::{Outlook, Rota};
-use super::stalls::Stalls;
+use super::stalls::{Stall, Stalls};
 use super::{Mail, Mailer, clock};
 use crate::latch::Latch;
 use crate::net::{Job, Route, Shipped, Shipper, Sockets};
@@ -178,7 +178,7 @@ impl Hub {
         };
         let mut rota = self.rota.lock();
         let links = state.transport.link_states();
-        state.stalls.note(now..clock::now(), links);
+        let stalls = state.stalls.note(now..clock::now(), links);
         drop(state);
         rota.outlook = outlook;
         note(&mut rota);
@@ -186,6 +186,7 @@ impl Hub {
         drop(rota);
         self.send_messages(now, frames);
         self.wake(called);
+        stalls.into_iter().for_each(Stall::log);
     }
 
     pub fn wake(&self, worker: Option<usize>) {

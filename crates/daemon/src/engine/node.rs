@@ -20,6 +20,7 @@ use super::hub::{Hub, Post, State, intake};
 use super::limits::Limits;
 use super::rereads::Rereads;
 use super::sources::Sources;
+use super::stalls::Stall;
 use super::tuning::Trimmer;
 use super::waiters::Waiters;
 use super::{Environment, Mail};
@@ -109,6 +110,9 @@ impl Node {
         berth.put(&mut state, self);
         state.stopped = stops;
         hub.release(now, state);
+        if let Some(stall) = Stall::of("control", began..now) {
+            stall.log();
+        }
         if stops {
             hub.outside
                 .mailer

@@ -1,8 +1,37 @@
 //! How long the transport is held, and how long its links stand still.
 
 use std::ops::Range;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tagflow_protocol::{MICROSECOND, Nanos};
+use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos};
+
+use crate::clock;
+
+const LINKS: [&str; 2] = ["uplink", "downlink"];
+/// Credit covers about this long.
+const LONG: Nanos = 2 * MILLISECOND;
+
+/// A time for which some part of the host stood still.
+pub struct Stall {
+    part: &'static str,
+    span: Range<Nanos>,
+}
+
+impl Stall {
+    /// `None` if it was too short to matter.
+    pub fn of(part: &'static str, span: Range<Nanos>) -> Option<Self> {
+        (span.end > span.start + LONG).then_some(Self { part, span })
+    }
+
+    /// Logs it by the wall clock, to be compared with other programs' traces. Hold no latch.
+    pub fn log(self) {
+        let Self { part, span } = self;
+        let began = SystemTime::now() - Duration::from_nanos(clock::now() - span.start);
+        let began_us = began.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (began_us, took_us) = (began_us.as_micros(), (span.end - span.start) / MICROSECOND);
+        tracing::debug!(%part, %began_us, took_us, "stalled");
+    }
+}
 
 /// Counts of durations, by their lengths.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,8 +65,10 @@ pub struct Stalls {
 }
 
 impl Stalls {
-    /// Notes a hold of the latch, and the transport's `link_states` at its end.
-    pub fn note(&mut self, hold: Range<Nanos>, links: [(u64, u64); 2]) {
+    /// Notes a hold of the latch, and the transport's `link_states` at its end. Returns the long
+    /// stalls that it ends.
+    pub fn note(&mut self, hold: Range<Nanos>, links: [(u64, u64); 2]) -> Vec<Stall> {
+        let mut long = Vec::from_iter(Stall::of("latch", hold.clone()));
         self.holds.add(hold.end.saturating_sub(hold.start));
         for (link, (bytes, left)) in links.into_iter().enumerate() {
             let (before, since) = &mut self.moved[link];
@@ -45,16 +76,16 @@ impl Stalls {
                 && let Some(since) = since.replace(hold.start)
             {
                 self.gaps[link].add(hold.start.saturating_sub(since));
+                long.extend(Stall::of(LINKS[link], since..hold.start));
             }
             since.take_if(|_| left == 0);
         }
+        long
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tagflow_protocol::MILLISECOND;
-
     use super::*;
 
     #[test]

@@ -1,29 +1,27 @@
 //! How long links stand idle while very many flows are admitted, run and released.
 //!
 //! Bulk stages of a lower priority give the receiver's downlink and one sender's uplink work at all
-//! times, with a peer that has nothing else to do. The daemons' metrics then tell of every gap.
+//! times, with a peer that has nothing else to do. The daemons' metrics then tell of every gap,
+//! and their logs say when the long ones were.
 
 use std::cell::Cell;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tagflow_api::HostId;
 use tokio::time::sleep;
 
+use super::pauses::{self, Pauses};
 use super::rig::{Bench, HOSTS, Rig};
 use super::small::{SENDERS, width};
 use super::stage::Stage;
 use super::{Figures, Options, cores};
-use crate::testbed::machine;
+use crate::cluster;
 
 const RECEIVER: HostId = 0;
 const BYSTANDER: HostId = 5;
-/// Each watched link, by its host and metric.
-const LINKS: [(HostId, &str); 2] = [(RECEIVER, "downlink_gap"), (SENDERS[0], "uplink_gap")];
+const LINKS: [(HostId, &str); 2] = [(RECEIVER, "downlink"), (SENDERS[0], "uplink")];
 
 const LIST: (u64, u64) = (40_000, 16 << 10);
 const SHUFFLE: (u64, u64) = (1_000_000, 1 << 10);
@@ -44,7 +42,12 @@ pub async fn many_flows(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
     let bulk_bytes = (options.link_gbps * 1e9 / 8.0 * BULK_TIME.as_secs_f64()) as u64;
     let (listed, width) = (options.scaled(LIST.0), width(options.scaled(SHUFFLE.0)));
     let longest = bulk_bytes.max(width * SHUFFLE.1);
-    let rig = Bench { options, ..bench }.start(HOSTS, &options.memory_root, longest, &[])?;
+    let layout = cluster::Options {
+        data_root: options.memory_root.clone(),
+        debug_log: true,
+        ..cluster::Options::new(HOSTS)
+    };
+    let rig = Bench { options, ..bench }.start_as(layout, None, longest, &[])?;
     let (pauses, over) = (Pauses::watch()?, Cell::new(false));
     let fill = async |pair| {
         while !over.get() {
@@ -102,24 +105,41 @@ struct Watch<'a> {
 impl Watch<'_> {
     async fn phase<T>(&mut self, name: &str, work: impl Future<Output = Result<T>>) -> Result<()> {
         let (before, start) = (self.pages().await?, Instant::now());
-        self.pauses.take_ms();
+        let began = pauses::unix_micros();
         work.await?;
-        let (took, pause) = (start.elapsed().as_secs_f64(), self.pauses.take_ms());
+        let (took, phase) = (start.elapsed().as_secs_f64(), began..pauses::unix_micros());
         let after = self.pages().await?;
+        let stalls = |host, part| {
+            let log = std::fs::read_to_string(self.rig.cluster.log_path(host))?;
+            let stalls = log.lines().filter_map(|line| stall_of(line, part));
+            anyhow::Ok(Vec::from_iter(stalls.filter(|it| phase.contains(&it.end))))
+        };
         let spans = |host: HostId, metric: &str| {
             let pages = [&before, &after].map(|pages| &*pages[usize::from(host)]);
             Spans::between(pages, metric)
         };
         let mut add = |key: &str, value| self.figures.add(format!("{name}_{key}"), value);
         add("s", took);
-        add("machine_pause_ms", pause);
-        let holds = (0..HOSTS).map(|host| Ok(spans(host, "transport_hold")?.longest_ms));
-        let holds: Vec<f64> = holds.collect::<Result<_>>()?;
-        add("hold_ms", holds.into_iter().fold(0.0, f64::max));
-        for (host, metric) in LINKS {
-            let Spans { longest_ms, long } = spans(host, metric)?;
-            add(&format!("{metric}_ms"), longest_ms);
-            add(&format!("long_{metric}s"), long as f64);
+        let pauses = self.pauses.within(&phase);
+        add("machine_pause_ms", longest(pauses.iter().map(ms)));
+        add("machine_paused_share", paused_ms(&pauses) / ms(&phase));
+        let (mut holds, mut passes) = (Vec::new(), Vec::new());
+        for host in 0..HOSTS {
+            holds.push(spans(host, "transport_hold")?.longest_ms);
+            passes.extend(stalls(host, "control")?.iter().map(ms));
+        }
+        add("hold_ms", longest(holds));
+        add("control_pass_ms", longest(passes));
+        for (host, link) in LINKS {
+            let Spans { longest_ms, long } = spans(host, &format!("{link}_gap"))?;
+            add(&format!("{link}_gap_ms"), longest_ms);
+            add(&format!("long_{link}_gaps"), long as f64);
+            let own = |gap| ms(&gap) - paused_ms(&self.pauses.within(&gap));
+            let own = stalls(host, link)?.into_iter().map(own);
+            let own = Vec::from_iter(own.filter(|&ms| ms > LONG_MS));
+            add(&format!("own_long_{link}_gaps"), own.len() as f64);
+            let short = longest_ms.min(LONG_MS);
+            add(&format!("own_{link}_gap_ms"), longest(own).max(short));
         }
         Ok(())
     }
@@ -131,6 +151,26 @@ impl Watch<'_> {
         }
         Ok(pages)
     }
+}
+
+/// When a line of a daemon's log says that this `part` of it stood still, in Unix microseconds.
+fn stall_of(line: &str, part: &str) -> Option<Range<u64>> {
+    let field = |name| line.split(' ').find_map(|word| word.strip_prefix(name));
+    let began = field("began_us=")?.parse().ok()?;
+    let took: u64 = field("took_us=")?.parse().ok()?;
+    (field("part=")? == part).then_some(began..began + took)
+}
+
+fn ms(span: &Range<u64>) -> f64 {
+    (span.end - span.start) as f64 / 1e3
+}
+
+fn paused_ms(pauses: &[Range<u64>]) -> f64 {
+    pauses.iter().map(ms).fold(0.0, |sum, ms| sum + ms)
+}
+
+fn longest(times: impl IntoIterator<Item = f64>) -> f64 {
+    times.into_iter().fold(0.0, f64::max)
 }
 
 /// What a histogram of durations gained.
@@ -157,46 +197,5 @@ impl Spans {
             longest_ms: longest.map_or(f64::INFINITY, |gain| gain.0),
             long: all - short.map_or(0, |gain| gain.1),
         })
-    }
-}
-
-/// Finds how long the machine itself takes cores away: a thread on each, above all of the daemons'
-/// where that is allowed, notes how late it wakes.
-struct Pauses(Arc<(AtomicU64, AtomicBool)>);
-
-impl Pauses {
-    const NAP: Duration = Duration::from_micros(500);
-    const PRIORITY: i32 = 90;
-
-    fn watch() -> Result<Self> {
-        let (shared, all) = (Arc::new(Default::default()), sched_getaffinity(None)?);
-        let pauses = Self(shared);
-        for core in (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)) {
-            let shared = pauses.0.clone();
-            std::thread::spawn(move || {
-                let ((longest_micros, over), mut here) = (&*shared, CpuSet::new());
-                here.set(core);
-                let _ = sched_setaffinity(None, &here);
-                let _ = machine::set_priority(0, Self::PRIORITY);
-                while !over.load(Relaxed) {
-                    let start = Instant::now();
-                    std::thread::sleep(Self::NAP);
-                    let late = start.elapsed().saturating_sub(Self::NAP);
-                    longest_micros.fetch_max(late.as_micros() as u64, Relaxed);
-                }
-            });
-        }
-        Ok(pauses)
-    }
-
-    /// The longest since the last call.
-    fn take_ms(&self) -> f64 {
-        self.0.0.swap(0, Relaxed) as f64 / 1e3
-    }
-}
-
-impl Drop for Pauses {
-    fn drop(&mut self) {
-        self.0.1.store(true, Relaxed);
     }
 }

@@ -9,6 +9,7 @@ mod disks;
 mod figures;
 mod gaps;
 mod live;
+mod pauses;
 mod rig;
 mod small;
 mod stage;

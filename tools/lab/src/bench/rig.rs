@@ -74,7 +74,7 @@ impl Bench<'_> {
         self.start_as(layout, None, longest, &[])
     }
 
-    fn start_as(
+    pub fn start_as(
         self,
         layout: cluster::Options,
         sources: Option<&Path>,

@@ -42,6 +42,8 @@ pub struct Options {
     pub roots: Vec<PathBuf>,
     /// Lines of TOML for every host's configuration, such as `limits.lease_ms = 5000`.
     pub settings: Vec<String>,
+    /// The hosts log at the level `debug`, which has their stalls.
+    pub debug_log: bool,
     /// The name that other processes know the cluster by. `None` draws one.
     pub name: Option<String>,
     pub span: Option<Span>,
@@ -86,6 +88,7 @@ impl Options {
             data_root: std::env::temp_dir(),
             roots: Vec::new(),
             settings: Vec::new(),
+            debug_log: false,
             name: None,
             span: None,
             program: None,

@@ -140,6 +140,7 @@ impl Supervisor {
         let mut command = self.command("daemon")?;
         command.arg("--config").arg(self.layout.config(host));
         command.args(self.options.has_switches().then_some("--fault-switches"));
+        command.args(self.options.debug_log.then_some("--log-level=debug"));
         let mut children = self.children();
         Disk(self.layout.disk(host)).prepare(&self.options)?;
         let process = Process::new(command, self.layout.log(host));
