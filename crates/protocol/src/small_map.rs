@@ -1,10 +1,9 @@
 //! A hash map that holds a lone entry in place. A host keeps several maps for each of tens of
 //! thousands of coflows, and the smallest table would be several times the size of that entry.
 
-use std::hash::Hash;
 use std::ops::Index;
 
-use crate::table::Table;
+use crate::table::{Key, Table};
 
 #[derive(Debug)]
 pub enum SmallMap<K, V> {
@@ -18,7 +17,7 @@ impl<K, V> Default for SmallMap<K, V> {
     }
 }
 
-impl<K: Ord + Hash, V> SmallMap<K, V> {
+impl<K: Key, V> SmallMap<K, V> {
     pub fn len(&self) -> usize {
         match self {
             Self::Lone(entry) => usize::from(entry.is_some()),
@@ -107,7 +106,7 @@ impl<K: Ord + Hash, V> SmallMap<K, V> {
     }
 }
 
-impl<K: Ord + Hash, V> Index<&K> for SmallMap<K, V> {
+impl<K: Key, V> Index<&K> for SmallMap<K, V> {
     type Output = V;
 
     fn index(&self, key: &K) -> &V {

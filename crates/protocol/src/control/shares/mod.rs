@@ -104,7 +104,24 @@ pub struct Receives {
 
 impl Receives {
     pub fn indexes(self) -> impl Iterator<Item = u32> {
-        (0..self.count).map(move |n| self.first.wrapping_add(n.wrapping_mul(self.stride)))
+        (0..self.count).map(move |n| self.nth(n))
+    }
+
+    fn nth(self, n: u32) -> u32 {
+        self.first.wrapping_add(n.wrapping_mul(self.stride))
+    }
+
+    /// The indexes of all `runs`, each with its run's position. Those of a group come sender by
+    /// sender, since a large table is several times as quick in its keys' order.
+    pub fn woven(runs: &[Self]) -> impl Iterator<Item = (usize, u32)> + '_ {
+        let groups = runs.chunk_by(|a, b| (a.stride, a.count) == (b.stride, b.count));
+        let mut passed = 0;
+        groups.flat_map(move |group| {
+            let first = passed;
+            passed += group.len();
+            let row = move |n| (first..).zip(group.iter().map(move |run| run.nth(n)));
+            (0..group[0].count).flat_map(row)
+        })
     }
 }
 
@@ -119,7 +136,7 @@ impl Part {
     }
 
     pub fn incoming(&self) -> impl Iterator<Item = u32> + '_ {
-        self.receives.iter().flat_map(|run| run.indexes())
+        Receives::woven(&self.receives).map(|(_, index)| index)
     }
 
     pub fn source_bytes(&self) -> u64 {
