@@ -31,6 +31,9 @@ const SEATS: usize = 64;
 /// busy ones. Without it, one that is held up at its other end would also get less than its share.
 const HEAD_START_QUANTA: u64 = 4;
 
+/// The low bits of a flow's key, which only order equal flows.
+const SHUFFLE_BITS: u32 = 10;
+
 /// What a flow's key has left for a count of bytes, beside a batch number.
 const COARSE_BITS: u32 = 21;
 
@@ -64,7 +67,8 @@ impl Place {
             slot,
             handle,
             batch: flow.batch,
-            shuffle: (u64::from(flow.index).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 54) as u16,
+            shuffle: (u64::from(flow.index).wrapping_mul(0x9E37_79B9_7F4A_7C15)
+                >> (64 - SHUFFLE_BITS)) as u16,
             pilot,
             uncounted: Some(length),
             begun: false,
@@ -250,6 +254,11 @@ impl Queue {
         (self.band(place.slot) | key, backlog.ticket.salt, flow_key)
     }
 
+    /// A flow's precedence among its coflow's others to the same peer, which need no shuffling.
+    pub fn key_in_line(&self, place: &Place, offset: u64, length: u64) -> u64 {
+        self.flow_key(place, offset, length, 0) >> SHUFFLE_BITS
+    }
+
     fn flow_key(&self, place: &Place, offset: u64, length: u64, pending: u64) -> u64 {
         // Within a coflow, batches go in order, so that a reader can use one while the next moves.
         // Within a batch, the flow that is furthest behind goes first.
@@ -264,7 +273,7 @@ impl Queue {
                     (_, true) => later_batch | (coarse(u64::MAX) - coarse(left)),
                     (_, false) => later_batch | coarse(offset),
                 };
-                progress << 10 | u64::from(place.shuffle)
+                progress << SHUFFLE_BITS | u64::from(place.shuffle)
             }
         }
     }

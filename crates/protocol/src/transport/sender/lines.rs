@@ -1,7 +1,10 @@
 //! Flows that wait at their sender behind many of their own coflow's to the same receiver.
 //!
 //! A busy receiver answers every offer with `Queued`. Without a limit a sender would go on to offer
-//! it all of a large shuffle, and meanwhile nothing that ranks lower. See `journal/many-flows.md`.
+//! it all of a large shuffle, and meanwhile nothing that ranks lower.
+//!
+//! Flows that have as many whole quanta go in the order that they came. Both ends then walk through
+//! their tables and files, where any other order would jump about. See `journal/many-flows.md`.
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;

@@ -25,7 +25,7 @@ use super::config::{Config, PATIENCE, Policy};
 use super::hand::Hand;
 use super::handles::Handles;
 use super::paths::Paths;
-use super::queue::{Key, Pending, Place, Slot};
+use super::queue::{Key, Place, Slot};
 use super::reserve::{RESUME, Reserve};
 use super::side::Side;
 use super::stint::{Returning, Stint};
@@ -195,9 +195,9 @@ impl Sender {
         let has_line = common.config.policy != Policy::Fair
             && common.coflows.all[slot].outgoing.len() > MOST_FORWARD;
         let position = has_line.then(|| {
-            let key =
-                (common.coflows.uplink).key(&place, sent, spec.meta.length, Pending::default());
-            self.lines.join((spec.to, slot), key.2, handle)
+            let odd = (spec.meta.length - sent) % common.config.quantum();
+            let key = (common.coflows.uplink).key_in_line(&place, sent, spec.meta.length - odd);
+            self.lines.join((spec.to, slot), key, handle)
         });
         self.flows.insert(
             handle,
