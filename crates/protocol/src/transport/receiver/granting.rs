@@ -23,6 +23,7 @@ impl Receiver {
     /// Issues credit while the window has room, then answers the offers that got none.
     pub fn make_grants(&mut self, now: Nanos, common: &mut Common) {
         let since = self.next_grant.take().map_or(now, |due| catch_up(due, now));
+        let before = self.window.granted;
         for count in 0.. {
             self.call_up(now, common);
             let handle;
@@ -30,7 +31,8 @@ impl Receiver {
             let Some(handle) = handle else {
                 break;
             };
-            let Some(most) = self.room_for(now, common, handle) else {
+            let begun = self.window.granted.saturating_sub(before);
+            let Some(most) = self.room_for(now, common, handle, begun) else {
                 break;
             };
             if count == MOST_AT_ONCE {
@@ -74,8 +76,8 @@ impl Receiver {
         })
     }
 
-    /// How much credit the flow whose turn it is may have now, if any.
-    fn room_for(&mut self, now: Nanos, common: &Common, handle: Handle) -> Option<u64> {
+    /// How much credit the flow whose turn it is may have now, if any. `begun` has just been granted.
+    fn room_for(&mut self, now: Nanos, common: &Common, handle: Handle, begun: u64) -> Option<u64> {
         let flow = &self.flows[&handle];
         let headroom = common.coflows.headroom(flow.place.slot);
         self.next_grant = match common.coflows.way(now, flow.place.slot) {
@@ -93,11 +95,13 @@ impl Receiver {
             flow.meta.length - flow.claimed.prefix(),
         );
         let opens_at = self.window.opens_at(&common.paths, flow.granted, left)?;
-        self.next_grant = Some(opens_at).filter(|&at| at > now);
         // A flow's last bytes go with those before them, which saves short flows a round trip.
         let usual = if left <= 2 * quantum { left } else { quantum };
         let narrow = common.paths.narrow_grant(&common.config, flow.offerer());
-        (opens_at <= now).then_some(narrow.unwrap_or(usual))
+        // Short flows share a quantum, and so its message and the wake-ups at both ends.
+        let shares = begun > 0 && begun + common.config.cost_of(left) <= narrow.unwrap_or(quantum);
+        self.next_grant = Some(opens_at).filter(|&at| at > now && !shares);
+        (self.next_grant.is_none()).then_some(narrow.unwrap_or(usual))
     }
 
     /// Grants up to `most` bytes, or else a turn, and books the link for them from `since`.

@@ -2,6 +2,7 @@
 
 mod brief;
 mod golden;
+mod many;
 #[allow(dead_code, reason = "the control tests use the rest")]
 #[path = "../../../tests/control/network.rs"]
 mod network;
