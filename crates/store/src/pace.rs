@@ -41,6 +41,8 @@ pub struct Pace {
     rate: f64,
     /// A sync's own cost. Those that took longer may have waited behind writes.
     quick_sync: Duration,
+    /// What a short load has taken of late, with its sync.
+    pub short_load: Duration,
     timed: Option<Instant>,
     /// The last write was far slower than `rate`, which a late thread would explain too.
     doubted: bool,
@@ -52,6 +54,7 @@ impl Pace {
             copying,
             rate: (BUFFER_BYTES / 4) as f64 / WRITE_TIME.as_secs_f64(),
             quick_sync: Duration::ZERO,
+            short_load: Duration::ZERO,
             timed: None,
             doubted: false,
         }
@@ -63,6 +66,9 @@ impl Pace {
             Some(more) => self.quick_sync + more / 32,
             None => (self.quick_sync * 3 + timing.sync) / 4,
         };
+        if timing.bytes < LEAST_LOAD_BYTES {
+            self.short_load = (self.short_load * 7 + timing.write + timing.sync) / 8;
+        }
         let shown = timing.bytes as f64 / timing.write.as_secs_f64().max(1e-6);
         // The time of a short write is mostly the device's delay.
         if timing.bytes >= LEAST_LOAD_BYTES / 2 {

@@ -21,7 +21,7 @@ const HOME_PATIENCE: Duration = Duration::from_millis(1);
 const SLOW_RATIO: f64 = 4.0;
 
 /// A small batch waits for the write of the last such, so that they share syncs, but no longer than
-/// this: that write's thread may have lost its core.
+/// twice what those take, or this: that write's thread may have lost its core.
 const GROUPING: Duration = Duration::from_micros(300);
 
 /// The volumes as they are at one moment.
@@ -75,7 +75,8 @@ impl<'a> Placement<'a> {
     /// When a free `volume` may take `batch`, unless some write must end first.
     pub fn due(&self, volume: VolumeId, batch: &Batch) -> Option<Instant> {
         let (seat, home) = (&self.seats[volume], &self.seats[batch.home]);
-        if batch.is_small() && seat.writing_part.is_some_and(|at| self.now < at + GROUPING) {
+        let grouping = GROUPING.max(2 * seat.pace.short_load);
+        if batch.is_small() && seat.writing_part.is_some_and(|at| self.now < at + grouping) {
             return None;
         }
         let slow = self.slow(seat);
