@@ -1,6 +1,7 @@
 """Six hosts that are started by hand, for the checks that change their release."""
 
 import argparse
+import random
 import shutil
 import socket
 import subprocess
@@ -8,7 +9,8 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 from . import judge, sources
@@ -17,22 +19,33 @@ from .record import Recorder, read_record
 
 HOSTS = list(range(6))
 LINK_GBPS = 1
+# Below those that the kernel chooses, which a daemon's own sockets could take first.
+PORTS = count(random.randrange(10_000, 30_000))
+
+
+def free_address() -> str:
+    while True:
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, suppress(OSError):
+            probe.bind(("127.0.0.1", port := next(PORTS)))
+            return f"127.0.0.1:{port}"
 
 
 class Daemons:
     """Hosts on loopback, set up as docs/operating.md says."""
 
     def __init__(self, binary: str, data: Path, root: Path) -> None:
-        with ExitStack() as stack, (data / "addresses").open("w") as addresses:
-            for _ in HOSTS:
-                probe = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-                probe.bind(("127.0.0.1", 0))
-                print(f"127.0.0.1:{probe.getsockname()[1]}", file=addresses)
-        flags = [f"--dir={data}", f"--root={root}", f"--gbps={LINK_GBPS}", "--in-place"]
-        command = [binary, "init", addresses.name, *flags]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        self.data, self.root = data, root
+        self.addresses = [free_address() for _ in HOSTS]
+        self.init(binary)
         self.homes = [data / f"host-{host}" for host in HOSTS]
         self.running: list[subprocess.Popen[bytes]] = []
+
+    def init(self, binary: str, *flags: str) -> None:
+        path = self.data / "addresses"
+        path.write_text("".join(f"{address}\n" for address in self.addresses))
+        flags += f"--dir={self.data}", f"--root={self.root}", f"--gbps={LINK_GBPS}"
+        command = [binary, "init", str(path), "--in-place", *flags]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
     def start(self, binary: str) -> None:
         self.kill()
@@ -48,8 +61,7 @@ class Daemons:
         self.running[host].terminate()
         self.running[host].wait()
         if not keep_disk:
-            for file in (self.homes[host] / "data").iterdir():
-                file.unlink()
+            shutil.rmtree(self.homes[host] / "data", ignore_errors=True)
         self.running[host] = self.launch(self.homes[host], binary)
         while self.running[host].poll() is None:
             with socket.socket(socket.AF_UNIX) as probe:

@@ -44,6 +44,7 @@ def unplug_one_disk(faults: Faults, hosts: list[int]) -> None:
         time.sleep(rng.choice([0.3, 2, 5]))
     if absent and rng.random() < 0.5:
         plug(absent)
+        faults.owed_a_restart.add(host)
         # It is tried each second.
         time.sleep(2)
     else:

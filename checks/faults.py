@@ -46,6 +46,8 @@ class Faults:
             client.hosts, 3 if count >= 6 else 2 if count >= 4 else 1
         )
         self.wipes_until = 0.0
+        # Some space on a disk that returns while its daemon runs is freed only at the next start.
+        self.owed_a_restart: set[int] = set()
 
     def run(self, more: list[Step], end: float) -> None:
         keep_disks = self.args.keep_disks
@@ -83,6 +85,8 @@ class Faults:
             self.rng.choice(faults)(hosts)
         self.cluster("heal")
         self.note_exits()
+        if self.owed_a_restart:
+            self.kill(sorted(self.owed_a_restart))
 
     def heal(self) -> None:
         """Ends the network's faults, but for those that last as long as the load."""

@@ -1,14 +1,15 @@
 """Rolls a new release out and back under load, one host at a time, and judges every call."""
 
 import argparse
-import subprocess
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 from .client import Client
 from .daemons import HOSTS, LINK_GBPS, Daemons, check
 from .load import Load, add_arguments
+from .maintenance import Maintenance
 from .record import Fault
 
 
@@ -40,36 +41,16 @@ def roll(
         )
 
 
-def rekey(
-    args: argparse.Namespace, daemons: Daemons, client: Client, end: float
-) -> None:
-    """Replaces every key as docs/operating.md says. One host restarts in each step, and needs new sessions."""
-    steps = ["add", "switch", "finish"]
-    pause = (end - time.time()) / (len(steps) * len(HOSTS) + 1)
-
-    def tagflow(*words: str) -> None:
-        subprocess.run([args.old, *words], check=True, stdout=subprocess.DEVNULL)
-
-    for step in steps:
-        tagflow("rekey", step, f"--dir={daemons.homes[0].parent}")
-        for host in HOSTS:
-            time.sleep(pause)
-            tagflow("reload", f"--socket={client.apis[host]}")
-            if host == len(HOSTS) // 2:
-                start = time.time()
-                daemons.restart(host, args.old)
-                fault = Fault("down", [host], start, time.time(), "kill")
-                client.recorder.write("fault", fault)
-
-
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
     client.recorder.write("lease", args.lease)
     client.recorder.write("link_gbps", LINK_GBPS)
     for home in daemons.homes:
         configure(home, "limits", "lease_ms", str(int(args.lease * 1000)))
     daemons.start(args.old)
-    change = rekey if args.rekey else roll
-    Load(client, root, args).run(lambda end: change(args, daemons, client, end))
+    operator = Maintenance(args.old, daemons, client, args.seed)
+    changes = {"rekey": operator.rekey, "reshape": operator.reshape}
+    change = changes.get(args.instead, partial(roll, args, daemons, client))
+    Load(client, root, args).run(change)
     if any(daemon.poll() is not None for daemon in daemons.running):
         sys.exit("A daemon ended unasked.")
 
@@ -82,7 +63,9 @@ def main() -> None:
         help="the new one plays the release after it",
     )
     parser.add_argument(
-        "--rekey", action="store_true", help="replace the keys, and not the release"
+        "--instead",
+        choices=["rekey", "reshape"],
+        help="change the keys or the host list, and not the release",
     )
     add_arguments(parser)
     check(parser, run)

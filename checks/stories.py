@@ -37,6 +37,7 @@ class Story:
 
     def run(self, bulk: float, wide: float) -> None:
         """The weights are those of large and of wide coflows, against about 26 for the rest."""
+        self.terms |= {"priority": self.rng.choice([0] * 8 + [-1, -3])}
         plots = {
             self.bulk: bulk,
             self.wide: wide,
