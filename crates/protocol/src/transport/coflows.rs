@@ -129,7 +129,9 @@ impl Coflows {
             held: Sparse::default(),
         });
         self.slots.insert(profile.ticket, slot);
-        (self.rushes).begin(now, &self.config, rank.class.priority, &profile);
+        if rush::is_worthwhile(&self.config, &profile) {
+            (self.rushes).begin(now, &self.config, rank.class.priority);
+        }
         for queue in [&mut self.uplink, &mut self.downlink] {
             queue.open(now, slot, profile.ticket, rank, profile.size.is_some());
         }
@@ -163,12 +165,18 @@ impl Coflows {
             ends,
         };
         self.update(place.slot, |progress| progress.advance(host, side, step));
-        if side == Side::Receives {
-            let priority = self.all[place.slot].rank.class.priority;
-            self.rushes.refund(priority, self.config.time_of(bytes));
-        }
         for slot in self.queue_mut(side).carried(place.slot, bytes) {
             self.update(slot, Progress::fall_overdue);
+        }
+    }
+
+    /// Ends a coflow's wait for a link, which carried `bytes` of it with `peer` for the first time.
+    pub fn served(&mut self, now: Nanos, side: Side, slot: Slot, peer: HostId, bytes: u64) {
+        self.queue_mut(side).served(now, slot, bytes);
+        let Coflow { progress, rank, .. } = &self.all[slot];
+        if peer != self.host && rush::is_worthwhile(&self.config, progress.profile()) {
+            let (priority, left) = (rank.class.priority, self.queue(side).bytes_left(slot));
+            (self.rushes).carried(now, &self.config, priority, bytes, left);
         }
     }
 
@@ -251,7 +259,8 @@ impl Coflows {
 
     /// How a coflow makes way for one that is rushed, if it does.
     pub fn way(&self, now: Nanos, slot: Slot) -> Option<Way> {
-        self.rushes.way(now, self.all[slot].rank.class.priority)
+        self.rushes
+            .way(now, &self.config, self.all[slot].rank.class.priority)
     }
 
     pub fn queue(&self, side: Side) -> &Queue {

@@ -33,6 +33,11 @@ impl Window {
         Some(paths.opens_at(self.granted, need)?.max(paced))
     }
 
+    /// Whether another grant would leave so many bytes of the window unused. One is always allowed.
+    pub fn can_spare(&self, paths: &Paths, bytes: u64) -> bool {
+        self.granted == 0 || self.granted + paths.sizes.quantum / 2 + bytes < paths.window()
+    }
+
     /// Turns have room of their own, so that they never wait for the window.
     pub fn has_room_for_turn(&self, paths: &Paths) -> bool {
         let spare = paths.sizes.window;

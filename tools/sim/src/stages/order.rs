@@ -199,10 +199,19 @@ fn beside_a_load(urgent: &[Stage], load_ms: u64) -> (Vec<f64>, f64) {
 
 #[test]
 fn a_short_urgent_stage_takes_little_longer_beside_a_saturating_load() {
-    let urgent = Vec::from_iter((0..10).map(|nth| mesh(8, f64::from(nth) * 171.0, 30)));
-    let total = |load_ms| beside_a_load(&urgent, load_ms).0[1..].iter().sum::<f64>();
-    let (alone, beside) = (total(0), total(2_000));
-    assert!(beside < 1.3 * alone, "{beside:.0} ms against {alone:.0} ms");
+    // A single flow has most of the load's hosts outside it, where nothing makes way.
+    let mut single = mesh(1, 0.0, 36);
+    single.senders[0].host = 1;
+    for urgent in [mesh(8, 0.0, 15), single] {
+        let at = |nth| Stage {
+            arrival_ms: f64::from(nth) * 171.0,
+            ..urgent.clone()
+        };
+        let urgent = Vec::from_iter((0..10).map(at));
+        let total = |load_ms| beside_a_load(&urgent, load_ms).0[1..].iter().sum::<f64>();
+        let (alone, beside) = (total(0), total(2_000));
+        assert!(beside < 1.3 * alone, "{beside:.0} ms against {alone:.0} ms");
+    }
 }
 
 #[test]

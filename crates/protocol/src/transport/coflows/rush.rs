@@ -1,31 +1,35 @@
-//! Has lower priorities make way as a coflow starts.
+//! Has lower priorities make way for a coflow's first messages and its last.
 //!
-//! Its first messages and its last cross queues that know no order, and that is most of a short
-//! coflow's time. So each of its hosts *rushes* it: lower priorities first stop, which lets the queues
-//! drain, and then have too little credit to build them again. That can idle a link, so it has a budget.
+//! Those cross queues that know no order, which is most of a short coflow's time. So each of its hosts
+//! *rushes* it as it starts and as it ends: lower priorities stop, which lets the queues drain. That
+//! can idle a link, so it has a budget. In between, and for a while after, they keep the queues short.
 //! `journal/tenants.md` has the reasons for the constants.
 
 use crate::transport::config::Config;
 use crate::transport::types::{PRIORITIES, Profile};
-use crate::{MILLISECOND, Nanos};
+use crate::{MILLISECOND, Nanos, SECOND};
 
-/// About three hops of a busy network, and at least what they take with late threads. Lower
-/// priorities stop for so long.
-const HOPS_QUANTA: f64 = 6.0;
+/// About three hops of a busy network and a sync, and at least what they take with late threads.
+/// Lower priorities stop for so long, and the last rush begins so long before the last byte.
+const HOPS_QUANTA: f64 = 8.0;
 const LEAST_HOPS: Nanos = 6 * MILLISECOND;
-/// The rush then lasts for 1.5 times the coflow's bottleneck, its syncs and the hops of its verdict.
-/// The bottleneck counts up to so many quanta, since a longer coflow would gain little.
-const SYNCS: Nanos = 3 * MILLISECOND;
-const MOST_QUANTA: f64 = 100.0;
-/// Beyond what its own bytes take of the downlink, one priority's rushes have at most one part in so
+/// The first message meets the queue that was there, and a job's stages follow one another. So lower
+/// priorities crawl for this long after a higher one's last bytes.
+const CRAWL: Nanos = SECOND;
+/// They then have so many quanta of a short path's window, and at least what covers a late thread.
+const CRAWL_QUANTA: f64 = 4.0;
+const LEAST_CRAWL: Nanos = 2 * MILLISECOND;
+/// A coflow with a larger bottleneck would gain under 5%, and idle the links as much.
+const MOST_QUANTA: f64 = 400.0;
+/// Beyond what its own bytes take of the two links, one priority's rushes have at most one part in so
 /// many of the time, and this much at once.
 const ONE_PART_IN: u64 = 5;
 const MOST_AT_ONCE: Nanos = 100 * MILLISECOND;
 
 #[derive(Clone, Copy, Default)]
 struct Rush {
-    stop_ends: Nanos,
     ends: Nanos,
+    crawl_ends: Nanos,
     /// When the rushes so far will have been paid for.
     paid_at: Nanos,
 }
@@ -35,8 +39,8 @@ struct Rush {
 pub(in crate::transport) enum Way {
     /// It gets no credit, and hands back what it has.
     Stops(Nanos),
-    /// It gets credit only while none is out.
-    Crawls(Nanos),
+    /// It leaves so many bytes of the window unused.
+    Crawls(Nanos, u64),
 }
 
 /// By priority, from the lowest.
@@ -47,32 +51,42 @@ fn index(priority: i8) -> usize {
     (priority - PRIORITIES.start()) as usize
 }
 
+/// Whether lower priorities make way for a coflow.
+pub(super) fn is_worthwhile(config: &Config, profile: &Profile) -> bool {
+    (profile.size).is_none_or(|size| size.bottleneck() <= config.quanta(MOST_QUANTA))
+}
+
 impl Rushes {
-    pub fn begin(&mut self, now: Nanos, config: &Config, priority: i8, profile: &Profile) {
+    pub fn begin(&mut self, now: Nanos, config: &Config, priority: i8) {
         let rush = &mut self.0[index(priority)];
+        rush.crawl_ends = now + CRAWL;
         if rush.paid_at <= now + ONE_PART_IN * MOST_AT_ONCE {
-            let bottleneck = profile.size.map_or(u64::MAX, |size| size.bottleneck());
-            let moves = config.time_of(bottleneck.min(config.quanta(MOST_QUANTA))) * 3 / 2;
             let hops = config.time_of(config.quanta(HOPS_QUANTA)).max(LEAST_HOPS);
-            rush.stop_ends = now + hops;
-            let ends = rush.ends.max(rush.stop_ends + moves + SYNCS + hops);
-            rush.paid_at = rush.paid_at.max(now) + ONE_PART_IN * (ends - rush.ends.max(now));
-            rush.ends = ends;
+            let from = rush.ends.max(now);
+            rush.ends = from.max(now + hops);
+            rush.paid_at = rush.paid_at.max(now) + ONE_PART_IN * (rush.ends - from);
         }
     }
 
-    /// The downlink has carried a priority's bytes for so long.
-    pub fn refund(&mut self, priority: i8, time: Nanos) {
+    /// A link has carried `bytes` of a coflow, which has so many `left` for it.
+    pub fn carried(&mut self, now: Nanos, config: &Config, priority: i8, bytes: u64, left: u64) {
         let rush = &mut self.0[index(priority)];
-        rush.paid_at = rush
-            .paid_at
-            .saturating_sub(time.saturating_mul(ONE_PART_IN));
+        rush.crawl_ends = now + CRAWL;
+        if now < rush.ends {
+            let refund = config.time_of(bytes).saturating_mul(ONE_PART_IN) / 2;
+            rush.paid_at = rush.paid_at.saturating_sub(refund);
+        }
+        if left <= config.quanta(HOPS_QUANTA) {
+            self.begin(now, config, priority);
+        }
     }
 
-    pub fn way(&self, now: Nanos, priority: i8) -> Option<Way> {
+    pub fn way(&self, now: Nanos, config: &Config, priority: i8) -> Option<Way> {
         let higher = || self.0[index(priority) + 1..].iter();
-        let ends = higher().map(|rush| rush.ends).find(|&at| now < at)?;
-        let stop_ends = higher().map(|rush| rush.stop_ends).find(|&at| now < at);
-        Some(stop_ends.map_or(Way::Crawls(ends), Way::Stops))
+        let crawl_ends = higher().map(|rush| rush.crawl_ends).find(|&at| now < at)?;
+        let ends = higher().map(|rush| rush.ends).find(|&at| now < at);
+        let kept = (config.quanta(CRAWL_QUANTA)).max(config.bytes_in(LEAST_CRAWL));
+        let spared = config.margins().window.saturating_sub(kept);
+        Some(ends.map_or(Way::Crawls(crawl_ends, spared), Way::Stops))
     }
 }

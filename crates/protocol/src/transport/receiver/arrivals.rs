@@ -72,7 +72,7 @@ impl Receiver {
         }
         self.last_served = flow.place.slot;
         coflows.advance(&mut flow.place, Side::Receives, from, new_bytes);
-        coflows.downlink.served(now, flow.place.slot, new_bytes);
+        coflows.served(now, Side::Receives, flow.place.slot, from, new_bytes);
         // Where coflows share the link, they share the disk too.
         let rank = match common.config.policy {
             Policy::FifoTiers => coflows.downlink.rank_of(flow.place.slot),

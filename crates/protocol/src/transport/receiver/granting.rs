@@ -82,7 +82,9 @@ impl Receiver {
         let headroom = common.coflows.headroom(flow.place.slot);
         self.next_grant = match common.coflows.way(now, flow.place.slot) {
             Some(Way::Stops(until)) => Some(until),
-            Some(Way::Crawls(until)) if self.window.granted > 0 => Some(until),
+            Some(Way::Crawls(until, spared)) if !self.window.can_spare(&common.paths, spared) => {
+                Some(until)
+            }
             _ => None,
         };
         if self.next_grant.is_some() || !self.window.has_disk_room(&common.paths, headroom) {

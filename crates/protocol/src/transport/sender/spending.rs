@@ -180,10 +180,7 @@ impl Sender {
         let new_bytes = grant.end().saturating_sub(flow.sent);
         flow.sent += new_bytes;
         let Outgoing { to, source, .. } = flow.spec;
-        common
-            .coflows
-            .uplink
-            .served(now, flow.place.slot, new_bytes);
+        (common.coflows).served(now, Side::Sends, flow.place.slot, to, new_bytes);
         common
             .coflows
             .advance(&mut flow.place, Side::Sends, to, new_bytes);
