@@ -9,7 +9,7 @@
 //!
 //! `journal/collapse-at-4000-hosts.md` has the measurements behind its numbers.
 
-use super::{Event, Link, PROBE};
+use super::{Event, Link, PROBE, Peer};
 use crate::{HostId, MILLISECOND, Nanos, SECOND};
 
 /// Ticks between probes for each kind of [`Watch`].
@@ -202,15 +202,37 @@ impl Link {
         }
     }
 
-    pub(super) fn review_if_due(&mut self, now: Nanos) {
-        if self.review_at.is_some_and(|at| at <= now) {
-            self.review_strain(now);
-            if !self.is_strained() || now >= self.ticked_at + self.strained_tick {
-                self.ticked_at = now;
-                self.on_tick(now);
-            }
-            self.review_at = (!self.peers.is_empty()).then_some(now + self.tick);
+    #[inline]
+    pub(super) fn review_deadline(&self) -> Option<Nanos> {
+        let rest = u64::from(self.resting) * u64::from(LINGER_TICKS) * self.tick;
+        self.review_at.map(|at| at + rest)
+    }
+
+    pub(super) fn make_up_ticks(&mut self, now: Nanos) {
+        while let Some(at) = self.review_at.filter(|&at| self.resting && at <= now) {
+            self.review(at);
         }
+    }
+
+    pub(super) fn review_if_due(&mut self, now: Nanos) {
+        self.make_up_ticks(now);
+        if self.review_at.is_some_and(|at| at <= now) {
+            self.review(now);
+        }
+    }
+
+    fn review(&mut self, now: Nanos) {
+        self.resting = false;
+        self.review_strain(now);
+        if !self.is_strained() || now >= self.ticked_at + self.strained_tick {
+            self.ticked_at = now;
+            self.on_tick(now);
+        }
+        self.review_at = (!self.peers.is_empty()).then_some(now + self.tick);
+        let lingers = |peer: &Peer| {
+            peer.watchers == [0; 3] && peer.outbound.len() == 0 && peer.path.via.is_none()
+        };
+        self.resting = !self.is_strained() && self.peers.values().all(lingers);
     }
 
     fn review_strain(&mut self, now: Nanos) {
@@ -278,4 +300,24 @@ impl Link {
             self.events.push_back(Event::Silence);
         }
     }
+}
+
+#[test]
+fn links_that_only_linger_are_forgotten_after_one_sleep() {
+    use crate::control::clock::Clock;
+    let mut links = [0, 1].map(|boot| Link::new(0, boot, 1 << 30, 1_200, 60 * SECOND));
+    links[0].send(0, 1, b"message");
+    let mut wakes = Vec::new();
+    while let Some(now) = links.iter().filter_map(Link::next_deadline).min() {
+        for from in [0, 1] {
+            links[from].handle_timeout(now);
+            while let Some((_, bytes)) = links[from].poll_transmit(now, &Clock::new(0, 0)) {
+                links[1 - from].receive(now, from as HostId, &bytes);
+            }
+        }
+        wakes.extend((now > SECOND).then_some(now));
+    }
+    wakes.dedup();
+    assert_eq!(wakes, [7 * SECOND]);
+    assert!(links.iter().all(|link| link.peers.is_empty()));
 }

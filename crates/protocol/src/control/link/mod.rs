@@ -150,6 +150,8 @@ pub struct Link {
     /// When the strain is next reviewed, and when the last tick was.
     review_at: Option<Nanos>,
     ticked_at: Nanos,
+    /// Every peer only waits to be forgotten, so the ticks need no timer: they are made up for later.
+    resting: bool,
     forget_ticks: u32,
     backlog: usize,
     detours: Detours,
@@ -185,6 +187,7 @@ impl Link {
             strained_tick: 0,
             review_at: None,
             ticked_at: now,
+            resting: false,
             forget_ticks: 0,
             backlog: 0,
             detours: Detours::default(),
@@ -429,7 +432,7 @@ impl Link {
     pub fn next_deadline(&self) -> Option<Nanos> {
         let paced = self.has_work().then(|| self.pace.ready_at());
         super::earlier(
-            super::earlier(self.timers.earliest(), self.review_at),
+            super::earlier(self.timers.earliest(), self.review_deadline()),
             paced,
         )
     }
@@ -461,6 +464,8 @@ impl Link {
     }
 
     fn peer(&mut self, now: Nanos, host: HostId) -> &mut Peer {
+        self.make_up_ticks(now);
+        self.resting = false;
         self.review_at.get_or_insert(now + self.tick);
         self.peers.entry(host).or_insert_with(|| {
             let mut outbound = Outbound::starting_at(self.fresh_offset);
