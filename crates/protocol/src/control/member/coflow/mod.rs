@@ -313,11 +313,11 @@ impl Member {
                     batch: part.batch,
                     index,
                 };
-                if self.incoming.contains_key(&flow) {
-                    continue;
-                }
-                self.incoming.insert(flow, None);
-                if let Some(copy) = net.take_saved(self.key_of(flow)) {
+                let known = self.incoming.len();
+                self.incoming.get_or_insert(flow, None);
+                if self.incoming.len() > known
+                    && let Some(copy) = net.take_saved(self.key_of(flow))
+                {
                     self.receive(flow, copy);
                     let key = self.key_of(flow).with_copy(copy.number);
                     if all.take_damage(key) {
@@ -340,17 +340,24 @@ impl Member {
         if self.lacks_flows() {
             return;
         }
-        while let Some(&(batch, run)) = self.declared.last() {
-            let saved = run
-                .indexes()
-                .filter_map(|index| self.incoming[&FlowId { batch, index }]);
-            let bytes = saved.map(|copy| copy.meta.length).sum();
-            if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
-                let (host, first) = (cx.host(), run.indexes().next().unwrap_or(0));
-                let what = format!("host {host}, the receiver of flow {first} in batch {batch},");
-                return self.blame(too_short(&what, bytes, declared).at(host));
+        while let Some(&(batch, _)) = self.declared.last() {
+            let last = self.declared.iter().rposition(|it| it.0 != batch);
+            let start = last.map_or(0, |other| other + 1);
+            let runs = Vec::from_iter(self.declared[start..].iter().map(|it| it.1));
+            let mut sums = vec![0; runs.len()];
+            for (at, index) in Receives::woven(&runs) {
+                let saved = self.incoming[&FlowId { batch, index }];
+                sums[at] += saved.map_or(0, |copy| copy.meta.length);
             }
-            self.declared.edit(Vec::pop);
+            for (run, bytes) in runs.into_iter().zip(sums).rev() {
+                if let Some(declared) = run.bytes.filter(|&declared| bytes < declared) {
+                    let (host, first) = (cx.host(), run.indexes().next().unwrap_or(0));
+                    let what =
+                        format!("host {host}, the receiver of flow {first} in batch {batch},");
+                    return self.blame(too_short(&what, bytes, declared).at(host));
+                }
+                self.declared.edit(Vec::pop);
+            }
         }
     }
 
