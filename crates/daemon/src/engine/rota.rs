@@ -3,7 +3,7 @@
 //! | The link | Who looks next | Who stands by |
 //! |---|---|---|
 //! | Sends bulk data | Nobody watches. Workers wake one by one, a tick apart | The next in turn |
-//! | Does less | The worker that last had work watches the messages and the bell | One naps, and looks after `patience` |
+//! | Does less, or takes one thread | The worker that last had work watches the messages and the bell | One naps, and looks after `patience` |
 //! | Is quiet | The same | A second one watches, or none while a slow link has little to move |
 //!
 //! See `journal/workers.md`.
@@ -43,6 +43,9 @@ pub struct Timing {
     pub most_active: usize,
     /// Whether a standby is kept while there is little to move.
     pub always_covered: bool,
+    /// One thread can do all the work. Workers then never poll, and the standby takes no turn while
+    /// the other keeps ending its own (`journal/slow-links.md`).
+    pub one_thread: bool,
 }
 
 /// When there will next be work, as of the last change to the transport.
@@ -137,7 +140,9 @@ impl<T> Rota<T> {
     }
 
     pub fn note_bulk(&mut self, now: Nanos) {
-        self.polling_until = now + LINGER_TICKS * self.timing.tick;
+        if !self.timing.one_thread {
+            self.polling_until = now + LINGER_TICKS * self.timing.tick;
+        }
     }
 
     pub fn is_polling(&self, now: Nanos) -> bool {
@@ -194,6 +199,16 @@ impl<T> Rota<T> {
         Some(worker)
     }
 
+    /// Has a worker that has just woken sleep on, if its turn would only be in another's way.
+    pub fn sleep_on(&mut self, worker: usize, now: Nanos) -> Option<Sleep> {
+        let until = self.worked_at + self.timing.patience;
+        let naps = matches!(self.duties[worker], Duty::Asleep(Sleep::Nap(_)));
+        (self.timing.one_thread && naps && now < until && self.wants_standby()).then(|| {
+            self.duties[worker] = Duty::Asleep(Sleep::Nap(until));
+            Sleep::Nap(until)
+        })
+    }
+
     /// Ends a worker's turn. `worked` says whether it found anything to do.
     pub fn sleep(&mut self, worker: usize, now: Nanos, worked: bool) -> Sleep {
         let due = self.due(now);
@@ -244,6 +259,7 @@ mod tests {
             lined_up: 2,
             most_active: 3,
             always_covered,
+            one_thread: false,
         };
         let mut rota = Rota::new(5, timing);
         let sleeps = (0..5)
@@ -309,6 +325,20 @@ mod tests {
         rota.begin_turn(3, now, None);
         assert_eq!(rota.call(now), None);
         assert_eq!(rota.sleep(0, now, true), Sleep::Rest);
+    }
+
+    #[test]
+    fn where_one_thread_is_enough_the_standby_takes_a_turn_only_once_the_other_has_stopped() {
+        let (mut rota, _) = quiet(false);
+        (rota.timing.one_thread, rota.outlook.has_much_left) = (true, true);
+        rota.note_bulk(2_000);
+        assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(NEVER));
+        assert_eq!(rota.sleep(1, 2_000, false), Sleep::Nap(2_000 + PATIENCE));
+        rota.sleep(0, 2_300, true);
+        assert_eq!(rota.sleep_on(0, 2_350), None);
+        let later = 2_300 + PATIENCE;
+        assert_eq!(rota.sleep_on(1, 2_400), Some(Sleep::Nap(later)));
+        assert_eq!(rota.sleep_on(1, later), None);
     }
 
     #[test]

@@ -22,6 +22,9 @@ const TICKS: (Nanos, Nanos) = (80 * MICROSECOND, 160 * MICROSECOND);
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
 /// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
 const ORDINARY_PATIENCE: Nanos = 1_000 * MICROSECOND;
+/// Where one thread does the work, its standby waits for so many bursts' time. Credit covers eight
+/// (`journal/slow-links.md`).
+const LONE_PATIENCE_BURSTS: u64 = 3;
 
 #[derive(Clone, Copy)]
 pub struct Sizing {
@@ -66,12 +69,15 @@ impl Sizing {
             true => (2, self.lanes.max(2), LEAST_PATIENCE),
             false => (self.workers, self.workers, ORDINARY_PATIENCE),
         };
+        let one_thread = self.data_sockets == 0;
+        let bursts = if one_thread { LONE_PATIENCE_BURSTS } else { 1 };
         Timing {
             tick: burst.clamp(TICKS.0, TICKS.1),
-            patience: burst.max(patience),
+            patience: patience.max(bursts * burst),
             lined_up,
             most_active,
             always_covered: link.gbps > ONE_THREAD_GBPS,
+            one_thread,
         }
     }
 }

@@ -76,7 +76,11 @@ impl Worker {
             let (sleep, called) = (rota.sleep(self.number, now, worked), rota.call(now));
             drop(rota);
             self.hub.wake(called);
-            self.sleep(sleep);
+            let mut next = Some(sleep);
+            while let Some(sleep) = next {
+                self.sleep(sleep);
+                next = self.hub.rota.lock().sleep_on(self.number, clock::now());
+            }
             worked = false;
         }
     }
