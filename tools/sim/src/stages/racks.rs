@@ -121,6 +121,26 @@ fn a_tenant_keeps_its_share_of_a_racks_link_however_another_splits_its_stages() 
 }
 
 #[test]
+fn a_tenant_of_pieces_that_last_two_rounds_neither_floods_a_racks_link_nor_loses_its_share() {
+    let options = Options {
+        mix: Mix {
+            tenants: NonZeroUsize::new(2),
+            ..Mix::default()
+        },
+        grain: Grain::Chunks(60 << 10),
+        ..in_racks()
+    };
+    let mut stages = vec![mesh(0, 8, 0.0, 1_000)];
+    for nth in 0..100 {
+        stages.extend([10, 0].map(|ms| mesh(4, 16, f64::from(nth) * 5.0, ms)));
+    }
+    let arrivals = Vec::from_iter(stages.iter().map(|stage| stage.arrival_ms));
+    let (times, again) = times_ms(stages, &options);
+    let last = (times.iter().zip(arrivals)).fold(0.0, |last, (time, at)| f64::max(last, time + at));
+    assert!(last < 2_000.0 / 0.8 && again < 0.13, "{last} {again}");
+}
+
+#[test]
 fn stages_of_one_rank_do_not_wait_for_each_other() {
     // They are admitted in the same microsecond.
     let stages = vec![mesh(0, 8, 0.0, 40); 50];

@@ -177,12 +177,15 @@ impl Shares {
         }
     }
 
+    /// Its class's next coflows take over its debt, or many short ones would have more than one long.
     pub fn remove(&mut self, slot: Slot) {
-        let before = self.all.len();
-        self.all.retain(|share| share.claim.slot != slot);
-        if self.all.len() < before {
-            (self.stale, self.changed) = (true, true);
-        }
+        let Some(at) = self.all.iter().position(|share| share.claim.slot == slot) else {
+            return;
+        };
+        let Share { claim, balance, .. } = self.all.remove(at);
+        let kin = (self.all[at..].iter_mut()).filter(|next| next.claim.class.is(claim.class));
+        kin.for_each(|next| next.balance = next.balance.min(balance.min(0.0)));
+        (self.stale, self.changed) = (true, true);
     }
 
     pub fn end_round(&mut self, now: Nanos, took: Nanos) {

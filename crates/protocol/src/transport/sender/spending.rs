@@ -21,9 +21,9 @@ use crate::{HostId, Nanos};
 const GROW_BELOW: u64 = 1;
 const SHRINK_FROM: u64 = 3;
 /// A coflow that owes its rack's link this many quanta asks for one less, and at the second figure it
-/// hands credit back: `journal/shared-core.md`.
+/// hands new credit back. With more, its hosts' bursts overflow that link: `journal/tenants.md`.
 const SHRINK_OWING: f64 = 1.0;
-const RETURN_OWING: f64 = 4.0;
+const RETURN_OWING: f64 = 0.5;
 
 impl Sender {
     /// Credit for a flow that cannot be found lapses, and is then granted in full.
