@@ -5,6 +5,7 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use memmap2::{Advice, MmapMut, MmapRaw};
 
@@ -29,6 +30,8 @@ const SPARE_LIMIT: usize = 64;
 pub struct Pool {
     huge: Arc<Latch<Spares>>,
     small: Arc<Latch<Spares>>,
+    /// [`Pool::take_promptly`] has found no huge buffer.
+    lacking: AtomicBool,
 }
 
 #[derive(Default)]
@@ -65,6 +68,34 @@ impl Pool {
             map: Some(map),
             spares: spares.clone(),
         }
+    }
+
+    /// A buffer of [`BUFFER_BYTES`] for a thread that moves a link's data. The first touch of a huge
+    /// page takes up to 2 ms, so it leaves that to [`Pool::restock`] (`journal/many-flows.md`).
+    pub fn take_promptly(&self, filled: bool) -> Buffer {
+        let spare = filled.then(|| self.huge.lock().pop()).flatten();
+        if spare.is_some() {
+            return Buffer {
+                map: spare,
+                spares: self.huge.clone(),
+            };
+        }
+        self.lacking.fetch_or(filled, Relaxed);
+        self.take(BUFFER_BYTES, false)
+    }
+
+    /// Whether the caller is to restock.
+    pub fn take_lack(&self) -> bool {
+        self.lacking.swap(false, Relaxed)
+    }
+
+    /// Adds a huge buffer that has its memory.
+    pub fn restock(&self) {
+        let mut buffer = Buffer {
+            map: Some(Map::new(POOLED_BYTES, true)),
+            spares: self.huge.clone(),
+        };
+        buffer[0] = 1;
     }
 
     /// Frees the buffers that were not needed since the last call. Returns whether any remain,
@@ -163,5 +194,15 @@ mod tests {
             drop(buffer);
             assert_eq!(pool.huge.lock().maps.len(), kept);
         }
+    }
+
+    #[test]
+    fn a_prompt_taker_gets_a_huge_buffer_only_from_stock() {
+        let pool = Pool::default();
+        let is_huge = |buffer: Buffer| Arc::ptr_eq(&buffer.spares, &pool.huge);
+        assert!(!is_huge(pool.take_promptly(false)) && !pool.take_lack());
+        assert!(!is_huge(pool.take_promptly(true)) && pool.take_lack());
+        pool.restock();
+        assert!(is_huge(pool.take_promptly(true)) && !pool.take_lack());
     }
 }

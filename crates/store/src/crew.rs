@@ -93,6 +93,12 @@ fn work(storage: &Arc<Storage>) {
             (last_job, queue) = (Instant::now(), storage.queue.lock());
             continue;
         }
+        if storage.pool.take_lack() {
+            schedule(storage, queue);
+            storage.pool.restock();
+            queue = storage.queue.lock();
+            continue;
+        }
         let watch = queue.next_due(now).filter(|due| !queue.roll.looks_by(*due));
         let spare_until = Some(last_job + TIDY_PERIOD).filter(|until| *until > now);
         // In a trickle of writes, this spares the wake-up that would set the next batch's timer.

@@ -9,7 +9,6 @@ use tagflow_protocol::io::Piece;
 
 use crate::backlog::WantsBuffer;
 use crate::batch::Gap;
-use crate::buffer::BUFFER_BYTES;
 use crate::digest::{self, Partial};
 use crate::era::Era;
 use crate::placement::Placement;
@@ -48,7 +47,7 @@ impl<'a> Fill<'a> {
             drop(queue);
             match placed {
                 Ok(gap) => return gap,
-                Err(WantsBuffer { huge }) => spare = Some(storage.pool.take(BUFFER_BYTES, huge)),
+                Err(WantsBuffer { huge }) => spare = Some(storage.pool.take_promptly(huge)),
             }
         }
     }
