@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
+from multiprocessing.queues import SimpleQueue
 from multiprocessing.synchronize import Event
 from pathlib import Path
 from statistics import mean
@@ -58,6 +59,7 @@ SCENES = [
     Scene("core", ACROSS, CORE, 10, racks=True),
     Scene("urgent on the core", ACROSS, CORE, 10, priority=1, racks=True),
     Scene("1:1 on the core", ACROSS, 4 * CORE, weights=(1, 1), racks=True),
+    Scene("1:1 on the core, 40 ms", ACROSS, 4 * CORE, 50, weights=(1, 1), racks=True),
     Scene("3:1 on the core", ACROSS, 4 * CORE, weights=(3, 1), racks=True),
     Scene("1:1 on a downlink", ONE, 4 * DOWNLINK, weights=(1, 1)),
     Scene("1:1 on an uplink", ONE, 4 * UPLINK, weights=(1, 1)),
@@ -78,6 +80,8 @@ SCENES = [
 ]
 # A stage that is not of the usual size is timed so often in each run.
 REPEATS = 20
+# What a stage of the usual size takes of a link.
+POOL_SECONDS = 2
 
 
 @contextmanager
@@ -130,25 +134,41 @@ class Tenant:
         return time.monotonic() - began, check
 
 
-def crowd(pool: Path, scene: Scene, sockets: list[Path], over: Event) -> None:
+def crowd(
+    pool: Path,
+    scene: Scene,
+    sockets: list[Path],
+    over: Event,
+    report: "SimpleQueue[list[float]]",
+) -> None:
+    """Reports when each stage ended."""
     tenant = Tenant("small", pool, sockets)
+    ends: list[float] = []
 
     def keep_busy(routes: Routes) -> None:
         checks = []
         while not over.is_set():
             checks.append(checkers.submit(tenant.move(routes, 1 / scene.pieces)[1]))
+            ends.append(time.monotonic())
         for check in checks:
             check.result()
 
-    with ThreadPoolExecutor(4) as checkers, ThreadPoolExecutor(16) as threads:
-        list(threads.map(keep_busy, scene.small))
+    try:
+        with ThreadPoolExecutor(4) as checkers, ThreadPoolExecutor(16) as threads:
+            list(threads.map(keep_busy, scene.small))
+    finally:
+        report.put(ends)
 
 
-def run(plan: argparse.Namespace, scene: Scene, sockets: list[Path]) -> float:
+def run(
+    plan: argparse.Namespace, scene: Scene, sockets: list[Path]
+) -> tuple[float, float]:
+    """Gives the stage's time, and the share of a link that the others had meanwhile."""
     tenant, times = Tenant("large", plan.pool, sockets), []
     over = multiprocessing.Event()
+    report: SimpleQueue[list[float]] = multiprocessing.SimpleQueue()
     others = multiprocessing.Process(
-        target=crowd, args=(plan.pool, scene, sockets, over)
+        target=crowd, args=(plan.pool, scene, sockets, over, report)
     )
     others.start()
     try:
@@ -156,14 +176,17 @@ def run(plan: argparse.Namespace, scene: Scene, sockets: list[Path]) -> float:
         for _ in range(1 if scene.part == 1 else REPEATS):
             took, check = tenant.move(scene.large, scene.part, scene.priority)
             times.append(took)
+            ended = time.monotonic()
             check()
             time.sleep(0.1)
     finally:
         over.set()
+        ends = report.get()
         others.join()
     if others.exitcode:
         raise RuntimeError("the other clients failed")
-    return mean(times)
+    pieces = sum(ended - took < end < ended for end in ends)
+    return mean(times), pieces / scene.pieces * POOL_SECONDS / took
 
 
 def main() -> None:
@@ -176,13 +199,15 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         # A token may send only what every user can read.
         Path(folder).chmod(0o755)
-        # Two seconds of a link.
         plan.pool = Path(folder).resolve() / "pool"
-        plan.pool.write_bytes(os.urandom(int(plan.gbps * 250e6)))
+        plan.pool.write_bytes(os.urandom(int(plan.gbps * 125e6 * POOL_SECONDS)))
         for scene in (scene for scene in SCENES if plan.only in scene.name):
             with cluster(plan, scene) as sockets:
-                times = sorted(run(plan, scene, sockets) for _ in range(plan.runs))
-            print(f"{scene.name:30}", *(f"{took:7.4f} s" for took in times), flush=True)
+                runs = sorted(run(plan, scene, sockets) for _ in range(plan.runs))
+            cells = [f"{took:7.4f} s" for took, _ in runs]
+            if scene.weights:
+                cells += ["others:", *(f"{share:.0%}" for _, share in runs)]
+            print(f"{scene.name:30}", *cells, flush=True)
 
 
 if __name__ == "__main__":
