@@ -93,4 +93,4 @@ Seeds 8,000,000 to 8,199,999 at 7d55dd1 broke two:
 | 8146937 | A keeper came back with only a promise, and passed it to each empty disk, where it answered in place of the tombstone. Wrong clocks had kept the mark low, so the ID was admitted again | A tombstone drops any copy |
 | 8187785 | A host that was steward of all it may be answered `overloaded` for an expired ID, so its client tried for ever | A keeper with the tombstone lets the call through |
 
-The soak never has several keepers forget while a clock is wrong, since [that is not safe](restored-keepers.md#new-ids). Nor does it pause clients with their hosts, so only a scene shows the lease.
+The soak does not pause clients with their hosts, so only a scene shows the lease.

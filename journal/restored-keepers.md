@@ -35,6 +35,8 @@ Four sure votes for everything would have been simpler. But then one restart whi
 
 ## New IDs
 
+[new-ids.md](new-ids.md) has replaced this choice.
+
 Five keepers that were restored to before a submission, with the sixth down, see just what they see for an ID that was never submitted. The only
 difference is the time in the ID. Of these three, only two can be had:
 
@@ -130,5 +132,5 @@ alternately, three runs each. The disk's syncs vary more between runs than the v
 | Older coflows that wait for the missing host | 0 | 100% | 0 | 22%, 28%, 24% |
 | Seconds from its return until all are read | 1.6, 1.7, 2.1 | 1.6, 1.7, 2.7 | 2.1, 1.7, 1.4 | 1.8, 1.0, 2.2 |
 
-So new coflows pay nothing, and the price is the fourth row: six in every *n* older coflows for each missing host, until it is back, replaced or removed. That is 0.15% a host among 4,000. We did
-not look into the one slow coflow of each run, which both versions have.
+So new coflows pay nothing, and the price is the fourth row: six in every *n* older coflows for each missing host, until it is back, replaced or removed. That is 0.15% a host among 4,000. The one
+slow coflow of each run has no declared size, and [waits for room](room.md) in its receiver's first second.

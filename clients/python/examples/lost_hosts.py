@@ -11,7 +11,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from tagflow import Client, Move, Receiver, Sender, Shuffle, Source, new_id
+from tagflow import Client, Move, Receiver, Sender, Shuffle, Source
 from word_count import map_file
 
 
@@ -30,7 +30,7 @@ def count_words(clients: list[Client], files: list[Path], spool: Path) -> Counte
     senders = [Sender(host, out.path, index=out.index) for host, out in outputs]
     shuffle = Shuffle(senders, [Receiver(host) for host in reducers])
 
-    driver, coflow = clients[0], new_id()
+    driver, coflow = clients[0], clients[0].new_id()
     driver.submit(coflow, shuffles=[shuffle])
     try:
         while troubles := driver.watch(coflow).troubles:

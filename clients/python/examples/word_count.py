@@ -14,7 +14,7 @@ import zlib
 from collections import Counter
 from pathlib import Path
 
-from tagflow import Client, Receiver, Sender, Shuffle, new_id
+from tagflow import Client, Receiver, Sender, Shuffle
 
 
 def map_file(text: Path, data: Path, index: Path, partitions: int) -> list[int]:
@@ -40,7 +40,7 @@ def count_words(clients: list[Client], files: list[Path], spool: Path) -> Counte
     totals = map(sum, zip(*sizes, strict=True))
     shuffle = Shuffle(senders, list(map(Receiver, hosts, totals)))
 
-    coflow = new_id()
+    coflow = clients[0].new_id()
     clients[0].submit(coflow, shuffles=[shuffle])
     try:
         clients[0].wait(coflow)

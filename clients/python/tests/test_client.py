@@ -32,7 +32,7 @@ def source(cluster: Cluster, size: int) -> tuple[Path, bytes]:
 
 
 def test_open_add_seal_read_and_release(cluster: Cluster) -> None:
-    (path, data), coflow = source(cluster, 100_000), new_id()
+    (path, data), coflow = source(cluster, 100_000), cluster.client(2).new_id()
     sender, receiver = cluster.client(0), cluster.client(1)
     assert sender.open(coflow).state == "open"
     flows = [Flow(0, 1, path), Flow(2, 1, extents=[Extent(path, 7, 3)])]

@@ -84,6 +84,12 @@ impl Client {
         &self.endpoint
     }
 
+    /// Has the daemon issue the ID for a new coflow. Unlike one from [`crate::new_id`], it rests on no clock.
+    pub async fn new_id(&self) -> Result<CoflowId, Error> {
+        let NewId { id } = self.call(Method::POST, "/v1/ids", None).await?;
+        Ok(id)
+    }
+
     /// Admits a coflow, whole or open.
     pub async fn submit(&self, id: CoflowId, submission: &Submission) -> Result<Status, Error> {
         self.call(Method::PUT, &format!("/v1/coflows/{id}"), json(submission))

@@ -25,7 +25,7 @@ pub use read::{FlowReader, FlowsReader, Position};
 pub use reroute::*;
 pub use status::*;
 
-/// A coflow's name: a version 7 UUID made by the client, so that any call can be repeated.
+/// A coflow's name: a version 7 UUID that the client has before it submits, so that any call can be repeated.
 pub type CoflowId = uuid::Uuid;
 
 /// A host's number in the cluster's host list.
@@ -48,7 +48,7 @@ pub const FILLER_BYTES: u64 = 256 << 10;
 /// Where a packaged daemon listens.
 pub const DEFAULT_SOCKET: &str = "/run/tagflow/api.sock";
 
-/// Makes the ID for a new coflow.
+/// Makes the ID for a new coflow, without a daemon. [`Client::new_id`] is safer.
 pub fn new_id() -> CoflowId {
     CoflowId::now_v7()
 }

@@ -5,6 +5,12 @@ use utoipa::ToSchema;
 
 use crate::{CoflowId, HostId, Problem};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NewId {
+    #[schema(value_type = uuid::Uuid)]
+    pub id: CoflowId,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     #[schema(value_type = uuid::Uuid)]

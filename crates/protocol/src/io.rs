@@ -81,6 +81,9 @@ pub struct Boot {
     pub seed: u64,
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
     pub flows: Vec<StoredFlow>,
+    /// Every host starts now, for the first time, so no keeper has anything to recall. Only a
+    /// simulator can know that.
+    pub founding: bool,
 }
 
 /// No later piece of what a record concerns is reported saved until the record is synced.

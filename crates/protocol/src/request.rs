@@ -43,6 +43,8 @@ impl Caller {
 
 #[derive(Clone, Debug)]
 pub enum Call {
+    /// Tells the keepers that this ID is new. The driver must have just [made it](CoflowId::as_issued), and told no one.
+    Issue,
     /// Admit a coflow: sealed with `whole` as batch 0, or else open.
     Submit {
         whole: Option<Batch>,
@@ -149,6 +151,7 @@ pub struct Estimate {
 
 #[derive(Clone, Debug)]
 pub enum Response {
+    Issued,
     Status(Status),
     Located {
         key: FlowKey,

@@ -136,6 +136,7 @@ impl Options {
             hosts,
             shards: threads.clamp(1, workload.hosts) as u16,
             in_step: false,
+            meets_at_start: false,
             window,
             wire,
             switch_queue_bytes: self.queue_bytes,

@@ -44,7 +44,7 @@ _GRACE_SECONDS = 1.0
 
 
 def new_id() -> str:
-    """Makes the ID for a new coflow: a version 7 UUID."""
+    """Makes the ID for a new coflow, without a daemon. `Client.new_id` is safer."""
     bits = time.time_ns() // 1_000_000 << 80 | 7 << 76 | secrets.randbits(12) << 64
     return str(uuid.UUID(int=bits | 2 << 62 | secrets.randbits(62)))
 
@@ -73,6 +73,10 @@ class Client:
             self._headers["Tagflow-Key"] = key
         if token := token or os.environ.get("TAGFLOW_TOKEN"):
             self._headers["Authorization"] = f"Bearer {token}"
+
+    def new_id(self) -> str:
+        """Has the daemon issue the ID for a new coflow. It rests on no clock."""
+        return str(json.loads(self._call("POST", "/v1/ids"))["id"])
 
     def submit(
         self,

@@ -161,6 +161,7 @@ impl Driver {
                 seed: random(),
                 records: found.records,
                 flows: found.flows,
+                founding: false,
             },
         );
         plane.handle_disk_capacity(now, store.capacity_bytes());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use tagflow_api::{Batch, Code, CoflowId, Inventory, Status, Submission};
+use tagflow_api::{Batch, Code, CoflowId, Inventory, NewId, Status, Submission};
 use tagflow_protocol::request::{Call, Caller, Response};
 use tagflow_protocol::transport::PRIORITIES;
 
@@ -15,6 +15,7 @@ use super::patience::Patience;
 use super::upload::Upload;
 use super::{App, Refusal, convert};
 use crate::config::Config;
+use crate::random::random;
 
 pub type Answer = Result<Json<Status>, Refusal>;
 
@@ -22,6 +23,20 @@ pub async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Ans
     require_version_7(id)?;
     match app.call(id, caller, call).await? {
         Response::Status(status) => Ok(Json(convert::status(id, status))),
+        _ => Err(Refusal::stopping()),
+    }
+}
+
+/// Get the ID for a new coflow
+#[utoipa::path(post, path = "/v1/ids",
+    responses((status = 200, description = "An ID that nobody has used", body = NewId)))]
+pub async fn new_id(State(app): State<App>, Known(caller): Known) -> Result<Json<NewId>, Refusal> {
+    let mut bytes = tagflow_api::new_id().into_bytes();
+    // These hold a counter, which would let one caller guess the next one's ID.
+    bytes[9..13].copy_from_slice(&(random() as u32).to_le_bytes());
+    let id = CoflowId::from_bytes(tagflow_protocol::CoflowId(bytes).as_issued().0);
+    match app.call(id, &caller, Call::Issue).await? {
+        Response::Issued => Ok(Json(NewId { id })),
         _ => Err(Refusal::stopping()),
     }
 }

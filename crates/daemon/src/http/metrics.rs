@@ -53,6 +53,7 @@ pub fn timed_name(call: &Call) -> Option<&'static str> {
         Call::Submit { .. } => Some("submit"),
         Call::Add { .. } => Some("add"),
         Call::Reroute { .. } => Some("reroute"),
+        Call::Issue => Some("new_id"),
         Call::Seal => Some("seal"),
         Call::Status => Some("status"),
         Call::Cancel => Some("cancel"),

@@ -95,6 +95,7 @@ impl Service {
 fn routes() -> OpenApiRouter<App> {
     OpenApiRouter::new()
         .routes(routes!(coflows::submit, coflows::status, coflows::release))
+        .routes(routes!(coflows::new_id))
         .routes(routes!(list::list))
         .routes(routes!(coflows::add))
         .routes(routes!(reroute::reroute))

@@ -64,6 +64,7 @@ fn describe_id(parameter: &mut RefOr<Parameter>) {
     {
         let text = ObjectBuilder::new().schema_type(Type::String);
         parameter.schema = Some(text.pattern(Some(VERSION_7_UUID)).into());
-        parameter.description = Some("A version 7 UUID, made by the client".into());
+        parameter.description =
+            Some("A version 7 UUID, from POST /v1/ids or made by the client".into());
     }
 }

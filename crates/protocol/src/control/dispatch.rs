@@ -63,6 +63,11 @@ impl Control {
             Message::Findings(findings) => self.members.on_findings(cx, net, from, findings),
             Message::Question(number, text) => self.interviews.on_question(cx, from, number, text),
             Message::Reply(number, text) => self.interviews.on_reply(cx, from, number, text),
+            Message::WhichBoot(number) => self.keeper.on_which_boot(cx, from, number),
+            Message::InBoot { number, boot } => {
+                self.keeper.on_in_boot(from, number, boot);
+                self.issue_waiting();
+            }
             Message::Packed(_) => {}
             Message::Unknown(_) => cx.note_unknown(from, true),
             Message::Hello(hello) => self.keeper.on_hello(cx, from, hello),
@@ -239,6 +244,8 @@ impl Control {
                 }
             }
             Timer::Supply => self.keeper.continue_supply(cx),
+            Timer::Recall => self.keeper.continue_recall(cx),
+            Timer::Issue => self.issue_waiting(),
             Timer::Joining => self.keeper.ask_to_join(cx),
             Timer::Expiry => self.keeper.expire(cx),
             Timer::PreviousList => self.keeper.forget_previous_list(cx),

@@ -166,10 +166,11 @@ impl Control {
             } => (*first, waiter(wait_ms), Some(known)),
             call => (call, Origin::Client(request), None),
         };
-        let checked = self
-            .check_load(&caller.tenant, &call)
-            .and_then(|()| self.op_for(call));
-        match checked {
+        let load = self.check_load(&caller.tenant, &call);
+        if let (Ok(()), Call::Issue) = (&load, &call) {
+            return self.issue(request, id);
+        }
+        match load.and_then(|()| self.op_for(call)) {
             Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
             Ok(op) => self.start_step(id, caller, op, origin, watch),
             Err(error) => self.cx.reply(request, Response::Error(error)),
@@ -240,6 +241,7 @@ impl Control {
             Call::Release => Op::Release,
             Call::Locate { flow } => Op::Locate(flow, Standing::Outside),
             Call::Hold
+            | Call::Issue
             | Call::List(_)
             | Call::Accounts
             | Call::Interview(_)

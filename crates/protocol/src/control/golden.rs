@@ -130,6 +130,7 @@ fn votes() -> [(&'static str, String); 2] {
         ToKeeper::Copy(slot(), vec![entry()]),
         ToKeeper::Withdraw(ballot),
         ToKeeper::CaughtUp { boot: 81 },
+        ToKeeper::Issued { boot: 141 },
     ];
     let promise = |flag: usize| Promise {
         slot: slot(),
@@ -139,6 +140,11 @@ fn votes() -> [(&'static str, String); 2] {
             size: 2,
         }],
         poll: 82,
+        view: 142,
+        dated: Dated {
+            in_this_boot: flag == 0,
+            in_future: flag == 1,
+        },
         memory: [Memory::Unsure { boot: 83 }, Memory::Sure][flag],
         full: [Some(Full::Coflows), Some(Full::Records)][flag],
         age: [Age::Old, Age::Ahead][flag],
@@ -252,6 +258,8 @@ fn others() -> [(&'static str, String); 2] {
             mark: MARK,
             in_use: true,
             accepts: false,
+            vouches: true,
+            held_back_ms: 143,
         }),
         Message::Packed(Packed::new(b"short")),
         Message::Unknown(vec![0x7f]),
@@ -265,6 +273,11 @@ fn others() -> [(&'static str, String); 2] {
         }),
         Message::Question(140, "how".into()),
         Message::Reply(140, "well".into()),
+        Message::WhichBoot(144),
+        Message::InBoot {
+            number: 144,
+            boot: 145,
+        },
     ];
     let wants = [Want::Lists, Want::Restock, Want::Receipt, Want::Recall];
     [("others", all(messages)), ("wants", all(wants))]

@@ -52,6 +52,12 @@ pub enum Message {
     /// From one daemon to another, for an operator.
     Question(u64, String),
     Reply(u64, String),
+    /// A numbered question to a keeper, and its answer.
+    WhichBoot(u32),
+    InBoot {
+        number: u32,
+        boot: u32,
+    },
 }
 
 /// What a host knows of the tickets in an inquiry.
@@ -79,7 +85,7 @@ pub enum Want {
     Restock,
     /// Only the answer, which shows that the registers sent before the question have arrived.
     Receipt,
-    /// The registers that the asker should keep, because it is one of three hosts and has started.
+    /// The registers that the asker should keep, because it has started and may have forgotten some.
     Recall,
 }
 
@@ -95,6 +101,10 @@ pub struct Welcome {
     pub in_use: bool,
     /// It knows the cluster's past, which one that has only an empty disk cannot.
     pub accepts: bool,
+    /// It had forgotten no register that it and the asker both voted on, when it began to send them.
+    pub vouches: bool,
+    /// The tombstones of IDs made before this time may not have been sent.
+    pub held_back_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -202,6 +212,10 @@ pub enum ToKeeper {
     CaughtUp {
         boot: u32,
     },
+    /// The ID was made after this boot began.
+    Issued {
+        boot: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -227,6 +241,14 @@ pub enum Age {
     Current,
     /// It is so far ahead that it must be a client's mistake.
     Ahead,
+}
+
+/// Where the time in an ID lies, by a keeper's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Dated {
+    /// Also, it holds no value, and had no trace of the ID when it started.
+    pub in_this_boot: bool,
+    pub in_future: bool,
 }
 
 /// What a keeper has no more room for, from this tenant.
@@ -269,8 +291,12 @@ pub struct Promise {
     /// The coflow's keepers as this one sees them, if its host lists are not the steward's.
     pub sets: Vec<Keepers>,
     pub memory: Memory,
+    /// See [`super::register::view`].
+    #[serde(with = "postcard::fixint::le")]
+    pub view: u32,
     pub full: Option<Full>,
     pub age: Age,
+    pub dated: Dated,
     /// The ID is below its low-water mark.
     pub marked: bool,
     /// It holds no other term's promise or write.

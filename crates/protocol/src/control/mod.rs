@@ -19,6 +19,7 @@ mod front;
 #[cfg(test)]
 mod golden;
 mod interviews;
+mod issuer;
 mod keeper;
 mod link;
 mod listing;
@@ -54,6 +55,7 @@ use self::context::{Clients, Context, Pump, Settings};
 use self::disk::Key;
 use self::front::Front;
 use self::interviews::Interviews;
+use self::issuer::Unissued;
 use self::keeper::Keeper;
 use self::member::Members;
 use self::placement::{Lists, Placement};
@@ -90,6 +92,7 @@ pub(crate) struct Control {
     cx: Context,
     front: Front,
     interviews: Interviews,
+    unissued: Vec<Unissued>,
     stewards: BTreeMap<CoflowId, Box<Steward>>,
     keeper: Keeper,
     members: Members,
@@ -110,7 +113,7 @@ impl Control {
         let records = stored::load(&mut cx, boot.records);
         cx.set_draining(records.iter().any(|(key, _)| *key == Key::Draining));
         let members = Members::boot(&mut cx, &records, boot.flows);
-        let mut keeper = Keeper::boot(&mut cx, records);
+        let mut keeper = Keeper::boot(&mut cx, records, boot.founding);
         keeper.greet(&mut cx, empty_disk);
         if changed {
             keeper.hand_over(&mut cx);
@@ -119,6 +122,7 @@ impl Control {
             interviews: Interviews::new(boot.seed),
             front: Front::new(cx.rng().u32(..)),
             cx,
+            unissued: Vec::new(),
             stewards: BTreeMap::new(),
             keeper,
             members,
@@ -273,7 +277,7 @@ impl Control {
             coflows_joined: self.members.len() as u64,
             coflows_kept: self.keeper.kept() as u64,
             coflows_stewarded: self.stewards.len() as u64,
-            handovers_left: self.keeper.handovers() as u64,
+            handovers_left: self.keeper.handovers(&self.cx) as u64,
             joining: self.keeper.is_joining(),
             bytes_reserved: self.members.reserved(),
             settings_synced: self.keeper.settings_synced(),

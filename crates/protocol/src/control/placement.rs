@@ -91,6 +91,27 @@ impl Placement {
         [now].into_iter().chain(former).collect()
     }
 
+    /// Whether the host keeps the ID under either list. Among many hosts that is far quicker than
+    /// finding who does.
+    pub fn is_keeper(&self, id: CoflowId, host: HostId) -> bool {
+        let key = xxh3_64(&id.0);
+        self.contains(host) && self.each_list().any(|list| list.is_keeper(key, host))
+    }
+
+    /// For each list, the hosts that may be keepers under it, and how many there were before any left.
+    pub fn all_keepers(&self) -> impl Iterator<Item = (Keepers, usize)> {
+        self.each_list().map(|list| {
+            let mut hosts = list.hosts.to_vec();
+            hosts.retain(|&host| self.contains(host));
+            let size = Keepers::size_for(list.hosts.len()) as u8;
+            (Keepers { hosts, size }, list.hosts.len())
+        })
+    }
+
+    fn each_list(&self) -> impl Iterator<Item = &Roster> {
+        [self.roster()].into_iter().chain(self.previous())
+    }
+
     fn keepers_among(&self, list: &Roster, id: CoflowId) -> Keepers {
         let mut hosts = list.keepers(xxh3_64(&id.0));
         let size = hosts.len() as u8;

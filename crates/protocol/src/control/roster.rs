@@ -76,6 +76,20 @@ impl Roster {
         chosen
     }
 
+    pub fn is_keeper(&self, key: u64, host: HostId) -> bool {
+        let (own, mut racks) = (score(key, host), Vec::new());
+        for &other in self.hosts.iter().filter(|&&other| score(key, other) > own) {
+            let rack = self.rack_of(other);
+            if racks.iter().filter(|&&taken| taken == rack).count() < self.spare_keepers() {
+                racks.push(rack);
+            }
+            if racks.len() == self.keeper_count() {
+                return false;
+            }
+        }
+        self.keepers(key).contains(&host)
+    }
+
     /// The most keepers of one coflow that can be among these hosts, if no rack has over its share.
     fn keepers_in(&self, hosts: impl Iterator<Item = HostId>) -> usize {
         let mut racks = BTreeMap::<HostId, usize>::new();
@@ -148,6 +162,8 @@ mod tests {
             for key in 0..500 {
                 let mut racks = roster.keepers(key << 16);
                 assert_eq!(racks.len(), roster.keeper_count());
+                let agrees = |&h: &HostId| roster.is_keeper(key << 16, h) == racks.contains(&h);
+                assert!(roster.hosts.iter().all(agrees));
                 racks.iter_mut().for_each(|h| *h = roster.rack_of(*h));
                 racks.sort_unstable();
                 assert!(racks.chunk_by(|a, b| a == b).all(|rack| rack.len() <= most));

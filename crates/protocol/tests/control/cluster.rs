@@ -146,6 +146,7 @@ impl Cluster {
             seed: self.rng.u64(..),
             records: disk.records.into_iter().collect(),
             flows: disk.flows.into_values().collect(),
+            founding: false,
         };
         self.hosts.insert(host, Host::new(config, boot));
         self.report_space(host);

@@ -1,10 +1,30 @@
-//! Keepers that may have forgotten: any that has started since a coflow's ID was made.
+//! Keepers that may have forgotten, and how they tell a new ID from one that they have.
 
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
 use crate::overload::dated;
+
+fn issue(cluster: &mut Cluster, host: HostId) -> CoflowId {
+    let id = cluster.id().as_issued();
+    let answer = cluster.call(host, id, Call::Issue);
+    assert!(matches!(answer, Response::Issued), "{answer:?}");
+    id
+}
+
+/// Kills every host, and starts the first so many again.
+fn power_cut(cluster: &mut Cluster, back: HostId) {
+    (0..cluster.list.len() as HostId).for_each(|host| cluster.kill(host));
+    cluster.sleep(SECOND);
+    (0..back).for_each(|host| cluster.boot(host));
+}
+
+fn is_prompt(cluster: &mut Cluster, id: CoflowId) -> bool {
+    let start = cluster.now;
+    let answer = cluster.call(0, id, open());
+    matches!(answer, Response::Status(_)) && cluster.now - start < 10 * MILLISECOND
+}
 
 /// Has only the first quorum of a cluster of keepers complete an open coflow. All of those but the
 /// last then go back to a backup, and the last stays down. Returns that host.
@@ -50,19 +70,127 @@ fn restored_keepers_give_no_second_verdict_while_one_remembers() {
 }
 
 #[test]
-fn an_id_from_the_future_does_not_pass_for_a_new_one() {
-    let mut cluster = Cluster::new(6);
-    cluster.sleep(4_000 * SECOND);
-    let id = dated(&mut cluster, 3_600_000);
-    forget_verdict(&mut cluster, id, false);
-    assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
+fn no_clocks_make_restored_keepers_admit_an_issued_id_twice() {
+    for size in [3, 4, 6] {
+        let mut cluster = Cluster::new(size);
+        cluster.sleep(100 * SECOND);
+        let id = issue(&mut cluster, 0);
+        let last = forget_verdict(&mut cluster, id, false);
+        cluster.clock_jumps = (0..size).map(|host| (host, -10 * SECOND as i64)).collect();
+        cluster.sleep(10 * SECOND);
+        for call in [open(), Call::Status] {
+            assert_eq!(cluster.refusal(0, id, call).code, Code::Unavailable);
+        }
+        cluster.boot(last);
+        let verdict = cluster.ok(0, id, Call::Cancel).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+    }
+}
 
-    // Its time comes, but the keepers have a trace of it.
+#[test]
+fn an_id_from_the_future_needs_more_than_a_quorum_until_its_time() {
+    for (size, quorum) in [(4, 3), (6, 4)] {
+        let mut cluster = Cluster::new(size);
+        (quorum + 1..size).for_each(|host| cluster.kill(host));
+        let id = dated(&mut cluster, 30_000);
+        assert!(is_prompt(&mut cluster, id));
+        cluster.kill(quorum);
+        let id = dated(&mut cluster, 30_000);
+        assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
+        cluster.ok(0, id, open());
+        cluster.clock_jumps.insert(0, 3_600 * SECOND as i64);
+        let id = dated(&mut cluster, 3_600_000).as_issued();
+        cluster.call(0, id, Call::Issue);
+        assert!(is_prompt(&mut cluster, id));
+    }
+}
+
+#[test]
+fn a_date_counts_only_if_all_but_one_keeper_agree() {
+    let waits = |back, fast: Option<HostId>| {
+        let mut cluster = Cluster::new(6);
+        cluster
+            .clock_jumps
+            .extend(fast.zip(Some(3_600 * SECOND as i64)));
+        power_cut(&mut cluster, back);
+        cluster.sleep(SECOND);
+        let id = cluster.id();
+        !is_prompt(&mut cluster, id)
+    };
+    assert!(!waits(5, None) && waits(4, None) && waits(5, Some(3)));
+}
+
+#[test]
+fn an_id_that_waited_for_hosts_to_start_is_admitted_when_all_but_one_have() {
     let mut cluster = Cluster::new(6);
-    cluster.sleep(4_000 * SECOND);
-    let id = dated(&mut cluster, 10_000);
-    forget_verdict(&mut cluster, id, true);
-    assert_eq!(cluster.refusal(0, id, Call::Cancel).code, Code::Unavailable);
+    power_cut(&mut cluster, 4);
+    let id = dated(&mut cluster, 1_000);
+    let request = cluster.start(0, id, open());
+    cluster.sleep(SECOND / 2);
+    cluster.boot(4);
+    assert!(matches!(cluster.finish(request), Response::Status(_)));
+}
+
+#[test]
+fn issued_ids_do_not_wait_after_a_power_cut_whatever_the_clocks() {
+    for (size, back) in [(3, 2), (4, 3), (6, 4), (40, 38)] {
+        let mut cluster = Cluster::new(size);
+        let error = |host| (i64::from(host) % 5 - 2) * 600 * SECOND as i64;
+        cluster.clock_jumps = (0..size).map(|host| (host, error(host))).collect();
+        power_cut(&mut cluster, back);
+        cluster.sleep(SECOND / 10);
+        for front in 0..back {
+            let start = cluster.now;
+            let id = issue(&mut cluster, front);
+            cluster.sleep(HOP);
+            assert!(cluster.now - start < 10 * MILLISECOND && is_prompt(&mut cluster, id));
+        }
+    }
+}
+
+#[test]
+fn no_id_is_issued_without_a_quorum_and_none_waits_in_a_sound_cluster() {
+    let mut cluster = Cluster::new(6);
+    let start = cluster.now;
+    let id = issue(&mut cluster, 0);
+    assert_eq!(cluster.now, start);
+    power_cut(&mut cluster, 3);
+    assert_eq!(cluster.refusal(0, id, Call::Issue).code, Code::Unavailable);
+}
+
+/// The mark keeps the date from counting, so only the recall can admit these.
+#[test]
+fn hosts_can_restart_in_turn_beside_dead_ones_and_need_no_date() {
+    for (size, up, at_once) in [(4, 3, 1), (6, 4, 1), (6, 5, 2), (40, 39, 2)] {
+        let mut cluster = Cluster::new(size);
+        (up..size).for_each(|host| cluster.kill(host));
+        let turns = Vec::from_iter((0..up).chain((0..up.min(6)).rev()));
+        for hosts in turns.chunks(at_once) {
+            hosts.iter().for_each(|&host| cluster.boot(host));
+            cluster.sleep(2 * SECOND);
+            assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+        }
+        for _ in 0..size {
+            let id = cluster.id().as_issued();
+            assert!(is_prompt(&mut cluster, id), "{size} hosts");
+        }
+    }
+}
+
+#[test]
+fn a_peer_that_was_cut_off_for_long_is_recalled_from_when_it_can_be() {
+    let mut cluster = Cluster::new(3);
+    cluster
+        .network
+        .cuts
+        .extend([(0, 2), (2, 0), (1, 2), (2, 1)]);
+    cluster.boot(0);
+    cluster.sleep(1_000 * SECOND);
+    cluster.network.cuts.clear();
+    cluster.sleep(300 * SECOND);
+    cluster.kill(2);
+    let id = cluster.id();
+    assert!(is_prompt(&mut cluster, id));
 }
 
 #[test]
@@ -70,9 +198,9 @@ fn new_coflows_do_not_wait_after_a_power_cut_with_a_host_still_down() {
     for size in [4, 5, 6] {
         let mut cluster = Cluster::new(size);
         let old = cluster.submit(0, shuffle(&[0], &[1]));
-        (0..size).for_each(|host| cluster.kill(host));
-        cluster.sleep(SECOND);
-        (0..size - 1).for_each(|host| cluster.boot(host));
+        power_cut(&mut cluster, size - 1);
+        // By then the others have missed that host.
+        cluster.sleep(SECOND / 10);
         let start = cluster.now;
         let new = cluster.submit(0, shuffle(&[0], &[1]));
         let verdict = cluster.ok(0, new, Call::Wait).verdict;
@@ -173,15 +301,13 @@ fn among_three_no_clocks_make_a_restored_keeper_admit_an_id_twice() {
 }
 
 #[test]
-fn among_three_new_coflows_wait_only_for_a_host_that_is_unheard_since_a_start() {
+fn among_three_clients_own_ids_wait_only_for_a_host_that_is_unheard_since_a_start() {
     let is_prompt = |cluster: &mut Cluster, ahead_ms| {
-        let (id, start) = (dated(cluster, ahead_ms), cluster.now);
-        let answer = cluster.call(0, id, open());
-        matches!(answer, Response::Status(_)) && cluster.now - start < 10 * MILLISECOND
+        let id = dated(cluster, ahead_ms);
+        is_prompt(cluster, id)
     };
     let power_cut = |cluster: &mut Cluster, back: HostId| {
-        (0..3).for_each(|host| cluster.kill(host));
-        (0..back).for_each(|host| cluster.boot(host));
+        power_cut(cluster, back);
         cluster.sleep(SECOND / 10);
     };
     let mut cluster = Cluster::new(3);

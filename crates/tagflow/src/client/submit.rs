@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tagflow_api::{CoflowId, State};
 
-use super::connect::Connect;
+use super::connect::{Connect, prompt};
 use super::manifest::ManifestArgs;
 use super::{sizes, wait};
 
@@ -49,9 +49,14 @@ pub fn run(args: Args) -> Result<()> {
         manifest.open || !empty,
         "there are no flows: give a manifest, --flow FROM:TO:PATH, or --open"
     );
-    let id = args.id.unwrap_or_else(tagflow_api::new_id);
     args.connect.run(async |session| {
-        sizes::declare(&session.client, &mut manifest).await?;
+        let id = async {
+            match args.id {
+                Some(id) => Ok(id),
+                None => Ok(prompt(session.client.new_id()).await?),
+            }
+        };
+        let (id, ()) = tokio::try_join!(id, sizes::declare(&session.client, &mut manifest))?;
         // The ID is printed only after this, so it waits no longer than a progress bar would.
         let patience = if args.wait {
             wait::REDRAW

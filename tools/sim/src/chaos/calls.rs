@@ -4,8 +4,9 @@ use tagflow_measure::history::{Cause, Coflow, Event, Outcome};
 use tagflow_protocol::request::{
     Caller, Code, Error, Holdup, Request, RequestId, Response, Status, Verdict,
 };
-use tagflow_protocol::{FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
+use tagflow_protocol::{CoflowId, FlowId, FlowKey, HostId, MILLISECOND, Nanos, SECOND};
 
+use super::blackout::Ids;
 use super::job::{Ask, Pauses, Phase, spread};
 use super::recorder::{content, flow};
 use super::{Alarm, Chaos};
@@ -28,11 +29,25 @@ pub struct Pending {
 
 impl Chaos<'_> {
     pub(super) fn start_job(&mut self, world: &mut World, number: usize) {
-        let host = self.any_host();
-        self.jobs[number].id = match self.jobs[number].rival {
-            Some(first) if first < number => self.jobs[first].id,
-            _ => world.coflow_id(host),
+        let ahead_ms = match (self.jobs[number].rival, self.ids) {
+            (Some(first), _) if first < number => {
+                if self.jobs[first].phase == Phase::Unborn {
+                    return self.later(world, self.short / 16, Alarm::Start(number));
+                }
+                self.jobs[number].id = self.jobs[first].id;
+                return self.begin_job(world, number);
+            }
+            (_, Ids::Ahead(ms)) if world.now < self.healed => ms,
+            (_, Ids::Mixed) if self.rng.bool() => 0,
+            _ => return self.ask(world, number, Ask::Issue),
         };
+        let id = u128::from_be_bytes(world.coflow_id(self.any_host()).0);
+        self.jobs[number].id = CoflowId((id + (u128::from(ahead_ms) << 80)).to_be_bytes());
+        self.begin_job(world, number);
+    }
+
+    /// The job has its ID.
+    fn begin_job(&mut self, world: &mut World, number: usize) {
         let job = &mut self.jobs[number];
         job.renewed = world.now;
         job.welcome = world.now > self.healed && job.rival.is_none() && !self.operator.rationed;
@@ -160,6 +175,9 @@ impl Chaos<'_> {
             Ask::Read(flow) => self.jobs[number].receiver_of(flow),
             _ => self.any_host(),
         };
+        if ask == Ask::Issue {
+            self.jobs[number].id = world.coflow_id(host).as_issued();
+        }
         let job = &self.jobs[number];
         let (made, after_admission) = (world.now, job.admitted);
         let call = Pending {
@@ -226,6 +244,7 @@ impl Chaos<'_> {
             self.wrong(world.now, &call, answer);
         }
         let answered = match (response, call.ask) {
+            (Response::Issued, _) => return self.begin_job(world, call.job),
             (response, Ask::Sweep) => self.swept(world.now, &call, response),
             (Response::Status(status), _) => self.status(world.now, &call, status),
             (Response::Located { key, length, .. }, Ask::Read(id)) => {

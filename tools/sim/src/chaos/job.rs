@@ -20,6 +20,8 @@ const MOST_READS: usize = 64;
 /// A call that is repeated, at any host, until it has a final answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ask {
+    /// For an ID. Each try is for another.
+    Issue,
     Submit,
     /// By position in [`Job::batches`].
     Add(usize),
@@ -241,6 +243,7 @@ impl<'a> Job<'a> {
             bottleneck_bytes: total_bytes / 2,
         };
         match ask {
+            Ask::Issue => Call::Issue,
             Ask::Submit => {
                 let first = Box::new(Call::Submit {
                     whole: self.whole.then(|| batch(0)),

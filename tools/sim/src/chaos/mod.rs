@@ -4,6 +4,7 @@
 //! submit whole or in batches, race each other for an ID, cancel, vanish, and read bytes back.
 
 mod ageing;
+mod blackout;
 mod calls;
 mod faults;
 mod job;
@@ -29,6 +30,7 @@ use crate::world::{
     Bug, Image, NEVER, Notice, Opened, Scenario, Shard, SourceRequest, World, millis, nanos,
 };
 use crate::{Options, shuffle};
+use blackout::Ids;
 use calls::Pending;
 use job::{Ask, Job, Phase};
 use operator::{Operator, Task};
@@ -39,6 +41,9 @@ pub use soak::{Totals, small_case, soak};
 const STALL_TIMEOUTS: u64 = 30;
 /// In a healed cluster, a flow that is saved this often is going round in circles.
 const MOST_TIMES_SAVED: u32 = 20;
+
+/// The work of a cluster's first start grows with the square of its size.
+const MOST_HOSTS_THAT_MEET: usize = 64;
 
 /// A finished run.
 pub struct Run {
@@ -92,6 +97,7 @@ struct Chaos<'a> {
     unswept: bool,
     /// Some clock has been wrong by a day or more.
     wild_clocks: bool,
+    ids: Ids,
     ended: bool,
 }
 
@@ -104,13 +110,21 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     let mut rng = Rng::with_seed(options.seed);
     let mut setup = options.setup(workload);
     (setup.shards, setup.in_step, setup.bug) = (1, true, bug);
+    setup.meets_at_start = workload.hosts <= MOST_HOSTS_THAT_MEET;
     let mut habits = Rng::with_seed(options.seed.rotate_left(16));
     let aged = habits.u32(..3) == 0;
     let operator = Operator::new(&mut rng, &mut setup, workload.stages.len(), aged);
     let (seed, limits) = (rng.u64(..), &setup.control);
     let budget = budget(&mut rng, workload, limits, &operator);
+    let (mut aims, mut ids) = (Rng::with_seed(options.seed.rotate_left(40)), Ids::Mixed);
+    let aimed = aims.u32(..8) == 0 && budget.hosts >= 3 && budget.forgetful_hosts > 0;
     let (plan, second_act) = match aged {
         true => ageing::draw(&mut habits, &budget, limits.retention),
+        false if aimed => {
+            let plan;
+            (plan, ids) = blackout::draw(&mut aims, &budget, limits.host_timeout);
+            (plan, 0)
+        }
         false => (Plan::draw(seed, &budget), 0),
     };
     // Some clients read again when all is healed, which should be after the operator's first change.
@@ -137,6 +151,7 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
         times_saved: BTreeMap::new(),
         unswept: setup.control.complete_lease.is_none(),
         wild_clocks: false,
+        ids,
         ended: false,
     };
     let mut world = options.world(setup, 0);
@@ -183,7 +198,7 @@ fn budget(
     // Runs with few kinds of fault reach states that the other kinds would disturb.
     let kinds = rng.usize(1..=FaultKind::ALL.len() + 4);
     let duration_ms = workload.span_ms() as u64 + 200;
-    let mut budget = Budget {
+    Budget {
         hosts: workload.hosts as HostId,
         duration_ms,
         faults: rng.usize(3..=30) * (1 + duration_ms as usize / 10_000),
@@ -191,12 +206,7 @@ fn budget(
         clock_offset_ms: 10i64.pow(rng.u32(2..=7)),
         forgetful_hosts: operator.may_forget(),
         kinds: rng.choose_multiple(FaultKind::ALL, kinds),
-    };
-    // A wrong clock can make a restored keeper take an old ID for a new one.
-    if budget.kinds.contains(&FaultKind::Clock) {
-        budget.forgetful_hosts = budget.forgetful_hosts.min(1);
     }
-    budget
 }
 
 impl<'a> Chaos<'a> {

@@ -42,6 +42,8 @@ pub struct Setup {
     /// The scenario may act on any host at any time, so all events must run in order of time.
     /// Otherwise each rack runs a whole window at once, which is faster and changes no result.
     pub in_step: bool,
+    /// Each keeper recalls from every other at the start, as real ones do. Otherwise that is long past.
+    pub meets_at_start: bool,
     /// The delay between any two hosts, and so the span that shards can run without each other.
     pub window: Nanos,
     pub wire: Wire,

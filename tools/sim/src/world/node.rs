@@ -207,6 +207,7 @@ impl World {
             seed: node.rng.u64(..),
             records: node.disk.image.records.clone().into_iter().collect(),
             flows,
+            founding: !setup.meets_at_start && now == 0 && node.boots == 0,
         };
         let mut host = Host::new(config, boot);
         host.set_lag(node.lag);

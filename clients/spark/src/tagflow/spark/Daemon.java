@@ -95,6 +95,10 @@ final class Daemon implements AutoCloseable {
     return System.nanoTime() - goneAtNanos >= 0 ? lastTrouble : null;
   }
 
+  Coflow newCoflow() throws Unserved {
+    return Coflow.withNewKey(call("POST", null, "/v1/ids", null).path("id").asText());
+  }
+
   /** With a null {@code priority}, it has the tenant's usual one. */
   void open(Coflow coflow, String label, Estimate estimate, Integer priority) throws Unserved {
     var sizes = Map.of("total_bytes", estimate.total(), "bottleneck_bytes", estimate.bottleneck());
@@ -127,7 +131,7 @@ final class Daemon implements AutoCloseable {
 
   /** Runs a few empty flows as a coflow of their own, and gives the state that it soon reaches. */
   String trial(List<Object> flows) throws Unserved {
-    Coflow coflow = Coflow.create();
+    Coflow coflow = newCoflow();
     submit(coflow, TRIAL_LABEL, Map.of("flows", flows));
     try {
       return awaitVerdict(coflow);
@@ -207,9 +211,13 @@ final class Daemon implements AutoCloseable {
     return succeed(request(method, coflow, suffix, encode(body), watch).await(guarded(watch)));
   }
 
+  /** With no coflow, the suffix is the whole path. */
   private Http.Response request(
       String method, Coflow coflow, String suffix, byte[] json, UnixSocket.Watch watch)
       throws IOException {
+    if (coflow == null) {
+      return http.send(method, suffix, null, json, guarded(watch));
+    }
     String target = "/v1/coflows/" + coflow.id() + suffix;
     return http.send(method, target, coflow.key(), json, guarded(watch));
   }

@@ -198,10 +198,11 @@ final class DriverAgent implements DriverPlugin {
       shuffles.add(join.shuffle());
     }
     var estimate = Estimate.of(shuffles, stage.tasksLeft(), join.partitions(), executors.hosts());
-    Coflow coflow = Coflow.create();
     // The name goes last, as it may be cut.
     String label = spark.applicationId() + " stage " + stage.attempt + ": " + spark.appName();
+    Coflow coflow;
     try {
+      coflow = daemon.newCoflow();
       openWithPriority(stage, coflow, label, estimate);
     } catch (Unserved e) {
       if (e.code.isEmpty()) {

@@ -119,7 +119,7 @@ final class Health {
 
   private void tryOpening() {
     try {
-      Coflow coflow = Coflow.create();
+      Coflow coflow = daemon.newCoflow();
       daemon.open(coflow, Daemon.TRIAL_LABEL, new Estimate(0, 0), null);
       daemon.call("DELETE", coflow, "", null);
       LOG.info("Tagflow is in use again");

@@ -6,7 +6,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import org.apache.spark.TaskContext;
 import org.apache.spark.storage.BlockManagerId;
 
@@ -31,15 +30,10 @@ final class Messages {
   record Coflow(String id, String key) implements Serializable {
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    static Coflow create() {
+    static Coflow withNewKey(String id) {
       byte[] key = new byte[32];
       RANDOM.nextBytes(key);
-      // A version 7 UUID is a random one with the time in front.
-      UUID random = UUID.randomUUID();
-      long high =
-          System.currentTimeMillis() << 16 | 0x7000 | random.getMostSignificantBits() & 0xfff;
-      var id = new UUID(high, random.getLeastSignificantBits());
-      return new Coflow(id.toString(), HexFormat.of().formatHex(key));
+      return new Coflow(id, HexFormat.of().formatHex(key));
     }
 
     @Override

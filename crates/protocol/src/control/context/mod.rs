@@ -46,6 +46,10 @@ pub enum Timer {
     PreviousList,
     /// Asks every host about the bytes that no steward claims.
     Inquiry,
+    /// Asks more peers for the registers that this keeper may have forgotten.
+    Recall,
+    /// Issues the IDs that have waited long enough for their keepers.
+    Issue,
 }
 
 pub struct Context {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Keeper;
+use super::supply::Question;
 use crate::control::context::{Context, Records, Settings, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
@@ -48,11 +49,14 @@ struct Postponed {
 }
 
 impl CatchUp {
+    /// The peers that have yet to answer this question.
+    pub fn asked(&self, want: Want) -> impl Iterator<Item = HostId> + '_ {
+        let asked = self.asked.range((want, 0)..=(want, HostId::MAX));
+        asked.map(|(&(_, host), _)| host)
+    }
+
     fn awaits(&self, want: Want) -> bool {
-        self.asked
-            .range((want, 0)..=(want, HostId::MAX))
-            .next()
-            .is_some()
+        self.asked(want).next().is_some()
     }
 
     /// Whether a live peer has yet to help repair an empty disk. A promise made meanwhile could be
@@ -79,8 +83,9 @@ impl CatchUp {
         }
     }
 
+    /// The questions that are open, apart from those of the recall.
     pub fn unanswered(&self) -> usize {
-        self.asked.len()
+        self.asked.range(..(Want::Recall, 0)).count()
     }
 
     pub fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
@@ -145,15 +150,7 @@ impl Keeper {
             self.catch_up.ask(cx, Want::Lists, &guides);
         }
         self.store_lists(cx);
-    }
-
-    /// Asks the other two of three hosts for their registers, once in a boot.
-    pub(super) fn recall(&mut self, cx: &mut Context) {
-        for peer in Vec::from_iter(self.boot.unrecalled(cx)) {
-            if !self.catch_up.owes(Want::Restock, peer) && !self.catch_up.owes(Want::Recall, peer) {
-                self.catch_up.ask(cx, Want::Recall, &[peer]);
-            }
-        }
+        self.start_recall(cx);
     }
 
     pub(super) fn stop_asking_unlisted(&mut self, cx: &mut Context) {
@@ -193,6 +190,7 @@ impl Keeper {
 
     /// The peer has restarted or come back, so a question to it may have been lost.
     pub fn greet_again(&mut self, cx: &mut Context, peer: HostId) {
+        self.boot.ask_again(cx, peer);
         for want in [Want::Lists, Want::Restock, Want::Recall] {
             if self.catch_up.owes(want, peer) {
                 self.catch_up.ask(cx, want, &[peer]);
@@ -228,13 +226,17 @@ impl Keeper {
 
     pub fn on_hello(&mut self, cx: &mut Context, from: HostId, hello: Hello) {
         match hello.want {
-            Want::Restock | Want::Recall => self.supply(cx, Some(from), Some(hello)),
-            Want::Lists | Want::Receipt => self.welcome(cx, from, hello),
+            Want::Restock | Want::Recall => {
+                self.on_peer_recalling(cx, from);
+                let vouches = self.boot.recall.vouches_to(from);
+                self.supply(cx, Some(from), Some((hello, vouches)));
+            }
+            Want::Lists | Want::Receipt => self.welcome(cx, from, (hello, false)),
         }
     }
 
-    pub(super) fn welcome(&self, cx: &mut Context, from: HostId, hello: Hello) {
-        let Hello { want, number, list } = hello;
+    pub(super) fn welcome(&self, cx: &mut Context, from: HostId, question: Question) {
+        let (Hello { want, number, list }, vouches) = question;
         let same = list == cx.placement().digests().current;
         let other = if same {
             cx.placement().previous()
@@ -249,17 +251,31 @@ impl Keeper {
             number,
             list: other.filter(|_| want == Want::Lists).cloned(),
             mark: match want {
-                Want::Restock | Want::Recall => self.archive.mark_for_empty_disk(),
+                Want::Restock => self.archive.mark_for_empty_disk(),
                 _ => self.archive.mark(),
             },
             in_use: self.kept() > 0 || has_tombstones,
             accepts: self.catch_up.accepted || (has_past && !self.is_newcomer()),
+            vouches,
+            held_back_ms: (self.archive.mark_for_empty_disk().blank_ms).max(self.boot.held_back_ms),
         };
         cx.send(from, Message::Welcome(welcome));
     }
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
         self.archive.raise_mark(cx, welcome.mark);
+        let question = (welcome.want, from);
+        if self.catch_up.asked.get(&question) == Some(&welcome.number) {
+            self.catch_up.asked.remove(&question);
+            cx.rewatch(Some(from), None, Watch::Loose);
+            if let Want::Restock | Want::Recall = welcome.want {
+                self.on_recalled(cx, from, &welcome);
+            }
+        }
+        if welcome.want == Want::Recall {
+            return;
+        }
+
         self.catch_up.accepted |= welcome.accepts;
         if let Some(ignorant) = &mut self.catch_up.ignorant {
             ignorant.insert(from);
@@ -272,14 +288,6 @@ impl Keeper {
         if self.catch_up.accepted {
             self.catch_up.ignorant = None;
             self.catch_up.end_novitiate(cx);
-        }
-        let question = (welcome.want, from);
-        if self.catch_up.asked.get(&question) == Some(&welcome.number) {
-            self.catch_up.asked.remove(&question);
-            cx.rewatch(Some(from), None, Watch::Loose);
-            if let Want::Restock | Want::Recall = welcome.want {
-                self.boot.recalled.insert(from);
-            }
         }
 
         let hosts = cx.placement().current().clone();

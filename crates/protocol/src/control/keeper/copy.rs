@@ -31,6 +31,8 @@ pub struct LogChange {
 pub enum Past {
     /// It has no trace of any.
     Unseen,
+    /// Its only trace is a promise that a peer has passed on.
+    Hearsay,
     /// It has some, and may have lost others.
     Doubtful,
     Known,

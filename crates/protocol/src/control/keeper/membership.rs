@@ -11,6 +11,7 @@ impl Keeper {
         cx.change_list(list);
         self.stop_asking_unlisted(cx);
         self.store_lists(cx);
+        self.start_recall(cx);
         self.hand_over(cx);
     }
 
@@ -67,7 +68,6 @@ impl Keeper {
         if !self.is_empty_disk() {
             self.store_setting(cx, Key::Hosts, Some(disk::encode(&lists)));
         }
-        self.recall(cx);
         let wait = cx.config().retention.max(10 * cx.config().host_timeout);
         cx.set_timer(Timer::PreviousList, lists.previous.map(|_| cx.now() + wait));
     }

@@ -1,30 +1,59 @@
 //! Whether a keeper can be sure that it remembers its votes. It cannot tell a restart from a restored
 //! backup, so it is sure of a register only if it has caught up, or no earlier boot can have voted on it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Keeper;
+use super::archive::age_of;
 use super::copy::{Past, RegisterCopy};
-use crate::control::Roster;
 use crate::control::context::Context;
-use crate::control::register::Memory;
+use crate::control::message::{Age, Dated, Message};
+use crate::control::register::{self, Memory, Recall};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+
+/// Issued IDs that a keeper holds in mind while it has need to. An older one is like a client's own.
+const MOST_ISSUED: usize = 65_536;
+/// Clocks may differ by this much unnoticed. No keeper is restored and started in so short a time.
+const SKEW_MS: u64 = 100;
+/// The name of the boot in which a cluster is [founded](crate::io::Boot::founding).
+const FOUNDING: u32 = 0;
+
+#[derive(Clone, Copy)]
+enum PeerBoot {
+    /// Only an answer with this number is recent enough. One may be lost, so after a time it is asked again.
+    Asked {
+        number: u32,
+        again_at: Nanos,
+    },
+    Known(u32),
+}
 
 #[derive(Default)]
 pub struct Boot {
     /// Random, so that word for an earlier boot is not taken for this one's.
-    name: u32,
+    pub name: u32,
     at: Nanos,
-    /// The peers that have sent this boot every register that it should keep.
-    pub recalled: BTreeSet<HostId>,
+    peers: BTreeMap<HostId, PeerBoot>,
+    pub recall: Recall,
+    /// Peers may have kept back their tombstones of IDs made before this time.
+    pub held_back_ms: u64,
+    /// IDs that were issued during this boot, and the same oldest first.
+    issued: BTreeSet<CoflowId>,
+    issued_order: VecDeque<CoflowId>,
 }
 
 impl Boot {
-    pub fn new(cx: &mut Context) -> Self {
+    pub fn new(cx: &mut Context, founding: bool) -> Self {
+        let name = cx.rng().u32(FOUNDING + 1..);
         Self {
-            name: cx.rng().u32(..),
+            name: if founding { FOUNDING } else { name },
             at: cx.now(),
-            recalled: BTreeSet::new(),
+            recall: if founding {
+                Recall::whole()
+            } else {
+                Recall::default()
+            },
+            ..Self::default()
         }
     }
 
@@ -32,50 +61,114 @@ impl Boot {
         self.review_past(cx, id, copy);
         match copy.past {
             Past::Known => Memory::Sure,
-            Past::Unseen | Past::Doubtful => Memory::Unsure { boot: self.name },
+            Past::Unseen | Past::Hearsay | Past::Doubtful => Memory::Unsure { boot: self.name },
         }
     }
 
-    /// No earlier boot can have voted on an ID that was made in this one. If the ID is ahead of the
-    /// clock, one of the two is wrong by that much, and the boot must be as far back.
-    ///
-    /// Among three, no other keeper would make up for a wrong clock. There both peers must have said
-    /// that they have no trace of the ID either: see `journal/restored-keepers.md`.
     pub fn review_past(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) {
-        let running_ms = (cx.now() - self.at) / MILLISECOND;
-        let is_new = id.created_ms().abs_diff(cx.wall_ms()) <= running_ms;
-        if copy.past == Past::Unseen
-            && (is_new || lists(cx).all(is_of_three))
-            && self.unrecalled(cx).next().is_none()
-        {
+        if copy.past == Past::Unseen && (self.issued.contains(&id) || self.has_recalled(cx, id)) {
             copy.past = Past::Known;
         }
     }
 
-    /// The other hosts of any list of three that have yet to send their registers.
-    pub fn unrecalled(&self, cx: &Context) -> impl Iterator<Item = HostId> {
-        let trios = lists(cx).filter(|list| is_of_three(list) && list.contains(cx.host()));
-        let hosts = trios.flat_map(|list| list.hosts.iter().copied());
-        hosts.filter(|&host| {
-            host != cx.host() && cx.placement().contains(host) && !self.recalled.contains(&host)
-        })
+    /// If the ID is ahead of the clock, one of the two is wrong by that much, and the boot must be as far back.
+    pub fn dated(&self, cx: &Context, id: CoflowId, copy: &RegisterCopy) -> Dated {
+        let running_ms = (cx.now() - self.at) / MILLISECOND;
+        let is_recent = id.created_ms().abs_diff(cx.wall_ms()) <= running_ms;
+        Dated {
+            in_this_boot: is_recent && copy.past != Past::Doubtful && copy.slot.accepted.is_none(),
+            in_future: id.created_ms() > cx.wall_ms() + SKEW_MS,
+        }
+    }
+
+    /// Whether it would have a trace of the ID, had it ever voted on it.
+    fn has_recalled(&self, cx: &Context, id: CoflowId) -> bool {
+        let covered = || {
+            let covers = |set| self.recall.covers(cx.host(), set, set.size.into());
+            cx.placement().sets(id).iter().all(covers)
+        };
+        let hidden = id.created_ms() < self.held_back_ms && age_of(cx, id) == Age::Old;
+        !hidden && (self.recall.is_whole() || covered())
+    }
+
+    pub fn review_recall(&mut self, cx: &Context) {
+        let covers = |(all, listed)| self.recall.covers(cx.host(), &all, listed);
+        if !self.recall.is_whole() && cx.placement().all_keepers().all(covers) {
+            self.recall = Recall::whole();
+        }
+    }
+
+    pub fn doubt_before(&mut self, held_back_ms: u64) {
+        self.held_back_ms = self.held_back_ms.max(held_back_ms);
+    }
+
+    /// A boot that the host was in at some time since it last asked this one to recall. If none is
+    /// known, the host is asked.
+    pub fn of(&mut self, cx: &mut Context, host: HostId) -> Option<u32> {
+        match self.peers.get(&host) {
+            _ if host == cx.host() => return Some(self.name),
+            Some(&PeerBoot::Known(boot)) => return Some(boot),
+            None if self.name == FOUNDING => return Some(FOUNDING),
+            Some(&PeerBoot::Asked { again_at, .. }) if cx.now() < again_at => {}
+            _ => self.ask(cx, host),
+        }
+        None
+    }
+
+    pub fn view(&mut self, cx: &mut Context, id: CoflowId) -> u32 {
+        let hosts = cx
+            .placement()
+            .sets(id)
+            .into_iter()
+            .flat_map(|set| set.hosts);
+        register::view(hosts.map(|host| (host, self.of(cx, host))))
+    }
+
+    pub fn ask(&mut self, cx: &mut Context, peer: HostId) {
+        let number = cx.rng().u32(..);
+        let again_at = cx.now() + cx.config().host_timeout;
+        self.peers
+            .insert(peer, PeerBoot::Asked { number, again_at });
+        cx.send(peer, Message::WhichBoot(number));
+    }
+
+    /// The question or its answer may have been lost.
+    pub fn ask_again(&mut self, cx: &mut Context, peer: HostId) {
+        if let Some(PeerBoot::Asked { .. }) = self.peers.get(&peer) {
+            self.ask(cx, peer);
+        }
     }
 }
 
-fn lists(cx: &Context) -> impl Iterator<Item = &Roster> {
-    let placement = cx.placement();
-    [placement.roster()].into_iter().chain(placement.previous())
-}
-
-fn is_of_three(list: &Roster) -> bool {
-    list.hosts.len() == 3
-}
-
 impl Keeper {
+    pub fn boot_of(&mut self, cx: &mut Context, host: HostId) -> Option<u32> {
+        self.boot.of(cx, host)
+    }
+
+    pub fn on_in_boot(&mut self, from: HostId, number: u32, boot: u32) {
+        if let Some(peer) = self.boot.peers.get_mut(&from)
+            && matches!(*peer, PeerBoot::Asked { number: asked, .. } if asked == number)
+        {
+            *peer = PeerBoot::Known(boot);
+        }
+    }
+
     pub(super) fn on_caught_up(&mut self, cx: &mut Context, id: CoflowId, boot: u32) {
         if let Some(copy) = self.copies.get_mut(&id).filter(|_| boot == self.boot.name) {
             copy.past = Past::Known;
             self.follow(cx, id);
+        }
+    }
+
+    pub(super) fn on_issued(&mut self, cx: &mut Context, id: CoflowId, boot: u32) {
+        self.on_caught_up(cx, id, boot);
+        let this = &mut self.boot;
+        if boot == this.name && !this.has_recalled(cx, id) && this.issued.insert(id) {
+            this.issued_order.push_back(id);
+            if this.issued.len() > MOST_ISSUED {
+                let oldest = this.issued_order.pop_front();
+                oldest.inspect(|oldest| _ = this.issued.remove(oldest));
+            }
         }
     }
 }

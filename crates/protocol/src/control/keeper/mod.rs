@@ -6,6 +6,7 @@ mod copy;
 mod membership;
 mod memory;
 mod quota;
+mod recall;
 mod supply;
 mod tombstones;
 
@@ -41,6 +42,7 @@ pub struct Keeper {
     archive: Archive,
     usage: Usage,
     boot: Boot,
+    round: recall::Round,
     unsynced: VecDeque<HeldVote>,
     last_token: u64,
     synced_token: u64,
@@ -56,9 +58,9 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub fn boot(cx: &mut Context, records: Vec<(Key, Vec<u8>)>) -> Self {
+    pub fn boot(cx: &mut Context, records: Vec<(Key, Vec<u8>)>, founding: bool) -> Self {
         let mut keeper = Self {
-            boot: Boot::new(cx),
+            boot: Boot::new(cx, founding),
             ..Self::default()
         };
         let (mut slots, mut batches) = (Vec::new(), StoredBatches::new());
@@ -124,11 +126,11 @@ impl Keeper {
         self.copies.len() + self.archive.len()
     }
 
-    pub fn handovers(&self) -> usize {
+    pub fn handovers(&self, cx: &Context) -> usize {
         let unsynced = usize::from(!self.settings_synced());
         let passing = usize::from(self.passes.contains_key(&None));
         let registers = self.handovers.len() + self.usage.total.unsure;
-        registers + self.catch_up.unanswered() + passing + unsynced
+        registers + self.catch_up.unanswered() + self.recalls_left(cx) + passing + unsynced
     }
 
     pub fn settings_synced(&self) -> bool {
@@ -173,6 +175,7 @@ impl Keeper {
         match message {
             ToKeeper::Withdraw(ballot) => return self.withdraw(cx, id, ballot),
             ToKeeper::CaughtUp { boot } => return self.on_caught_up(cx, id, boot),
+            ToKeeper::Issued { boot } => return self.on_issued(cx, id, boot),
             _ => {}
         }
         if let Some(last) = self.last(id) {
@@ -209,7 +212,7 @@ impl Keeper {
                 self.merge(cx, from, id, &mut copy, (slot, entries));
                 None
             }
-            ToKeeper::Withdraw(_) | ToKeeper::CaughtUp { .. } => None,
+            ToKeeper::Withdraw(_) | ToKeeper::CaughtUp { .. } | ToKeeper::Issued { .. } => None,
         };
         assert!(
             copy.slot.promised >= promised && copy.slot.version() >= version,
@@ -274,8 +277,14 @@ impl Keeper {
                 cx.placement().sets(id)
             },
             memory: self.boot.memory(cx, id, copy),
+            // Under another list it may speak of other hosts than the steward counts.
+            view: match same_lists {
+                true => self.boot.view(cx, id),
+                false => self.boot.name,
+            },
             full: self.usage.check(cx.config(), payer),
             age: age_of(cx, id),
+            dated: self.boot.dated(cx, id, copy),
             marked: self.archive.floor_for(cx, id).is_some(),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
         };
@@ -353,9 +362,12 @@ impl Keeper {
         // The peer may have missed a release that this keeper has dropped. An empty disk has dropped none.
         copy.slot.blank |= before.blank && !self.catch_up.owes(Want::Restock, from);
         self.boot.review_past(cx, id, copy);
-        if newer && copy.past == Past::Unseen {
-            copy.past = Past::Doubtful;
-        }
+        // Even a bare promise is a trace, as a write that this keeper accepted may be on its way to the peer.
+        copy.past = match copy.past {
+            Past::Unseen | Past::Hearsay if copy.slot.accepted.is_none() => Past::Hearsay,
+            Past::Known => Past::Known,
+            _ => Past::Doubtful,
+        };
         if copy.bidders.take().is_some() || copy.slot != before {
             let log = newer.then_some(LogChange { keep: 0, entries });
             copy.store(cx, id, log, self.next_token());

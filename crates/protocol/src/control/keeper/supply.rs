@@ -14,6 +14,9 @@ const STEP_IDS: usize = 256;
 const STEP_PAUSE: Nanos = MILLISECOND;
 const MAX_QUESTIONS: usize = 64;
 
+/// A peer's question, and whether the pass that begins with it can be vouched for.
+pub type Question = (Hello, bool);
+
 /// One pass over the registers, in order of ID.
 #[derive(Default)]
 pub struct Pass {
@@ -22,7 +25,7 @@ pub struct Pass {
     after_page: Option<u32>,
     /// The peer's questions that are answered when it ends. It heeds only the answer to its latest,
     /// but a link that starts afresh may deliver an earlier one after that.
-    questions: VecDeque<Hello>,
+    questions: VecDeque<Question>,
 }
 
 /// The passes under way: for one peer, or with `None` the handover of released coflows.
@@ -30,7 +33,12 @@ pub type Passes = BTreeMap<Option<HostId>, Pass>;
 
 impl Keeper {
     /// Sends a peer every register that it should keep, and then the answer to its question.
-    pub(super) fn supply(&mut self, cx: &mut Context, to: Option<HostId>, question: Option<Hello>) {
+    pub(super) fn supply(
+        &mut self,
+        cx: &mut Context,
+        to: Option<HostId>,
+        question: Option<Question>,
+    ) {
         let pass = self.passes.entry(to).or_default();
         (pass.after, pass.after_page) = (None, None);
         pass.questions.extend(question);
@@ -102,11 +110,13 @@ impl Keeper {
     }
 
     fn peers_for(&self, cx: &Context, id: CoflowId, to: Option<HostId>) -> Vec<HostId> {
-        let mut peers = match (to, &cx.placement().sets(id)[..]) {
-            (Some(peer), sets) if sets.iter().any(|set| set.hosts.contains(&peer)) => vec![peer],
-            // To all its keepers, since an old one may have missed the release.
-            (None, [now, _]) if !self.copies.contains_key(&id) => now.hosts.clone(),
-            _ => Vec::new(),
+        let mut peers = match to {
+            Some(peer) => Vec::from_iter(cx.placement().is_keeper(id, peer).then_some(peer)),
+            None => match &cx.placement().sets(id)[..] {
+                // To all its keepers, since an old one may have missed the release.
+                [now, _] if !self.copies.contains_key(&id) => now.hosts.clone(),
+                _ => Vec::new(),
+            },
         };
         peers.retain(|&peer| peer != cx.host());
         peers
@@ -129,8 +139,8 @@ impl Keeper {
             });
             return self.catch_up.ask(cx, Want::Receipt, &told);
         };
-        for hello in pass.questions {
-            self.welcome(cx, peer, hello);
+        for question in pass.questions {
+            self.welcome(cx, peer, question);
         }
         if self.catch_up.owes(Want::Receipt, peer) {
             self.catch_up.ask(cx, Want::Receipt, &[peer]);

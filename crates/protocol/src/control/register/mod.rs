@@ -6,10 +6,12 @@
 #[cfg(test)]
 mod model;
 mod proposer;
+mod recall;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::proposer::Proposer;
+pub use self::recall::{Recall, view};
 use crate::HostId;
 
 /// Names one steward's term. The nonce is random, so a host that forgot its past cannot use a
@@ -131,7 +133,7 @@ impl Keepers {
     }
 
     /// Two quorums share two keepers, except among three, where that would take them all.
-    fn quorum(&self) -> usize {
+    pub fn quorum(&self) -> usize {
         let size = usize::from(self.size);
         let quorum = if size == 3 { 2 } else { size.div_ceil(2) + 1 };
         quorum.min(self.hosts.len())

@@ -35,8 +35,7 @@ struct Rules {
     replaced: u16,
     /// The new keepers have let later IDs expire, and cannot tell that this one has not.
     old_id: bool,
-    /// A keeper that restarts is sure once each peer has sent it its copy. That is for three hosts,
-    /// so term `t` runs on keeper `t`, which is the first to get its requests.
+    /// A keeper that restarts with no trace of the register asks its peers for theirs.
     recall: bool,
     /// A part of the protocol to leave out, to show that the search can tell.
     without: Option<Safeguard>,
@@ -44,12 +43,14 @@ struct Rules {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Safeguard {
-    /// A keeper that restarts is unsure. A wrong clock can take this away.
+    /// A keeper that restarts is unsure. Taking the ID for new by its date would let a wrong clock undo this.
     Doubt,
     /// After news, a promise counts only once it has been asked for again.
     SecondPoll,
-    /// A keeper recalls from both peers, and not only from one.
-    BothPeers,
+    /// A peer vouches only if it has itself recalled.
+    Vouching,
+    /// Promises whose views differ are asked for again.
+    Views,
     Floor,
     OldKeepers,
 }
@@ -60,9 +61,11 @@ struct Node {
     backup: Option<Slot<History>>,
     boot: u32,
     sure: bool,
-    /// The peers, as bits, that it has yet to recall from, and an answer that is on its way.
-    unheard: u8,
-    answer: Option<(usize, Slot<History>)>,
+    /// Neither its disk nor a peer has shown it a trace of the register.
+    unseen: bool,
+    recall: Recall,
+    /// The boots that it knows the keepers to be in.
+    boots: [u8; 8],
 }
 
 impl Node {
@@ -78,10 +81,6 @@ impl Node {
 struct Term {
     proposer: Proposer<History>,
     writes: Vec<History>,
-    /// Its own keeper has had its request for a promise.
-    started: bool,
-    /// Its host has restarted. What it sent may still arrive.
-    dead: bool,
 }
 
 #[derive(Clone)]
@@ -110,11 +109,15 @@ fn starts_with(mut long: History, short: History) -> bool {
 }
 
 impl Rules {
-    fn start(self) -> State {
-        let set = |first: u16| Keepers {
+    fn keepers_from(self, first: HostId) -> Keepers {
+        Keepers {
             hosts: (first..first + self.keepers).collect(),
             size: self.keepers as u8,
-        };
+        }
+    }
+
+    fn start(self) -> State {
+        let set = |first| self.keepers_from(first);
         let term = |n: usize| {
             let mut proposer = Proposer::new(Ballot {
                 round: n as u32 + 1,
@@ -127,8 +130,6 @@ impl Rules {
             Term {
                 proposer,
                 writes: Vec::new(),
-                started: !self.recall,
-                dead: false,
             }
         };
         let node = |k| Node {
@@ -136,8 +137,9 @@ impl Rules {
             backup: None,
             boot: 0,
             sure: !self.power_cut && (k < self.keepers || !self.old_id),
-            unheard: 0,
-            answer: None,
+            unseen: true,
+            recall: Recall::whole(),
+            boots: [0; 8],
         };
         State {
             nodes: (0..self.keepers + self.replaced).map(node).collect(),
@@ -148,16 +150,18 @@ impl Rules {
         }
     }
 
-    fn prepare(state: &mut State, t: usize, k: usize, request: Request) {
+    fn prepare(self, state: &mut State, t: usize, k: usize, request: Request) {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let promised = node.slot.promise(term.proposer.ballot).is_ok();
-        term.started = true;
-        if promised && request != Request::Unanswered && term.writes.is_empty() && !term.dead {
+        if promised && request != Request::Unanswered && term.writes.is_empty() {
             let poll = term
                 .proposer
                 .poll()
                 .wrapping_sub((request == Request::Old).into());
-            (term.proposer).on_promise(k as HostId, poll, node.slot.clone(), node.memory());
+            let boots = (0..).zip(node.boots.map(|boot| Some(boot.into())));
+            let viewed = self.recall && self.without != Some(Safeguard::Views);
+            let standing = (node.memory(), if viewed { view(boots) } else { 0 });
+            (term.proposer).on_promise(k as HostId, poll, node.slot.clone(), standing);
         }
     }
 
@@ -179,15 +183,12 @@ impl Rules {
             _ if releases => before << 4 | RELEASE,
             _ => before << 4 | (t as u32 * self.writes + number),
         });
-        if self.recall {
-            Self::accept(state, t, t, number);
-        }
     }
 
     fn accept(state: &mut State, t: usize, k: usize, write: u32) {
         let (node, term) = (&mut state.nodes[k], &mut state.terms[t]);
         let (ballot, value) = (term.proposer.ballot, term.writes[write as usize - 1]);
-        if node.slot.accept(Version { ballot, write }, value).is_err() || term.dead {
+        if node.slot.accept(Version { ballot, write }, value).is_err() {
             return;
         }
         for (host, boot) in term.proposer.on_accepted(k as HostId, write, node.memory()) {
@@ -209,15 +210,12 @@ impl Rules {
     fn term_steps(self, state: &State, t: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
         let term = &state.terms[t];
         let prepared = !term.writes.is_empty() || self.is_prepared(term);
-        if prepared && !term.dead && (term.writes.len() as u32) < self.writes {
+        if prepared && (term.writes.len() as u32) < self.writes {
             step(&|next| self.write(next, t));
         }
         for k in term.proposer.keepers().map(usize::from) {
-            if !term.started && k != t {
-                continue;
-            }
             for request in [Request::Unanswered, Request::Old, Request::New] {
-                step(&|next| Self::prepare(next, t, k, request));
+                step(&|next| self.prepare(next, t, k, request));
             }
             for write in 1..=term.writes.len() as u32 {
                 step(&|next| Self::accept(next, t, k, write));
@@ -227,18 +225,18 @@ impl Rules {
 
     fn keeper_steps(self, state: &State, k: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
         let node = &state.nodes[k];
-        let restart = |next: &mut State, slot| {
+        let restart = |next: &mut State, slot: Slot<History>| {
+            next.nodes[k].boot += 1;
+            let boots = std::array::from_fn(|k| next.nodes.get(k).map_or(0, |it| it.boot as u8));
             next.nodes[k] = Node {
+                unseen: self.recall && slot == Slot::new(None),
                 slot,
                 backup: None,
                 boot: node.boot + 1,
                 sure: self.without == Some(Safeguard::Doubt),
-                unheard: u8::from(self.recall) * (0b111 ^ 1 << k),
-                answer: None,
+                recall: Recall::default(),
+                boots: if self.recall { boots } else { [0; 8] },
             };
-            if let Some(term) = next.terms.get_mut(k).filter(|_| self.recall) {
-                term.dead = term.started;
-            }
         };
         let restarts: u32 = state.nodes.iter().map(|node| node.boot).sum();
         if self.forgetful >> k & 1 == 1 && restarts < self.restarts {
@@ -258,22 +256,22 @@ impl Rules {
     }
 
     fn recall_steps(self, state: &State, k: usize, step: &mut impl FnMut(&dyn Fn(&mut State))) {
-        let node = &state.nodes[k];
-        for peer in (0..3).filter(|peer| node.unheard >> peer & 1 == 1) {
+        let (host, keepers) = (k as HostId, self.keepers_from(0));
+        let asks = |&peer: &HostId| peer != host && state.nodes[k].recall.lacks_answer(peer);
+        for peer in (0..self.keepers).filter(|_| self.recall).filter(asks) {
+            let answer = &state.nodes[usize::from(peer)];
+            let vouches =
+                answer.recall.vouches_to(host) || self.without == Some(Safeguard::Vouching);
             step(&|next| {
-                next.nodes[k].answer = Some((peer, state.nodes[peer].slot.clone()));
-                // The question is the peer's news of the restart.
-                if let Some(term) = next.terms.get_mut(peer) {
-                    term.proposer.on_restart(k as HostId);
-                }
-            });
-        }
-        if let Some((peer, slot)) = &node.answer {
-            step(&|next| {
+                next.nodes[usize::from(peer)].boots[k] = state.nodes[k].boot as u8;
                 let node = &mut next.nodes[k];
-                node.slot.merge(slot.clone());
-                (node.unheard, node.answer) = (node.unheard & !(1 << peer), None);
-                node.sure |= node.unheard == 0 || self.without == Some(Safeguard::BothPeers);
+                node.unseen &= answer.slot == Slot::new(None);
+                node.slot.merge(answer.slot.clone());
+                node.recall.on_answer(peer, vouches);
+                if node.recall.covers(host, &keepers, keepers.hosts.len()) {
+                    node.recall = Recall::whole();
+                    node.sure |= std::mem::replace(&mut node.unseen, true);
+                }
             });
         }
     }
@@ -296,12 +294,16 @@ impl Rules {
             };
             let lists = (host < self.keepers, host >= self.replaced);
             let votes = Vec::from_iter(state.terms.iter().map(vote));
-            let part = (self.forgetful >> k & 1, lists, self.recall.then_some(k));
+            let part = (
+                self.forgetful >> k & 1,
+                lists,
+                (self.recall && self.forgetful >> k & 1 == 1).then_some(k),
+            );
             hash((part, node, votes))
         };
         let term = |t: &Term| {
-            let life = (t.started, t.dead);
-            hash((life, &t.writes, &t.proposer.latest, &t.proposer.sets))
+            let mixed = t.proposer.mixed && t.writes.is_empty();
+            hash((mixed, &t.writes, &t.proposer.latest, &t.proposer.sets))
         };
         let keepers = (state.nodes.iter().enumerate())
             .map(keeper)
@@ -383,10 +385,10 @@ fn one_may_forget_and_still_think_itself_sure() {
 }
 
 #[test]
-fn one_of_three_is_sure_once_it_has_heard_from_both_peers() {
-    let recalling = |keeper: u8| rules(3, 1 << keeper).with(|r| r.recall = true);
-    assert!((0..3).all(|keeper| recalling(keeper).holds()));
-    assert!(!recalling(2).without(Safeguard::BothPeers).holds());
+fn a_keeper_is_sure_once_it_has_recalled() {
+    let recalling = |keepers, forgetful| rules(keepers, forgetful).with(|r| r.recall = true);
+    assert!(recalling(3, 0b1).holds());
+    assert!(!recalling(3, 0b1).without(Safeguard::Views).holds());
 }
 
 #[test]
@@ -442,6 +444,9 @@ longer_races! {
     four_that_move: rules(4, 0b100).with(|r| r.replaced = 2),
     three_with_two_restarts: rules(3, 0b1).with(|r| (r.writes, r.restarts) = (2, 2)),
     three_that_recall: rules(3, 0b1).with(|r| (r.recall, r.writes, r.backups) = (true, 2, true)),
-    three_that_recall_beside_two_terms: rules(3, 0b100).with(|r| (r.recall, r.writes) = (true, 2)),
+    three_that_recall_twice: rules(3, 0b1).with(|r| (r.recall, r.restarts) = (true, 2)),
+    four_that_recall: rules(4, 0b11).with(|r| r.recall = true),
+    four_that_recall_with_backups: rules(4, 0b11).with(|r| (r.recall, r.backups) = (true, true)),
+    six_that_recall: rules(6, 0b1).with(|r| r.recall = true),
     three_with_three_terms: rules(3, 0b1).with(|r| r.terms = 3),
 }

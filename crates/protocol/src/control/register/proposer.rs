@@ -19,6 +19,7 @@ pub(super) struct Promised {
     latest: bool,
     /// It was asked after the term's last news, and so has outlasted any restart that this showed.
     informed: bool,
+    view: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,8 +57,10 @@ pub struct Proposer<V> {
     pub(super) votes: Vec<Vote>,
     pub(super) doubts: Sparse<Vec<Doubt>>,
     pub(super) latest: Option<Box<(Version, V)>>,
-    /// Rises with each piece of news: a later value, a keeper's restart, or a blank that may hide a value.
+    /// Rises with each piece of news: a later value, a keeper's restart, another view, or a blank that may hide a value.
     poll: u32,
+    /// Promises have differed in their [views](super::view), so one may have been forgotten.
+    pub(super) mixed: bool,
     written: u32,
 }
 
@@ -70,6 +73,7 @@ impl<V> Proposer<V> {
             doubts: Sparse::default(),
             latest: None,
             poll: 0,
+            mixed: false,
             written: 0,
         }
     }
@@ -118,13 +122,25 @@ impl<V> Proposer<V> {
         self.poll
     }
 
-    pub fn on_promise(&mut self, from: HostId, poll: u32, slot: Slot<V>, memory: Memory) {
+    pub fn on_promise(
+        &mut self,
+        from: HostId,
+        poll: u32,
+        slot: Slot<V>,
+        (memory, view): (Memory, u32),
+    ) {
         let Some(at) = self.votes.iter().position(|vote| vote.host == from) else {
             return;
         };
         let (version, known) = (slot.version(), self.latest.as_ref().map(|held| held.0));
         let turned_blank = slot.blank && !self.votes[at].promised.is_some_and(|old| old.blank);
-        if self.note_doubt(from, memory) || version > known || turned_blank {
+        let differs = |vote: &Vote| vote.promised.is_some_and(|other| other.view != view);
+        let new_view = match self.votes[at].promised {
+            Some(old) => old.view != view,
+            None => self.votes.iter().any(differs),
+        };
+        self.mixed |= new_view;
+        if self.note_doubt(from, memory) || version > known || turned_blank || new_view {
             self.poll += 1;
             for promised in self.votes.iter_mut().flat_map(|vote| &mut vote.promised) {
                 promised.informed = false;
@@ -137,6 +153,7 @@ impl<V> Proposer<V> {
             empty: version.is_none(),
             latest: version >= known,
             informed: poll == self.poll,
+            view,
         });
         if version > known {
             self.latest = slot.accepted.map(Box::new);
@@ -168,11 +185,16 @@ impl<V> Proposer<V> {
                 || (count(&|p| p.blank) == 0 && count(&|p| !p.empty) >= quorum);
             (all == keepers.hosts.len() && unhidden)
                 || (all >= quorum && !remembers)
-                || count(&|p| p.sure && p.latest) >= quorum
+                || (count(&|p| p.sure && p.latest) >= quorum && !self.mixed)
                 || (count(&informed) >= quorum
                     && count(&|p| p.sure && informed(p)) >= keepers.witnesses())
         };
         !self.is_spent() && self.in_every_set(enough)
+    }
+
+    /// Whether no keeper that has promised holds a value.
+    pub fn is_unused(&self) -> bool {
+        self.latest.is_none()
     }
 
     /// The latest value that an earlier term may have had chosen.
@@ -357,7 +379,12 @@ mod tests {
     fn promise(term: &mut Proposer<()>, groups: &[(Range<HostId>, Memory, bool)]) -> bool {
         for (hosts, memory, blank) in groups.iter().chain(groups).cloned() {
             for host in hosts {
-                term.on_promise(host, term.poll(), Slot::new(blank.then_some(0)), memory);
+                term.on_promise(
+                    host,
+                    term.poll(),
+                    Slot::new(blank.then_some(0)),
+                    (memory, 0),
+                );
             }
         }
         term.is_prepared()
@@ -393,7 +420,7 @@ mod tests {
         let mut term = term(&[0]);
         let early = term.poll();
         promise(&mut term, &[(3..4, UNSURE, false)]);
-        (0..3).for_each(|host| term.on_promise(host, early, Slot::new(None), Memory::Sure));
+        (0..3).for_each(|host| term.on_promise(host, early, Slot::new(None), (Memory::Sure, 0)));
         assert!(term.is_nearly_prepared() && !term.is_prepared());
         assert!(promise(&mut term, &[(0..3, Memory::Sure, false)]));
     }

@@ -8,6 +8,7 @@ mod accounting;
 mod admission;
 mod calls;
 mod crew;
+mod dates;
 mod dispute;
 mod lease;
 mod old_formats;

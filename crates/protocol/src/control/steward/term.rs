@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::dates::Dates;
 use crate::control::context::Context;
 use crate::control::earlier;
 use crate::control::keeper;
@@ -67,6 +68,7 @@ pub struct Term {
     prepared: bool,
     /// The latest poll that every keeper has been sent.
     polled: u32,
+    dates: Dates,
     pub payer: Payer,
     /// What some keeper has no room for.
     pub full: Option<Full>,
@@ -107,6 +109,7 @@ impl Term {
             proposer: Proposer::new(ballot),
             prepared: false,
             polled: 0,
+            dates: Dates::default(),
             payer,
             full: None,
             ahead: keeper::age_of(cx, id) == Age::Ahead,
@@ -215,6 +218,7 @@ impl Term {
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         if self.has_keeper(peer) {
             self.proposer.on_restart(peer);
+            self.dates.forget(peer);
             self.repeat_to(cx, peer);
         }
     }
@@ -311,6 +315,7 @@ impl Term {
     }
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
+        self.dates.on_promise(from, &promise);
         self.full = self.full.max(promise.full);
         self.alone &= promise.alone;
         self.marked |= promise.marked;
@@ -335,7 +340,7 @@ impl Term {
             blank,
         };
         self.proposer
-            .on_promise(from, promise.poll, slot, promise.memory);
+            .on_promise(from, promise.poll, slot, (promise.memory, promise.view));
         if self.proposer.is_expired() {
             return Some(Outcome::Expired);
         } else if let Some((found, keeper)) = self.proposer.disputed() {
@@ -345,8 +350,12 @@ impl Term {
             if self.proposer.is_nearly_prepared() && self.polled != self.proposer.poll() {
                 self.repeat_to_all(cx);
             }
+            self.go_by_date(cx);
+            return None;
+        } else if self.proposer.is_unused() && !self.ahead && self.dates.is_premature(cx, self.id) {
             return None;
         }
+        self.dates = Dates::default();
         let latest = self.proposer.take_latest();
         let used = latest.is_some();
         let Found { value, entries } = latest.unwrap_or(Found {
@@ -369,10 +378,32 @@ impl Term {
         Some(Outcome::Prepared { used })
     }
 
+    /// The one keeper that an ID waits for, which all others take for new.
+    fn sole_absentee(&self, cx: &Context) -> Option<HostId> {
+        let absent = self.dates.sole_absentee(cx, self.id);
+        absent.filter(|_| self.proposer.is_unused() && !self.proposer.is_nearly_prepared())
+    }
+
+    /// Once that keeper seems to be down, the others are told that they can be sure.
+    fn go_by_date(&mut self, cx: &mut Context) {
+        if self
+            .sole_absentee(cx)
+            .is_some_and(|host| cx.link().is_doubtful(host))
+        {
+            for (keeper, boot) in std::mem::take(&mut self.dates).unsure() {
+                cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot });
+            }
+            self.repeat_to_all(cx);
+        }
+    }
+
     /// When to call [`Self::keep_trying`] and [`Self::flush`].
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
         let repair = (!self.behind.is_empty()).then(|| cx.now() + cx.link().patience() / 10);
-        earlier(self.repeat_at(cx), repair)
+        let doubt = self
+            .sole_absentee(cx)
+            .map(|_| cx.now() + cx.link().doubt_time());
+        earlier(self.repeat_at(cx), earlier(repair, doubt))
     }
 
     fn repeat_at(&self, cx: &Context) -> Option<Nanos> {
@@ -383,6 +414,7 @@ impl Term {
 
     /// Returns false once the keepers have had long enough.
     pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
+        self.go_by_date(cx);
         let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now());
         let Some(&Wait { since, .. }) = self.waiting.as_deref().filter(|_| due) else {
             return true;
