@@ -44,6 +44,8 @@ class Scene:
     part: float = 1.0
     # Two racks of four, whose links to the core are as fast as one host's.
     racks: bool = False
+    # Between short stages. After a second, lower priorities have their whole window again.
+    pause_s: float = 0.1
 
 
 DOWNLINK = [[(2, 1)], [(3, 1)]]
@@ -75,6 +77,7 @@ SCENES = [
     Scene("a hundredth, urgent", MESH, 8 * [MESH], priority=1, part=0.01),
     Scene("a hundredth on a link, alone", ONE, [], part=0.01),
     Scene("a hundredth on a link, urgent", ONE, 8 * [MESH], priority=1, part=0.01),
+    Scene("the same, rarely", ONE, 8 * [MESH], priority=1, part=0.01, pause_s=1.1),
     Scene("a thousandth alone", MESH, [], part=0.001),
     Scene("a thousandth, urgent", MESH, 8 * [MESH], priority=1, part=0.001),
 ]
@@ -178,7 +181,7 @@ def run(
             times.append(took)
             ended = time.monotonic()
             check()
-            time.sleep(0.1)
+            time.sleep(scene.pause_s)
     finally:
         over.set()
         ends = report.get()
