@@ -46,6 +46,8 @@ pub struct Timing {
     /// One thread can do all the work. Workers then never poll, and the standby takes no turn while
     /// the other keeps ending its own (`journal/slow-links.md`).
     pub one_thread: bool,
+    /// While the link has much to move, what arrives this soon before a turn waits for it.
+    pub gathering: Nanos,
 }
 
 /// When there will next be work, as of the last change to the transport.
@@ -239,7 +241,12 @@ impl<T> Rota<T> {
             Sleep::Rest
         };
         self.duties[worker] = Duty::Asleep(sleep);
-        sleep
+        let gathers = |until| self.outlook.has_much_left && until < now + self.timing.gathering;
+        match sleep {
+            // To the others it still counts as the watcher.
+            Sleep::Watch(until) if gathers(until) => Sleep::Nap(until),
+            sleep => sleep,
+        }
     }
 }
 
@@ -260,6 +267,7 @@ mod tests {
             most_active: 3,
             always_covered,
             one_thread: false,
+            gathering: 0,
         };
         let mut rota = Rota::new(5, timing);
         let sleeps = (0..5)
@@ -339,6 +347,17 @@ mod tests {
         let later = 2_300 + PATIENCE;
         assert_eq!(rota.sleep_on(1, 2_400), Some(Sleep::Nap(later)));
         assert_eq!(rota.sleep_on(1, later), None);
+    }
+
+    #[test]
+    fn on_a_busy_slow_link_arrivals_wait_for_a_turn_that_is_near() {
+        let (mut rota, _) = quiet(false);
+        (rota.timing.gathering, rota.outlook.burst) = (TICK, Some(2_050));
+        assert_eq!(rota.sleep(0, 2_000, true), Sleep::Watch(2_050));
+        rota.outlook.has_much_left = true;
+        assert_eq!(rota.sleep(0, 1_900, true), Sleep::Watch(2_050));
+        assert_eq!(rota.sleep(0, 2_000, true), Sleep::Nap(2_050));
+        assert!(!rota.is_unattended(2_000, true));
     }
 
     #[test]

@@ -22,9 +22,9 @@ const TICKS: (Nanos, Nanos) = (80 * MICROSECOND, 160 * MICROSECOND);
 const LEAST_PATIENCE: Nanos = 400 * MICROSECOND;
 /// Without real-time priority each look preempts another of the daemon's threads, so they look less often.
 const ORDINARY_PATIENCE: Nanos = 1_000 * MICROSECOND;
-/// Where one thread does the work, its standby waits for so many bursts' time. Credit covers eight
+/// Where one thread does the work, its standby waits for so many bursts' time. That is its credit
 /// (`journal/slow-links.md`).
-const LONE_PATIENCE_BURSTS: u64 = 3;
+const LONE_PATIENCE_BURSTS: u64 = 8;
 
 #[derive(Clone, Copy)]
 pub struct Sizing {
@@ -78,6 +78,7 @@ impl Sizing {
             most_active,
             always_covered: link.gbps > ONE_THREAD_GBPS,
             one_thread,
+            gathering: u64::from(one_thread) * burst,
         }
     }
 }
