@@ -4,7 +4,7 @@
 //! than the work under the lock, and a woken waiter that has lost its core leaves the others asleep.
 //! Here no thread depends on another but the holder. See `journal/workers.md`.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, TryLockError};
 use std::time::{Duration, Instant};
 
@@ -12,8 +12,18 @@ use std::time::{Duration, Instant};
 const SPIN: Duration = Duration::from_micros(50);
 /// Naps double up to this. On busy cores each wake-up preempts a thread, perhaps the holder.
 const LONGEST_NAP: Duration = Duration::from_micros(400);
+/// Threads of one real-time priority preempt none, and a long nap loses the latch to each newcomer
+/// (`journal/many-flows.md`).
+const REALTIME_NAP: Duration = Duration::from_micros(60);
 const PAUSES_PER_TRY: usize = 8;
 const NAPS_ASIDE: usize = 4;
+
+static REALTIME: AtomicBool = AtomicBool::new(false);
+
+/// Says that this process holds its latches with real-time priority.
+pub fn assume_realtime() {
+    REALTIME.store(true, Relaxed);
+}
 
 /// A holder must not block, or wake a thread.
 #[derive(Default)]
@@ -58,6 +68,7 @@ impl<T> Latch<T> {
         loop {
             match began.elapsed() {
                 waited if waited < SPIN => (0..PAUSES_PER_TRY).for_each(|_| std::hint::spin_loop()),
+                _ if REALTIME.load(Relaxed) => std::thread::sleep(REALTIME_NAP),
                 waited => std::thread::sleep(waited.min(LONGEST_NAP)),
             }
             if let Some(guard) = self.try_lock() {

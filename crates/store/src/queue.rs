@@ -31,6 +31,7 @@ const WRITE_PATIENCE: Duration = Duration::from_millis(500);
 /// So much is written to memory sooner than a worker wakes, if none has written for so long
 /// (`journal/store-threads.md`).
 const QUICK_BYTES: usize = 128 << 10;
+const QUICK_PIECES: usize = 8;
 const CALM: Duration = Duration::from_micros(200);
 
 pub enum Job {
@@ -250,7 +251,9 @@ impl Queue {
         // In a stream of writes the workers are awake, and let pieces share a frame.
         let is_calm =
             |seat: &Seat| seat.writing == 0 && seat.wrote_at.is_none_or(|at| now > at + CALM);
-        let is_short = matches!(&self.backlog.batches[..], [only] if only.bytes() <= QUICK_BYTES);
+        let is_quick =
+            |only: &Batch| only.bytes() <= QUICK_BYTES && only.pieces.len() <= QUICK_PIECES;
+        let is_short = matches!(&self.backlog.batches[..], [only] if is_quick(only));
         (is_short && self.flights.is_empty() && self.seats.iter().all(is_calm))
             .then(|| self.take_write(now))?
     }

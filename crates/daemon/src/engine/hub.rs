@@ -29,7 +29,7 @@ use crate::source::Opened;
 /// Datagrams that may wait for the control plane. More are dropped, as by a socket's buffer.
 const MOST_POSTED: usize = 8_192;
 /// One sync can end thousands of tiny flows, at 2 us each: `journal/many-flows.md`.
-const DISK_NEWS_PER_HOLD: usize = 128;
+const DISK_NEWS_PER_HOLD: usize = 32;
 
 /// What workers leave for the control plane.
 pub enum Post {

@@ -22,6 +22,8 @@ const BUFFERS: usize = 4;
 const BATCH_BYTES: usize = 5 * BUFFER_BYTES;
 /// The most calls on one socket for a batch.
 const MOST_CALLS: usize = 8;
+/// And on one that has only messages, each of which may concern many flows (`journal/many-flows.md`).
+const MOST_MESSAGE_CALLS: usize = 2;
 
 pub struct Reader {
     sockets: Arc<Sockets>,
@@ -47,8 +49,11 @@ impl Reader {
 
     /// Reads a socket until it is empty or the batch is full. Returns whether more may be there.
     pub fn drain(&mut self, socket: usize) -> bool {
-        (0..MOST_CALLS)
-            .all(|_| self.batch.bytes() >= BATCH_BYTES || self.receive(socket) == BUFFERS)
+        let calls = match self.sockets.has_only_messages(socket) {
+            true => MOST_MESSAGE_CALLS,
+            false => MOST_CALLS,
+        };
+        (0..calls).all(|_| self.batch.bytes() >= BATCH_BYTES || self.receive(socket) == BUFFERS)
     }
 
     fn receive(&mut self, socket: usize) -> usize {

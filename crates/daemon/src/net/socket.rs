@@ -318,6 +318,10 @@ impl Sockets {
         self.received.lock().add(clock::now(), counted);
     }
 
+    pub(super) fn has_only_messages(&self, socket: usize) -> bool {
+        socket == 0 && self.listening.len() > 1
+    }
+
     /// Socket 0 gets the messages, and the data too if it is the only one.
     pub fn listening(&self, socket: usize) -> BorrowedFd<'_> {
         self.listening[socket].io.as_fd()
