@@ -91,8 +91,9 @@ pub async fn many_flows(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
         (BYSTANDER, RECEIVER, bulk_bytes),
         (SENDERS[0], BYSTANDER, bulk_bytes),
     );
-    // While one stage is checked and the next admitted, another of the pair runs.
-    tokio::try_join!(measure, fill(down), fill(down), fill(up), fill(up))?;
+    // While one stage is checked and the next admitted, another runs. Two left a link with none at times.
+    let keep_busy = async |pair| tokio::try_join!(fill(pair), fill(pair), fill(pair));
+    tokio::try_join!(measure, keep_busy(down), keep_busy(up))?;
     rig.finish("many_flows", figures).await
 }
 
