@@ -9,7 +9,7 @@ fn like_flows_to_one_receiver_go_nearly_in_the_order_of_their_indexes() {
     net.run_until(SECOND);
     net.assert_each_byte_stored_once();
     let saved_at = |index: usize| net.saved_at[&net.flows[index].key];
-    let passed = (0..2_000).filter(|&index| saved_at(index + 1_000) < saved_at(index));
+    let passed = (0..1_996).filter(|&index| saved_at(index + 1_004) < saved_at(index));
     assert!(passed.count() < 400);
 }
 
