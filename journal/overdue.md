@@ -92,5 +92,32 @@ And it costs crowd 2.4% (1.6% at 0.3), where the mean is furthest from Sincronia
 An urgent stage's [headroom](tenants.md#short-urgent-stages), given to every coflow of under 16 quanta, took the worst of seeds 19 to 30 from 6.0 to 3.2, the count over 1.5 from 43 to 32, and 0.3% off the mean. The count over
 twice went from 2 to 3. It lets more bytes wait for a slow disk, and we did not measure that, so it is not in.
 
-On fresh seeds, 301 to 312, four stages of 4,800 are over twice. The worst is of neither kind: in seed 303 a stage of 1.0 s alone took 5.6 s, against 1.35 under `fair`. We did not trace it. The overdue rule would allow that
-if its links had several other coflows with few flows each.
+On fresh seeds, 301 to 312, four stages of 4,800 are over twice. The worst is of neither kind: in seed 303 a stage of 1.0 s alone took 5.6 s, against 1.35 under `fair`. It is a mesh of 40 by 30, so fair sharing gives it
+thirty times what it gives a narrow stage, and equal shares do not.
+
+### Counting both ways
+
+So we let a coflow also fall overdue at *G* times its size in shares by flows. And since the victims of an earlier deadline are those behind an overdue coflow, we let a better-ranked one pass it again once it
+had waited for *B* times its own size. Rack, seeds 301, 303, 305 and 307, or where starred 301 to 308:
+
+| *G* | *B* | Mean | Over twice | Worst |
+|---|---|---|---|---|
+| **None** | | 1 | 1 | 4.2 |
+| 2* | | 1.007 | 5 | 5.6 |
+| 1.5* | | 1.07 | 48 | 8.6 |
+| 1* | | 1.37 | 231 | 12.9 |
+| 2 | 0.5 | 1.001 | 1 | 4.0 |
+| 1.5 | 0.25 | 1.012 | 4 | 3.7 |
+| 1.2 | 0.25 | 1.020 | 1 | 2.4 |
+| 1 | 0.25 | 1.033 | 1 | 2.4 |
+| 1, and width ^ 0.25 | 0.25 | 1.028 | 1 | 2.3 |
+| 1 | 0.1 | 1.008 | 1 | 4.1 |
+| 0.8 | 0.1 | 1.015 | 1 | 2.5 |
+
+*B* does protect those behind, and the worst stage falls to 2.4 for 2% of the mean. But none reaches 2, and the gain is one stage in 1,600, paid for by all. By our arithmetic *B* at 0.25 would also leave the starved stage of the
+first section a ninth of its link once overdue, which more than doubles its time. So the rule stays.
+
+### On the core again
+
+The stage behind a rack's link had come to take 21 to 23 s. Since senders [hand credit back sooner](tenants.md#short-pieces) it takes 15, as on a host's link: a trace has it overdue after 13 s and done 2.4 s later.
+That is 3.1 times `fair`, where loss happens to give it more than a third.

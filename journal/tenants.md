@@ -51,8 +51,26 @@ priority, then by weight, then by rank. Rates are divided anew in each round, so
 | A host has 32 shares, and the worst waits | The class with the most gives one up |
 | A coflow is charged for the better ones on its host | Only for those of its own class, and higher priorities |
 
-Simulated, a stage beside fifty pieces of another tenant has 84 to 95% of its half, the learning of the link's rate included. The tenant with the pieces ended only 67 to 84% of its half meanwhile.
-A host whose piece ends idles until its mates' next reports, and each piece lasted about 14 rounds. Without weights the same pieces also leave 6 to 12% of the link unused.
+#### Short pieces
+
+We first reported that a tenant of 40 ms pieces had only 67 to 84% of its half. That counted whole pieces, and missed those under way. Timed to its last piece it has 84 to 107%.
+The real fault was the reverse, and showed with shorter pieces: the *other* tenant lost its share. A sender took credit until its coflow owed four quanta, and the debt ended with the coflow. So each
+piece began with a burst from all its hosts, the link overflowed, and the limit fell for everyone.
+
+Simulated at 1 Gbps, in racks of eight whose link is as fast as two hosts. Each cell is the worst of three layouts on one seed: the long stage's percent of its half, and the percent of all bytes sent again.
+
+| Pieces of | 1 ms | 4 ms | 10 ms | 40 ms |
+|---|---|---|---|---|
+| Credit goes back at a debt of 4 quanta | 63, 6 | 74, 15 | 77, 23 | 80, 9 |
+| At half a quantum | 68, 3 | 75, 4 | 80, 11 | 87, 5 |
+| **And the class's next coflows take over a debt** | 67, 3 | 79, 4 | 80, 10 | 87, 5 |
+| And a new coflow starts with its class's debt | 70, 3 | 78, 4 | 81, 8 | 86, 6 |
+| That, at a tenth of a quantum | 71, 3 | 77, 6 | 79, 6 | 86, 6 |
+
+The last two leave the tenant of 1 ms pieces under 65% of its own half. The choice also helps with no tenants: on ten seeds of 24 hosts in such racks, the mean fell from 47.2 to 45.0 ms.
+
+With pieces of 1 ms, a trace shows the division to be right, and the limit at 72% of the link: bursts of small flows lose bytes below the link's rate, as [shallow buffers](shared-core.md#a-second-look-at-the-learning) do.
+We did not build a count of each tenant's bytes across the rack. It would even the two out, but a tenant that uses its part badly would then pull the other down with it.
 
 ## The default
 
@@ -106,8 +124,50 @@ The final build then took 33 to 42 ms on the same machine, against 29 alone, so 
 Making way idles links. One client of tiny urgent stages could stop a host's other traffic while moving nothing. So rushes have a budget of a fifth of the time, beyond what their own bytes use.
 A stage that finds it spent has only the headroom.
 
-What remains is about eight quanta and a sync. The first hop meets the queue that was there, credit at senders outside the stage still comes, and keepers outside it do not make way.
-So a stage of under about 30 quanta can miss 1.3 times, and on real daemons at 1 Gbps one of under 40 ms. We did not trace why those lose twice what the simulator does. Sending the first bytes with no grant would save two of the hops. Short queues at all times would cost every stage throughput.
+#### Both ends, and the queue that was there
+
+That rush (`572e4a8`) left stages of under 40 ms at 1.2 to 1.8 times their time alone. A trace of every message of one flow of 20 ms, simulated at 100 Mbit/s, put its extra 16 ms here:
+
+| Cause | About |
+|---|---|
+| The share and the offer each wait behind a window of the load, 4 to 6 ms, and the load's credit goes on coming | 11 ms |
+| One grant at a time builds the queues again, and the verdict's three hops wait in them | 3 ms |
+| Grants, and the disk | 2 ms |
+
+Real daemons showed the same steps. Sources, and syncs into memory, added nothing. What had looked like twice the simulator's loss was probably a crowded machine: on eight cores a host heard nothing for 9 ms at a time, and on twelve that went.
+
+Simulated times in ms, in a load on four hosts. The last column is the load's time over its ideal, beside seven such flows a second.
+
+| | Mesh, 100 Mbit/s | One flow | Mesh, 1 Gbps | One flow | The load |
+|---|---|---|---|---|---|
+| Alone | 29.4 | 24.6 | 25.0 | 23.5 | |
+| A stop, and then one grant at a time | 34.9 | 39.4 | 27.6 | 28.1 | 1.30 |
+| A stop throughout | 32.9 | 36.0 | 26.8 | 27.2 | 1.34 |
+| One grant at a time, and then a window of 4 quanta for a second | 34.7 | 36.0 | 27.4 | 27.5 | 1.39 |
+| A stop throughout, and that window | 32.9 | 31.3 | 26.8 | 25.8 | 1.38 |
+| A stop at each end, and a whole window | 33.5 | 34.9 | 27.0 | 28.3 | 1.27 |
+| **A stop at each end, and that window** | 33.1 | 32.1 | 26.8 | 26.5 | 1.30 |
+| Much the same, with a window of 3 | 32.1 | 31.0 | 26.7 | 26.1 | 1.43 |
+
+The second stop follows the bytes that are left, so it needs no guess of the stage's time, and the links work in between. On real daemons the single flow went from 39.9 to 32.1 ms at 100 Mbit/s, and from 31.5 to 27.8 at 1 Gbps.
+
+The short window after a stage helps only the next one. A job's stages follow one another on the same hosts, so we think that is the usual case, and the figures also have a stage that comes after a calm.
+It keeps at least 2 ms, so it changes nothing at 25 Gbps. A stage of over 400 quanta gains under 5% from any of this, and is left alone.
+
+The simulator has no client, so there a stage of 2 ms takes 5 to 7 alone, and 1.3 to 2.2 times that beside the load. Its first hop meets a queue whatever its hosts do, and at 100 Mbit/s one datagram in it is 0.7 ms.
+
+#### The same for every small stage
+
+With no priority, that flow takes 64 ms beside the load. None of the remedies pays on the simulated rack, whose mean is made of long stages:
+
+| | Mean | Small stages |
+|---|---|---|
+| A window of 5 quanta in place of 8 (two seeds) | +8% | That flow: 57 ms |
+| Of 3.3 | +26% | 46 ms |
+| Headroom for any coflow of under 64 quanta beside a longer backlog (four seeds) | 0.0% | 58 ms. Rack's stages of under 30 ms: 38.5 in place of 40.4 |
+| The same up to 1,000 quanta | +0.3% | 38.4 |
+
+Headroom is free there, and all of its gain is in the first demand. We did not time it on fast links, where 64 quanta cover most stages, so it is not in.
 
 ## Where they are decided
 
