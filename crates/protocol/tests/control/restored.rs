@@ -88,6 +88,29 @@ fn no_clocks_make_restored_keepers_admit_an_issued_id_twice() {
 }
 
 #[test]
+fn any_number_may_forget_while_one_keeper_remembers() {
+    for (size, empty) in [(3, false), (4, true), (6, false), (6, true)] {
+        let mut cluster = Cluster::new(size);
+        let backup = cluster.disks.clone();
+        let id = issue(&mut cluster, 0);
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Seal);
+        cluster.ok(0, id, Call::Wait);
+        cluster.sleep(SECOND);
+        cluster.kill(0);
+        (1..size).for_each(|host| cluster.kill(host));
+        cluster.disks.extend(backup.into_iter().skip(1));
+        cluster.disks.retain(|&host, _| host == 0 || !empty);
+        (1..size).for_each(|host| cluster.boot(host));
+        cluster.sleep(200 * SECOND);
+        assert_eq!(cluster.refusal(1, id, open()).code, Code::Unavailable);
+        cluster.boot(0);
+        let verdict = cluster.ok(1, id, Call::Cancel).verdict;
+        assert_eq!(verdict, Some(Verdict::Complete));
+    }
+}
+
+#[test]
 fn an_id_from_the_future_needs_more_than_a_quorum_until_its_time() {
     for (size, quorum) in [(4, 3), (6, 4)] {
         let mut cluster = Cluster::new(size);
