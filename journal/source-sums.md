@@ -40,9 +40,18 @@ finished. So a message also names the total that came before it. A member that r
 
 ## Earlier formats
 
-Format 1 recorded file times, and format 2 CRCs too. Both were shown to pass other bytes, so neither now proves a replacement. Receivers read their flows after the upgrade instead, and
-the sums are added to the record. The price is a copy that is lost before that read. It gives `data_lost`, where 0.2.0 would have fetched it, almost always rightly.
-Requiring both the CRC and the old times would have narrowed the wrong answers, not ended them.
+Format 1 recorded file times, and format 2 CRCs too. Both were shown to pass other bytes, so neither alone proves a replacement. Receivers read their flows after the upgrade instead, and
+the sums are added to the record.
+
+At first a copy that was lost before that read gave `data_lost`, where 0.2.0 would have fetched it. We had judged that CRCs and times together would only narrow the wrong answers. But 0.2.0
+stamped a file by its times only if it had no writer, and on ext4, XFS and Btrfs any later write then moves the status-change time. Its one blind spot was tmpfs. So a sender now offers a source
+that is on such a disk and has its old stamp, and the receiver serves it if the CRCs fit too.
+
+| Still `data_lost` | What 0.2.0 went by |
+|---|---|
+| The source is on tmpfs, or the coflow is from format 1 | Times that a write can leave as they were |
+| It was touched, not quiet, or its sender has lost its disk | CRCs alone, which self-checksummed pages defeat |
+| Another of that receiver's flows cannot be had | A 32-bit hash of the times alone |
 
 ## What reading the code again found
 
@@ -57,7 +66,8 @@ Requiring both the CRC and the old times would have narrowed the wrong answers, 
 | For a second after an unproven copy had failed a read, its readers were refused unread | Seeds 4063277 and 4137770 at f8aa17d | It is read again first |
 | Flows waited for ever behind a scout that a stand-in had taken before the bar came | Seed 1099201 | The offer frees the place |
 
-The tally by which the steward sees that all receivers have compared is still 32 bits. It is a hash, not a CRC, and only counts where two versions are about.
+The tally by which the steward sees that all receivers have compared had 32 bits, of half of each digest. A collision would have completed a coflow whose receivers held two versions of a source.
+It now has 128, for 14 more bytes in a report for each side that has flows.
 
 The soak's coflows are too small to reach pages, or senders' sums. So 40,000 seeds were also run with both thresholds at 1 or 2. They found one fault, which
 had nothing to do with either: once the verdict no longer cast doubt on a moved flow, nothing woke a reader that had been waiting for the stand-in's word.

@@ -18,6 +18,7 @@ use tagflow_protocol::request::Code;
 use tagflow_store::crc;
 use tagflow_store::digest::Partial;
 
+use super::format_2::Stamper;
 use super::opened::Run;
 use super::pinned::Pinned;
 use super::{Cursor, Fault, Opened, Roots, Wait, unusable};
@@ -40,6 +41,7 @@ pub(super) struct Measure {
     roots: Arc<Roots>,
     pins: Pins,
     opened: Opened,
+    stamper: Stamper,
     /// The path that was tried last, and so the one that a fault is about.
     pub path: String,
     resumed: Instant,
@@ -52,6 +54,7 @@ impl Measure {
             roots,
             pins,
             opened: Opened::default(),
+            stamper: Stamper::new(),
             path: String::new(),
             resumed: Instant::now(),
             wait,
@@ -76,6 +79,9 @@ impl Measure {
         if check || declared.is_some() || !quiet {
             self.may_wait()?;
             self.opened.digests = self.digest(declared, check, quiet).await?;
+        } else {
+            let first_bound = self.opened.bounds.first().copied().unwrap_or(0);
+            self.opened.format_2_stamp = self.stamper.finish(first_bound);
         }
         Ok(std::mem::take(&mut self.opened))
     }
@@ -170,6 +176,7 @@ impl Measure {
                 let keep = |bound| bounds.push(bound);
                 self.read_index(Some(file), &index, (0, parts), keep)
                     .await?;
+                index.stamp(&mut self.stamper, &(0..0));
                 let data = self.pin("", path)?.1;
                 self.push(data, 0..bounds[parts as usize])?;
                 self.opened.bounds = bounds;
@@ -230,6 +237,7 @@ impl Measure {
             let cause = format!("makes its flow longer than {MAX_SOURCE_BYTES} bytes");
             return Err(unusable(Code::TooLarge, &file.path, cause));
         }
+        file.stamp(&mut self.stamper, &range);
         let runs = &mut self.opened.runs;
         if !range.is_empty() {
             runs.reserve_exact(usize::from(runs.is_empty()));

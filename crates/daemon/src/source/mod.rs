@@ -4,6 +4,7 @@ mod backlog;
 mod confined;
 mod cursor;
 mod filler;
+mod format_2;
 mod late;
 mod links;
 mod measure;

@@ -39,6 +39,7 @@ pub struct Opened {
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
+    pub(super) format_2_stamp: Option<u64>,
 }
 
 /// A range of one file, which is not empty.
@@ -99,6 +100,7 @@ impl Opened {
             // Short ones save bytes in every offer.
             opening: crate::random::random() >> 32,
             digests: digests.copied().collect(),
+            format_2_stamp: self.format_2_stamp,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, IoSliceMut};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +14,7 @@ use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::request::Code;
 
+use super::format_2::{Stamper, Times};
 use super::quiet::Guard;
 use super::roots::{Roots, io_fault};
 use super::{Fault, Wait, unusable};
@@ -49,6 +51,7 @@ pub(super) struct Pinned {
     flags: OFlags,
     pub length: u64,
     identity: Identity,
+    times: Times,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
     guard: Option<Guard>,
@@ -105,6 +108,11 @@ impl Pinned {
             flags,
             length: meta.len(),
             identity: identity(&meta),
+            times: if disk {
+                Times::of(&meta)
+            } else {
+                Times::UNSOUND
+            },
             medium,
             guard,
             cold: AtomicBool::new(false),
@@ -126,6 +134,10 @@ impl Pinned {
 
     pub fn device(&self) -> u64 {
         self.identity.0
+    }
+
+    pub fn stamp(&self, stamper: &mut Stamper, range: &Range<u64>) {
+        stamper.add(self.identity.1, self.length, self.times, range);
     }
 
     pub fn is_quiet(&self) -> bool {

@@ -8,46 +8,68 @@ use crate::{Digest, FlowId, FlowMeta};
 /// Counts flows, and sums a hash of each one's name, length and source stamp. Senders' and
 /// receivers' tallies add up to the same only if they mean the same versions of the same flows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(u32, u128)", into = "(u32, u128)")]
 pub struct Tally {
     pub flows: u32,
+    /// The lowest 32 bits of the sum, which are all that disk format 2 has, and the other 96.
     pub sum: u32,
+    upper: [u8; 12],
+}
+
+// As a number, the sum of no flows takes one byte.
+impl From<(u32, u128)> for Tally {
+    fn from((flows, sum): (u32, u128)) -> Self {
+        let [_, _, _, _, upper @ ..] = sum.to_le_bytes();
+        let sum = sum as u32;
+        Self { flows, sum, upper }
+    }
+}
+
+impl From<Tally> for (u32, u128) {
+    fn from(tally: Tally) -> Self {
+        (tally.flows, tally.whole_sum())
+    }
 }
 
 impl Tally {
     pub fn of(flow: FlowId, meta: FlowMeta) -> Self {
-        let digest = || meta.stamp.digest().map_or(0, u128::from) as u64;
-        Self::of_words(
-            flow,
-            meta.length,
-            meta.stamp.opening().unwrap_or_else(digest),
-        )
+        let opening = || u128::from(meta.stamp.opening().unwrap_or(0)).into();
+        let version = meta.stamp.digest().unwrap_or_else(opening);
+        (1, content_term(flow, meta.length, version).into()).into()
     }
 
-    fn of_words(flow: FlowId, first: u64, second: u64) -> Self {
-        let name = u64::from(flow.batch) << 32 | u64::from(flow.index);
-        let words = [name, first, second].map(u64::to_le_bytes);
-        let sum = xxh3_64(words.as_flattened()) as u32;
-        Self { flows: 1, sum }
+    /// From a sum of [`format_2_term`]s.
+    pub const fn of_format_2(flows: u32, sum: u32) -> Self {
+        let upper = [0; 12];
+        Self { flows, sum, upper }
     }
 
     /// A flow's part in [`ContentSum::Crcs`].
     pub fn of_crc(flow: FlowId, crc32c: u32) -> Self {
-        Self::of_words(flow, 0, crc32c.into())
+        Self::of_format_2(1, format_2_term(flow, 0, crc32c.into()))
+    }
+
+    fn whole_sum(self) -> u128 {
+        let mut bytes = u128::from(self.sum).to_le_bytes();
+        bytes[4..].copy_from_slice(&self.upper);
+        u128::from_le_bytes(bytes)
     }
 
     pub fn plus(self, other: Self) -> Self {
-        Self {
-            flows: self.flows.wrapping_add(other.flows),
-            sum: self.sum.wrapping_add(other.sum),
-        }
+        let sum = self.whole_sum().wrapping_add(other.whole_sum());
+        (self.flows.wrapping_add(other.flows), sum).into()
     }
 
     pub fn minus(self, other: Self) -> Self {
-        Self {
-            flows: self.flows.wrapping_sub(other.flows),
-            sum: self.sum.wrapping_sub(other.sum),
-        }
+        let sum = self.whole_sum().wrapping_sub(other.whole_sum());
+        (self.flows.wrapping_sub(other.flows), sum).into()
     }
+}
+
+/// A flow's part in the sums of disk format 2.
+pub fn format_2_term(flow: FlowId, length: u64, stamp: u64) -> u32 {
+    let name = u64::from(flow.batch) << 32 | u64::from(flow.index);
+    xxh3_64([name, length, stamp].map(u64::to_le_bytes).as_flattened()) as u32
 }
 
 /// What a verdict records of the bytes of all one receiver's flows.
@@ -68,4 +90,14 @@ impl std::iter::Sum for Tally {
     fn sum<I: Iterator<Item = Self>>(tallies: I) -> Self {
         tallies.fold(Self::default(), Self::plus)
     }
+}
+
+#[test]
+fn versions_differ_in_their_tallies_though_half_of_a_digest_or_32_bits_of_a_hash_agree() {
+    use std::collections::HashSet;
+
+    let (flow, length) = (FlowId { batch: 0, index: 0 }, 1);
+    let stamps = (0..300_000u128).map(|n| crate::Stamp::Again((n << (n % 2 * 64)).into()));
+    let sums = stamps.map(|stamp| Tally::of(flow, FlowMeta { length, stamp }).whole_sum());
+    assert_eq!(sums.collect::<HashSet<_>>().len(), 300_000);
 }

@@ -459,6 +459,7 @@ impl Cluster {
                     SourceInfo {
                         lengths,
                         opening: self.now,
+                        format_2_stamp: Some(version),
                         digests: digests.take(parts as usize).collect(),
                     }
                 });

@@ -40,6 +40,13 @@ fn left_by(format: u8) -> (Cluster, CoflowId) {
         }
     }
     assert_eq!(rewritten, 6);
+    let term = |index: u64| xxh3_64([index, FLOW_BYTES, 0].map(u64::to_le_bytes).as_flattened());
+    let fingerprint = (2u32, term(0).wrapping_add(term(1)) as u32, None::<()>);
+    let records = &mut cluster.disks.get_mut(&1).unwrap().records;
+    let stored = records
+        .values_mut()
+        .find(|it| it.ends_with(&terms[0].plus(terms[1]).0));
+    *stored.unwrap() = postcard::to_stdvec(&fingerprint).unwrap();
     (0..6).for_each(|host| cluster.kill(host));
     (cluster, id)
 }
@@ -75,6 +82,25 @@ fn a_receiver_that_kept_its_disk_is_protected_though_another_did_not() {
         cluster.disks.remove(&3);
         upgrade(&mut cluster);
         cluster.replace(2);
+        assert_eq!(read(&mut cluster, id, 0), Ok(0));
+    }
+}
+
+#[test]
+fn a_copy_that_was_lost_before_that_is_fetched_if_its_source_has_its_old_times() {
+    for loses_disk in [false, true] {
+        let (mut cluster, id) = left_by(2);
+        let key = *cluster.disks[&2].flows.keys().next().unwrap();
+        match loses_disk {
+            true => _ = cluster.disks.remove(&2),
+            false => _ = cluster.unreadable.insert(key),
+        }
+        upgrade(&mut cluster);
+        assert_eq!(read(&mut cluster, id, 0), Ok(0));
+        // From then on its digest serves.
+        cluster.unreadable.clear();
+        cluster.sleep(10 * SECOND);
+        [1, 2].into_iter().for_each(|host| cluster.replace(host));
         assert_eq!(read(&mut cluster, id, 0), Ok(0));
     }
 }

@@ -10,7 +10,7 @@ use crate::control::disk::Key;
 use crate::control::message::ToMember;
 use crate::control::shares::{Feed, Targets};
 use crate::control::sums::MOST_NARROW_FLOWS;
-use crate::control::tally::{Tally, content_term};
+use crate::control::tally::{Tally, content_term, format_2_term};
 use crate::io::{Output, SourceInfo, SourceRef};
 use crate::request::{Code, Error};
 use crate::transport::{Outgoing, Port};
@@ -58,6 +58,8 @@ enum Kind {
     Again,
     Proven,
     Doubted,
+    /// Doubted, but it has the times that it had under disk format 2.
+    Untouched,
 }
 
 struct Opening {
@@ -72,6 +74,7 @@ impl Opening {
     fn meta(&self, part: usize) -> FlowMeta {
         let stamp = match (self.kind, self.info.digests.get(part).copied()) {
             (Kind::Doubted, _) => Stamp::Doubted(self.info.opening),
+            (Kind::Untouched, _) => Stamp::format_2_doubt(self.info.opening),
             (_, None) => Stamp::Quiet(self.info.opening),
             (Kind::First, Some(digest)) => Stamp::First(digest),
             (Kind::Again, Some(digest)) => Stamp::Again(digest),
@@ -281,6 +284,7 @@ impl Source {
         let same = self.content().map(|before| Some(before) == content);
         let kind = match phase {
             Phase::Complete if content.is_some() && content == self.recorded => Kind::Proven,
+            Phase::Complete if self.is_untouched(&info) => Kind::Untouched,
             Phase::Complete => Kind::Doubted,
             Phase::Undecided if same == Some(false) => return Err(changed()),
             Phase::Undecided if self.again => Kind::Again,
@@ -300,6 +304,15 @@ impl Source {
         }
         self.opening = Some(Box::new(opening));
         Ok(())
+    }
+
+    fn is_untouched(&self, info: &SourceInfo) -> bool {
+        let tally = |stamp| {
+            let term = |(part, &length)| format_2_term(self.key(part).flow, length, stamp);
+            let terms = info.lengths.iter().enumerate().map(term);
+            Tally::of_format_2(self.parts() as u32, terms.fold(0, u32::wrapping_add))
+        };
+        (self.fingerprint).is_some_and(|it| info.format_2_stamp.map(tally) == Some(it.tally))
     }
 
     fn check_declared(&self, info: &SourceInfo) -> Result<(), Error> {

@@ -52,7 +52,7 @@ pub const BASIS: Basis = Basis {
     weight: std::num::NonZeroU16::new(43),
     priority: -2,
 };
-pub const TALLY: Tally = Tally { flows: 16, sum: 17 };
+pub const TALLY: Tally = Tally::of_format_2(16, 17);
 const FINGERPRINT: Fingerprint = Fingerprint {
     tally: TALLY,
     content: Some(crate::Digest([18; 16])),

@@ -210,7 +210,7 @@ fn membership(id: CoflowId) -> Vec<u8> {
 }
 
 fn stamp((flows, sum): (u32, u32)) -> Vec<u8> {
-    let (tally, content) = (tally::Tally { flows, sum }, None);
+    let (tally, content) = (tally::Tally::of_format_2(flows, sum), None);
     encode(&member::Fingerprint { tally, content })
 }
 
