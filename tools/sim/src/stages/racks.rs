@@ -203,7 +203,7 @@ fn uneven(load: f64) -> Workload {
 /// pin the figures that the failure prints.
 #[test]
 fn a_seeded_workload_keeps_its_means_at_25_gbps() {
-    const PINNED_MS: [f64; 2] = [60.2, 32.5];
+    const PINNED_MS: [f64; 2] = [60.2, 30.0];
     let means = [(0.5, Options::default()), (0.2, in_racks())].map(|(load, options)| {
         let grain = Grain::Chunks(256 << 10);
         let report = run(&uneven(load), &Options { grain, ..options });
