@@ -31,6 +31,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [engine-threads.md](engine-threads.md) | The first threads and their bottlenecks |
 | | [workers.md](workers.md) | Threads that stand in for each other, and control apart from the data |
 | | [many-flows.md](many-flows.md) | No idle link beside a million flows |
+| | [slow-links.md](slow-links.md) | Fewer wake-ups on slow links, on small machines and when idle |
 | | [short-stages.md](short-stages.md) | Every hop, sync and wake-up of a tiny stage, and why an idle link is no quicker than TCP |
 | Storage | [store-layout.md](store-layout.md) | Segments, the journal and syncs |
 | | [store-threads.md](store-threads.md) | No late thread of the store holds up the rest; what tmpfs costs |

@@ -1,6 +1,6 @@
 # No idle link beside a million flows
 
-**Kept: every step under the latch is bounded, credit is indexed, and a sender offers one receiver 256 of a coflow's flows at a time.**
+**Kept: every step under the latch is bounded, credit is indexed, and a sender offers one receiver 256 of a coflow's flows at a time, in the order that they came.**
 
 The aim: while a list of 40,000 flows or a shuffle of a million is admitted, run and released, no link with work idles for over 2 ms on a
 calm machine. [workers.md](workers.md#beside-very-many-flows) ended with gaps of 250 ms, and a shuffle that had not finished after two minutes on 8 cores.
@@ -52,7 +52,7 @@ Setting flows aside once a receiver has queued enough, as the reserve does for a
 never enter the link's queue. A flow gives up its position when its last byte leaves, not when it is saved, or the disk's latency would bound the rate of flows.
 `fair` is exempt, since there each flow is owed its own share. Only 256 was tried.
 
-## Results
+## Results of the first pass
 
 **The aim is missed: narrowly for the list and the releases, and by more for the shuffle.** Three runs at `0d2d974`, the second with a trace, on a Zen 3 machine of 32 virtual cores that ran nothing else. Links were 8, 8
 and 2 Gbps. Each figure is the bound of the longest gap's class in ms, on the worse of the two links, and in brackets the count over 2 ms on both.
@@ -67,7 +67,7 @@ and 2 Gbps. Each figure is the bound of the longest gap's class in ms, on the wo
 
 The first run was also that machine's first use of its memory.
 
-## What remains
+## What remained then
 
 - The receiver of the shuffle holds the latch for 1 to 3 ms, more often as it goes on. On a crowded machine 95% of the holds over 1 ms were CPU with no page fault,
   most of it in taking datagrams, and searches of the large trees led the profile. Limiting a turn to 50 offers and 128 of the disk's events took their number only from 1,950 to 1,550, so
@@ -78,3 +78,71 @@ The first run was also that machine's first use of its memory.
 - A stage that arrives during `malloc_trim`, in the second after a large coflow's garbage was left, waits for it.
 - Control's own passes grow with a manifest, as above.
 - With 50,000 live coflows, `tagflow bench --only live-ids` held 233 to 250 MiB in four runs on 8 cores. But it peaked at 251 and 257 at `0d2d974`, and at 268 and 270 from `07d221d` on. [control-links-and-members.md](control-links-and-members.md) has the likely cause, a snapshot, and what was cut.
+
+## The second pass
+
+All of this is from one Zen 5 virtual machine of 32 cores. Each run had 8 to 16 of them to itself, while the others were busy. It was never calm: some core of a run
+was away for 2 to 46% of a phase, and the bulk flow alone had gaps of 3 to 64 ms. Cache misses were dear there too, at 2.5 µs for a search of a large tree.
+
+### Whose gap it is
+
+The probe's longest pause said little about any one gap. Daemons now log each stall of over 2 ms with its time, the probe keeps every wake-up that is 0.25 ms late, and a gap's *own* part
+is what is left of it when no core was away. That favours us in two ways: the core that was away may have had none of our threads, and a pause may be the price of memory that we touched first.
+So the raw figures and the paused share are reported beside it. It also errs against us, since a pause is seen only from the probe's next wake-up, and a link takes a round trip to start again.
+
+Causes were found from profiles cut to the logged gaps, and from a dump of the transport's state within each, which was not kept.
+
+| Cause | Seen as | Cure |
+|---|---|---|
+| Flows of one size went in a shuffled order, so four tables of a million were searched at random | 13% of the receiver's CPU and 24% of a sender's | A line keeps the order of arrival among flows of as many whole quanta (`09992e9`). The shuffle exists to spread peers, and a line has one |
+| Taking on the flows, and checking their declared sizes, walked the table with a stride of 1,000. Freeing a tree took a call for each node | Control passes of 2.7, 2.0 and 0.7 s | Pages of 64 neighbouring keys, walked in order (`fb36485`, `89e6f48`) |
+| The pace let one tiny grant go every 16 µs, each with its message and wake-ups | Sending messages took 11% of the receiver's CPU, and switching threads 12% | Short flows share a quantum (`7faee08`) |
+| The first touch of a huge page took 2 ms, about 8 times a second, and every thread that filled that batch waited | A full window, with its data in the socket | Only the store's threads touch a new one (`4870f2f`) |
+| A waiter for the latch napped for 400 µs, and lost it to each newcomer; holds took 32 datagrams of offers and 128 of the disk's events; a receiver wrote and indexed 100 flows itself | Gaps of 2 to 3 ms with no single long hold | Below (`66484d8`) |
+| Lower priorities stopped for 6 ms as any higher one began | A gap of 5 to 6 ms at the list's start | None stop for a coflow of over 400 quanta ([tenants.md](tenants.md)) |
+| The benchmark's two bulk stages both ended before the next began | Gaps of 7 to 56 ms at a sender that had only a busy receiver | It keeps three |
+
+The first three were measured together, on 8 cores under a profiler. The shuffle went from 66 to 24 s, its own long gaps from 1,795 to 203, and the receiver's peak from 541 to 422 MiB.
+The simulated means of rack seeds 1, 2, 61 and 62 and of crowd moved by under 0.2%, and one p99 rose by 4%. A seeded workload behind racks' links fell from 32.0 to 30.0 ms with shared grants.
+
+The fifth, in single runs of 300,000 flows on 8 cores:
+
+| | Own long gaps on the downlink | The longest, ms |
+|---|---|---|
+| Before | 74, 35 | 2.8, 2.6 |
+| Naps of 60 µs, with real-time priority | 6 | 2.3 |
+| 8 datagrams of messages and 32 of the disk's events to a hold | 12 | 3.0 |
+| A quick write has at most 8 pieces | 17 | 3.2 |
+| Every turn lets waiters go first | 117 | 2.9 |
+| **The first three** | 0, 1, 1 | 2.0, 2.4, 2.0 |
+| All four | 2 | 7.0 |
+
+### A late answer
+
+A test stops the receiver for 30 ms twice a second, and lets a flow of a million cost its sender four times the CPU of a flow of 2,000. It failed once on a crowded machine, at 36 and 157 µs.
+Six runs on four cores of its own gave 29 and 47, 32 and 51, 32 and 50, 31 and 46, 31 and 48, and 30 and 47. So the cost did grow, but lateness had no part in it: timeouts and the reserve took 0.4% of the sender's
+CPU. It was the tree searches above, which a crowded cache makes dearer still. They now take 3%, and six runs gave 23 and 28, 25 and 28, 24 and 27, 25 and 27, 20 and 25, and 20 and 27.
+
+### Results
+
+**The raw gaps still pass 2 ms, as the bulk flow's alone do. The own parts miss the aim in four gaps, and the bulk flow alone in one.** Three runs at `29ec3b8`, on 16 cores with links of 4 Gbps. Figures are ms on the worse link,
+and in brackets the count over 2 ms on both. A dash is no gap over 2 ms.
+
+| Phase | Raw, by class | Own part | Longest pause |
+|---|---|---|---|
+| The bulk alone, 5 s | 3 (1), 4 (14), 8 (1) | -, -, 4.1 (1) | 3.9, 8.9, 4.5 |
+| The list, 1.8 s | 1.5 (0), 8 (8), 3 (2) | -, 4.5 (2), - | 2.3, 4.7, 3.2 |
+| Its release | 1.5 (0), 1.5 (0), 3 (1) | -, -, - | 3.6, 3.2, 4.5 |
+| The shuffle, 20 to 21 s | 16 (14), 4 (18), 3 (3) | 2.2 (1), -, - | 13, 5.7, 4.8 |
+| Its release | 3 (4), 3 (2), 2 (0) | -, 2.0 (1), - | 5.4, 7.1, 5.6 |
+
+Some core was away for 4 to 22% of each phase. On 8 cores at `66484d8`, where the six daemons and their client crowd each other, the own parts were 4.5 (3), 3.4 (3) and 2.1 (2) for the list, and 4.9 (4), 4.1 (8) and 4.2 (8)
+for the shuffle. Raw gaps there reached the class of 64 ms, beside pauses of up to 188.
+
+### What remains
+
+- Taking on a million flows keeps control busy for 0.22 to 0.27 s, and for up to 0.65 s on 8 cores. The list's manifest takes 0.13 s. Other stages' admissions and verdicts wait meanwhile. A member that kept only
+  its runs and its saved flows would have nothing to fill.
+- The gaps on 8 cores were not traced. Real-time threads of one priority do not preempt each other, so a standby may wake behind another daemon's pass of control.
+- On links up to 1.5 Gbps the standby waits for eight bursts, so a long pass of control can idle a link of 1 Gbps for 4 ms ([slow-links.md](slow-links.md)). The benchmark was not run at that rate.
+- A tiny flow counts for a sixteenth of a burst, so the shuffle leaves three quarters of the downlink unused, and the bulk flow gets none of that.

@@ -1,0 +1,75 @@
+# CPU on slow links and small machines
+
+**Kept: where one thread is enough, nobody polls, the standby only watches that thread's progress, and arrivals wait for a turn that is near.**
+
+After [the workers](workers.md) came, the rack took 16 to 38% longer than under 0.2.0 on 8 cores, and links of 1 and 5 Gbps cost 17 to 34% more CPU. The aim was to be within 5% of 0.2.0.
+All figures are from one Zen 5 virtual machine of 32 cores. Each run had 8 or 12 of them to itself while the others were busy, and one build's CPU varied by up to 15% from run to run.
+
+## Where it went
+
+A wake-up costs the rack's daemons about 90 µs, since 48 of them on 8 cores find every cache cold. The profile is flat. Counts from 12 s of the rack, which has 205,000 bursts:
+
+| | 0.2.0 | `64ed87a` |
+|---|---|---|
+| Sleeps of the threads that move bytes | 634,000 | 747,000 |
+| Their `futex` calls, mostly the standby's naps | 31,000 | 170,000 |
+| Receive calls | 515,000 | 780,000 |
+| Syncs | 36,000 | 46,000 |
+| Of their writes, those under 64 KiB | 17,000 | 26,000 |
+
+The standby took a whole turn once for each burst's time. When it found work, both workers then watched the socket, and both woke. At 1 Gbps two bursts that came together also began
+a millisecond of polling. And a small write waited only 0.3 ms for the last one, which is less than a real sync.
+
+## Options
+
+The first three changes (`33e5bf3`, `b2ae825`) went in together: no polling, a standby that sleeps on while the other worker keeps ending turns, and small writes that wait for twice what such a write takes.
+The other two were tried apart, twice each, on 12 s of the rack and 5 s of `shelf`.
+
+| | Rack: mean, ms | CPU-s | `shelf`: mean, ms | p99, s | CPU-s/GB |
+|---|---|---|---|---|---|
+| 0.2.0 | 664, 646 | 74, 68 | 221, 215 | 2.32, 2.27 | 6.9, 6.5 |
+| `64ed87a`, in earlier runs | 610, 670 | 80, 83 | 218 | 2.26 | 8.8 |
+| The first three, with a standby that waits for three bursts | 745, 591 | 85, 72 | 211, 213 | 2.28, 2.30 | 7.8, 7.9 |
+| Arrivals wait for a turn that is half a burst away | 657, 757 | 83, 81 | 214 | 2.37 | 7.8 |
+| The same, a whole burst away | 636, 616 | 80, 79 | 214, 217 | 2.37, 2.37 | 7.2, 7.5 |
+| **That, and the standby waits for eight** (`8aad0c1`) | 640, 591 | 74, 72 | 215 | 2.37 | 6.8 |
+
+A fixed pause after each turn was not built: it adds a wake-up whenever nothing comes. Waiting only for a timer that is set anyway adds none, and leaves the pace exact. It costs `shelf` 1 to 2% of its mean and 3% of its p99, and
+it applies only while a link has over two quanta left, so a short stage on an idle link pays nothing.
+
+Eight bursts is the receiver's window. The price is that a long pass of control, or a lost core, can idle a link of 1 Gbps for 4 ms. Under 0.2.0 it idled throughout. A timer that each pass of control arms for
+the standby would end the first of those, for two system calls a pass.
+
+On `pod`, a tick of 300 µs for 160, and three times the patience, stayed within the noise: 3.9 to 4.3 CPU-s/GB against 4.0 and 4.2. Neither was kept.
+
+## An idle daemon
+
+It woke three times a second, from 5 to 8 s after its work. That was the control links' tick, which ran until the last peer was forgotten. While every peer only lingers, the ticks now have no timer, and are
+made up for at the next event (`e93ba6b`). One timer remains, to forget the peers. It falls within the benchmark's three seconds, which so reports one wake-up a second, as it does for 0.2.0.
+
+## Against 0.2.0
+
+`66484d8` and 0.2.0 in turn, on seeds 61 to 63, which were not tuned on. `pod` ran for 3 s and `shelf` for 5, on 12 cores, which `pod` fills.
+
+| | 0.2.0 | Now |
+|---|---|---|
+| The rack on 8 cores: mean, ms | 1,260, 1,170, 1,150 | 962, 896, 693 |
+| Its CPU-s | 224, 226, 240 | 215, 226, 225 |
+| `shelf`: mean, ms | 155, 174, 165 | 153, 180, 166 |
+| Its p99, s, of about 100 stages | 1.20, 1.95, 3.54 | 1.23, **3.15**, 3.60 |
+| Its CPU-s/GB | 6.3, 5.8, 5.7 | **6.9, 7.0, 6.5** |
+| `pod`: mean, ms | 248, 176, 308 | 139, 112, 130 |
+| Its p99, s | 1.90, 1.25, 1.75 | **2.13**, 1.27, 1.60 |
+| Its CPU-s/GB | 3.6, 3.9, 3.8 | **3.9, 4.2**, 3.9 |
+| `tiny`: mean, ms | 4.7, 4.8, 4.4 | 4.1, 4.3, 4.2 |
+| Its CPU-s/GB | 95, 95, 97 | 69, 73, 75 |
+| Thousands of small flows a second, to disk | 22.9, 23.4, 24.9; 18.5, 18.8, 10.5 | 26.8, 24.8, 23.6; 23.8, 22.9, 20.1 |
+| The same, listed | 20.6, 21.7, 27.9; 17.5, 16.7, 22.8 | **18.4**, 21.7, **18.4**; 18.5, 18.2, **16.5** |
+| Listed, into memory | 12.3, 17.6, 11.4 | 34.4, 24.0 |
+
+**The CPU of `shelf` is missed by 10 to 22%, and that of `pod` by 1 to 8%.** On half a shelf, a profile of each showed the kernel's part level, and 830 more samples in our own code, of 9,200 in all. No function has a tenth of those. The
+digest, the store's bookkeeping and the allocator lead.
+
+Small flows to disk left the cores half idle, on a disk that other programs used too. Listed ones were 15% behind in one set of three, and 4% ahead in the next, by their medians. That is not settled. The p99 of `shelf` on seed 62 was not traced.
+
+Control on the API's thread, and first bytes without a grant, were again not built. [short-stages.md](short-stages.md) puts them at a seventh of a tiny stage together, and its client alone takes longer than TCP's whole stage.
