@@ -78,4 +78,26 @@ Real daemons on four cores of one machine. All are killed, some are started agai
 | 6 | 4 | Waits | 6.4 |
 | 24 | 23 | 6.5 | 8.2 |
 
-One host of 100 has recalled 10 to 12 ms after it first answers.
+One host of 100 has recalled 10 to 12 ms after it first answers. When 200 start at once on those four cores they have all recalled after 6.6 s, where they were up after 0.9 s
+before. That is 0.5 ms of CPU for each peer, so about 2 s for a host among 4,000. No larger cluster was run.
+
+A healthy coflow on six hosts has 30 more control bytes, of 3,660, and no more syncs. With two clusters side by side and calls to each in turn, its median time was 0 to 3% longer in six runs of 700.
+A call for an ID takes about 0.4 ms more than `/healthz`.
+
+With the old rule put back, the soak breaks 5 of seeds 0 to 999, by a denial or a second ticket.
+
+| Keepers | Forget | The model, with recalls | States | Safe |
+|---|---|---|---|---|
+| 3 | 1 | Once; with backups and two writes; twice | 120,046; 666,263; 1,028,530 | Yes |
+| 3 | 1 | With no views | | No |
+| 4 | 2 | The second term runs after the first | 1,916,544 | Yes |
+| 4 | 2 | The same, and any answer vouches | | No |
+
+With racing terms, the searches of four and six keepers were stopped after 25 minutes of CPU each, with no violation and no end. The model has no dates.
+
+## A fault that is left
+
+Seed 22016163 denies an admitted coflow. Two of six hosts die before their first sync, three are restored to before theirs, and the sixth is down. Meanwhile two hosts were added. By its
+trace, no host that is up then knows that there was another list, and the ID's keepers under the new one all answer that they have nothing. The seed fails with the old rule too.
+
+Hosts with empty disks cannot tell that from a new cluster with one host not yet started. An issued ID could wait there, since a new one would have its issuer's word. That was not built.
