@@ -119,5 +119,18 @@ first section a ninth of its link once overdue, which more than doubles its time
 
 ### On the core again
 
-The stage behind a rack's link had come to take 21 to 23 s. Since senders [hand credit back sooner](tenants.md#short-pieces) it takes 15, as on a host's link: a trace has it overdue after 13 s and done 2.4 s later.
-That is 3.1 times `fair`, where loss happens to give it more than a third.
+The stage behind a rack's link takes 17 s at 100 Mbit/s, where it took 21 before senders [handed credit back sooner](tenants.md#short-pieces). At 1 Gbps it still takes 15 to 23 s, over seven runs.
+We traced only the quickest, and first took it for a cure: the stage was overdue after 13 s and done 2.4 s later, as on a host's link. The slow runs are not explained. Under `fair` it takes 5 s, since loss gives it more than a third.
+
+## What the rule costs now
+
+Simulated means in seconds, at `c040968` and `8e0a339`, which differ only in racks.
+
+| | With the rule | Without | 0.2.0 |
+|---|---|---|---|
+| rack, seeds 201 to 206 | 0.5250 | 0.5246 | 0.5215 |
+| trace | 22.37 | 22.37 | 21.83 |
+| fleet, seed 301, 1,000 stages in 60 s | 3.32 | 3.32 | 3.25 |
+
+So the rule is free, and the 2.5% and 2.2% since 0.2.0 have another cause. The trace took 21.78 at `07d221d` and 22.36 at `64ed87a`, and `fair` rose from 58.4 to 61.2, so it is in the transport and not in the order. The trace's runs lapse
+nearly 30,000 grants with no queue dropping any. We did not find the commit. All 300 s of fleet were not run again.
