@@ -5,13 +5,14 @@
 //! gets no core holds up nothing: any other may take the job, and another is soon called.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use crate::backlog::LINGER;
 use crate::jobs;
+use crate::latch::Held;
 use crate::queue::{Queue, TIDY_PERIOD};
 use crate::roll::Call;
 use crate::storage::Storage;
@@ -27,7 +28,7 @@ pub fn start(storage: &Arc<Storage>) -> io::Result<()> {
 }
 
 /// The same as [`schedule`], but it first does what would take less time than waking a worker.
-pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: MutexGuard<'a, Queue>) {
+pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: Held<'a, Queue>) {
     // A write, and the commit that it may have to wait for.
     for _ in 0..2 {
         let quick = queue.is_memory().then(|| storage.ledger.try_lock());
@@ -42,7 +43,7 @@ pub fn help<'a>(storage: &'a Arc<Storage>, mut queue: MutexGuard<'a, Queue>) {
 }
 
 /// Unlocks the queue, and makes sure that a worker looks at it when its next job is due.
-pub fn schedule(storage: &Arc<Storage>, mut queue: MutexGuard<Queue>) {
+pub fn schedule(storage: &Arc<Storage>, mut queue: Held<Queue>) {
     let now = Instant::now();
     if queue.roll.awaits_answer(now) || storage.stopped.load(Relaxed) {
         return;
@@ -119,7 +120,7 @@ fn work(storage: &Arc<Storage>) {
     leave(queue);
 }
 
-fn leave(mut queue: MutexGuard<Queue>) {
+fn leave(mut queue: Held<Queue>) {
     queue.roll.workers -= 1;
     let closer = queue.roll.closer.clone();
     drop(queue);

@@ -25,6 +25,8 @@ pub fn assume_realtime() {
     REALTIME.store(true, Relaxed);
 }
 
+pub type Held<'a, T> = MutexGuard<'a, T>;
+
 /// A holder must not block, or wake a thread.
 #[derive(Default)]
 pub struct Latch<T> {
@@ -40,7 +42,7 @@ impl<T> Latch<T> {
         }
     }
 
-    pub fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
+    pub fn try_lock(&self) -> Option<Held<'_, T>> {
         match self.mutex.try_lock() {
             Ok(guard) => Some(guard),
             Err(TryLockError::WouldBlock) => None,
@@ -48,12 +50,12 @@ impl<T> Latch<T> {
         }
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, T> {
+    pub fn lock(&self) -> Held<'_, T> {
         self.try_lock().unwrap_or_else(|| self.wait())
     }
 
     /// For the next step of long work: those who waited for the last step go first.
-    pub fn lock_last(&self) -> MutexGuard<'_, T> {
+    pub fn lock_last(&self) -> Held<'_, T> {
         // A waiter that has lost its core must not stop the work.
         for _ in (0..NAPS_ASIDE).take_while(|_| self.waiters.load(Relaxed) > 0) {
             std::thread::sleep(SPIN);
@@ -62,7 +64,7 @@ impl<T> Latch<T> {
     }
 
     #[cold]
-    fn wait(&self) -> MutexGuard<'_, T> {
+    fn wait(&self) -> Held<'_, T> {
         let began = Instant::now();
         self.waiters.fetch_add(1, Relaxed);
         loop {

@@ -3,8 +3,7 @@
 //! Each step sees a later state. All the changes since the first step follow the last, and to apply
 //! one again does no harm, so the whole leads to one state.
 
-use std::sync::MutexGuard;
-
+use crate::latch::Held;
 use crate::ledger::Ledger;
 use crate::storage::Storage;
 use crate::update::Update;
@@ -13,7 +12,7 @@ use crate::update::Update;
 /// gather in `since`.
 pub fn take<'a>(
     storage: &'a Storage,
-    ledger: MutexGuard<'a, Ledger>,
+    ledger: Held<'a, Ledger>,
     since: impl Fn(&mut Ledger) -> &mut Option<Vec<u8>>,
 ) -> Update {
     take_with(storage, ledger, since, |_| ())
@@ -22,7 +21,7 @@ pub fn take<'a>(
 /// As [`take`], and hands what there is so far to `between` steps, while the ledger is free.
 pub fn take_with<'a>(
     storage: &'a Storage,
-    mut ledger: MutexGuard<'a, Ledger>,
+    mut ledger: Held<'a, Ledger>,
     since: impl Fn(&mut Ledger) -> &mut Option<Vec<u8>>,
     mut between: impl FnMut(&mut Update),
 ) -> Update {

@@ -8,7 +8,7 @@ pub mod intake;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, MutexGuard, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
 use rustc_hash::FxHashMap;
@@ -21,7 +21,7 @@ use super::errand::Errand;
 use super::rota::{Outlook, Rota};
 use super::stalls::{Stall, Stalls};
 use super::{Mail, Mailer, clock};
-use crate::latch::Latch;
+use crate::latch::{Held, Latch};
 use crate::net::{Job, Route, Shipped, Shipper, Sockets};
 use crate::seal::{Inbound, Item, Keyring, Kind, Signal};
 use crate::source::Opened;
@@ -121,18 +121,18 @@ impl Hub {
         }
     }
 
-    pub fn lock(&self) -> MutexGuard<'_, State> {
+    pub fn lock(&self) -> Held<'_, State> {
         self.state.lock()
     }
 
     /// For the next step of long work.
-    pub fn lock_last(&self) -> MutexGuard<'_, State> {
+    pub fn lock_last(&self) -> Held<'_, State> {
         self.state.lock_last()
     }
 
     /// Lets go of the latch, sends the transport's frames, and makes sure that another worker will
     /// look while this one is busy.
-    pub fn release(&self, now: Nanos, state: MutexGuard<State>) {
+    pub fn release(&self, now: Nanos, state: Held<State>) {
         self.release_with(now, state, |_| ());
     }
 
@@ -141,7 +141,7 @@ impl Hub {
     pub fn release_aside(
         &self,
         now: Nanos,
-        state: MutexGuard<State>,
+        state: Held<State>,
         keeps_timer: bool,
     ) -> Option<Nanos> {
         let (mut timer, mut unattended) = (None, false);
@@ -160,7 +160,7 @@ impl Hub {
     pub fn release_with(
         &self,
         now: Nanos,
-        mut state: MutexGuard<State>,
+        mut state: Held<State>,
         note: impl FnOnce(&mut Rota<Errand>),
     ) {
         let mut frames = Vec::new();
