@@ -1,0 +1,168 @@
+//! The calls that stream saved bytes to clients.
+
+mod part;
+mod reading;
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use serde::Deserialize;
+use tagflow_api::{
+    CRC32C_HEADER, Code, CoflowId, DIGEST_HEADER, Digest, FlowId, FlowRange, ReadRequest, limits,
+};
+use utoipa::{IntoParams, ToSchema};
+
+use self::part::{Framing, replaced};
+use self::reading::Reading;
+use super::auth::Known;
+use super::connections::Connection;
+use super::extract::{Path, Query};
+use super::upload::Upload;
+use super::{App, Refusal};
+
+const OCTETS: (header::HeaderName, &str) = (header::CONTENT_TYPE, "application/octet-stream");
+
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+#[expect(dead_code, reason = "it only describes a body")]
+struct Octets(Vec<u8>);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Start {
+    /// Bytes to skip.
+    #[serde(default)]
+    #[param(required = false)]
+    offset: u64,
+    /// Refuse the read unless the whole flow has this digest. To resume a read that broke, give the
+    /// one that it came with. `any` reads from the middle of whichever version is saved.
+    #[param(required = false)]
+    digest: Option<String>,
+    /// Refuse the read unless the whole flow has this CRC-32C.
+    #[param(required = false)]
+    crc32c: Option<u32>,
+}
+
+/// Read a flow that this host receives, once it is saved
+#[utoipa::path(get, path = "/v1/coflows/{id}/flows/{batch}/{index}",
+    params(("id" = Uuid, Path), ("batch" = u32, Path), ("index" = u32, Path), Start),
+    responses((status = 200, description = "The bytes", body = Octets, content_type = "application/octet-stream",
+        headers(("Tagflow-Crc32c" = u32, description = "The CRC-32C of the whole flow"),
+            ("Tagflow-Digest" = String, description = "The digest of the whole flow, in hexadecimal")))))]
+pub async fn read_flow(
+    State(app): State<App>,
+    Known(caller): Known,
+    connection: Connection,
+    Path((id, batch, index)): Path<(CoflowId, u32, u32)>,
+    Query(Start {
+        offset,
+        digest,
+        crc32c,
+    }): Query<Start>,
+) -> Result<Response, Refusal> {
+    let (flow, framing) = (FlowId { batch, index }, Framing::default());
+    let named = digest.is_some();
+    let digest = digest
+        .filter(|text| text != "any")
+        .map(|text| text.parse::<Digest>());
+    let digest = (digest.transpose()).map_err(|cause| Refusal::new(Code::BadRequest, cause))?;
+    let reading = Reading::start(app, id, caller, framing);
+    let mut part = reading.locate(flow).await?;
+    part.joins_blindly = offset > 0 && !named;
+    part.check_place(&part)?;
+    let length = part.flow_bytes.saturating_sub(offset);
+    (part.span.offset, part.span.length) = (offset.min(part.flow_bytes), length);
+    let (body, found) = reading
+        .body(stream::iter([Ok(part)]), 1, connection)
+        .await?;
+    let found_digest = Digest(found.digest.0);
+    if crc32c.is_some_and(|wanted| wanted != found.crc32c)
+        || digest.is_some_and(|wanted| wanted != found_digest)
+    {
+        return Err(replaced(flow));
+    } else if offset > part.flow_bytes {
+        let message = format!("the offset is past the flow's {} bytes", part.flow_bytes);
+        return Err(Refusal::new(Code::BadRequest, message));
+    }
+    let headers = (
+        [(header::CONTENT_LENGTH, length)],
+        [(CRC32C_HEADER, found.crc32c)],
+        [(DIGEST_HEADER, found_digest.to_string())],
+    );
+    Ok(([OCTETS], headers.0, headers.1, headers.2, body).into_response())
+}
+
+/// Read many flows that this host receives, each once it is saved
+///
+/// Each flow is a 16-byte header (batch, index and length, as big-endian integers of 32, 32 and
+/// 64 bits), with `checksums` its CRC-32C in 4 more, with `digests` its digest in 16 more, and then
+/// its bytes. A length of all ones means that the rest of the body is an error.
+#[utoipa::path(post, path = "/v1/coflows/{id}/read", params(("id" = Uuid, Path)), request_body = ReadRequest,
+    responses((status = 200, description = "Framed flows", body = Octets, content_type = "application/octet-stream")))]
+pub async fn read_flows(
+    State(app): State<App>,
+    Known(caller): Known,
+    connection: Connection,
+    Path(id): Path<CoflowId>,
+    body: Upload,
+) -> Result<Response, Refusal> {
+    let request = app.bodies.json(body, Code::BadRequest, checked).await?;
+    let client = connection.client();
+    let ranges = app.bodies.keep(client, size_of_val(&request.flows[..]))?;
+    let (window, locates) = app.read_ahead.window(client, flow_count(&request));
+    let shares = (ranges, locates);
+    let framing = Framing {
+        headers: true,
+        checksums: request.checksums,
+        digests: request.digests,
+    };
+    let reading = Reading::start(app, id, caller, framing);
+    let locator = reading.clone();
+    let flows = request
+        .flows
+        .into_iter()
+        .filter_map(FlowRange::flows)
+        .flatten();
+    let locates = stream::iter(flows).map(move |flow| {
+        // They last as long as the answer.
+        let (locator, _) = (locator.clone(), &shares);
+        async move { locator.locate(flow).await }
+    });
+    let parts = match request.any_order {
+        true => locates.buffer_unordered(window).left_stream(),
+        false => locates.buffered(window).right_stream(),
+    };
+    Ok(([OCTETS], reading.body(parts, window, connection).await?.0).into_response())
+}
+
+fn flow_count(request: &ReadRequest) -> u64 {
+    request
+        .flows
+        .iter()
+        .map(|range| u64::from(range.count))
+        .sum()
+}
+
+fn checked(mut request: ReadRequest) -> Result<ReadRequest, Refusal> {
+    if let Some(at) = request
+        .flows
+        .iter()
+        .position(|range| range.flows().is_none())
+    {
+        let message = format!("flows[{at}] runs past the largest flow number");
+        return Err(Refusal::new(Code::BadRequest, message));
+    }
+    let count = flow_count(&request);
+    if count > limits::READ_FLOWS {
+        let message = format!(
+            "one call reads at most {} flows, not {count}",
+            limits::READ_FLOWS
+        );
+        return Err(Refusal::new(Code::TooLarge, message));
+    }
+    request.flows.retain(|range| range.count > 0);
+    request.flows.shrink_to_fit();
+    Ok(request)
+}
