@@ -87,6 +87,33 @@ fn last_ready(workload: &Workload) -> Nanos {
     ready.map(nanos).max().unwrap_or(0)
 }
 
+/// A declared stage in which each receiver gets `bytes`, in equal parts from all senders.
+#[cfg(test)]
+fn even_mesh(
+    id: String,
+    arrival_ms: f64,
+    senders: std::ops::Range<u16>,
+    receivers: std::ops::Range<u16>,
+    bytes: u64,
+) -> tagflow_measure::workload::Stage {
+    use tagflow_measure::workload::{Receiver, Sender, Stage};
+
+    let sender = |host| Sender {
+        host,
+        weight: 1,
+        ready_ms: 0.0,
+    };
+    Stage {
+        id,
+        arrival_ms,
+        declared: true,
+        senders: senders.map(sender).collect(),
+        receivers: receivers.map(|host| Receiver { host, bytes }).collect(),
+        percents: Vec::new(),
+        open_batches: None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use tagflow_fabric::model::Racks;

@@ -4,34 +4,21 @@ use std::num::{NonZeroU16, NonZeroUsize};
 
 use tagflow_fabric::model::Racks;
 use tagflow_measure::report::{Conditions, Report};
-use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
+use tagflow_measure::workload::{Receiver, Scale, Shape, Stage, Workload};
 use tagflow_protocol::transport::Policy;
 
-use super::simulate;
+use super::{even_mesh, simulate};
 use crate::{Grain, Mix, Options};
 
 const LINK_BYTES_PER_MS: u64 = 12_500;
 
 /// A mesh from the first `width` of hosts 0 to 7 to as many from 8 on, which takes `alone_ms`.
 fn mesh(width: u16, arrival_ms: f64, alone_ms: u64) -> Stage {
-    let sender = |host| Sender {
-        host,
-        weight: 1,
-        ready_ms: 0.0,
-    };
-    let receiver = |host| Receiver {
-        host,
-        bytes: alone_ms * LINK_BYTES_PER_MS,
-    };
-    Stage {
-        id: format!("{width} wide for {alone_ms} ms"),
-        arrival_ms,
-        declared: true,
-        senders: (0..width).map(sender).collect(),
-        receivers: (8..8 + width).map(receiver).collect(),
-        percents: Vec::new(),
-        open_batches: None,
-    }
+    let (id, bytes) = (
+        format!("{width} wide for {alone_ms} ms"),
+        alone_ms * LINK_BYTES_PER_MS,
+    );
+    even_mesh(id, arrival_ms, 0..width, 8..8 + width, bytes)
 }
 
 /// The same loads on every link, with a quarter of the flows absent and the others uneven.

@@ -5,9 +5,9 @@ use std::num::NonZeroUsize;
 use tagflow_fabric::model::Racks;
 use tagflow_measure::fluid::{self, Scheduler};
 use tagflow_measure::report::{Conditions, Report};
-use tagflow_measure::workload::{Receiver, Scale, Sender, Shape, Stage, Workload};
+use tagflow_measure::workload::{Scale, Shape, Stage, Workload};
 
-use super::simulate;
+use super::{even_mesh, simulate};
 use crate::{Grain, Mix, Options, Outage};
 
 /// Of a rack's link, which is as fast as two of its eight hosts.
@@ -15,24 +15,8 @@ const CORE_BYTES_PER_MS: u64 = 250_000;
 
 /// A mesh between two runs of four hosts, which fills a rack's link for `alone_ms`.
 fn mesh(from: u16, to: u16, arrival_ms: f64, alone_ms: u64) -> Stage {
-    let sender = |host| Sender {
-        host,
-        weight: 1,
-        ready_ms: 0.0,
-    };
-    let receiver = |host| Receiver {
-        host,
-        bytes: alone_ms * CORE_BYTES_PER_MS / 4,
-    };
-    Stage {
-        id: format!("from {from}"),
-        arrival_ms,
-        declared: true,
-        senders: (from..from + 4).map(sender).collect(),
-        receivers: (to..to + 4).map(receiver).collect(),
-        percents: Vec::new(),
-        open_batches: None,
-    }
+    let (id, bytes) = (format!("from {from}"), alone_ms * CORE_BYTES_PER_MS / 4);
+    even_mesh(id, arrival_ms, from..from + 4, to..to + 4, bytes)
 }
 
 fn in_racks() -> Options {
