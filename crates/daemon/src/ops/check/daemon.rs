@@ -44,7 +44,7 @@ pub async fn check(
         "It is draining, so no data was tried: `tagflow drain --cancel` ends that.",
     ));
     for warning in &host.warnings {
-        let advice = "It works around this, at some cost in speed.";
+        let advice = "It goes on serving. `tagflow fleet` shows whether other hosts say the same.";
         report(Finding::warning("daemon", warning, advice));
     }
     Some(host)
