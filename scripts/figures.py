@@ -51,13 +51,17 @@ class Reports:
     wanted: dict[tuple[Run, int], None] = field(default_factory=dict)
     ready: bool = False
 
+    def seeds(self, run: Run) -> list[int]:
+        chosen: list[int] | None = self.args.seeds
+        return chosen if chosen and run.workload != "trace" else SEEDS[run.workload]
+
     def path(self, run: Run, seed: int) -> Path:
         name = file_name(run.workload, run.shape, seed, run.system, run.flags)
         return Path(self.args.dir, f"{name}.json")
 
     def each(self, run: Run, key: str) -> list[float]:
         """A figure of the run, for each seed."""
-        seeds = SEEDS[run.workload]
+        seeds = self.seeds(run)
         if not self.ready:
             self.wanted |= {(run, seed): None for seed in seeds}
             return [1.0] * len(seeds)
@@ -68,7 +72,7 @@ class Reports:
         """Every stage's time, seed after seed."""
         if not self.ready:
             return self.each(run, "mean_ms")
-        paths = (self.path(run, seed) for seed in SEEDS[run.workload])
+        paths = (self.path(run, seed) for seed in self.seeds(run))
         reports = (json.loads(path.read_text()) for path in paths)
         return [stage["completion_ms"] for it in reports for stage in it["stages"]]
 
@@ -250,6 +254,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("table", nargs="+", choices=tables)
     parser.add_argument("--workloads", nargs="+", choices=SEEDS, default=["rack"])
+    parser.add_argument("--seeds", nargs="+", type=int, help="in place of the usual")
     parser.add_argument("--trace", help="the Facebook trace's file")
     parser.add_argument(
         "--dir", type=Path, required=True, help="reports found here are not made again"
