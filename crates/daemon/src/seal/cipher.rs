@@ -1,80 +1,43 @@
-//! AES-128-GCM, from whichever library has code for this processor's widest AES instructions.
+//! AEGIS-128X2 (RFC 10032), with tags of 128 bits.
 //!
-//! AWS-LC has it for AVX-512. It has none for 256-bit VAES, as in Zen 3, where ring takes half the
-//! time. The two give the same bytes. See `journal/sealing.md`.
+//! It takes a third of AES-GCM's time, or less: `journal/sealing.md`.
 
-use aws_lc_rs::aead as aws;
-use ring::aead as ring;
+use aegis::aegis128x2::Aegis128X2;
 
 use super::envelope::TAG_BYTES;
 
-pub(super) enum Cipher {
-    Aws(aws::LessSafeKey),
-    Ring(Box<ring::LessSafeKey>),
-}
-
-fn has_only_256_bit_aes() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f");
-    #[cfg(not(target_arch = "x86_64"))]
-    false
+pub(super) struct Cipher {
+    key: [u8; 16],
 }
 
 impl Cipher {
     pub fn new(key: &[u8; 16]) -> Self {
-        Self::with(key, has_only_256_bit_aes())
+        Self { key: *key }
     }
 
-    fn with(key: &[u8; 16], use_ring: bool) -> Self {
-        let cipher = match use_ring {
-            true => ring::UnboundKey::new(&ring::AES_128_GCM, key)
-                .ok()
-                .map(|key| Self::Ring(Box::new(ring::LessSafeKey::new(key)))),
-            false => aws::UnboundKey::new(&aws::AES_128_GCM, key)
-                .ok()
-                .map(|key| Self::Aws(aws::LessSafeKey::new(key))),
-        };
-        cipher.expect("the key has the algorithm's length")
+    fn for_datagram(&self, counter: u64) -> Aegis128X2<TAG_BYTES> {
+        Aegis128X2::new(&self.key, &u128::from(counter).to_le_bytes())
     }
 
     /// Encrypts `bytes`, up to the room for the tag at their end.
     pub fn seal(&self, counter: u64, head: &[u8], bytes: &mut [u8]) {
-        let (text, tail) = bytes.split_at_mut(bytes.len() - TAG_BYTES);
-        let sealed = match self {
-            Self::Aws(key) => {
-                let nonce = aws::Nonce::assume_unique_for_key(nonce(counter));
-                let tag = key.seal_in_place_separate_tag(nonce, aws::Aad::from(head), text);
-                tag.map(|tag| tail.copy_from_slice(tag.as_ref())).is_ok()
-            }
-            Self::Ring(key) => {
-                let nonce = ring::Nonce::assume_unique_for_key(nonce(counter));
-                let tag = key.seal_in_place_separate_tag(nonce, ring::Aad::from(head), text);
-                tag.map(|tag| tail.copy_from_slice(tag.as_ref())).is_ok()
-            }
-        };
-        assert!(sealed, "a datagram is not too long to seal");
+        let (text, tag) = bytes.split_last_chunk_mut().expect("it has room for a tag");
+        *tag = self.for_datagram(counter).encrypt_in_place(text, head);
     }
 
     /// Decrypts `bytes[from..]`, which end in their tag, to the start of `bytes`. Returns whether
     /// they are authentic.
     pub fn open(&self, counter: u64, head: &[u8], bytes: &mut [u8], from: usize) -> bool {
-        match self {
-            Self::Aws(key) => {
-                let nonce = aws::Nonce::assume_unique_for_key(nonce(counter));
-                (key.open_within(nonce, aws::Aad::from(head), bytes, from..)).is_ok()
-            }
-            Self::Ring(key) => {
-                let nonce = ring::Nonce::assume_unique_for_key(nonce(counter));
-                (key.open_within(nonce, ring::Aad::from(head), bytes, from..)).is_ok()
-            }
+        let Some((text, tag)) = bytes[from..].split_last_chunk_mut() else {
+            return false;
+        };
+        let (cipher, end) = (self.for_datagram(counter), from + text.len());
+        let is_authentic = cipher.decrypt_in_place(text, tag, head).is_ok();
+        if is_authentic {
+            bytes.copy_within(from..end, 0);
         }
+        is_authentic
     }
-}
-
-fn nonce(counter: u64) -> [u8; 12] {
-    let mut bytes = [0; 12];
-    bytes[4..].copy_from_slice(&counter.to_be_bytes());
-    bytes
 }
 
 #[cfg(test)]
@@ -82,23 +45,31 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_library_opens_what_the_other_seals_and_nothing_else() {
-        let body = Vec::from_iter((0..1_000).map(|n| n as u8));
-        for use_ring in [false, true] {
-            let [sealer, opener] = [use_ring, !use_ring].map(|ring| Cipher::with(&[7; 16], ring));
-            let mut sealed = [&[0; 5], &body[..], b"end", &[0; TAG_BYTES]].concat();
-            sealer.seal(9, b"head", &mut sealed[5..]);
-            let open = |counter, head: &[u8], mut bytes: Vec<u8>| {
-                (opener.open(counter, head, &mut bytes, 5)).then(|| bytes[..1_003].to_vec())
-            };
-            assert_eq!(
-                open(9, b"head", sealed.clone()),
-                Some([&body[..], b"end"].concat())
-            );
-            assert_eq!(open(8, b"head", sealed.clone()), None);
-            assert_eq!(open(9, b"heap", sealed.clone()), None);
-            sealed[500] ^= 1;
-            assert_eq!(open(9, b"head", sealed), None);
+    fn it_opens_what_was_sealed_and_nothing_else() {
+        let (cipher, body) = (Cipher::new(&[7; 16]), Vec::from_iter(0..=255));
+        let mut sealed = [&[0; 5], &body[..], &[0; TAG_BYTES]].concat();
+        cipher.seal(9, b"head", &mut sealed[5..]);
+        let open = |counter, head: &[u8], mut bytes: Vec<u8>| {
+            (cipher.open(counter, head, &mut bytes, 5)).then(|| bytes[..body.len()].to_vec())
+        };
+        assert_eq!(open(9, b"head", sealed.clone()).as_ref(), Some(&body));
+        assert_eq!(open(8, b"head", sealed.clone()), None);
+        assert_eq!(open(9, b"heap", sealed.clone()), None);
+        assert_eq!(open(9, b"head", sealed[..20].to_vec()), None);
+        for at in 5..sealed.len() {
+            let mut damaged = sealed.clone();
+            damaged[at] ^= 1;
+            assert_eq!(open(9, b"head", damaged), None);
         }
+    }
+
+    #[test]
+    fn sealed_bytes_stay_the_same() {
+        let mut sealed = [&b"body"[..], &[0; TAG_BYTES]].concat();
+        Cipher::new(&[7; 16]).seal(0x0102, b"head", &mut sealed);
+        assert_eq!(
+            hex::encode(sealed),
+            "2c6396ac3f58f4f5a1d17fcdd6e531f8dcae5e1c"
+        );
     }
 }

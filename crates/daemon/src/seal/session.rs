@@ -1,4 +1,4 @@
-//! One pair of AES-GCM keys shared with a peer. Keys live only in memory and come from fresh
+//! One pair of keys shared with a peer. Keys live only in memory and come from fresh
 //! randomness on both sides, so no restart or restored disk can repeat a nonce.
 
 use std::io::IoSliceMut;
