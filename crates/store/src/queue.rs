@@ -248,6 +248,10 @@ impl Queue {
                 && ledger.drafts[volume].update.is_none();
             return is_quick.then(|| self.take_job(now))?;
         }
+        self.take_quick_write(now)
+    }
+
+    fn take_quick_write(&mut self, now: Instant) -> Option<Job> {
         // In a stream of writes the workers are awake, and let pieces share a frame.
         let is_calm =
             |seat: &Seat| seat.writing == 0 && seat.wrote_at.is_none_or(|at| now > at + CALM);
@@ -376,5 +380,65 @@ impl Queue {
             faults.reduce(|first, next| next.and(first)).flatten()
         };
         of_all(Part::Segments).or(of_all(Part::Journal)).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tagflow_protocol::io::Piece;
+    use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
+
+    use super::*;
+    use crate::buffer::Pool;
+    use crate::directory::Directory;
+    use crate::mounts::Mounts;
+    use crate::pace::Timing;
+
+    fn queue() -> Queue {
+        let disk = Directory::new("".as_ref(), 0, true, Mounts::survey(&[], "", None));
+        Queue::new(vec![Seat::new(&disk, None)], 0, 0)
+    }
+
+    /// Adds a whole flow of one byte.
+    fn add(queue: &mut Queue, now: Instant, index: u32) {
+        let (micros, host, salt, flow) = (0, 0, 0, FlowId { batch: 0, index });
+        let (ticket, length, stamp) = (Ticket { micros, host, salt }, 1, Stamp::Quiet(0));
+        let piece = Piece {
+            key: FlowKey { ticket, flow },
+            meta: FlowMeta { length, stamp },
+            offset: 0,
+            length: 1,
+            handle: index.into(),
+            rank: 0,
+            awaited: false,
+        };
+        let (era, shape) = (Arc::default(), queue.shape(0, BUFFER_BYTES));
+        let mut spare = Some(Pool::default().take(BUFFER_BYTES, false));
+        let placed = (queue.backlog).place(now, (piece, &era), (0, shape), &mut spare);
+        let gap = placed.ok().unwrap();
+        (queue.backlog.filling(gap.serial)).filled(gap, 0, Default::default());
+    }
+
+    #[test]
+    fn many_tiny_flows_are_no_quick_write() {
+        for (flows, is_quick) in [(8, true), (9, false)] {
+            let (mut queue, now) = (queue(), Instant::now());
+            (0..flows).for_each(|index| add(&mut queue, now, index));
+            assert_eq!(queue.take_quick_write(now).is_some(), is_quick);
+        }
+    }
+
+    #[test]
+    fn a_small_write_waits_longer_for_the_last_where_syncs_are_slow() {
+        let (now, ms) = (Instant::now(), Duration::from_millis);
+        for (sync, expected) in [(ms(0), [true, true]), (ms(4), [false, true])] {
+            let (mut queue, bytes, write) = (queue(), 1, ms(0));
+            (0..40).for_each(|_| (queue.seats[0].pace).learn(now, Timing { bytes, write, sync }));
+            add(&mut queue, now, 0);
+            assert!(queue.take_job(now).is_some());
+            add(&mut queue, now, 1);
+            let goes = [7, 9].map(|later| queue.next_due(now + ms(later)).is_some());
+            assert_eq!(goes, expected);
+        }
     }
 }

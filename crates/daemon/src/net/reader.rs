@@ -95,3 +95,28 @@ impl Reader {
         tuning::release(&mut self.batch.plain);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+    use crate::config::{HostList, Link, PrivateKey};
+    use crate::seal::{Peers, Settings};
+
+    #[test]
+    fn a_socket_that_has_only_messages_is_read_in_short_batches() {
+        let (key, any) = (PrivateKey::generate(), "127.0.0.1:0".parse().unwrap());
+        let hosts: HostList = format!("0 127.0.0.1:1 {}", key.public()).parse().unwrap();
+        let peers = Peers::new(Settings::new(0, 1_472, 1), key.into(), hosts.clone(), 0);
+        for (data_sockets, full_batches) in [(0, 1), (1, 4)] {
+            let sockets = Sockets::bind(any, &Link::default(), data_sockets, &hosts).unwrap();
+            let own = UdpSocket::from(sockets.listening(0).try_clone_to_owned().unwrap());
+            for _ in 0..36 {
+                own.send_to(&[0; 64], own.local_addr().unwrap()).unwrap();
+            }
+            let mut reader = Reader::new(&sockets.into(), peers.keyring());
+            assert_eq!((0..).take_while(|_| reader.drain(0)).count(), full_batches);
+        }
+    }
+}

@@ -407,3 +407,25 @@ fn a_reader_hears_that_a_lost_flow_has_no_room_and_gets_it_once_it_has() {
     let found = cluster.call(2, id, locate(0, 0));
     assert!(matches!(found, Response::Located { .. }), "{found:?}");
 }
+
+/// Each sender has all that it declared, so only the receiver can tell.
+#[test]
+fn each_of_a_hosts_receivers_must_get_what_was_declared_for_it() {
+    for short in [None, Some(0), Some(1), Some(2), Some(3)] {
+        let (mut cluster, mut batch) = (Cluster::new(8), shuffle(&[1, 3], &[2, 2, 2]));
+        batch.groups.extend(shuffle(&[4], &[2]).groups);
+        let receivers = batch.groups.iter_mut().flat_map(|it| &mut it.receivers);
+        for (at, receiver) in receivers.enumerate() {
+            *receiver.bytes.as_mut().unwrap() += u64::from(short == Some(at));
+        }
+        let id = cluster.submit(0, batch);
+        match (cluster.ok(0, id, Call::Wait).verdict.unwrap(), short) {
+            (Verdict::Complete, None) => {}
+            (Verdict::Failed(error), Some(at)) => {
+                let named = format!("the receiver of flow {} ", [0, 1, 2, 6][at]);
+                assert!(error.message.contains(&named), "{error:?}");
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+}
