@@ -91,11 +91,10 @@ impl Pool {
 
     /// Adds a huge buffer that has its memory.
     pub fn restock(&self) {
-        let mut buffer = Buffer {
+        drop(Buffer {
             map: Some(Map::new(POOLED_BYTES, true)),
             spares: self.huge.clone(),
-        };
-        buffer[0] = 1;
+        });
     }
 
     /// Frees the buffers that were not needed since the last call. Returns whether any remain,
@@ -121,7 +120,7 @@ struct Map {
 
 impl Map {
     fn new(bytes: usize, huge: bool) -> Self {
-        let Ok(map) = MmapMut::map_anon(bytes + BUFFER_BYTES) else {
+        let Ok(mut map) = MmapMut::map_anon(bytes + BUFFER_BYTES) else {
             handle_alloc_error(Layout::array::<u8>(bytes).unwrap_or(Layout::new::<u8>()))
         };
         let start = map.as_ptr().align_offset(BUFFER_BYTES);
@@ -129,6 +128,9 @@ impl Map {
         let _ = map.advise(Advice::NoHugePage);
         if huge {
             let _ = map.advise_range(Advice::HugePage, start, bytes - bytes % BUFFER_BYTES);
+            // Within a `read`, the first touch would hold the lock on all of the process's maps
+            // (`journal/many-flows.md`).
+            map[start] = 1;
         }
         let raw = map.into();
         Self { raw, start, bytes }
