@@ -25,6 +25,8 @@ const MOST_BUFFER_BYTES: u64 = 24 << 20;
 
 pub(super) struct Unsynced {
     pub bytes: u64,
+    /// The latest of them, for which the store has not been hurried.
+    lingering: u64,
     /// The disks' rate over the link's, up to 1. Only pressed disks can show that it is lower.
     share: f64,
     is_tried: bool,
@@ -53,6 +55,7 @@ impl Unsynced {
     pub fn new(config: &Config) -> Self {
         Self {
             bytes: 0,
+            lingering: 0,
             share: 1.0,
             is_tried: false,
             longest_pause: 0,
@@ -80,7 +83,8 @@ impl Unsynced {
         self.is_tried.then_some(rate as u64)
     }
 
-    /// Returns whether credit may soon wait for these bytes.
+    /// Returns whether the store must not let these bytes linger, since credit may soon wait for
+    /// them. Those that follow gather again (`journal/slow-links.md`).
     pub fn add(&mut self, now: Nanos, bytes: u64, window: u64) -> bool {
         if self.bytes == 0 {
             self.busy_since = now;
@@ -90,7 +94,12 @@ impl Unsynced {
         if self.is_pressed() {
             self.pressed_since.get_or_insert(now);
         }
-        self.is_pressed()
+        self.lingering = self.bytes.min(self.lingering + bytes);
+        let hurries = self.lingering > self.limit / PRESSED_SHARE;
+        if hurries {
+            self.lingering = 0;
+        }
+        hurries
     }
 
     pub fn synced(&mut self, now: Nanos, bytes: u64) {
@@ -171,6 +180,13 @@ mod tests {
         let config = Config::new(Policy::FifoTiers, 12_500_000, 8_972);
         let window = 8 * config.quantum();
         assert!(!Unsynced::new(&config).add(SECOND, 200_000, window));
+    }
+
+    #[test]
+    fn bytes_that_follow_a_hurried_write_gather_for_the_next() {
+        let (mut unsynced, burst) = (fast_link(), 1 << 20);
+        let hurries = [0; 10].map(|_| u8::from(unsynced.add(SECOND, burst, WINDOW)));
+        assert_eq!(hurries, [0, 0, 0, 0, 1, 0, 0, 0, 0, 1]);
     }
 
     #[test]
