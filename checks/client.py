@@ -13,6 +13,7 @@ from .record import Call, Json, Recorder
 from .sources import digest
 
 ROUTES = {
+    "issue": "POST /v1/ids",
     "submit": "PUT /v1/coflows/{id}",
     "add": "PUT /v1/coflows/{id}/batches/{batch}",
     "reroute": "PUT /v1/coflows/{id}/reroutes/{batch}",
@@ -81,6 +82,10 @@ class Client:
             Call(op, random.choice(self.hosts), coflow, batch, request or {})
         )
 
+    def issue(self) -> str:
+        """An ID from a daemon. Releases before 0.3.0 issue none."""
+        return str(self.ask("issue", "").answer.get("id") or new_id())
+
     @staticmethod
     def _connect(api: str, timeout: float) -> socket.socket:
         if "," in api:
@@ -112,6 +117,8 @@ class Client:
         for name in ("crc32c", "digest"):
             if name in place:
                 path += f"&{name}={place[name]}"
+        if call.wait_ms:
+            path += f"?wait_ms={call.wait_ms}"
         connection.request(
             method, path.format(id=call.id, batch=call.batch, **place), body, headers
         )

@@ -13,6 +13,8 @@ SKEW_S = 0.5
 TRIAL_S = 5
 # For a steward to notice a restart, or a keeper to take over.
 NOTICE_S = 5
+# The furthest that a fault moves a clock.
+WORST_CLOCK_S = 600
 STATUS_OPS = (
     "submit",
     "add",
@@ -112,7 +114,7 @@ class Coflow:
             min(fault.end, at) - fault.start
             for fault in self.record.faults
             if fault.start < at and fault.end > self.born - patience
-            if fault.kind not in ("nuisance", "unreadable")
+            if fault.kind not in ("nuisance", "unreadable", "full")
             if fault.kind == "cut" or host in fault.hosts
         ]
         return sum(spans) >= 0.9 * patience
@@ -231,3 +233,13 @@ class Coflow:
 
     def may_be_released(self, at: float) -> bool:
         return self.tried(at, "release") or self.lease_may_be_over(at)
+
+    def may_have_expired(self, at: float) -> bool:
+        return self.may_be_released(at - self.record.retention)
+
+    def may_be_too_old(self, at: float) -> bool:
+        """Whether its ID can look older than the retention time."""
+        jumped = any(f.how == "clock jump" and f.start < at for f in self.record.faults)
+        error = WORST_CLOCK_S if jumped else SKEW_S
+        made = int(self.calls[0].id.replace("-", "")[:12], 16) / 1000
+        return at + error - made > self.record.retention

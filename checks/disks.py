@@ -4,6 +4,7 @@ import os
 import shutil
 import signal
 import time
+from itertools import pairwise
 from pathlib import Path
 
 from .faults import Faults
@@ -20,36 +21,64 @@ def plug(disk: Path) -> None:
     Path(f"{disk}-away").rename(disk)
 
 
+def restart_without(
+    faults: Faults, host: int, absent: list[Path], disks: list[Path]
+) -> None:
+    down = time.time()
+    faults.cluster("kill", host)
+    for disk in absent:
+        plug(disk)
+    for disk in disks:
+        unplug(disk)
+    faults.cluster("restart", host)
+    faults.note("down", [host], down, "kill")
+
+
 def unplug_one_disk(faults: Faults, hosts: list[int]) -> None:
     """A host crashes, and starts without one disk. Another may go when that returns.
 
     The missing disk may have the only copy of the latest records, so the host is a victim.
     """
-    host, rng, start = faults.rng.choice(faults.victims), faults.rng, time.time()
-    absent: Path | None = None
+    disks = faults.disks(host := faults.rng.choice(faults.victims))
+    turns = faults.rng.choices(disks, k=faults.rng.choice([1, 1, 2]))
+    go_without(faults, host, [[disk] for disk in turns])
 
-    def restart_without(disk: Path | None) -> None:
-        down = time.time()
-        faults.cluster("kill", host)
-        if absent:
-            plug(absent)
-        if disk:
-            unplug(disk)
-        faults.cluster("restart", host)
-        faults.note("down", [host], down, "kill")
 
-    for disk in rng.choices(faults.disks(host), k=rng.choice([1, 1, 2])):
-        restart_without(disk)
-        absent = disk
-        time.sleep(rng.choice([0.3, 2, 5]))
-    if absent and rng.random() < 0.5:
-        plug(absent)
+def take_turns(faults: Faults, hosts: list[int]) -> None:
+    """A host starts several times, each with only some of its disks. Two starts may share none."""
+    disks, rng = faults.disks(host := faults.rng.choice(faults.victims)), faults.rng
+    counts = [rng.randrange(1, len(disks)) for _ in range(rng.randint(2, 5))]
+    go_without(faults, host, [rng.sample(disks, count) for count in counts])
+
+
+def go_without(faults: Faults, host: int, turns: list[list[Path]]) -> None:
+    start = time.time()
+    for absent, disks in pairwise([[], *turns]):
+        restart_without(faults, host, absent, disks)
+        time.sleep(faults.rng.choice([0.3, 2, 5]))
+    if faults.rng.random() < 0.5:
+        for disk in turns[-1]:
+            plug(disk)
         faults.owed_a_restart.add(host)
         # It is tried each second.
         time.sleep(2)
     else:
-        restart_without(None)
+        restart_without(faults, host, turns[-1], [])
     faults.note("unreadable", [host], start, "unplugged disk")
+
+
+def fill(faults: Faults, hosts: list[int]) -> None:
+    """No file of these hosts can grow for a while, and one of them may crash meanwhile."""
+    start = time.time()
+    switches = [disk / "faults" / "full" for h in hosts for disk in faults.disks(h)]
+    for switch in switches:
+        switch.touch()
+    faults.overlap()
+    for switch in switches:
+        switch.unlink()
+    # A host looks at its space each second.
+    time.sleep(2)
+    faults.note("full", hosts, start, "full disk")
 
 
 def remove_one_disk(faults: Faults, hosts: list[int]) -> None:

@@ -320,6 +320,38 @@ def chosen_reroute_too_late(record: Record) -> None:
     record.calls.append(replace(call, http=409, answer={"code": "decided"}))
 
 
+def trouble_told_late(record: Record) -> None:
+    answer = {"troubles": [{"host": 1, "kind": "silent"}]}
+    record.calls = [Call("watch", 0, tag="trouble", end=3, answer=answer)]
+
+
+def id_issued_twice(record: Record) -> None:
+    record.calls.append(next(c for c in record.calls if "id" in c.answer and not c.id))
+
+
+def new_coflow_waited(record: Record) -> None:
+    call = plain(record).verdicts[0]
+    call.tag, call.end = "after a power cut", call.end + 6
+
+
+def admitted_though_given_up(record: Record) -> None:
+    release = plain(record).tries("release")[0]
+    record.calls.append(replace(release, http=404, answer={"code": "not_found"}))
+
+
+def expired_unreleased(record: Record) -> None:
+    record.retention = 0
+    call = plain(record).verdicts[1]
+    call.http, call.answer = 410, {"code": "expired"}
+
+
+def full_disk_elsewhere_blamed(record: Record) -> None:
+    record.faults = [Fault("full", [99], 0, NEVER)]
+    failure = {"code": "no_space", "host": 0, "message": "no room"}
+    for call in plain(record).verdicts:
+        call.answer |= {"state": "failed", "failure": failure}
+
+
 FORGERIES: dict[str, list[Forgery]] = {
     "right_bytes": [wrong_byte, reroute_ignored, short_flow],
     "right_checksums": [wrong_checksum, versions_joined],
@@ -343,16 +375,24 @@ FORGERIES: dict[str, list[Forgery]] = {
         refused_yet_admitted,
     ],
     "one_admission": [second_ticket, both_manifests_accepted, label_changed],
-    "never_forgotten": [coflow_forgotten],
+    "never_forgotten": [coflow_forgotten, expired_unreleased],
+    "trouble_is_told": [trouble_told_late],
+    "issued_ids_work": [id_issued_twice, new_coflow_waited],
     "failures_have_causes": [
         live_host_blamed,
         busy_host_blamed,
         bystander_blamed,
         disk_given_up_too_soon,
+        full_disk_elsewhere_blamed,
     ],
     "dead_hosts_are_given_up": [dead_host_awaited],
     "copies_stay_sound": [bad_copy_hidden],
-    "release_is_final": [release_undone, released_early, complete_coflow_expired],
+    "release_is_final": [
+        release_undone,
+        released_early,
+        complete_coflow_expired,
+        admitted_though_given_up,
+    ],
     "quotas_hold": [quota_passed],
     "quotas_hold_under_faults": [quota_passed_under_faults],
     "queues_move": [starved_while_another_host_is_down],

@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from .client import Client
+from .coflow import WORST_CLOCK_S
 from .progress import STALL_S
 from .record import Call, Fault, Json
 
@@ -211,8 +212,9 @@ class Faults:
 
     def shift_clock(self, hosts: list[int]) -> None:
         """The clocks stay wrong."""
+        most = WORST_CLOCK_S * 1000
         for host in hosts:
-            offset = self.rng.choice([-1, 1]) * self.rng.choice([50, 5_000, 600_000])
+            offset = self.rng.choice([-1, 1]) * self.rng.choice([50, 5_000, most])
             (self.disk(host) / "faults" / "clock-offset").write_text(str(offset))
         self.note("nuisance", hosts, time.time(), "clock jump")
 

@@ -10,12 +10,13 @@ from itertools import chain
 from pathlib import Path
 
 from . import progress, rules
-from .coflow import NEVER, Coflow, Finding, Findings
+from .coflow import NEVER, NOTICE_S, Coflow, Finding, Findings
 from .record import (
     QUOTA_BYTES,
     RATIONED,
     RATIONED_UNDER_LOAD,
     SMALL_LIMITS,
+    TROUBLE_S,
     Call,
     Json,
     Record,
@@ -100,7 +101,7 @@ def tenants_keep_their_portions(record: Record) -> Findings:
 
 
 def dead_hosts_are_given_up(record: Record) -> Findings:
-    calls = [call for call in record.calls if call.tag == "dead receiver"]
+    calls = [c for c in record.calls if c.tag in ("trouble", "dead receiver")]
     if calls:
         took, failure = (
             calls[-1].end - calls[0].start,
@@ -112,6 +113,28 @@ def dead_hosts_are_given_up(record: Record) -> Findings:
                 calls[-1],
                 f"{took:.1f} s after its receiver stopped: {calls[-1].answer}",
             )
+
+
+def trouble_is_told(record: Record) -> Findings:
+    calls = [call for call in record.calls if call.tag == "trouble"]
+    if calls:
+        took, told = calls[-1].end - calls[0].start, calls[-1].answer.get("troubles")
+        if told != [{"host": 1, "kind": "silent"}] or took > TROUBLE_S:
+            yield calls[-1], f"{took:.1f} s after its receiver stopped: {told}"
+
+
+def issued_ids_work(record: Record) -> Findings:
+    seen: set[str] = set()
+    for call in record.calls:
+        if call.op == "issue" and call.http == 200:
+            if call.answer["id"] in seen:
+                yield call, f"{call.answer['id']} was issued twice"
+            seen.add(call.answer["id"])
+        if call.tag == "after a power cut":
+            done = call.op == "issue" or call.answer.get("state") == "complete"
+            if call.http != 200 or not done or call.end - call.start > NOTICE_S:
+                took = call.end - call.start
+                yield call, f"{took:.1f} s, with a quorum up: {call.answer}"
 
 
 def copies_stay_sound(record: Record) -> Findings:
@@ -199,6 +222,8 @@ RECORD_RULES: list[Callable[[Record], Findings]] = [
     resumes,
     nobody_starves,
     dead_hosts_are_given_up,
+    trouble_is_told,
+    issued_ids_work,
     copies_stay_sound,
     readers_are_served,
     quotas_hold,

@@ -102,6 +102,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--lease", type=float, default=10, help="the hosts' limits.lease_ms, in seconds"
     )
+    parser.add_argument(
+        "--retention", type=float, default=3600, help="and their limits.retention_ms"
+    )
+
+
+def note_limits(recorder: Recorder, args: argparse.Namespace) -> dict[str, int]:
+    """Tells the judge the hosts' times, and returns them as keys of `limits`."""
+    times = {"lease": args.lease, "retention": args.retention}
+    for name, seconds in times.items():
+        recorder.write(name, seconds)
+    return {f"{name}_ms": int(seconds * 1000) for name, seconds in times.items()}
 
 
 def main() -> None:
@@ -120,7 +131,7 @@ def main() -> None:
     client = Client(
         args.apis, Recorder(args.record), os.environ.get("TAGFLOW_TOKEN", "")
     )
-    client.recorder.write("lease", args.lease)
+    note_limits(client.recorder, args)
     Load(client, args.root, args).run(lambda _: None)
 
 

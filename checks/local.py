@@ -9,10 +9,10 @@ import time
 from functools import partial
 from pathlib import Path
 
-from . import disks, judge, limits, probes, sources
+from . import disks, judge, keepers, limits, probes, sources
 from .client import Client
 from .faults import Cluster, Faults, Step
-from .load import DRAIN_S, Load, add_arguments, await_empty_hosts
+from .load import DRAIN_S, Load, add_arguments, await_empty_hosts, note_limits
 from .record import DAMAGE_WORDS, QUOTA_BYTES, Fault, Recorder, read_record
 
 TOKEN = "of-the-rationed-tenant"
@@ -20,6 +20,7 @@ TOKEN = "of-the-rationed-tenant"
 
 def probe(args: argparse.Namespace, faults: Faults, root: str) -> None:
     cluster, client = faults.cluster, faults.client
+    keepers.last_witness(faults, root)
     for victim in (0, 1):
         restart = partial(cluster, "restart", victim)
         probes.resume(restart, client, root, victim, args.link_gbps)
@@ -34,7 +35,7 @@ def probe(args: argparse.Namespace, faults: Faults, root: str) -> None:
 
 
 def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> None:
-    hosts = list(range(args.hosts))
+    hosts, recorder = list(range(args.hosts)), Recorder(args.record)
     flags = [
         f"--hosts={args.hosts}",
         f"--link-gbps={args.link_gbps}",
@@ -44,17 +45,16 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> N
         f"--disk-gbps={args.disk_gbps}",
         *([f"--rack-hosts={args.rack_hosts}"] if args.rack_hosts else []),
         f"--set=limits.host_timeout_ms={int(args.host_timeout * 1000)}",
-        f"--set=limits.lease_ms={int(args.lease * 1000)}",
+        *[f"--set=limits.{k}={ms}" for k, ms in note_limits(recorder, args).items()],
         f'--set=tenants=[{{name="rationed", token="{TOKEN}", roots=["{root}"], max_bytes={QUOTA_BYTES}}}]',
         *[f"--set={line}" for line in args.set],
     ]
     cluster("start", *flags, "--root", root, "--data-root", data)
     apis = [cluster("socket", host) for host in hosts]
-    client = Client(apis, Recorder(args.record))
+    client = Client(apis, recorder)
     try:
         client.recorder.write("host_timeout", args.host_timeout)
         client.give_up = time.time() + DRAIN_S
-        client.recorder.write("lease", args.lease)
         client.recorder.write("link_gbps", args.link_gbps)
         faults = Faults(cluster, client, data, args)
         faults.add_disks()
@@ -62,9 +62,11 @@ def run(args: argparse.Namespace, cluster: Cluster, data: Path, root: Path) -> N
             probe(args, faults, str(root))
         start = time.time()
         client.rationed_token = TOKEN
-        more: list[Step] = [] if args.keep_disks else [disks.forget]
+        more: list[Step] = [disks.fill, partial(keepers.power_cut, str(root))]
+        if not args.keep_disks:
+            more += [disks.forget]
         if args.disks > 1:
-            more += [disks.unplug_one_disk, disks.remove_one_disk]
+            more += [disks.unplug_one_disk, disks.take_turns, disks.remove_one_disk]
         Load(client, str(root), args).run(partial(faults.run, more))
         if args.network:
             lasting = Fault("nuisance", hosts, start, time.time(), "network")

@@ -7,7 +7,7 @@ from functools import partial
 
 from .client import Client
 from .faults import Cluster, Faults
-from .record import RATIONED, Call, Fault
+from .record import RATIONED, TROUBLE_S, Call, Fault
 from .sources import POOL_BYTES
 from .stories import LONG_LEASE, Story, together
 
@@ -144,6 +144,11 @@ def dead_receiver(cluster: Cluster, client: Client, root: str) -> None:
     patient(Call("submit", 0, story.id, request=manifest))
     start = time.time()
     cluster("pause", 1)
+    while time.time() < start + TROUBLE_S + 1:
+        if client.once(Call("watch", 0, story.id, tag="trouble")).answer.get(
+            "troubles"
+        ):
+            break
     while time.time() < client.give_up:
         call = patient(Call("wait", 0, story.id, tag="dead receiver"))
         if call.answer.get("state") != "running":

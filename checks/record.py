@@ -11,6 +11,8 @@ Json = dict[str, Any]
 RATIONED = "rationed"
 QUOTA_BYTES = 4_500_000
 RATIONED_UNDER_LOAD = "rationed under load"
+# A waiting client hears of a silent host within 2 s. The rest is for a busy machine.
+TROUBLE_S = 2.5
 # How a host logs a damaged copy.
 DAMAGE_WORDS = "cannot read saved flows", "the disk has lost data"
 # The limits of the hosts that one tenant tries to exhaust.
@@ -35,6 +37,8 @@ class Call:
     tag: str = ""
     # How long a reader waits between an answer's head and its body.
     stall: float = 0.0
+    # How long a submission goes on to wait for the verdict.
+    wait_ms: int = 0
     start: float = 0.0
     end: float = 0.0
     http: int = 0
@@ -67,6 +71,7 @@ class Fault:
     """`down`: killed or paused. `cut`: partitioned. `disk`: lost state. `machine`: sources too.
 
     `unreadable`: one of a host's disks gave errors for a while, and kept its bytes.
+    `full`: its disks had no room.
     A `nuisance` leaves its hosts able to answer, so it excuses no failure.
     """
 
@@ -87,6 +92,8 @@ class Record:
     damage: list[tuple[int, str]] = field(default_factory=list)
     # The hosts' `limits.lease_ms`, in seconds.
     lease: float = 600.0
+    # And their `limits.retention_ms`.
+    retention: float = 3600.0
     link_gbps: float = 0.1
 
     def hindered(self, start: float, end: float, hosts: set[int] | None = None) -> bool:
@@ -128,7 +135,7 @@ def read_record(paths: list[Path]) -> Record:
                 record.exits.append(entry)
             elif kind == "damage":
                 record.damage.append((entry[0], entry[1]))
-            elif kind in ("host_timeout", "lease", "link_gbps"):
+            elif kind in ("host_timeout", "lease", "retention", "link_gbps"):
                 setattr(record, kind, entry)
             else:
                 raise ValueError(f"{path}: unknown entry {kind}")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from .client import Client
 from .daemons import HOSTS, LINK_GBPS, Daemons, check
-from .load import Load, add_arguments
+from .load import Load, add_arguments, note_limits
 from .maintenance import Maintenance
 from .record import Fault
 
@@ -42,10 +42,10 @@ def roll(
 
 
 def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -> None:
-    client.recorder.write("lease", args.lease)
     client.recorder.write("link_gbps", LINK_GBPS)
-    for home in daemons.homes:
-        configure(home, "limits", "lease_ms", str(int(args.lease * 1000)))
+    for key, value in note_limits(client.recorder, args).items():
+        for home in daemons.homes:
+            configure(home, "limits", key, str(value))
     daemons.start(args.old)
     operator = Maintenance(args.old, daemons, client, args.seed)
     changes = {"rekey": operator.rekey, "reshape": operator.reshape}

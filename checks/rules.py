@@ -174,7 +174,7 @@ def everything_ends(coflow: Coflow) -> Findings:
     last = {
         json.dumps([c.op, c.batch, sorted(c.asked)]): c
         for c in coflow.calls
-        if c.op != "ready"
+        if c.op != "ready" and not c.tag.startswith("given up")
     }
     for call in last.values():
         # Of two racing calls, the one that ends last may be an abandoned try.
@@ -195,6 +195,8 @@ def clear_refusals(coflow: Coflow) -> Findings:
             yield call, "a refusal without a reason"
         # A host that takes no bytes at all does not look at the size.
         if hopeless and coflow.disk_may_be_given_up(call.answer, call.end):
+            continue
+        if hopeless and coflow.suffered(call.answer["host"], call.end, "full"):
             continue
         # Nor does one know how much a disk holds that is away.
         if hopeless and coflow.was_unreadable(call.answer["host"], call):
@@ -246,6 +248,8 @@ def never_forgotten(coflow: Coflow) -> Findings:
             or call in coflow.strays
         ):
             continue
+        if call.code == "expired" and coflow.may_have_expired(call.end):
+            continue
         if call.code in (
             "not_found",
             "expired",
@@ -277,8 +281,11 @@ def failures_have_causes(coflow: Coflow) -> Findings:
             fair = any(
                 other.request != call.request for other in coflow.tries("submit")
             )
-        elif code == "no_space" and coflow.disk_may_be_given_up(failure, at):
-            fair = True
+        elif code == "no_space":
+            fair = coflow.impossible() or coflow.disk_may_be_given_up(failure, at)
+            fair |= coflow.suffered(failure.get("host", -1), at, "full")
+        elif code == "expired":
+            fair = coflow.may_be_too_old(at)
         elif code == "over_quota":
             fair = coflow.rationed()
         elif code in SOURCE_CODES:
@@ -286,7 +293,7 @@ def failures_have_causes(coflow: Coflow) -> Findings:
             short |= code == "source_changed" and coflow.stand_in_may_clash(at)
             fair = short or coflow.impossible() or coflow.source_may_be_gone(at)
         else:
-            fair = code in ("no_space", "source_forbidden") and coflow.impossible()
+            fair = code == "source_forbidden" and coflow.impossible()
         if not fair:
             yield call, f"nothing that happened explains {failure}"
 
@@ -295,6 +302,9 @@ def release_is_final(coflow: Coflow) -> Findings:
     released = min(
         (c.end for c in coflow.statuses if c.answer["released"]), default=NEVER
     )
+    if any(call.code == "not_found" for call in coflow.tries("release")):
+        for call in coflow.accepted:
+            yield call, "admitted, though a release found nothing"
     for call in coflow.statuses:
         if call.answer["released"] and not coflow.may_be_released(call.end):
             yield call, "released unasked, before the lease was over"

@@ -29,6 +29,7 @@ class Story:
         self.make = Manifests(root, client.hosts, self.rng)
         self.flows: dict[int, list[Json]] = {}
         self.admitted = self.abandoned = False
+        self.wait_ms = 0
         # Flows of batch 0 that a reroute took from these receivers.
         self.taken: dict[int, int] = {}
         self.terms = {"label": f"étape <{seed}>"} | self.rng.choice(
@@ -38,6 +39,9 @@ class Story:
     def run(self, bulk: float, wide: float) -> None:
         """The weights are those of large and of wide coflows, against about 26 for the rest."""
         self.terms |= {"priority": self.rng.choice([0] * 8 + [-1, -3])}
+        self.wait_ms = self.rng.choice([0, 0, 300])
+        if self.rng.random() < 0.5:
+            self.id = self.client.issue()
         plots = {
             self.bulk: bulk,
             self.wide: wide,
@@ -50,6 +54,7 @@ class Story:
             self.cancelled: 2,
             self.visited: 1,
             self.refused: 1,
+            self.given_up: 1,
             self.changing: 1,
             self.leased: 0.3,
             self.rationed: 1.5 if self.client.rationed_token else 0,
@@ -211,6 +216,16 @@ class Story:
         else:
             self.whole()
 
+    def given_up(self) -> None:
+        """Releases an ID while its submission is on its way, and never calls for that again."""
+        host, manifest = random.choice(self.client.hosts), self.make.batch()
+        submit = Call("submit", host, self.id, request=manifest, tag="given up")
+        together(
+            partial(self.client.once, submit, self.rng.choice([0.002, 0.3, 4.0])),
+            partial(self.client.ask, "release", self.id),
+        )
+        self.abandoned = True
+
     def leased(self) -> None:
         self.submit(self.make.batch() | {"lease_ms": SHORT_LEASE_S * 1000})
         for _ in range(2):
@@ -220,7 +235,9 @@ class Story:
 
     def submit(self, batch: Json) -> None:
         manifest = self.terms | batch
-        if self.client.ask("submit", self.id, manifest).http == 200:
+        host = random.choice(self.client.hosts)
+        call = Call("submit", host, self.id, request=manifest, wait_ms=self.wait_ms)
+        if self.client.settle(call).http == 200:
             self.admitted, self.manifest = True, manifest
             self.flows[0] = flows_of(manifest)
 
