@@ -48,10 +48,23 @@ class Maintenance:
             self.tagflow("rekey", step, f"--dir={self.daemons.data}")
             self.reload(HOSTS, pause)
 
-    def reshape(self, end: float) -> None:
+    def cut_power(self) -> None:
+        """Kills every host, and starts them again in any order."""
+        start, hosts = time.time(), list(range(len(self.daemons.running)))
+        for daemon in self.daemons.running:
+            daemon.kill()
+        for host in self.rng.sample(hosts, len(hosts)):
+            self.daemons.restart(host, self.binary)
+            time.sleep(self.rng.choice([0, 0, 1]))
+        fault = Fault("down", hosts, start, time.time(), "power cut")
+        self.client.recorder.write("fault", fault)
+
+    def reshape(self, power_cuts: bool, end: float) -> None:
         for step in self.add, self.name_racks, self.replace, self.remove:
             time.sleep(2)
             step()
+            if power_cuts:
+                self.cut_power()
             self.settle(list(range(len(self.daemons.running))))
             print(f"{step.__name__} ended {end - time.time():.0f} s before the load.")
 

@@ -3,6 +3,7 @@
 import argparse
 import sys
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -48,7 +49,10 @@ def run(args: argparse.Namespace, daemons: Daemons, client: Client, root: str) -
             configure(home, "limits", key, str(value))
     daemons.start(args.old)
     operator = Maintenance(args.old, daemons, client, args.seed)
-    changes = {"rekey": operator.rekey, "reshape": operator.reshape}
+    changes: dict[str, Callable[[float], None]] = {
+        "rekey": operator.rekey,
+        "reshape": partial(operator.reshape, args.power_cuts),
+    }
     change = changes.get(args.instead, partial(roll, args, daemons, client))
     Load(client, root, args).run(change)
     if any(daemon.poll() is not None for daemon in daemons.running):
@@ -66,6 +70,11 @@ def main() -> None:
         "--instead",
         choices=["rekey", "reshape"],
         help="change the keys or the host list, and not the release",
+    )
+    parser.add_argument(
+        "--power-cuts",
+        action="store_true",
+        help="every host dies while each new host list is handed over",
     )
     add_arguments(parser)
     check(parser, run)

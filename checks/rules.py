@@ -169,7 +169,9 @@ def saved_stays_readable(coflow: Coflow) -> Findings:
 
 
 def everything_ends(coflow: Coflow) -> Findings:
-    if coflow.statuses and not coflow.verdicts:
+    # `never_forgotten` judges whether its record could expire.
+    expired = any(call.code == "expired" for call in coflow.tries("status"))
+    if coflow.statuses and not coflow.verdicts and not expired:
         yield coflow.calls[-1], "admitted, and never given a verdict"
     last = {
         json.dumps([c.op, c.batch, sorted(c.asked)]): c
