@@ -48,7 +48,12 @@ pub async fn many_flows(bench: Bench<'_>, figures: &mut Figures) -> Result<()> {
         ..cluster::Options::new(HOSTS)
     };
     let rig = Bench { options, ..bench }.start_as(layout, None, longest, &[])?;
-    let (pauses, over) = (Pauses::watch()?, Cell::new(false));
+    let pauses = Pauses::watch().unwrap_or_else(|error| {
+        let warning = format!("the machine's pauses count as the daemons' own: {error}");
+        figures.warnings.extend([warning]);
+        Pauses::default()
+    });
+    let over = Cell::new(false);
     let fill = async |pair| {
         while !over.get() {
             let stage = Stage::listed(&rig, [pair]).with_priority(-1);

@@ -1,22 +1,31 @@
-//! Finds when the machine itself takes cores away: a thread on each, above all of the daemons' where
-//! that is allowed, notes when it wakes late.
+//! Finds when the machine itself takes cores away: the kernel notes the times of a timer's interrupts
+//! on each, and some come late.
+//!
+//! No thread and no lock of the daemons can delay an interrupt, and an interrupt displaces none of
+//! their threads. A probing thread did both (`journal/many-flows.md`).
 
+use std::io;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use perf_event::data::Record;
+use perf_event::events::Software;
+use perf_event::{Builder, Clock, SampleFlag, Sampler};
+use rustix::thread::{CpuSet, sched_getaffinity};
 
-use crate::testbed::machine;
-
-const NAP_MICROS: u64 = 500;
-/// An ordinary wake-up takes less.
+const TICK_MICROS: u64 = 250;
+/// An ordinary interrupt takes less.
 const LATE_MICROS: u64 = 250;
-const PRIORITY: i32 = 90;
+/// Two minutes of one core's ticks.
+const RING_BYTES: usize = 8 << 20;
 
-/// From when a thread should have woken until it did, in Unix microseconds.
-pub struct Pauses(Arc<Mutex<Vec<Range<u64>>>>);
+#[derive(Default)]
+pub struct Pauses {
+    /// Each with its last tick.
+    cores: Vec<(Sampler, Option<u64>)>,
+    /// From when a tick was due until it came, in Unix microseconds.
+    found: Vec<Range<u64>>,
+}
 
 pub fn unix_micros() -> u64 {
     let since = SystemTime::now().duration_since(UNIX_EPOCH);
@@ -24,33 +33,42 @@ pub fn unix_micros() -> u64 {
 }
 
 impl Pauses {
-    /// It watches until it is dropped.
-    pub fn watch() -> Result<Self> {
-        let (pauses, all) = (Self(Arc::default()), sched_getaffinity(None)?);
+    /// It watches until it is dropped. That takes `CAP_PERFMON`.
+    pub fn watch() -> io::Result<Self> {
+        let (mut pauses, all) = (Self::default(), sched_getaffinity(None)?);
         for core in (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)) {
-            let shared = Arc::downgrade(&pauses.0);
-            std::thread::spawn(move || {
-                let mut here = CpuSet::new();
-                here.set(core);
-                let _ = sched_setaffinity(None, &here);
-                let _ = machine::set_priority(0, PRIORITY);
-                while let Some(pauses) = shared.upgrade() {
-                    let due = unix_micros() + NAP_MICROS;
-                    std::thread::sleep(Duration::from_micros(NAP_MICROS));
-                    let woke = unix_micros();
-                    if woke > due + LATE_MICROS {
-                        pauses.lock().unwrap().push(due..woke);
-                    }
-                }
-            });
+            let mut timer = Builder::new(Software::CPU_CLOCK);
+            timer.any_pid().one_cpu(core).exclude_kernel(false);
+            timer.sample_period(TICK_MICROS * 1_000);
+            timer.sample(SampleFlag::TIME).clockid(Clock::REALTIME);
+            let ticks = timer.enabled(true).build()?.sampled(RING_BYTES)?;
+            pauses.cores.push((ticks, None));
         }
         Ok(pauses)
     }
 
+    fn catch_up(&mut self) {
+        for (ticks, last) in &mut self.cores {
+            while let Some(record) = ticks.next_record() {
+                // Ticks that the kernel has lost or withheld are no pause.
+                let tick = match record.parse_record() {
+                    Ok(Record::Sample(sample)) => sample.time().map(|nanos| nanos / 1_000),
+                    _ => None,
+                };
+                if let Some((last, tick)) = std::mem::replace(last, tick).zip(tick)
+                    && tick > last + TICK_MICROS + LATE_MICROS
+                {
+                    self.found.push(last + TICK_MICROS..tick);
+                }
+            }
+        }
+    }
+
     /// The parts of `span` in which any core was away, in order.
-    pub fn within(&self, span: &Range<u64>) -> Vec<Range<u64>> {
+    pub fn within(&mut self, span: &Range<u64>) -> Vec<Range<u64>> {
+        self.catch_up();
         let clip = |pause: &Range<u64>| pause.start.max(span.start)..pause.end.min(span.end);
-        let mut parts = Vec::from_iter(self.0.lock().unwrap().iter().map(clip));
+        let mut parts = Vec::from_iter(self.found.iter().map(clip));
         parts.retain(|part| !part.is_empty());
         parts.sort_unstable_by_key(|part| part.start);
         parts.dedup_by(|next, last| {
@@ -70,7 +88,7 @@ mod tests {
 
     #[test]
     fn cores_that_are_away_together_count_once() {
-        let pauses = Pauses(Arc::new(vec![30..50, 0..20, 35..40, 45..60, 90..99].into()));
-        assert_eq!(pauses.within(&(10..70)), [10..20, 30..60]);
+        let (cores, found) = (Vec::new(), vec![30..50, 0..20, 35..40, 45..60, 90..99]);
+        assert_eq!(Pauses { cores, found }.within(&(10..70)), [10..20, 30..60]);
     }
 }
