@@ -79,6 +79,9 @@ pub struct Cluster {
     pub unknown: BTreeSet<(HostId, HostId, bool)>,
     pub disputed: BTreeSet<CoflowId>,
     replies: BTreeMap<u64, Response>,
+    /// When each host last asked to be woken, by host and by time. Some may be down.
+    wake_of: BTreeMap<HostId, Nanos>,
+    wakes: BTreeSet<(Nanos, HostId)>,
     counter: u64,
     rng: fastrand::Rng,
 }
@@ -124,6 +127,8 @@ impl Cluster {
             unknown: BTreeSet::new(),
             disputed: BTreeSet::new(),
             replies: BTreeMap::new(),
+            wake_of: BTreeMap::new(),
+            wakes: BTreeSet::new(),
             counter: 0,
             rng: fastrand::Rng::with_seed(1),
         };
@@ -254,12 +259,9 @@ impl Cluster {
 
     /// Runs the next event, unless there is none by then.
     pub fn step(&mut self, until: Nanos) -> bool {
-        let wakes = self
-            .hosts
-            .iter()
-            .filter_map(|(id, host)| Some((host.next_wake()?, *id)));
+        let is_up = |(_, host): &(Nanos, HostId)| self.hosts.contains_key(host);
         let input_at = self.network.next_at().unwrap_or(Nanos::MAX);
-        match wakes.min() {
+        match self.wakes.iter().copied().find(is_up) {
             Some((at, host)) if at < input_at && at <= until => {
                 self.now = self.now.max(at);
                 self.on(host, Host::handle_timeout);
@@ -373,6 +375,13 @@ impl Cluster {
                 continue;
             }
             let Some((to, packet)) = host.poll_packet(self.now) else {
+                if let Some(at) = self.wake_of.remove(&from) {
+                    self.wakes.remove(&(at, from));
+                }
+                if let Some(at) = host.next_wake() {
+                    self.wake_of.insert(from, at);
+                    self.wakes.insert((at, from));
+                }
                 return;
             };
             match &packet {

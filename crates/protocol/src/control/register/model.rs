@@ -8,8 +8,9 @@
 //! at once or never: a late one does no more than a term that is slow to act on it. No term hears
 //! of a restart except from a vote, so it goes on counting votes that have been forgotten.
 
-use std::collections::HashSet;
-use std::hash::{BuildHasher, Hash};
+use std::hash::{Hash, Hasher};
+
+use rustc_hash::FxHashSet;
 
 use super::*;
 
@@ -101,6 +102,20 @@ enum Request {
     Unanswered,
     Old,
     New,
+}
+
+/// XXH3 of all the bytes at once, which is far quicker than a few at a time.
+struct Gathered(Vec<u8>);
+
+impl Hasher for Gathered {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.0.extend_from_slice(bytes);
+    }
+
+    fn finish(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.0)
+    }
 }
 
 fn starts_with(mut long: History, short: History) -> bool {
@@ -285,8 +300,9 @@ impl Rules {
     /// Keepers that play the same part can swap places, so their order is left out.
     fn fingerprint(self, state: &State) -> u64 {
         fn hash(value: impl Hash) -> u64 {
-            std::hash::BuildHasherDefault::<xxhash_rust::xxh3::Xxh3Default>::default()
-                .hash_one(value)
+            let mut gathered = Gathered(Vec::with_capacity(512));
+            value.hash(&mut gathered);
+            gathered.finish()
         }
         let keeper = |(k, node): (usize, &Node)| {
             let host = k as HostId;
@@ -320,7 +336,7 @@ impl Rules {
 
     /// Returns whether every reachable state is safe.
     fn holds(self) -> bool {
-        let (mut seen, mut open) = (HashSet::new(), vec![self.start()]);
+        let (mut seen, mut open) = (FxHashSet::default(), vec![self.start()]);
         let (mut broken, mut longest) = (false, 0);
         while let Some(state) = open.pop().filter(|_| !broken) {
             longest = longest.max(state.chosen);
