@@ -53,6 +53,10 @@ pub struct FlowKey {
 const INDEX_BITS: u32 = 24;
 
 impl FlowKey {
+    /// The copy numbers from this one on are the store's own, for *spares*: what it has kept of a
+    /// flow across the absence of a disk. Nothing is appended to them.
+    pub const FIRST_SPARE: u8 = 128;
+
     /// The name under which a store keeps a copy of this flow. The first is number 0, and has the
     /// flow's own name. A replacement has the next, so that it can lie beside the copy before it.
     pub fn with_copy(mut self, copy: u8) -> Self {
@@ -62,6 +66,10 @@ impl FlowKey {
 
     pub fn copy(self) -> u8 {
         (self.flow.index >> INDEX_BITS) as u8
+    }
+
+    pub fn is_spare(self) -> bool {
+        self.copy() >= Self::FIRST_SPARE
     }
 }
 

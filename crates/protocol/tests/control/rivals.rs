@@ -7,7 +7,7 @@ use tagflow_protocol::transport::StoredFlow;
 use tagflow_protocol::*;
 
 use crate::cluster::*;
-use crate::content::{complete, read};
+use crate::content::{complete, find, read};
 
 fn set_sources(cluster: &mut Cluster, versions: [Option<u64>; 2]) {
     for (host, version) in [1, 3].into_iter().zip(versions) {
@@ -84,7 +84,7 @@ fn the_earlier_copy_is_known_though_the_numbers_have_wrapped() {
     let (mut cluster, id, key) = crashed_with_two_copies();
     cluster.unreadable.clear();
     let flows = stored(&mut cluster);
-    for (from, to) in [(0, u8::MAX), (1, 0)] {
+    for (from, to) in [(0, FlowKey::FIRST_SPARE - 1), (1, 0)] {
         let mut flow = flows.remove(&key.with_copy(from)).unwrap();
         flow.key = key.with_copy(to);
         flows.insert(flow.key, flow);
@@ -126,4 +126,138 @@ fn while_no_choice_is_right_the_earlier_copies_stay() {
     cluster.sleep(2 * SECOND);
     assert_eq!(read(&mut cluster, id, 1), Ok(0));
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
+}
+
+/// Puts a whole copy of the first flow on host 2's disk, as if sent under `stamp` from that version
+/// of its source.
+fn plant(
+    cluster: &mut Cluster,
+    like: StoredFlow,
+    number: u8,
+    stamp: Stamp,
+    version: u128,
+) -> StoredFlow {
+    let (crc32c, digest) = (version as u32, Some(version.into()));
+    let copy = StoredFlow {
+        key: like.key.with_copy(number),
+        meta: FlowMeta { stamp, ..like.meta },
+        sums: Some(Checksums { crc32c, digest }),
+        ..like
+    };
+    stored(cluster).insert(copy.key, copy);
+    copy
+}
+
+/// Host 2 is down, and has lost the first flow, whose source is gone. Also gives the lost copy.
+fn without_the_first_flow() -> (Cluster, CoflowId, StoredFlow) {
+    let (mut cluster, id) = unvouched();
+    cluster.kill(2);
+    set_sources(&mut cluster, [None, Some(0)]);
+    let (_, right) = stored(&mut cluster).pop_first().unwrap();
+    (cluster, id, right)
+}
+
+/// The store knows no spare's digest until it has been read.
+fn unread(copy: StoredFlow) -> StoredFlow {
+    let (sums, digest) = (copy.sums.unwrap(), None);
+    let sums = Some(Checksums { digest, ..sums });
+    StoredFlow { sums, ..copy }
+}
+
+#[test]
+fn a_restart_finds_the_right_copy_among_any_number() {
+    let numbers = [0, 1, 2, 128, 129];
+    for place in numbers {
+        let (mut cluster, id, right) = without_the_first_flow();
+        let copies = numbers.map(|number| match number == place {
+            true => plant(&mut cluster, right, number, Stamp::Doubted(7), 0),
+            false => plant(
+                &mut cluster,
+                right,
+                number,
+                Stamp::Doubted(8),
+                9 + u128::from(number),
+            ),
+        });
+        stored(&mut cluster).extend(copies.map(|copy| (copy.key, unread(copy))));
+        cluster.boot(2);
+        stored(&mut cluster).extend(copies.map(|copy| (copy.key, copy)));
+        assert_eq!(read(&mut cluster, id, 0), Ok(0), "{place}");
+        assert_eq!(stored(&mut cluster).len(), 2);
+    }
+}
+
+#[test]
+fn a_restart_finds_the_one_copy_that_can_be_read() {
+    let numbers = [0, 1, 128, 129];
+    for place in numbers {
+        let (mut cluster, id, right) = without_the_first_flow();
+        let keys =
+            numbers.map(|number| unread(plant(&mut cluster, right, number, right.meta.stamp, 0)));
+        stored(&mut cluster).extend(keys.map(|copy| (copy.key, copy)));
+        cluster.boot(2);
+        for number in numbers {
+            let key = plant(&mut cluster, right, number, right.meta.stamp, 0).key;
+            if number != place {
+                cluster.unreadable.insert(key);
+                cluster.on(2, |host, now| host.handle_damage(now, key));
+            }
+        }
+        let found = find(&mut cluster, id, 0);
+        assert_eq!(found.map(FlowKey::copy), Ok(place));
+    }
+}
+
+#[test]
+fn a_later_copy_from_an_earlier_boot_stays_while_another_flow_is_wrong() {
+    let (mut cluster, id, right) = without_the_first_flow();
+    stored(&mut cluster).clear();
+    plant(&mut cluster, right, 0, Stamp::Doubted(7), 9);
+    plant(&mut cluster, right, 1, Stamp::Doubted(8), 0);
+    set_sources(&mut cluster, [None, Some(1)]);
+    cluster.boot(2);
+    assert_eq!(read(&mut cluster, id, 1), Err(Code::DataLost));
+    set_sources(&mut cluster, [None, Some(0)]);
+    cluster.sleep(2 * SECOND);
+    assert_eq!([1, 0].map(|i| read(&mut cluster, id, i)), [Ok(0); 2]);
+}
+
+#[test]
+fn a_disk_that_returns_with_the_right_copy_among_others_ends_a_loss() {
+    for source in [None, Some(1)] {
+        for versions in [[0, 8, 9], [8, 0, 9], [8, 9, 0]] {
+            let (mut cluster, id, right) = without_the_first_flow();
+            set_sources(&mut cluster, [source, Some(0)]);
+            cluster.boot(2);
+            assert_eq!(read(&mut cluster, id, 0), Err(Code::DataLost));
+            for (number, version) in (128..).zip(versions) {
+                let copy = plant(
+                    &mut cluster,
+                    right,
+                    number,
+                    Stamp::Doubted(number.into()),
+                    version,
+                );
+                cluster.on(2, |host, now| host.handle_found(now, unread(copy)));
+            }
+            assert_eq!(read(&mut cluster, id, 0), Ok(0), "{source:?} {versions:?}");
+        }
+    }
+}
+
+#[test]
+fn an_unfinished_spare_is_neither_resumed_nor_discarded() {
+    let (mut cluster, id, right) = without_the_first_flow();
+    let (key, durable, sums) = (right.key.with_copy(128), 1, None);
+    let spare = StoredFlow {
+        key,
+        durable,
+        sums,
+        ..right
+    };
+    stored(&mut cluster).insert(key, spare);
+    set_sources(&mut cluster, [Some(0), Some(0)]);
+    cluster.boot(2);
+    assert_eq!(find(&mut cluster, id, 0), Ok(right.key));
+    assert_eq!(stored(&mut cluster)[&key].durable, 1);
 }

@@ -47,6 +47,9 @@ pub struct Doubts {
     /// What senders now say of saved flows, until the flows' digests are known.
     pub claims: BTreeMap<FlowId, (FlowMeta, HostId)>,
     pub aside: BTreeMap<FlowId, Aside>,
+    /// The further whole copies of each flow, and whether those with no digest have been tried.
+    pub shelf: BTreeMap<FlowId, Vec<Aside>>,
+    pub consulted: bool,
     /// Copies that lost bytes before they were whole, whatever the store says of their digests.
     pub tainted: BTreeSet<FlowKey>,
     /// The copies that the driver is reading.
@@ -67,6 +70,23 @@ pub struct Aside {
     pub readable: bool,
     /// The source has other bytes, so only a new reader is a reason to fetch them again.
     pub resting: bool,
+    /// The number of its replacement, unless that was begun before it was found.
+    pub next: Option<u8>,
+    /// How many other copies could not be read just before its turn.
+    pub turn: u8,
+}
+
+impl Aside {
+    pub fn new(copy: FlowCopy, unproven: bool, next: Option<u8>) -> Self {
+        Self {
+            copy,
+            unproven,
+            readable: false,
+            resting: false,
+            next,
+            turn: 0,
+        }
+    }
 }
 
 impl Content {
@@ -119,6 +139,7 @@ impl Content {
                 && doubts.unproven.is_empty()
                 && doubts.claims.is_empty()
                 && doubts.aside.is_empty()
+                && doubts.shelf.is_empty()
                 && doubts.tainted.is_empty()
                 && doubts.rereading.is_empty()
         });

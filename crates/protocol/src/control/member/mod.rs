@@ -372,8 +372,8 @@ impl Members {
         let ticket = found.key.ticket;
         let member = self.members.get(&ticket);
         if member.is_some_and(|member| member.term().is_some()) {
-            self.with(cx, net, ticket, |member, cx, _, _| {
-                member.on_found(cx, found)
+            self.with(cx, net, ticket, |member, cx, all, net| {
+                member.on_found(cx, all, net, found)
             });
             return;
         }

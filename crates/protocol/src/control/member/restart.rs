@@ -6,20 +6,35 @@
 
 use super::Members;
 use super::ledger::Charge;
+use crate::io::StoredFlow;
+
+/// An unfinished spare as a rule shares its bytes with its flow.
+fn takes_room(flow: &&StoredFlow) -> bool {
+    !flow.key.is_spare() || flow.whole().is_some()
+}
 
 impl Members {
     /// Charges for all that was found on disk, before any share has come.
     pub(super) fn restore_charges(&mut self) {
         let all = &mut self.all;
         for (&ticket, flows) in &all.stored {
-            let bytes = flows.iter().map(|flow| flow.meta.length).sum();
+            let bytes = flows
+                .iter()
+                .filter(takes_room)
+                .map(|flow| flow.meta.length)
+                .sum();
             all.unowned.insert(ticket, bytes);
         }
         for (ticket, member) in &mut self.members {
             let Some(promise) = member.room.promise else {
                 continue;
             };
-            let flows = all.stored.get(ticket).into_iter().flatten();
+            let flows = all
+                .stored
+                .get(ticket)
+                .into_iter()
+                .flatten()
+                .filter(takes_room);
             member.room.restored = Some(Box::new(Charge {
                 declared: promise.declared,
                 allowed: all.unowned.remove(ticket).unwrap_or(0),

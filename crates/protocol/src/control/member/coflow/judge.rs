@@ -264,7 +264,9 @@ impl Member {
     }
 
     fn disprove(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        if self.fall_back(cx, all, net) {
+        if self.consult_shelf(cx) {
+            return;
+        } else if self.fall_back(cx, all, net) {
             return self.settle(cx, all, net);
         }
         if !self.refetch_unchecked(cx, all, net) {
@@ -334,6 +336,7 @@ impl Member {
         if let Some(at) = unproven.and_then(|doubts| doubts.disproved_at) {
             if at + cx.link().patience() <= cx.now() {
                 // Their sources may have been put right.
+                self.content.doubts().consulted = false;
                 for flow in self.content.doubts().unproven.clone() {
                     self.set_aside(cx, all, net, flow, true);
                 }

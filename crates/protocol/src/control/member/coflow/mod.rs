@@ -9,6 +9,7 @@ mod report;
 mod reroute;
 mod rivals;
 mod room;
+mod shelf;
 
 use std::sync::Arc;
 

@@ -10,7 +10,7 @@ use crate::control::context::{Context, Flows};
 use crate::control::member::content::Aside;
 use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
-use crate::io::{FlowCopy, Output, StoredFlow};
+use crate::io::{FlowCopy, Output};
 use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{Checksums, FlowId, FlowKey, MILLISECOND, Nanos, Stamp};
@@ -19,62 +19,39 @@ use crate::{Checksums, FlowId, FlowKey, MILLISECOND, Nanos, Stamp};
 const FIRST_RETRY: Nanos = 50 * MILLISECOND;
 
 impl Member {
-    /// Hands the transport what was found on the disk. A crash may have left two copies of a flow.
+    /// Hands the transport what was found on the disk. A crash may have left two copies of a flow,
+    /// and a missing disk any number.
     pub(super) fn restore(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         let mut found = all.stored.remove(&self.ticket).unwrap_or_default();
+        found.retain(|flow| !flow.key.is_spare() || flow.whole().is_some());
         found.sort_unstable_by_key(|flow| (flow.key.with_copy(0), flow.key));
         for copies in found.chunk_by_mut(|a, b| a.key.with_copy(0) == b.key.with_copy(0)) {
-            // Copy numbers wrap.
+            // Copy numbers wrap, below those of the spares.
             let first = copies[0].key.copy();
-            let order = |flow: &StoredFlow| flow.key.copy().wrapping_sub(first) as i8;
-            copies.sort_unstable_by_key(|flow| (flow.whole().is_some(), order(flow)));
+            let order =
+                |key: FlowKey| (!key.is_spare(), (key.copy().wrapping_sub(first) << 1) as i8);
+            copies.sort_unstable_by_key(|flow| (flow.whole().is_some(), order(flow.key)));
             let mut copies = copies.iter().rev().peekable();
             let latest = *copies.next().expect("no chunk is empty");
+            let flow = latest.key.with_copy(0).flow;
             net.restore(latest);
             if latest.whole().is_none() && all.take_damage(latest.key) {
                 self.on_damage(cx, latest.key);
             }
-            if let Some(before) = copies.next_if(|flow| flow.whole().is_some()) {
+            if let Some(before) = copies.next_if(|it| it.whole().is_some() && !it.key.is_spare()) {
                 let copy = before.whole().expect("it was just seen");
                 let unproven = matches!(copy.meta.stamp, Stamp::Doubted(_));
-                let aside = Aside {
-                    copy,
-                    unproven,
-                    readable: unproven,
-                    resting: false,
-                };
-                let flow = before.key.with_copy(0).flow;
+                let mut aside = Aside::new(copy, unproven, Some(latest.key.copy()));
+                aside.readable = unproven;
                 self.content.doubts().aside.insert(flow, aside);
             }
-            copies.for_each(|flow| cx.output(Output::DiscardFlow(flow.key)));
+            for other in copies {
+                match other.whole() {
+                    Some(copy) => self.shelve(flow, Aside::new(copy, false, None)),
+                    None => cx.output(Output::DiscardFlow(other.key)),
+                }
+            }
         }
-    }
-
-    /// A disk has returned with a whole copy that this boot never had. If the flow is lacking or
-    /// unproven, that copy is taken for one that was set aside.
-    pub fn on_found(&mut self, cx: &mut Context, found: StoredFlow) {
-        let flow = found.key.with_copy(0).flow;
-        let lacks = self.incoming.get(&flow) == Some(&None) || self.content.is_unproven(flow);
-        let is_doubted = |stamp| matches!(stamp, Stamp::Doubted(_));
-        let yields = |old: Aside| is_doubted(old.copy.meta.stamp) && !is_doubted(found.meta.stamp);
-        let wanted = lacks && self.content.aside(flow).is_none_or(yields);
-        let Some(copy) = found.whole().filter(|_| wanted) else {
-            return;
-        };
-        let may_differ = self.content.revised == Some(true) || self.is_inherited(flow);
-        let unproven = is_doubted(copy.meta.stamp)
-            || (self.is_complete() && may_differ && !copy.meta.stamp.is_vouched_for());
-        let aside = Aside {
-            copy,
-            unproven,
-            readable: false,
-            resting: false,
-        };
-        let doubts = self.content.doubts();
-        doubts.aside.insert(flow, aside);
-        // Readers wait for it, whatever the copies before it were found to be.
-        doubts.disproved_at = None;
-        self.retry_aside(cx, flow);
     }
 
     /// A reader could not read this copy, or its disk has failed.
@@ -106,6 +83,7 @@ impl Member {
         self.content.doubts().rereading.remove(&key);
         let refusal = self.content.doubts().refusals.remove(&key);
         let flow = key.with_copy(0).flow;
+        self.note_reading(key, sums);
         let (saved, aside) = (self.copy_of(flow), self.content.aside(flow));
         match (saved, aside, sums) {
             (Some(copy), _, Some(_)) if copy.number == key.copy() => {
@@ -128,7 +106,9 @@ impl Member {
                 self.content.doubts().question(flow);
             }
             (None, Some(aside), None) if aside.copy.number == key.copy() => {
-                if let Some(error) = refusal {
+                if self.try_next(cx, flow, &refusal) {
+                    return;
+                } else if let Some(error) = refusal {
                     if aside.unproven && error.code != Code::HostLost {
                         self.content.doubts().disproved_at.get_or_insert(cx.now());
                     }
@@ -136,7 +116,14 @@ impl Member {
                 } else {
                     if aside.resting && all.readers.any_of(self.ticket) {
                         let resting = false;
-                        (self.content.doubts().aside).insert(flow, Aside { resting, ..aside });
+                        (self.content.doubts().aside).insert(
+                            flow,
+                            Aside {
+                                resting,
+                                turn: 0,
+                                ..aside
+                            },
+                        );
                         self.fetch_at.get_or_insert(Nanos::MAX);
                     }
                     self.hurry(cx);
@@ -161,18 +148,12 @@ impl Member {
     ) {
         if self.content.aside(flow).is_some() {
             // It is a replacement that has yet to be judged.
-            self.drop_copy(cx, all, net, flow);
+            self.give_way(cx, all, net, flow);
         } else if let Some(copy) = self.count(flow, None) {
-            net.forget(self.key_of(flow).with_copy(copy.number.wrapping_add(1)));
+            let next = Some(self.redirect(cx, net, flow, copy));
             let doubts = self.content.doubts();
-            let (unproven, resting) = (doubts.forget(flow), false);
-            let aside = Aside {
-                copy,
-                unproven,
-                readable,
-                resting,
-            };
-            doubts.aside.insert(flow, aside);
+            let aside = Aside::new(copy, doubts.forget(flow), next);
+            doubts.aside.insert(flow, Aside { readable, ..aside });
             if !readable {
                 doubts
                     .retry
@@ -193,13 +174,18 @@ impl Member {
         all: &mut Resources,
         net: &mut Port,
         flow: FlowId,
-        Aside { copy, unproven, .. }: Aside,
+        Aside {
+            copy,
+            unproven,
+            next,
+            ..
+        }: Aside,
     ) {
         let key = self.key_of(flow);
         net.keep(key, copy);
-        cx.output(Output::DiscardFlow(
-            key.with_copy(copy.number.wrapping_add(1)),
-        ));
+        if let Some(next) = next {
+            cx.output(Output::DiscardFlow(key.with_copy(next)));
+        }
         self.count(flow, Some(copy));
         let doubts = self.content.doubts();
         doubts.aside.remove(&flow);
@@ -322,10 +308,16 @@ impl Member {
     ) -> Option<FlowCopy> {
         let copy = self.count(flow, None)?;
         let key = self.key_of(flow).with_copy(copy.number);
-        net.forget(key);
+        match key.is_spare() {
+            true => _ = self.redirect(cx, net, flow, copy),
+            false => net.forget(key),
+        }
         cx.output(Output::DiscardFlow(key));
         self.content.doubts().forget(flow);
         self.recharge(cx, all, net);
+        if self.is_complete() {
+            self.call_up(cx, flow);
+        }
         Some(copy)
     }
 

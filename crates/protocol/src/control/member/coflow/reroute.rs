@@ -144,14 +144,17 @@ impl Member {
             doubts.forget(flow);
             doubts.aside.remove(&flow)
         });
-        let (saved, aside) = (
-            saved.map(|copy| copy.number),
-            aside.map(|it| it.copy.number),
-        );
-        let latest = saved.or(aside.map(|number| number.wrapping_add(1)));
+        let latest = saved
+            .map(|copy| copy.number)
+            .or(aside.and_then(|it| it.next));
+        let shelf = (self.content.doubts.as_mut()).and_then(|it| it.shelf.remove(&flow));
+        let earlier = aside.into_iter().chain(shelf.into_iter().flatten());
         net.bar(key, None);
         net.forget(key);
-        for number in aside.into_iter().chain([latest.unwrap_or(0)]) {
+        for number in earlier
+            .map(|it| it.copy.number)
+            .chain([latest.unwrap_or(0)])
+        {
             cx.output(Output::DiscardFlow(key.with_copy(number)));
         }
         all.readers.refuse(cx, key, &wrong_host(flow, to));

@@ -3,7 +3,10 @@
 //! The earlier may be the verdict's: its proof may have gone in a restart, or the verdict's sum may
 //! have failed on another flow. So it stays aside until that sum has been compared.
 
+use std::mem::take;
+
 use super::Member;
+use super::shelf::each;
 use crate::control::context::{Context, Flows};
 use crate::control::member::content::Aside;
 use crate::control::member::resources::Resources;
@@ -18,7 +21,9 @@ const MAX_CHOICES: usize = 10;
 impl Member {
     /// The copies that count make the verdict's sum, so the others can go.
     pub(super) fn discard_rivals(&mut self, cx: &mut Context) {
-        for (flow, Aside { copy, .. }) in std::mem::take(&mut self.content.doubts().aside) {
+        let doubts = self.content.doubts();
+        let aside = take(&mut doubts.aside).into_iter();
+        for (flow, Aside { copy, .. }) in aside.chain(each(&take(&mut doubts.shelf))) {
             cx.output(Output::DiscardFlow(
                 self.key_of(flow).with_copy(copy.number),
             ));
@@ -33,11 +38,18 @@ impl Member {
         all: &mut Resources,
         net: &mut Port,
     ) -> bool {
-        let rivals = Vec::from_iter(self.content.doubts().aside.clone());
-        let choice = self.right_choice(&rivals).unwrap_or(usize::MAX);
-        for (at, &(flow, aside)) in rivals.iter().enumerate() {
-            if choice >> at.min(MAX_CHOICES - 1) & 1 == 1 {
-                self.drop_copy(cx, all, net, flow);
+        let aside = Vec::from_iter(self.content.doubts().aside.clone());
+        let mut shelf = Vec::from_iter(each(&self.content.doubts().shelf));
+        shelf.retain(|(_, it)| it.copy.digest().is_some());
+        let both = [&aside[..], &shelf].concat();
+        let choose = |rivals: Vec<_>| Some((self.right_choice(&rivals)?, rivals));
+        let right = [aside.clone(), shelf, both].into_iter().find_map(choose);
+        let (choice, rivals) = right.unwrap_or((usize::MAX, aside));
+        for (at, &(flow, rival)) in rivals.iter().enumerate() {
+            if choice >> at.min(MAX_CHOICES - 1) & 1 == 1 && self.copy_of(flow).is_some() {
+                self.bring_forward(flow, rival.copy.number);
+                self.give_way(cx, all, net, flow);
+                let aside = self.content.aside(flow).expect("it was brought forward");
                 if aside.copy.digest().is_some() {
                     self.put_back(cx, all, net, flow, aside);
                 } else {
