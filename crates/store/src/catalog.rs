@@ -2,8 +2,8 @@
 //! and a recovering one change it through the same [`Catalog::apply`].
 
 use std::borrow::Cow;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
-use std::ops::Range;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
@@ -16,7 +16,15 @@ use crate::index::{Extent, Flow, Index, STEP_ITEMS, SegmentId, Target};
 use crate::recent::Place;
 use crate::records::Records;
 use crate::space::Space;
-use crate::unheard::{Tail, Unheard};
+
+/// A skip passes this many segments' numbers, and a random part of this fraction of those that are
+/// left (`journal/several-disks.md`).
+const LEAST_SKIP: SegmentId = 1 << 10;
+const SKIPPED_SHARE: SegmentId = 1 << 10;
+
+pub fn random() -> u64 {
+    RandomState::new().hash_one(())
+}
 
 /// A piece in a frame's table. The pieces' bytes lie end to end, in the table's order.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -116,11 +124,6 @@ pub enum Change<'a> {
         segment: SegmentId,
         position: u32,
     },
-    /// Only in snapshots.
-    Unheard {
-        segments: Range<SegmentId>,
-        tail: Tail,
-    },
 }
 
 /// Tells which of the journal's copies is the latest.
@@ -130,11 +133,18 @@ pub struct Version {
     pub lineage: u64,
     /// Grows by one with each change, and by far more at each start.
     pub count: u64,
+    /// Chosen at random by each start that lacks a disk. The copies of one life have one history,
+    /// so the latest knows what the others do. Any other has [its own](crate::returned).
+    pub life: u64,
+    /// The least number for a new segment. See [`Catalog::skip_segments`].
+    pub first_segment: SegmentId,
+    /// How many disks the last start was given.
+    pub disks: u32,
 }
 
 impl Version {
     /// The most that its change takes when encoded.
-    pub const BYTES: usize = 24;
+    pub const BYTES: usize = 48;
 }
 
 impl Change<'_> {
@@ -164,7 +174,6 @@ pub struct Catalog {
     pub records: Records,
     pub index: Index,
     pub space: Space,
-    pub unheard: Unheard,
     /// Discards that overtook pieces on their way to the disk, and must still catch them.
     tombstones: FxHashMap<Target, u64>,
     /// Every piece with a lower number is indexed, or never will be.
@@ -181,7 +190,6 @@ impl Catalog {
             Change::Record { key, value } => self.records.set(&key, value.as_deref()),
             Change::Discard { target, before } => {
                 self.remove(target);
-                self.unheard.discard(target, before);
                 self.unused_piece = self.unused_piece.max(before);
                 if before > self.next_piece {
                     self.tombstones.insert(target, before);
@@ -204,7 +212,6 @@ impl Catalog {
                 self.tombstones.retain(|_, before| *before > next_piece);
                 self.tombstones.shrink_to(2 * self.tombstones.len());
             }
-            Change::Unheard { segments, tail } => self.unheard.note(segments, tail),
             Change::Version(version) => self.version = version,
             Change::Move {
                 key,
@@ -232,14 +239,6 @@ impl Catalog {
             next_segment: self.next_segment,
         }
         .encode(&mut out);
-        for (segments, &tail) in self.unheard.tails.iter() {
-            let segments = segments.clone();
-            Change::Unheard { segments, tail }.encode(&mut out);
-        }
-        for (&key, &before) in &self.unheard.barred {
-            let target = Target::Flow(key);
-            Change::Discard { target, before }.encode(&mut out);
-        }
         for (&target, &before) in &self.tombstones {
             Change::Discard { target, before }.encode(&mut out);
         }
@@ -298,8 +297,7 @@ impl Catalog {
     /// The most that a snapshot could take, with every integer at its longest.
     pub fn snapshot_bytes(&self) -> u64 {
         let small = 1 + self.records.iter().len() as u64 + self.space.segment_count();
-        let notes = self.tombstones.len() + self.unheard.tails.len() + self.unheard.barred.len();
-        let large = self.index.flow_count() + notes as u64;
+        let large = self.index.flow_count() + self.tombstones.len() as u64;
         self.records.bytes
             + 16 * small
             + 64 * large
@@ -307,29 +305,11 @@ impl Catalog {
             + 64 * self.index.flow_count()
     }
 
-    /// Notes that these segments, which a start could not read, may have frames past their `ends`.
-    pub fn miss(&mut self, ends: Vec<(SegmentId, u32)>) {
-        let first_piece = self.next_piece;
-        for (id, start) in ends {
-            (self.unheard).note(id..id + 1, Tail { start, first_piece });
-        }
-        for (&target, &before) in &self.tombstones {
-            self.unheard.discard(target, before);
-        }
-    }
-
-    /// Indexes frames that were [unheard](crate::unheard). What has become of their flows since
-    /// stands: a whole copy needs no more, and another version is not replaced.
-    pub fn add_unheard(&mut self, frames: &[Frame]) {
-        let pieces = frames.iter().flat_map(Frame::pieces);
-        let is_wanted = |(number, entry, _): &(u64, &Entry, Extent)| {
-            let lacks = |flow: &Flow| flow.sums.is_none() && flow.meta.joined(entry.meta).is_some();
-            !self.unheard.bars(entry.key, *number) && self.index.get(entry.key).is_none_or(lacks)
-        };
-        for (_, entry, extent) in Vec::from_iter(pieces.filter(is_wanted)) {
-            self.add_piece(entry, extent, None);
-        }
-        (frames.iter()).for_each(|frame| self.extend_segment(frame.segment, frame.end));
+    /// Numbers new segments far from those that a missing disk may have, unknown to this catalog.
+    pub fn skip_segments(&mut self) {
+        let most = (SegmentId::MAX - self.next_segment) / SKIPPED_SHARE;
+        let skip = LEAST_SKIP.min(most) + random() as SegmentId % most.max(1);
+        self.version.first_segment = self.next_segment + skip;
     }
 
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {

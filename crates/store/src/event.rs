@@ -23,8 +23,8 @@ pub enum Event {
     /// Some bytes of these flows were on a disk that has failed, or was missing at the start.
     /// Nothing of them is deleted.
     Lost(Vec<FlowKey>),
-    /// A disk that was missing at the start has returned with the rest of these whole copies, which
-    /// it saved just before a crash. Their keys are new.
+    /// A disk that was missing at the start has returned with bytes that no other had heard of. These
+    /// [spares](FlowKey::is_spare) are new, or have more than they had.
     Found(Vec<StoredFlow>),
     /// For the log: a disk has failed, or works again.
     Notice(String),

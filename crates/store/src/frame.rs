@@ -129,7 +129,7 @@ impl<'a> Scanner<'a> {
         }))
     }
 
-    /// The `length` bytes at `offset`, or fewer where the file ends or cannot be read.
+    /// The `length` bytes at `offset`, or fewer where the file ends or has a bad sector.
     pub fn bytes(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
         if offset < self.start || offset + length as u64 > self.start + self.filled as u64 {
             let left = self.file.size()?.saturating_sub(offset) as usize;
@@ -139,17 +139,28 @@ impl<'a> Scanner<'a> {
             }
             self.start = offset;
             self.filled = 0;
-            // A bad sector costs the frames that lie on it, not its neighbours or the whole host.
-            for step in [step, step.min(length)] {
-                match self.file.read_at(&mut self.window[..step], offset) {
-                    Err(error) if is_bad_sector(&error) => continue,
-                    read => self.filled = read?,
-                }
-                break;
-            }
+            self.filled = self.read(offset, step, step.min(length))?;
         }
         let rest = &self.window[(offset - self.start) as usize..self.filled];
         Ok(&rest[..length.min(rest.len())])
+    }
+
+    /// A bad sector costs the frames that lie on it, not its neighbours or the whole host. What is
+    /// lost to it is soon freed, so an error counts for one only if it stays while the rest of the
+    /// file can be read.
+    fn read(&mut self, offset: u64, wanted: usize, needed: usize) -> io::Result<usize> {
+        let (file, window) = (self.file, &mut self.window);
+        let mut read = |offset, bytes: usize| file.read_at(&mut window[..bytes], offset);
+        match read(offset, wanted) {
+            Err(error) if is_bad_sector(&error) => {}
+            other => return other,
+        }
+        let last_block = file.size()?.saturating_sub(1) / BLOCK as u64 * BLOCK as u64;
+        read(0, BLOCK).or_else(|_| read(last_block, BLOCK))?;
+        match read(offset, needed) {
+            Err(error) if is_bad_sector(&error) => Ok(0),
+            other => other,
+        }
     }
 }
 

@@ -5,11 +5,10 @@ use std::borrow::Cow;
 
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 
-use crate::catalog::{Change, Entry, Frame};
+use crate::catalog::{Change, Entry, Frame, Version};
 use crate::disk::BLOCK;
 use crate::frame::{self, HEADER_BYTES};
 use crate::index::{Extent, Target};
-use crate::unheard::Tail;
 use crate::{Options, Store};
 
 fn hex(bytes: &[u8]) -> String {
@@ -71,8 +70,13 @@ fn changes_keep_their_bytes() {
         crc32c: 25,
         digest: 26.into(),
     };
-    let (segments, start, first_piece) = (27..28, 29, 30);
-    let tail = Tail { start, first_piece };
+    let version = Version {
+        lineage: 27,
+        count: 28,
+        life: 29,
+        first_segment: 30,
+        disks: 31,
+    };
     for (change, golden) in [
         (record, "00016b010176"),
         (discard(Target::Coflow(ticket)), "010001020308"),
@@ -84,7 +88,7 @@ fn changes_keep_their_bytes() {
         ),
         (Change::Segment { id: 21, end: 22 }, "041516"),
         (counters, "051718"),
-        (Change::Unheard { segments, tail }, "091b1c1d1e"),
+        (Change::Version(version), "071b1c1d1e1f"),
         (sums, "060102030405190000000000000000000000000000001a"),
     ] {
         let mut bytes = Vec::new();

@@ -48,6 +48,16 @@ impl Extent {
     }
 }
 
+/// How far extents that are sorted by offset go from a flow's start, with no gap.
+pub fn reach(extents: &[Extent]) -> u64 {
+    let reachable = |end: u64, next: &Extent| match next.offset <= end {
+        true => Ok(end.max(next.end())),
+        false => Err(end),
+    };
+    let reached = extents.iter().try_fold(0, reachable);
+    reached.unwrap_or_else(|end| end)
+}
+
 pub struct Flow {
     pub meta: FlowMeta,
     /// By offset. Those of different boots may overlap, and then the first of them counts.
@@ -63,17 +73,7 @@ pub struct Flow {
 impl Flow {
     /// The bytes held from the start, with no gap.
     pub fn durable(&self) -> u64 {
-        let reachable = |end: u64, next: &Extent| {
-            if next.offset <= end {
-                Ok(end.max(next.end()))
-            } else {
-                Err(end)
-            }
-        };
-        self.extents
-            .iter()
-            .try_fold(0, reachable)
-            .unwrap_or_else(|end| end)
+        reach(&self.extents)
     }
 
     pub fn is_whole(&self) -> bool {

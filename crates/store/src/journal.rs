@@ -7,12 +7,11 @@
 //!
 //! `journal/store-threads.md` has the measurements behind its numbers.
 
-use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::buffer::Pool;
-use crate::catalog::{Catalog, Change, Version};
+use crate::catalog::{Catalog, Change, Version, random};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error, is_full};
 use crate::frame::{self, Scanner};
@@ -152,7 +151,7 @@ impl Journal {
         // Formats 1 and 2 had one copy, and no version.
         let mut version = Version {
             lineage: stream,
-            count: 0,
+            ..Version::default()
         };
         while let Some(header) = scanner.header(self.offset).to("read", name)?
             && (header.stream.get(), header.sequence.get()) == (stream, self.sequence)
@@ -276,7 +275,7 @@ impl Journal {
         for &file in resized {
             reserve(&*self.files[file], spare.size).to("grow", NAMES[file])?;
         }
-        let salt = RandomState::new().hash_one(()) >> 32;
+        let salt = random() >> 32;
         let stream = ((self.stream >> 32) + 1) << 32 | salt;
         self.write_frame((next, 0), stream, 0, snapshot)?;
         (spare.file, spare.failed) = (self.files[self.current].clone(), false);

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use rustc_hash::FxHashSet;
-use tagflow_protocol::FlowKey;
+use rustc_hash::FxHashMap;
+use tagflow_protocol::Ticket;
 
 use crate::Event;
-use crate::catalog::{Catalog, Change, Frame};
+use crate::catalog::{Catalog, Change, Frame, Version};
 use crate::disk::BLOCK;
 use crate::index::{STEP_ITEMS, Target};
 use crate::space::Reclaim;
@@ -43,14 +43,17 @@ pub struct Ledger {
     changes_synced: u64,
     /// Reports, each with the count of changes that must be synced first.
     tokens: VecDeque<(u64, u64)>,
-    held_back: Vec<(u64, Vec<Event>)>,
+    /// The same, and with the count of the version that every working copy must have.
+    held_back: Vec<(u64, u64, Vec<Event>)>,
+    /// The coflows with changes that no frame shows and later pieces count on, each with the count of
+    /// the last. A start from a copy that lacked one would mix two versions, or leave a gap.
+    unshared: FxHashMap<Ticket, u64>,
     /// Space to free, each once every working copy has the version with this count.
     pub reclaims: VecDeque<(u64, VolumeId, Reclaim)>,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
-    /// Unfinished flows that lie partly on a disk that was missing at the start, and unfinished
-    /// [spares](crate::spare). The owner was not told of them, so each goes if bytes come under its key.
-    pub absent: FxHashSet<FlowKey>,
+    /// For each volume, the copy of another life that it was last [read](crate::returned) by.
+    pub heard: Vec<Option<Version>>,
 }
 
 impl Ledger {
@@ -59,6 +62,15 @@ impl Ledger {
             self.unjournaled_data_bytes += u64::from(frame.end - frame.start);
         }
         self.journal(&change);
+        if let Change::Flow { key, .. }
+        | Change::Discard {
+            target: Target::Flow(key),
+            ..
+        } = change
+            && self.unjournaled.len() > 1
+        {
+            self.unshared.insert(key.ticket, self.catalog.version.count);
+        }
         self.catalog.apply(change);
     }
 
@@ -91,12 +103,6 @@ impl Ledger {
 
     /// Indexes a synced frame, and lists the flows that it makes whole.
     pub fn index(&mut self, frame: Frame, events: &mut Vec<Event>) {
-        for entry in &frame.entries {
-            if !self.absent.is_empty() && self.absent.remove(&entry.key) {
-                let (target, before) = (Target::Flow(entry.key), self.catalog.next_piece);
-                self.record(Change::Discard { target, before });
-            }
-        }
         self.record(Change::Frame(frame));
         for event in self.take_completed() {
             if let Event::Whole(key, sums) = event {
@@ -108,31 +114,47 @@ impl Ledger {
 
     pub fn take_completed(&mut self) -> Vec<Event> {
         let completed = take(&mut self.catalog.index.completed).into_iter();
-        let present = completed.filter(|key| !self.absent.contains(key));
         let whole = |key| Some(Event::Whole(key, self.catalog.index.get(key)?.sums?));
-        present.filter_map(whole).collect()
+        completed.filter_map(whole).collect()
     }
 
-    /// Gives the events back if `awaits` changes are synced, and else keeps them until then.
+    /// Gives the events back if `awaits` changes are synced and their coflows have none unshared,
+    /// and else keeps them until then.
     pub fn pass(&mut self, awaits: u64, events: Vec<Event>) -> Vec<Event> {
-        if awaits <= self.changes_synced {
+        let unshared = events.iter().filter_map(|event| match event {
+            Event::Saved(piece) | Event::Salvaged(piece, _) => self.unshared.get(&piece.key.ticket),
+            _ => None,
+        });
+        let unshared = unshared.copied().max().unwrap_or(0);
+        if awaits <= self.changes_synced && unshared == 0 {
             return events;
         }
-        self.held_back.push((awaits, events));
+        self.held_back.push((awaits, unshared, events));
         Vec::new()
     }
 
-    /// What can be reported now that some copy has `count` changes.
+    /// The tokens that can be reported now that some copy has `count` changes.
     pub fn synced(&mut self, count: u64) -> Vec<Event> {
         self.changes_synced = self.changes_synced.max(count);
         let mut events = Vec::new();
         while let Some((_, token)) = self.tokens.pop_front_if(|(awaits, _)| *awaits <= count) {
             events.push(Event::Persisted(token));
         }
-        let due = self
-            .held_back
-            .extract_if(.., |(awaits, _)| *awaits <= count);
-        events.extend(due.flat_map(|(_, events)| events));
         events
+    }
+
+    /// The pieces that can be reported now that every working copy has the version with `count`.
+    pub fn shared(&mut self, count: u64) -> Vec<Event> {
+        self.unshared.retain(|_, unshared| *unshared > count);
+        let synced = self.changes_synced;
+        let is_due = |held: &mut (u64, u64, _)| held.0 <= synced && held.1 <= count;
+        let due = self.held_back.extract_if(.., is_due);
+        due.flat_map(|(.., events)| events).collect()
+    }
+
+    /// The count of the version that something waits for every working copy to have.
+    pub fn awaited_of_all(&self) -> Option<u64> {
+        let freed = self.reclaims.back().map(|(count, ..)| count);
+        self.unshared.values().chain(freed).copied().max()
     }
 }

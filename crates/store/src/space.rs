@@ -33,8 +33,6 @@ struct Segment {
     end: u32,
     /// More frames may follow, so the file must stay even if all of it is unused.
     open: bool,
-    /// It has frames that only a start can index, so none of its space may be freed.
-    pinned: bool,
     /// The bytes that the index points at.
     live: RangeSet<u32>,
     live_bytes: u64,
@@ -156,10 +154,11 @@ impl Space {
         self.close(id);
     }
 
-    pub fn pin(&mut self, id: SegmentId) {
-        self.segments.entry(id).or_default().pinned = true;
-        self.thinned.remove(&id);
-        self.sparse.remove(&id);
+    /// Forgets the segments that no disk has and nothing points at.
+    pub fn forget_absent(&mut self) {
+        let is_void = |segment: &Segment| segment.volume.is_none() && segment.live.is_empty();
+        let void = self.segments.iter().filter(|(_, segment)| is_void(segment));
+        (Vec::from_iter(void.map(|(id, _)| *id)).into_iter()).for_each(|id| self.forget(id));
     }
 
     pub fn close(&mut self, id: SegmentId) {
@@ -211,7 +210,7 @@ impl Space {
         }
     }
 
-    pub fn forget(&mut self, id: SegmentId) {
+    fn forget(&mut self, id: SegmentId) {
         self.place(id, None);
         self.segments.remove(&id);
         for set in [&mut self.changed, &mut self.thinned, &mut self.sparse] {
@@ -233,13 +232,12 @@ impl Space {
         let mut reclaims = Vec::new();
         for id in take(&mut self.changed) {
             let segment = &self.segments[&id];
-            if segment.pinned {
-                continue;
-            } else if segment.live.is_empty() && !segment.open {
-                reclaims.extend(segment.volume.map(|volume| (volume, Reclaim::Remove(id))));
-                self.forget(id);
-            } else {
+            if !segment.live.is_empty() || segment.open {
                 self.thinned.insert(id);
+            } else if let Some(volume) = segment.volume {
+                // An absent one stays known, or its frames would be news when its disk returns.
+                reclaims.push((volume, Reclaim::Remove(id)));
+                self.forget(id);
             }
         }
         if punch {

@@ -1,97 +1,113 @@
-//! Keeps apart what a flow had at a crash, while [unheard](crate::unheard) frames may complete it.
+//! Keeps bytes that the owner cannot have judged, under copy numbers that it never writes to.
 //!
-//! The owner takes such a flow for unfinished, and may discard it or store another version under its
-//! key. Neither proves anything of bytes that it never saw. So a *spare* under a key of its own shares
-//! the flow's extents, and gets the unheard frames. The owner hears of a spare only once it is whole,
-//! and judges it like any earlier copy (`journal/several-disks.md`).
+//! While a disk is missing, the owner takes a flow whose end lies there for unfinished, and may
+//! discard it or store another version under its key. So what such a start finds of a flow goes to a
+//! *spare*, and so does what the disk [brings back](crate::returned). There is one for each stamp,
+//! and it shares the extents. The store never chooses between versions: a spare stays until the
+//! owner discards it or its coflow (`journal/several-disks.md`).
 
 use std::collections::BTreeSet;
 
-use tagflow_protocol::{FlowKey, Stamp};
+use tagflow_protocol::io::StoredFlow;
+use tagflow_protocol::{FlowKey, FlowMeta};
 
-use crate::catalog::{Change, Frame};
-use crate::index::{Flow, Index, Target};
+use crate::catalog::Change;
+use crate::index::{self, Extent, Flow, Index};
 use crate::ledger::Ledger;
 
-/// Spares have every other copy number from here on, which leaves one for each one's replacement.
-const FIRST_SPARE: u8 = 128;
-const SPARED_COPIES: u8 = 64;
-
-fn spare_of(key: FlowKey) -> Option<FlowKey> {
-    (key.copy() < SPARED_COPIES).then(|| key.with_copy(FIRST_SPARE + 2 * key.copy()))
+/// Bytes of a flow that came under one stamp.
+#[derive(Clone)]
+pub struct Part {
+    pub meta: FlowMeta,
+    extents: Vec<Extent>,
 }
 
-fn origin_of(spare: FlowKey) -> Option<FlowKey> {
-    let origin = spare.with_copy(spare.copy().checked_sub(FIRST_SPARE)? / 2);
-    (spare_of(origin) == Some(spare)).then_some(origin)
+impl Part {
+    pub fn new(meta: FlowMeta, extents: &[Extent]) -> Self {
+        let extents = extents.to_vec();
+        Self { meta, extents }
+    }
+
+    pub fn of(flow: &Flow) -> Self {
+        Self::new(flow.meta, &flow.extents)
+    }
+
+    pub fn add(&mut self, extents: &[Extent]) {
+        for extent in extents {
+            let place = self.extents.partition_point(|e| e.offset <= extent.offset);
+            self.extents.insert(place, *extent);
+        }
+    }
+
+    pub fn join(&mut self, other: &Self) {
+        self.add(&other.extents);
+    }
+
+    fn is_whole(&self) -> bool {
+        index::reach(&self.extents) >= self.meta.length
+    }
+
+    /// Its extents that `flow` lacks.
+    fn beyond(&self, flow: &Flow) -> Vec<Extent> {
+        let is_new = |extent: &&Extent| !flow.extents_from(extent.offset).contains(extent);
+        Vec::from_iter(self.extents.iter().filter(is_new).copied())
+    }
 }
 
-/// Whether this copy or a later one is whole, and was not sent in doubt.
-fn is_replaced(index: &Index, key: FlowKey) -> bool {
-    let stands = |flow: &Flow| match flow.meta.stamp {
-        Stamp::Doubted(_) => false,
-        Stamp::Proven(digest) => flow.sums.is_some_and(|sums| sums.digest == Some(digest)),
-        _ => flow.is_whole(),
-    };
-    (key.copy()..SPARED_COPIES).any(|copy| index.get(key.with_copy(copy)).is_some_and(stands))
+fn keys(flow: FlowKey) -> impl Iterator<Item = FlowKey> {
+    (FlowKey::FIRST_SPARE..=u8::MAX).map(move |copy| flow.with_copy(copy))
 }
 
-/// Gives a spare to each unfinished flow that has none, at a start that lacks a disk.
-pub fn make(ledger: &mut Ledger) {
+fn spares(index: &Index, flow: FlowKey) -> impl Iterator<Item = (FlowKey, &Flow)> {
+    keys(flow).filter_map(|key| Some((key, index.get(key)?)))
+}
+
+/// Keeps parts of a flow, under any of its keys. Returns the spares that gained by that.
+pub fn keep(ledger: &mut Ledger, flow: FlowKey, parts: &[Part]) -> Vec<StoredFlow> {
+    let mut gained = BTreeSet::from_iter(parts.iter().filter_map(|part| add(ledger, flow, part)));
+    for whole in joins(&ledger.catalog.index, flow) {
+        gained.extend(add(ledger, flow, &whole));
+    }
+    let stored = |key| Some(ledger.catalog.index.get(key)?.stored_as(key));
+    gained.into_iter().filter_map(stored).collect()
+}
+
+/// A whole part has a spare to itself, since another's extents may have been freed by now.
+fn add(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<FlowKey> {
     let index = &ledger.catalog.index;
-    let unfinished = index.flows().filter(|(_, flow)| !flow.is_whole());
-    let spares = unfinished.filter_map(|(key, flow)| {
-        let key = spare_of(key).filter(|&spare| index.get(spare).is_none())?;
-        let (meta, extents) = (flow.meta, flow.extents.to_vec().into());
-        Some(Change::Flow { key, meta, extents })
-    });
-    for spare in Vec::from_iter(spares) {
-        ledger.record(spare);
+    let alike = Vec::from_iter(spares(index, flow).filter(|(_, spare)| spare.meta == part.meta));
+    if alike.iter().any(|(_, spare)| part.beyond(spare).is_empty()) {
+        return None;
     }
+    let (key, extents) = match alike.iter().find(|(_, spare)| !spare.is_whole()) {
+        Some(&(key, spare)) if !part.is_whole() => (key, part.beyond(spare)),
+        _ => (
+            keys(flow).find(|&key| index.get(key).is_none())?,
+            part.extents.clone(),
+        ),
+    };
+    let (meta, extents) = (part.meta, extents.into());
+    ledger.record(Change::Flow { key, meta, extents });
+    Some(key)
 }
 
-/// Gives the spares their unheard frames, which must be in order. Returns those that this makes whole.
-pub fn complete(ledger: &mut Ledger, frames: &[Frame]) -> Vec<FlowKey> {
-    let (catalog, mut pieces) = (&ledger.catalog, Vec::new());
-    let is_whole = |index: &Index, key| index.get(key).is_some_and(Flow::is_whole);
-    for (number, entry, extent) in frames.iter().flat_map(Frame::pieces) {
-        let spare = spare_of(entry.key).filter(|&spare| {
-            !catalog.unheard.bars(spare, number)
-                && !is_whole(&catalog.index, spare)
-                && !is_replaced(&catalog.index, entry.key)
-        });
-        pieces.extend(spare.map(|spare| (spare, entry.meta, extent)));
-    }
-    for &(key, meta, extent) in &pieces {
-        let is_twin = |flow: &Flow| flow.meta.joined(meta).is_some() && flow.has_twin(&extent);
-        if !ledger.catalog.index.get(key).is_some_and(is_twin) {
-            let extents = Vec::from_iter((extent.length > 0).then_some(extent)).into();
-            ledger.record(Change::Flow { key, meta, extents });
+/// The whole copies that two unfinished spares make, where a digest will show whether they belong
+/// together. A source that is opened again in mid-flow leaves such a pair.
+fn joins(index: &Index, flow: FlowKey) -> Vec<Part> {
+    let unfinished = Vec::from_iter(spares(index, flow).filter(|(_, spare)| !spare.is_whole()));
+    let mut wholes = Vec::new();
+    for (_, first) in unfinished
+        .iter()
+        .filter(|it| it.1.meta.stamp.digest().is_some())
+    {
+        for (_, other) in unfinished
+            .iter()
+            .filter(|it| it.1.meta.length == first.meta.length)
+        {
+            let mut joined = Part::of(first);
+            joined.add(&Part::of(other).beyond(first));
+            wholes.extend(joined.is_whole().then_some(joined));
         }
     }
-    let keys = BTreeSet::from_iter(pieces.into_iter().map(|(key, ..)| key)).into_iter();
-    Vec::from_iter(keys.filter(|&key| is_whole(&ledger.catalog.index, key)))
-}
-
-/// At a start, drops the unfinished spares of replaced flows and hides the rest from the owner. Of
-/// those just `completed`, it drops the ones that their flows have come to equal.
-pub fn sort_out(ledger: &mut Ledger, completed: &[FlowKey]) {
-    let (index, mut needless) = (&ledger.catalog.index, Vec::new());
-    for (key, spare) in index.flows() {
-        let Some(origin) = origin_of(key) else {
-            continue;
-        };
-        let is_same = |flow: &Flow| flow.meta == spare.meta && flow.extents == spare.extents;
-        if completed.binary_search(&key).is_ok() {
-            needless.extend(index.get(origin).is_some_and(is_same).then_some(key));
-        } else if !spare.is_whole() && is_replaced(index, origin) {
-            needless.push(key);
-        } else if !spare.is_whole() {
-            ledger.absent.insert(key);
-        }
-    }
-    for key in needless {
-        let (target, before) = (Target::Flow(key), ledger.catalog.next_piece);
-        ledger.record(Change::Discard { target, before });
-    }
+    wholes
 }

@@ -106,9 +106,7 @@ impl Store {
         // Positions in a segment have 32 bits.
         options.segment_bytes = options.segment_bytes.min(1 << 30);
         let (storage, recovered) = recover::recover(disks, options, Box::new(notify))?;
-        let store = Self {
-            storage: Arc::new(storage),
-        };
+        let store = Self { storage };
         crew::start(&store.storage).to("start", "a disk thread")?;
         store.storage.announce();
         Ok((store, recovered))

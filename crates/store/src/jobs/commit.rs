@@ -5,7 +5,7 @@ use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use super::tidy::{HOLE_TIDYINGS, release_reclaims};
+use super::tidy::{HOLE_TIDYINGS, release};
 use crate::catalog::Change;
 use crate::journal::Journal;
 use crate::ledger::Ledger;
@@ -111,7 +111,7 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     if oversized {
         seat.catch_up_at = Some(now + Duration::from_secs(1));
     }
-    release_reclaims(now, &mut ledger, &mut queue);
+    release(storage, now, &mut ledger, &mut queue);
     drop(queue);
     drop(storage.settle(ledger));
 }

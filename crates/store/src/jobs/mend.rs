@@ -2,23 +2,23 @@
 //! directory may by now be on another disk.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::buffer::BUFFER_BYTES;
-use crate::catalog::Frame;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
 use crate::index::SegmentId;
 use crate::journal::Journal;
+use crate::opening::{Files, Opened};
 use crate::pace::Pace;
+use crate::returned::Returned;
 use crate::seat::Part;
 use crate::segment::{self, Writer};
 use crate::storage::Storage;
-use crate::unheard::Tail;
 use crate::volume::VolumeId;
-use crate::{Error, Event, snapshot, spare};
+use crate::{Error, Event, snapshot};
 
 /// Not a segment's name, so recovery ignores it.
 const TRIAL_FILE: &str = "segment-trial";
@@ -29,12 +29,18 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     (writers.iter()).for_each(|writer| ledger.catalog.space.close(writer.id));
     drop((ledger, writers));
 
-    let attached = disk.attach();
-    let journal = attached.and_then(|()| renew_journal(storage, volume));
-    let is_ours = journal.as_ref().err().is_none_or(Error::is_fault);
-    let trial = is_ours.then(|| try_segment(storage, disk));
+    let read = read(storage, volume);
+    let is_ours = read.as_ref().err().is_none_or(Error::is_fault);
+    let trial = read.is_ok().then(|| try_segment(storage, disk));
     let works = trial.as_ref().is_some_and(Result::is_ok);
-    let has_any = survey(storage, volume, is_ours, works);
+    let mut has_any = survey(storage, volume, is_ours, works);
+    let journal = read.and_then(|(opened, files, returned)| {
+        has_any |= take_up(storage, volume, (files, returned), (&opened, works));
+        match opened.journal {
+            Some(journal) => renew_journal(storage, volume, journal),
+            None => Err(opened.fault.expect("it has a reason")),
+        }
+    });
     if journal.is_err() && !works && !has_any {
         disk.detach();
     }
@@ -66,18 +72,81 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     }
 }
 
-/// Opens the volume's copy of the journal, and starts it afresh from a snapshot.
-fn renew_journal(storage: &Storage, volume: VolumeId) -> Result<Journal, Error> {
+/// Opens the volume's copy of the journal, and lists the segments that have appeared.
+fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, Option<Returned>), Error> {
     let (disk, pool) = (&*storage.volumes[volume].disk, &storage.pool);
-    let (mut journal, found) = Journal::recover(disk, Access::Create, pool, None)?;
-    disk.sync().to("sync", &disk.name())?;
-    let lineage = storage.ledger.lock().catalog.version.lineage;
-    if found.version.is_some_and(|found| found.lineage != lineage) {
+    let mut opened = Opened::new(disk, pool, false)?;
+    if !opened.readable {
+        return Err(opened.fault.expect("it has a reason"));
+    }
+    let (found, ledger) = (opened.found.version, storage.ledger.lock());
+    let (ours, heard) = (ledger.catalog.version, ledger.heard[volume]);
+    drop(ledger);
+    if found.is_some_and(|found| found.lineage != ours.lineage) {
         return Err(Error::Unrelated(
             disk.name(),
             "the other directories".into(),
         ));
     }
+    let end_if_new = |id| {
+        let space = &storage.ledger.lock().catalog.space;
+        space.volume_of(id).is_none().then(|| space.end(id))
+    };
+    if opened.life() == Some(ours.life) || (found.is_some() && found == heard) {
+        let files = opened.list(disk, pool, 0, |id| end_if_new(id).and(Some(u32::MAX)))?;
+        return Ok((opened, files, None));
+    }
+    let (returned, files) = Returned::read(disk, pool, &mut opened, end_if_new)?;
+    Ok((opened, files, Some(returned)))
+}
+
+/// Takes up the segments that have appeared, and returns whether there were any. One that nothing
+/// points at is removed after the next commit.
+fn take_up(
+    storage: &Storage,
+    volume: VolumeId,
+    (mut files, returned): (Files, Option<Returned>),
+    (opened, works): (&Opened, bool),
+) -> bool {
+    let (disk, mut spares) = (&*storage.volumes[volume].disk, Vec::new());
+    let mut next_segment = files.keys().last().map_or(0, |last| last.saturating_add(1));
+    if let Some(returned) = returned {
+        let is_down = |other: usize| other != volume && storage.volumes[other].down.load(Relaxed);
+        let (misses, mut ledger) = (
+            (0..storage.volumes.len()).any(is_down),
+            storage.ledger.lock(),
+        );
+        spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
+        ledger.heard[volume] = opened.found.version;
+        // Another disk of its life may go on from its last number.
+        if !files.is_empty() {
+            ledger.catalog.skip_segments();
+            next_segment = ledger.catalog.version.first_segment;
+        }
+        let next_piece = &mut storage.queue.lock().next_piece;
+        *next_piece = ledger.catalog.unused_piece.max(*next_piece);
+    }
+    storage.next_segment.fetch_max(next_segment, Relaxed);
+    files.retain(|&id, file| {
+        let can_read =
+            |at: &Range<u64>| segment::can_read(disk, &storage.pool, id, at.start as u32);
+        works || file.allocated.first().is_none_or(can_read)
+    });
+    for (&id, file) in &files {
+        (storage.ledger.lock().catalog.space).adopt(id, volume, &file.allocated);
+    }
+    storage.post(Vec::from_iter(
+        (!spares.is_empty()).then_some(Event::Found(spares)),
+    ));
+    !files.is_empty()
+}
+
+/// Starts the volume's copy of the journal afresh from a snapshot.
+fn renew_journal(
+    storage: &Storage,
+    volume: VolumeId,
+    mut journal: Journal,
+) -> Result<Journal, Error> {
     let mut snapshot = snapshot::take(storage, storage.ledger.lock(), |ledger| {
         &mut ledger.unjournaled[volume]
     });
@@ -102,16 +171,7 @@ fn try_segment(storage: &Storage, disk: &dyn Disk) -> Result<(), Error> {
     outcome.or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
 }
 
-fn read_tail(storage: &Storage, disk: &dyn Disk, id: SegmentId, tail: Tail) -> Option<Vec<Frame>> {
-    let file = disk.open(&segment::name(id), Access::Read).ok()?;
-    // They will be reported as durable. A disk that cannot be written has no more to sync.
-    let is_read_only = |error: io::Error| error.kind() == io::ErrorKind::ReadOnlyFilesystem;
-    file.sync().err().is_none_or(is_read_only).then_some(())?;
-    segment::scan(&*file, &storage.pool, id, tail.start, tail.first_piece).ok()
-}
-
-/// Reports the flows whose segments are gone, and takes up the segments that have appeared. Returns
-/// whether the volume still has any that is in use.
+/// Reports the flows whose segments are gone. Returns whether the volume still has any that is in use.
 fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bool {
     let disk = &*storage.volumes[volume].disk;
     let names = disk.list().ok().filter(|_| is_ours).unwrap_or_default();
@@ -127,55 +187,6 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         |used: &&(SegmentId, u32)| !(listed.contains(&used.0) && (trusted || can_read(used)));
     let lost: BTreeSet<_> = in_use.iter().filter(is_lost).map(|(id, _)| *id).collect();
 
-    let (mut has_any, mut unheard) = (lost.len() < in_use.len(), Vec::new());
-    for id in listed.into_iter().filter(|id| !lost.contains(id)) {
-        if storage.ledger.lock().catalog.space.volume_of(id).is_some() {
-            continue;
-        }
-        let allocated = disk.open(&segment::name(id), Access::Read);
-        let Ok(allocated) = allocated.and_then(|file| file.allocated()) else {
-            break;
-        };
-        if allocated
-            .first()
-            .is_some_and(|first| !can_read(&(id, first.start as u32)))
-        {
-            break;
-        }
-        let end = allocated.last().map_or(0, |last| last.end);
-        let tail = storage.ledger.lock().catalog.unheard.tail(id);
-        let tail = tail.filter(|tail| end > tail.start.into());
-        // If this fails, the next start reads them.
-        unheard.extend(
-            tail.and_then(|tail| read_tail(storage, disk, id, tail))
-                .into_iter()
-                .flatten(),
-        );
-        // One that nothing points at is removed after the next commit.
-        storage
-            .next_segment
-            .fetch_max(id.saturating_add(1), Relaxed);
-        let catalog = &mut storage.ledger.lock().catalog;
-        catalog.space.adopt(id, volume, &allocated);
-        if tail.is_some() {
-            catalog.space.pin(id);
-        }
-        has_any = true;
-    }
-    if !unheard.is_empty() {
-        unheard.sort_by_key(|frame| frame.first_piece);
-        let mut ledger = storage.ledger.lock();
-        let whole = spare::complete(&mut ledger, &unheard);
-        ledger
-            .absent
-            .retain(|key| whole.binary_search(key).is_err());
-        let stored = |&key| Some(ledger.catalog.index.get(key)?.stored_as(key));
-        storage.post(vec![Event::Found(
-            whole.iter().filter_map(stored).collect(),
-        )]);
-        let what = "has bytes from just before a crash, whose space is freed only after a restart";
-        storage.notice(volume, format_args!("{what}"));
-    }
     if !lost.is_empty() {
         let mut ledger = storage.ledger.lock();
         (lost.iter()).for_each(|&id| ledger.catalog.space.place(id, None));
@@ -193,5 +204,5 @@ fn survey(storage: &Storage, volume: VolumeId, is_ours: bool, works: bool) -> bo
         );
         storage.post(vec![Event::Lost(keys)]);
     }
-    has_any
+    lost.len() < in_use.len()
 }

@@ -21,13 +21,15 @@ const LOW_SPACE: u64 = 64 << 20;
 /// so that a paused process does not blame its disks.
 const HUNG_TIDYINGS: u32 = 10;
 
-/// A start may use any copy of the journal, so none that works may still point at what is freed.
-pub fn release_reclaims(now: Instant, ledger: &mut Ledger, queue: &mut Queue) {
+/// A start may use any copy of the journal, so none that works may still point at what is freed, or
+/// lack a change that a reported piece counts on.
+pub fn release(storage: &Storage, now: Instant, ledger: &mut Ledger, queue: &mut Queue) {
     let known = queue.journaled_by_all(now);
     while let Some((_, of, reclaim)) = ledger.reclaims.pop_front_if(|first| first.0 <= known) {
         queue.seats[of].reclaims.push(reclaim);
     }
-    if let Some(&(awaited, ..)) = ledger.reclaims.back() {
+    storage.post(ledger.shared(known));
+    if let Some(awaited) = ledger.awaited_of_all() {
         let behind = (queue.seats.iter_mut()).filter(|seat| seat.journaled < awaited);
         behind.for_each(|seat| seat.catch_up_at = Some(now));
         queue.tidy_soon();
@@ -109,6 +111,6 @@ fn retire(storage: &Storage) -> Vec<Writer> {
         queue.tidy_soon();
     }
     queue.compaction_wanted = compacting;
-    release_reclaims(Instant::now(), &mut ledger, &mut queue);
+    release(storage, Instant::now(), &mut ledger, &mut queue);
     retired
 }

@@ -10,7 +10,7 @@ use tagflow_protocol::{FlowKey, Stamp, Ticket};
 use tagflow_store::Options;
 
 use crate::memory::MemoryDisk;
-use crate::{Flow, Host};
+use crate::{Flow, Host, run_seeds};
 
 type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 
@@ -293,24 +293,10 @@ fn run(seed: u64, largest_record: usize) {
 
 #[test]
 fn nothing_reported_is_lost_and_nothing_discarded_returns() {
-    run_seeds(60, 60_000);
+    run_seeds(60, |seed| run(seed, 60_000));
 }
 
 #[test]
 fn nothing_reported_is_lost_where_the_journal_is_large_enough_for_drafts() {
-    run_seeds(16, 1_500_000);
-}
-
-fn run_seeds(usual: u64, largest_record: usize) {
-    let seeds = std::env::var("STORE_SEEDS").map_or(usual, |text| text.parse().unwrap());
-    std::thread::scope(|scope| {
-        for first in 0..4 {
-            scope.spawn(move || {
-                for seed in (first..seeds).step_by(4) {
-                    let outcome = std::panic::catch_unwind(|| run(seed, largest_record));
-                    assert!(outcome.is_ok(), "seed {seed} failed");
-                }
-            });
-        }
-    });
+    run_seeds(16, |seed| run(seed, 1_500_000));
 }

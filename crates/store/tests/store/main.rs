@@ -8,6 +8,7 @@ mod memory;
 mod missing;
 mod ordering;
 mod recent;
+mod returns;
 mod several;
 mod space;
 mod threads;
@@ -214,4 +215,18 @@ fn eventually(what: &str, mut done: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "never saw that {what}");
         std::thread::sleep(Duration::from_millis(5));
     }
+}
+
+fn run_seeds(usual: u64, run: fn(u64)) {
+    let seeds = std::env::var("STORE_SEEDS").map_or(usual, |text| text.parse().unwrap());
+    std::thread::scope(|scope| {
+        for first in 0..4 {
+            scope.spawn(move || {
+                for seed in (first..seeds).step_by(4) {
+                    let outcome = std::panic::catch_unwind(|| run(seed));
+                    assert!(outcome.is_ok(), "seed {seed} failed");
+                }
+            });
+        }
+    });
 }

@@ -37,6 +37,11 @@ pub struct State {
     held: Option<&'static str>,
     /// Reads that cover this byte of a segment fail.
     pub bad_sector: Option<u64>,
+    /// Reads of files whose names start with this fail, and so do this many more of any file.
+    pub unreadable: Option<&'static str>,
+    pub failing_reads: u32,
+    /// For a test's own use: whether the store is given this disk.
+    pub listed: bool,
     pub bytes_read: usize,
     /// Every call fails.
     pub dead: bool,
@@ -58,6 +63,14 @@ impl State {
             .values()
             .flat_map(|file| &self.files[*file].allocated);
         blocks.filter(|allocated| **allocated).count() * BLOCK
+    }
+
+    pub fn works(&self) -> bool {
+        self.listed && !self.dead && self.unreadable.is_none()
+    }
+
+    pub fn recover(&mut self) {
+        (self.dead, self.unreadable) = (false, None);
     }
 
     fn answer(&self) -> io::Result<()> {
@@ -162,6 +175,14 @@ impl MemoryDisk {
         self.state().files.iter().any(has)
     }
 
+    /// Whether a frame in one of its files starts with these flow bytes.
+    pub fn has_frame_of(&self, bytes: &[u8]) -> bool {
+        let state = self.state();
+        let files = state.names.values().map(|file| &state.files[*file].durable);
+        let mut blocks = files.flat_map(|file| file.chunks_exact(BLOCK));
+        blocks.any(|block| block[48..80] == bytes[..32])
+    }
+
     /// Changes a file behind the store's back.
     pub fn edit(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
         let state = &mut *self.state();
@@ -260,6 +281,11 @@ impl File for MemoryFile {
         assert_aligned(buffer, offset);
         let mut state = self.disk.state();
         state.answer()?;
+        let fails = state.failing_reads > 0;
+        state.failing_reads -= u32::from(fails);
+        if fails || (state.unreadable).is_some_and(|prefix| self.name.starts_with(prefix)) {
+            return Err(Errno::IO.into());
+        }
         let covered = |at| (offset..offset + buffer.len() as u64).contains(&at);
         if self.name.starts_with("segment") && state.bad_sector.is_some_and(covered) {
             return Err(Errno::IO.into());

@@ -73,7 +73,6 @@ fn what_a_missing_disk_saved_last_is_found_when_it_returns() {
     for _ in 0..2 {
         let mut host = open(&disks);
         for flow in [alone, spread] {
-            assert_eq!(host.durable_at_boot(flow), Some(30_000));
             assert_one_whole_copy(&host, flow);
         }
         host.set("key", None);
@@ -86,8 +85,7 @@ fn a_disk_that_returns_to_a_running_store_keeps_them_for_the_next_start() {
     let disks = crash_after(|host, disks| save_on(host, disks, 0, flow, 0..30_000));
     let mut host = run_without_the_first(&disks, |_| ());
     host.wait(|host| host.notices.iter().any(|n| n.contains("works again")));
-    assert!(host.notices.iter().any(|n| n.contains("restart")));
-    // This leaves nothing in the segment that the store knows of.
+    // This leaves nothing in the segment that the store knew of.
     host.store.discard(Flow::new(9, 0, 0).key.ticket);
     host.save(Flow::new(7, 0, 10));
     host.store.discard(Flow::new(7, 0, 0).key.ticket);
@@ -97,7 +95,7 @@ fn a_disk_that_returns_to_a_running_store_keeps_them_for_the_next_start() {
         disks[1].state().names.len() == 2
     });
     drop(host);
-    open(&disks).assert_holds(flow);
+    assert_one_whole_copy(&open(&disks), flow);
 }
 
 /// The whole copies of a flow that the store has told of, under any number.
@@ -123,8 +121,9 @@ fn begin_refetches() -> (Host, Vec<MemoryDisk>, [Flow; 3]) {
     );
     let host = run_without_the_first(&disks, |host| {
         let durable = flows.map(|flow| host.durable_at_boot(flow));
-        assert_eq!(durable, [None, Some(10_000), None]);
-        assert_eq!(host.found.flows.len(), 2);
+        assert_eq!(durable, [Some(0), Some(10_000), None]);
+        let own = host.found.flows.iter().filter(|it| !it.key.is_spare());
+        assert_eq!(own.count(), 3);
         host.store.discard_flow(flows[1].key);
         for mut flow in flows {
             flow.meta.stamp = Stamp::Doubted(77);
@@ -189,9 +188,9 @@ fn a_replacement_that_was_sent_in_doubt_does_not_displace_what_a_missing_disk_sa
     copies.into_iter().for_each(|copy| host.assert_holds(copy));
 }
 
-/// A discard of bytes that the owner never saw proves nothing, so those return under another key.
+/// Neither proves anything of bytes that the owner never saw, so those return as spares.
 #[test]
-fn a_disk_that_returns_brings_back_no_key_that_was_discarded_and_no_copy_that_was_replaced() {
+fn a_disk_that_returns_brings_nothing_back_under_a_key_that_was_discarded_or_written_again() {
     let [discarded, replaced] = [0, 1].map(|index| Flow::new(1, index, 30_000));
     let disks = crash_after(|host, disks| {
         save_on(host, disks, 0, discarded, 0..30_000);
@@ -207,7 +206,12 @@ fn a_disk_that_returns_brings_back_no_key_that_was_discarded_and_no_copy_that_wa
     let host = open(&disks);
     assert_eq!(host.durable_at_boot(discarded), None);
     assert_one_whole_copy(&host, discarded);
-    assert_eq!(whole_copies(&host, replaced), [newer]);
+    assert!(whole_copies(&host, discarded)[0].key.is_spare());
+    let key = replaced.key.with_copy(FlowKey::FIRST_SPARE);
+    assert_eq!(
+        whole_copies(&host, replaced),
+        [newer, Flow { key, ..replaced }]
+    );
     host.assert_holds(newer);
 }
 

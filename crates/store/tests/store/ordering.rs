@@ -181,12 +181,17 @@ fn the_longest_names_fit_in_frames_and_snapshots() {
     host.set("index", None);
     assert_eq!(
         host.read(flows[0], range.clone()).unwrap(),
-        flows[0].bytes(range)
+        flows[0].bytes(range.clone())
     );
     drop(host);
 
     let mut host = Host::on(&disk, Options::default());
     assert_eq!(host.found.flows.len(), flows.len());
+    // They are spares by their numbers, so a start keeps what lies beyond their gaps.
+    for flow in [flows[0], flows[flows.len() - 1]] {
+        let read = host.read(flow, range.clone());
+        assert_eq!(read.unwrap(), flow.bytes(range.clone()));
+    }
     host.store.discard(ticket);
     host.set("index", None);
     eventually("they are swept out", || host.store.stats().flows == 0);

@@ -111,7 +111,7 @@ fn a_flow_of_a_missing_disk_can_be_saved_again_beside_its_old_copy() {
 
     let mut host = open(&[MemoryDisk::default(), disks[1].clone()]);
     assert_eq!(host.durable_at_boot(whole), Some(30_000));
-    assert_eq!(host.durable_at_boot(begun), None);
+    assert_eq!(host.durable_at_boot(begun), Some(0));
     host.wait(|host| host.lost == [whole.key]);
     let key = whole.key.with_copy(1);
     for flow in [Flow { key, ..whole }, begun] {
