@@ -29,7 +29,8 @@ After 3 ms the next is tried too, and leads from then on, which covers a slow di
 copy is a start from a disk one second old, which the protocol already allows.
 
 Copies are compared by a count that leaps at each start, and not by a clock. A random lineage keeps one store's journal from
-claiming another's segments, which it would then remove.
+claiming another's segments, which it would then remove. A store that begins on an empty disk while another is missing has none, and takes that one's when it returns. At first it
+drew its own, and the daemon then refused to start.
 
 ## An empty mount point
 
@@ -39,44 +40,47 @@ What differs is whether anything is mounted. So each directory remembers the mou
 Bind mounts were left out at first, since they need not show as another device. A bind is now made if its point and its source are one inode, and then the
 question is asked of its source. For disks that fstab does not list, the service's state directory remembers. A container has neither.
 
-## Frames that no journal has heard of
+## Disks that leave and return
 
-A piece is reported when its frame is synced, and the index follows within a second. Recovery reads the segments' ends for the rest, and then
-raises the number below which every piece counts as indexed. A start without one disk raised it too. When the disk returned, its last frames
-looked like second writes of old loads, and were freed. The same start dropped the flow's pieces on the other disks, as lying beyond a gap.
-`tests/store/missing.rs` showed both.
+A piece is reported when its frame is synced, and the index follows within a second. So a disk that is missing at a start may have frames that no other has heard of.
+The owner then takes such a flow for unfinished, and fetches it again under the same key. If the source has gone by the time that the disk returns, only those old bytes can serve it.
 
-| Option | Verdict |
-|---|---|
-| Report a flow only once another disk has its index | A second sync on every stage, behind another disk's writes, for a double fault |
-| Never raise that number while a disk is missing | Every deletion would stay on record for ever if the disk is dead |
-| Note the segments that could not be read, each with its end and the number at that time | Chosen |
-
-Only the discards of single copies are remembered against those frames, and only while their coflow lives. A released coflow's frames may return, as with an old disk,
-and the owner's inquiry deletes them. A disk that returns to a running store keeps such segments whole until the next start.
-
-Reading that code showed a second window. Space was freed once one copy of the journal allowed it, so a start from another copy could point at a segment that a compaction had emptied.
-Freeing now waits for every copy that works, which costs each disk a sync for each release.
-
-## Spares
-
-The owner takes a flow whose end is unheard for unfinished, and fetches it again under the same key. That lost a confirmed flow in three ways, if the source went and the disk came back.
-A start that lay on the missing disk was dropped at the first new piece. A start on another disk was discarded when the sender offered a stamp that could not be joined.
-And a flow that was all unheard was passed over, because another version had its key. A disk that returned to a running daemon also left readers with `data_lost` until a restart.
+The first design noted which segments could not be read, and kept one hidden copy of each unfinished flow. It assumed that the latest journal knows all that the others do, but for their last second.
+Disks that take turns break that. A host that starts without B, then without A, and then with both has two histories. Both had numbered their segments from the same place, and the loser's were read as the winner's, or freed.
+Confirmed flows became `data_lost`. Random faults had missed it, because they took one disk away at a time and gave it back.
 
 | Option | Verdict |
 |---|---|
-| Do not drop the start | Mends one of the three, and leaves two versions under one key |
+| Report a flow only once another disk has its index | A second sync on every stage, and no help when disks take turns |
+| Start only with a majority of the disks | A host with two could lose neither |
+| More notes in the latest journal | It cannot describe what happened while its own disk was away |
+| Merge the two histories, records included | Keepers' votes cannot be merged, and the protocol already recovers from an older disk |
+| Read a disk that returns by its own journal, and keep all that is news | Chosen |
+
+Only the first design (`33e5bf3`) and the last were built. A start that lacks a disk begins a new *life*, with a random name, and so does the taking up of another disk. The copies of one life have
+one history. A disk of any other life is replayed by itself, and only then is its journal overwritten or its space freed.
+
+Each life skips a random count of segment numbers. With 32 bits, a skip could be 4 million at most, and two lives with 4 TB each would overlap about once in 70 times. So the numbers have 64 bits, and a skip is up to 2^46, which leaves room for
+millions of lives. That costs 8 bytes of memory for each extent. Formats 1 and 2 read as before, since the numbers are stored as varints.
+
+Space is freed only once every working copy of the journal allows it, or a start from another copy could point at a segment that a compaction had emptied. That costs each disk a sync for each release. Pieces that follow
+the discard of their flow wait in the same way, or such a start would join two versions.
+
+### Spares
+
+What a returning disk adds, and what was unfinished at a start that lacked one, goes to *spares*: ordinary flows with copy numbers from 128 up, one for each stamp, which share the extents. Writes and discards know nothing of them.
+
+| Option | Verdict |
+|---|---|
+| Put the old bytes back under the flow's own key | Two versions under one key, and a race with the transport |
 | Fetch under the next copy number after such a start | The control plane would have to keep unfinished copies that it cannot use, across boots |
-| Move the old bytes aside when they are displaced | A move cannot be replayed over a snapshot that is taken in steps, and each write would have to check for it |
-| At such a start, share each unfinished flow's extents with a hidden copy, which gets the unheard frames | Chosen |
+| One spare for a flow, and the store picks the version | The first design. The store cannot know which one the verdict counted |
+| Any number, and the control plane judges the whole ones | Chosen |
 
-Only the last was built. A spare is an ordinary flow with a copy number from 128 up, so the format is the same, and writes and discards know nothing of it. Once whole it is an
-earlier copy like any other, which the control plane already judges beside a replacement. That also lets a running daemon take it, with no race against the key that the transport is writing.
-An unfinished spare goes with its coflow, or at a start that finds its flow replaced.
+The control plane keeps them on a shelf beside the copy that counts, tries each in turn when that one cannot be read or fails the verdict's sum, and deletes them only once the sum is made or the coflow is released.
 
-A discard of a flow's own key no longer bars its unheard frames from the spare. The owner never saw those bytes, so it cannot have judged them. A flow has one spare, from the first start
-that lacked a disk. So a refetch that ends in the last second before a second crash, on a second disk that then goes missing, has no spare of its own. The simulator has one disk, so the soak reaches none of this.
+`tests/store/returns.rs` has disks die, fail reads, turn read-only, leave the list, stand in for each other, and return stale or empty, between crashes. Late in the work it found that an empty disk which is mounted at run time began no life, so
+the disk before it could pass for current. The simulator has one disk, so the soak reaches none of this.
 
 ## No boot after a failed write
 

@@ -17,10 +17,8 @@ use crate::recent::Place;
 use crate::records::Records;
 use crate::space::Space;
 
-/// A skip passes this many segments' numbers, and a random part of this fraction of those that are
-/// left (`journal/several-disks.md`).
-const LEAST_SKIP: SegmentId = 1 << 10;
-const SKIPPED_SHARE: SegmentId = 1 << 10;
+/// A new life skips up to this fraction of the segments' numbers that are left (`journal/several-disks.md`).
+const SKIPPED_SHARE: SegmentId = 1 << 18;
 
 pub fn random() -> u64 {
     RandomState::new().hash_one(())
@@ -129,14 +127,14 @@ pub enum Change<'a> {
 /// Tells which of the journal's copies is the latest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
-    /// Chosen at random when a store is made. Copies that differ in it cannot be compared.
+    /// Chosen at random when a store is made. It is 0 if a disk was missing then, which may have one.
     pub lineage: u64,
     /// Grows by one with each change, and by far more at each start.
     pub count: u64,
-    /// Chosen at random by each start that lacks a disk. The copies of one life have one history,
-    /// so the latest knows what the others do. Any other has [its own](crate::returned).
+    /// Chosen at random whenever a start lacks a disk, or another joins. The copies of one life have
+    /// one history, so the latest knows what the others do. Any other has [its own](crate::returned).
     pub life: u64,
-    /// The least number for a new segment. See [`Catalog::skip_segments`].
+    /// The least number for a new segment. See [`Catalog::begin_life`].
     pub first_segment: SegmentId,
     /// How many disks the last start was given.
     pub disks: u32,
@@ -145,6 +143,14 @@ pub struct Version {
 impl Version {
     /// The most that its change takes when encoded.
     pub const BYTES: usize = 48;
+
+    /// Returns false if `other` belongs to another store.
+    pub fn share_lineage(&mut self, other: Self) -> bool {
+        if self.lineage == 0 {
+            self.lineage = other.lineage;
+        }
+        other.lineage == 0 || other.lineage == self.lineage
+    }
 }
 
 impl Change<'_> {
@@ -225,8 +231,7 @@ impl Catalog {
                     ..from
                 };
                 if self.index.relocate(key, from, to) {
-                    self.space.vacate(&from);
-                    self.space.occupy(&to);
+                    self.space.relocate(&from, &to);
                 }
             }
         }
@@ -305,11 +310,11 @@ impl Catalog {
             + 64 * self.index.flow_count()
     }
 
-    /// Numbers new segments far from those that a missing disk may have, unknown to this catalog.
-    pub fn skip_segments(&mut self) {
+    /// Its segments are numbered far from those that any other life may have, unknown to this catalog.
+    pub fn begin_life(&mut self) {
         let most = (SegmentId::MAX - self.next_segment) / SKIPPED_SHARE;
-        let skip = LEAST_SKIP.min(most) + random() as SegmentId % most.max(1);
-        self.version.first_segment = self.next_segment + skip;
+        self.version.life = random();
+        self.version.first_segment = self.next_segment + random() % most.max(1);
     }
 
     pub fn extend_segment(&mut self, id: SegmentId, end: u32) {

@@ -28,9 +28,9 @@ pub enum Error {
         host: HostId,
     },
     #[error(
-        "{0} and {1} were not written as parts of one store: list only one, or empty the other"
+        "{0} and the other directories were not written as parts of one store: take it off the list, or empty it"
     )]
-    Unrelated(String, String),
+    Unrelated(String),
     #[error("cannot read {0}: it has a sound table that this version cannot decode")]
     Undecodable(String),
     #[error("cannot {action}: {cause}")]

@@ -24,7 +24,7 @@ const MOST_EDGES: usize = 4_096;
 /// about 0.1 ms (`journal/store-threads.md`).
 pub const STEP_ITEMS: usize = 512;
 
-pub type SegmentId = u32;
+pub type SegmentId = u64;
 
 /// A run of a flow's bytes that lies in one place, under one checksum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,11 +127,14 @@ impl Flow {
 
     /// Whether it has an extent of just these bytes, wherever that lies.
     pub fn has_twin(&self, of: &Extent) -> bool {
-        let first = self.extents.partition_point(|e| e.offset < of.offset);
-        let mut same_start = self.extents[first..]
-            .iter()
-            .take_while(|e| e.offset == of.offset);
+        let mut same_start = self.extents_at(of.offset);
         same_start.any(|extent| (extent.length, extent.checksum) == (of.length, of.checksum))
+    }
+
+    /// The extents that start at `offset`.
+    pub fn extents_at(&self, offset: u64) -> impl Iterator<Item = &Extent> {
+        let first = self.extents.partition_point(|e| e.offset < offset);
+        (self.extents[first..].iter()).take_while(move |e| e.offset == offset)
     }
 
     /// The extents that may hold bytes at or after `offset`.

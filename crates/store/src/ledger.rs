@@ -52,8 +52,8 @@ pub struct Ledger {
     pub reclaims: VecDeque<(u64, VolumeId, Reclaim)>,
     /// Tidyings since holes first waited to be punched.
     pub holes_age: u32,
-    /// For each volume, the copy of another life that it was last [read](crate::returned) by.
-    pub heard: Vec<Option<Version>>,
+    /// For each volume that was [read](crate::returned) and not written since, its copy's version, if any.
+    pub heard: Vec<Option<Option<Version>>>,
 }
 
 impl Ledger {

@@ -111,7 +111,7 @@ impl Image {
     /// # Safety
     /// Only one thread may ever call this, and not while it has an earlier result.
     pub unsafe fn for_segment(&self, segment: SegmentId) -> &[u8] {
-        let header = self.header.for_stream(segment.into());
+        let header = self.header.for_stream(segment);
         // SAFETY: other threads touch the buffer only through `copy`, which leaves the header alone.
         unsafe { self.buffer.place().cast::<Header>().write(header) };
         &self.buffer[..self.bytes()]

@@ -50,8 +50,9 @@ pub fn recover(
     let (pool, mut recovered) = (Pool::default(), Recovered::default());
     let opened = (disks.iter()).map(|disk| Opened::new(&**disk, &pool, disks.len() == 1));
     let mut opened = opened.collect::<Result<Vec<_>, _>>()?;
-    let lead = latest(&disks, &mut opened)?;
+    let (lead, version) = latest(&disks, &mut opened)?;
     let mut ledger = replay(&*disks[lead], &pool, &mut opened, lead)?;
+    ledger.catalog.version = version;
     if opened[lead].found.corrupt {
         let damage = "the journal is corrupt, so its latest changes are lost";
         recovered.damage.push(damage.into());
@@ -60,12 +61,13 @@ pub fn recover(
     let version = &mut ledger.catalog.version;
     let misses = opened.iter().any(|one| !one.readable) || opened.len() < version.disks as usize;
     // A disk that is new or has returned may stand in the place of one that is missing.
-    let lacks = opened[lead].life().is_some() && (misses || !returned.is_empty());
-    version.disks = disks.len() as u32;
-    if lacks {
-        version.life = random();
+    let lacks = misses || !returned.is_empty();
+    let is_new = opened[lead].life().is_none();
+    if is_new && !misses {
+        version.lineage = random();
     }
-    let several = disks.len() > 1 || version.life != 0;
+    (version.count, version.disks) = (version.count + LEAP, disks.len() as u32);
+    let several = disks.len() > 1 || lacks || version.life != 0;
 
     index_tails(&mut ledger, &mut segments);
     if lacks {
@@ -74,10 +76,11 @@ pub fn recover(
     for one in returned {
         one.hear(&mut ledger, |id| misses || segments.contains_key(&id));
     }
-    ledger.heard = Vec::from_iter((opened.iter()).map(|o| o.found.version.filter(|_| o.readable)));
+    let heard = |one: &Opened| (one.readable && one.journal.is_none()).then_some(one.found.version);
+    ledger.heard = opened.iter().map(heard).collect();
     adopt(&mut ledger, &segments);
     if lacks {
-        ledger.catalog.skip_segments();
+        ledger.catalog.begin_life();
     }
     let (pruned, lost) = prune(
         &mut ledger.catalog,
@@ -98,7 +101,7 @@ pub fn recover(
     queue.commit_within(Duration::ZERO);
     let next_segment = catalog.next_segment.max(catalog.version.first_segment);
     let next_piece = catalog.next_piece;
-    let begins_life = lacks || (several && opened[lead].life().is_none());
+    let begins_life = lacks || (several && is_new);
     if pruned || begins_life {
         // New pieces must not be found beside what was dropped, so they wait for the snapshot.
         ledger.unjournaled.fill(None);
@@ -143,17 +146,18 @@ pub fn recover(
     Ok((storage, recovered))
 }
 
-/// The volume with the latest copy of the journal.
-fn latest(disks: &[Box<dyn Disk>], opened: &mut [Opened]) -> Result<VolumeId, Error> {
+/// The volume with the latest copy of the journal, and its version.
+fn latest(disks: &[Box<dyn Disk>], opened: &mut [Opened]) -> Result<(VolumeId, Version), Error> {
     let count = |volume: &VolumeId| opened[*volume].found.version.map(|version| version.count);
     let readable = (0..opened.len()).rev().filter(|&v| opened[v].readable);
     let Some(lead) = readable.max_by_key(count) else {
         return Err(opened[0].fault.take().expect("it has a reason"));
     };
-    let lineage = |volume: VolumeId| opened[volume].found.version.map(|version| version.lineage);
-    match (0..opened.len()).find(|&v| lineage(v).is_some() && lineage(v) != lineage(lead)) {
-        Some(other) => Err(Error::Unrelated(disks[lead].name(), disks[other].name())),
-        None => Ok(lead),
+    let mut version = opened[lead].found.version.unwrap_or_default();
+    let is_foreign = |one: &Opened| (one.found.version).is_some_and(|v| !version.share_lineage(v));
+    match opened.iter().position(is_foreign) {
+        Some(other) => Err(Error::Unrelated(disks[other].name())),
+        None => Ok((lead, version)),
     }
 }
 
@@ -163,13 +167,8 @@ fn replay(
     opened: &mut [Opened],
     lead: VolumeId,
 ) -> Result<Ledger, Error> {
-    let mut catalog = opened[lead].replay(disk, pool)?;
+    let catalog = opened[lead].replay(disk, pool)?;
     let latest = opened[lead].found.version;
-    catalog.version = latest.unwrap_or_else(|| Version {
-        lineage: random(),
-        ..Version::default()
-    });
-    catalog.version.count += LEAP;
     let is_current =
         |volume: VolumeId| volume == lead || (latest.is_none() && opened[volume].readable);
     let copies = (0..opened.len()).map(|volume| is_current(volume).then(Vec::new));
@@ -278,11 +277,12 @@ fn prune(
         let is_held = |(_, file): &(_, Listed)| file.size >= extent.place().end.into();
         let waits = || key.is_spare() || away.binary_search(&key).is_ok();
         let kept = segments.get(&extent.segment).is_some_and(is_held) || (several && waits());
-        if !kept && !(lacks && is_away(extent)) {
-            *lost.entry(extent.segment).or_default() += u64::from(extent.length);
-        }
         if !kept {
             catalog.space.vacate(extent);
+        }
+        // The spares have what a missing disk may bring back.
+        if !(kept || (lacks && is_away(extent))) {
+            *lost.entry(extent.segment).or_default() += u64::from(extent.length);
         }
         kept
     });

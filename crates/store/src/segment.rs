@@ -1,7 +1,7 @@
 //! Segment files: appending frames of flow data, and finding those that the journal lacks.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use crate::buffer::Pool;
@@ -39,7 +39,7 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn create(disk: &dyn Disk, next_id: &AtomicU32) -> Result<Self, Error> {
+    pub fn create(disk: &dyn Disk, next_id: &AtomicU64) -> Result<Self, Error> {
         let id = next_id.fetch_add(1, Relaxed);
         let name = name(id);
         let file = disk.open(&name, Access::Create).to("create", &name)?;
@@ -100,7 +100,7 @@ pub fn scan(
     let (name, mut scanner) = (name(segment), Scanner::new(file, pool));
     let mut frames = Vec::new();
     while let Some(header) = scanner.header(start.into()).to("read", &name)?
-        && header.stream.get() == u64::from(segment)
+        && header.stream.get() == segment
     {
         let (end, first_piece) = (start + header.frame_bytes() as u32, header.sequence.get());
         let frame = scanner.bytes(start.into(), header.frame_bytes());

@@ -21,7 +21,8 @@ const MOST_COMPACTED_BYTES: u64 = 16 << 20;
 /// Space to give back, once the journal says that it is unused.
 #[derive(Debug)]
 pub enum Reclaim {
-    Remove(SegmentId),
+    /// With whether some of its bytes live on elsewhere, where only the journal finds them.
+    Remove(SegmentId, bool),
     Punch(SegmentId, Vec<Range<u32>>),
 }
 
@@ -33,6 +34,8 @@ struct Segment {
     end: u32,
     /// More frames may follow, so the file must stay even if all of it is unused.
     open: bool,
+    /// A compaction has taken bytes from it.
+    moved: bool,
     /// The bytes that the index points at.
     live: RangeSet<u32>,
     live_bytes: u64,
@@ -202,6 +205,12 @@ impl Space {
         }
     }
 
+    pub fn relocate(&mut self, from: &Extent, to: &Extent) {
+        self.vacate(from);
+        self.occupy(to);
+        (self.segments.entry(from.segment)).and_modify(|segment| segment.moved = true);
+    }
+
     /// Notes bytes that nothing points at.
     pub fn note_unused(&mut self, extent: &Extent) {
         if self.knows(extent.segment) {
@@ -236,7 +245,7 @@ impl Space {
                 self.thinned.insert(id);
             } else if let Some(volume) = segment.volume {
                 // An absent one stays known, or its frames would be news when its disk returns.
-                reclaims.push((volume, Reclaim::Remove(id)));
+                reclaims.push((volume, Reclaim::Remove(id, segment.moved)));
                 self.forget(id);
             }
         }

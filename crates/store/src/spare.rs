@@ -49,7 +49,7 @@ impl Part {
 
     /// Its extents that `flow` lacks.
     fn beyond(&self, flow: &Flow) -> Vec<Extent> {
-        let is_new = |extent: &&Extent| !flow.extents_from(extent.offset).contains(extent);
+        let is_new = |extent: &&Extent| !flow.extents_at(extent.offset).any(|it| it == *extent);
         Vec::from_iter(self.extents.iter().filter(is_new).copied())
     }
 }

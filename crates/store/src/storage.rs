@@ -2,14 +2,14 @@
 //!
 //! `journal/store-layout.md` has the measurements behind its numbers.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
-use std::sync::{Arc, MutexGuard};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use crate::buffer::Pool;
 use crate::era::Era;
-use crate::latch::Latch;
+use crate::latch::{Held, Latch};
 use crate::ledger::Ledger;
 use crate::queue::Queue;
 use crate::recent::Recent;
@@ -68,7 +68,7 @@ pub struct Storage {
     pub recent: Latch<Recent>,
     pub pool: Pool,
     pub notify: Box<dyn Fn() + Send + Sync>,
-    pub next_segment: AtomicU32,
+    pub next_segment: AtomicU64,
     /// The store was dropped.
     pub stopped: AtomicBool,
     pub meters: Meters,
@@ -171,7 +171,7 @@ impl Storage {
     }
 
     /// Unlocks a changed ledger, and returns the queue with the work that follows from the changes.
-    pub fn settle(&self, ledger: MutexGuard<Ledger>) -> MutexGuard<'_, Queue> {
+    pub fn settle(&self, ledger: Held<Ledger>) -> Held<'_, Queue> {
         let catalog = &ledger.catalog;
         for (number, volume) in self.volumes.iter().enumerate() {
             let held = catalog.space.held_bytes(number);

@@ -1,13 +1,13 @@
 //! Brings one volume's copy of the journal up to date, and reports what waited for that.
 
 use std::mem::{replace, take};
-use std::sync::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::tidy::{HOLE_TIDYINGS, release};
 use crate::catalog::Change;
 use crate::journal::Journal;
+use crate::latch::Held;
 use crate::ledger::Ledger;
 use crate::seat::Part;
 use crate::space::Reclaim;
@@ -20,10 +20,7 @@ use crate::{Error, segment, snapshot};
 const HOLE_SHARE: u64 = 32;
 
 /// Gives the catalog the records and discards that are queued.
-pub fn apply_queued<'a>(
-    storage: &'a Storage,
-    mut ledger: MutexGuard<'a, Ledger>,
-) -> MutexGuard<'a, Ledger> {
+pub fn apply_queued<'a>(storage: &'a Storage, mut ledger: Held<'a, Ledger>) -> Held<'a, Ledger> {
     let changes = storage.queue.lock().changes.take();
     (storage.meters.buffered_bytes).fetch_sub(changes.bytes, Relaxed);
     match ledger.unapplied.is_empty() {
@@ -116,8 +113,8 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     drop(storage.settle(ledger));
 }
 
-/// If even the journal's own space is too small, removes emptied segments ahead of the sync.
-/// A crash in between shows their discarded flows as lost.
+/// If even the journal's own space is too small, removes the segments that discards have emptied
+/// ahead of the sync. A crash in between shows their flows as lost.
 fn write(
     storage: &Storage,
     volume: VolumeId,
@@ -129,7 +126,7 @@ fn write(
     match journal.write(update, void_draft) {
         Err(error) if error.is_full() => {
             let emptied = |(_, of, reclaim): &(u64, VolumeId, Reclaim)| match reclaim {
-                Reclaim::Remove(id) if *of == volume => Some(*id),
+                Reclaim::Remove(id, false) if *of == volume => Some(*id),
                 _ => None,
             };
             let ids = Vec::from_iter(storage.ledger.lock().reclaims.iter().filter_map(emptied));

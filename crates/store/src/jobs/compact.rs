@@ -104,13 +104,7 @@ fn copy(
         };
         buffer[end..][..EMPTY_TABLE.len()].copy_from_slice(&EMPTY_TABLE);
         let (segment, start, data_bytes) = (writer.id, writer.end, end - HEADER_BYTES);
-        let frame = frame::seal(
-            &mut buffer,
-            segment.into(),
-            0,
-            data_bytes,
-            EMPTY_TABLE.len(),
-        );
+        let frame = frame::seal(&mut buffer, segment, 0, data_bytes, EMPTY_TABLE.len());
         writer.append(disk, [frame].into_iter())?;
         moves.extend(starts.into_iter().map(|(key, from, at)| Change::Move {
             key,

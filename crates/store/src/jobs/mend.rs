@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use tagflow_protocol::io::Concern;
+
 use crate::buffer::BUFFER_BYTES;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
@@ -79,20 +81,17 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, Option<Re
     if !opened.readable {
         return Err(opened.fault.expect("it has a reason"));
     }
-    let (found, ledger) = (opened.found.version, storage.ledger.lock());
+    let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
+    if found.is_some_and(|found| !ledger.catalog.version.share_lineage(found)) {
+        return Err(Error::Unrelated(disk.name()));
+    }
     let (ours, heard) = (ledger.catalog.version, ledger.heard[volume]);
     drop(ledger);
-    if found.is_some_and(|found| found.lineage != ours.lineage) {
-        return Err(Error::Unrelated(
-            disk.name(),
-            "the other directories".into(),
-        ));
-    }
     let end_if_new = |id| {
         let space = &storage.ledger.lock().catalog.space;
         space.volume_of(id).is_none().then(|| space.end(id))
     };
-    if opened.life() == Some(ours.life) || (found.is_some() && found == heard) {
+    if opened.life() == Some(ours.life) || (found.is_some() && heard == Some(found)) {
         let files = opened.list(disk, pool, 0, |id| end_if_new(id).and(Some(u32::MAX)))?;
         return Ok((opened, files, None));
     }
@@ -112,15 +111,14 @@ fn take_up(
     let mut next_segment = files.keys().last().map_or(0, |last| last.saturating_add(1));
     if let Some(returned) = returned {
         let is_down = |other: usize| other != volume && storage.volumes[other].down.load(Relaxed);
-        let (misses, mut ledger) = (
-            (0..storage.volumes.len()).any(is_down),
-            storage.ledger.lock(),
-        );
+        let misses = (0..storage.volumes.len()).any(is_down);
+        let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
         spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
-        ledger.heard[volume] = opened.found.version;
-        // Another disk of its life may go on from its last number.
-        if !files.is_empty() {
-            ledger.catalog.skip_segments();
+        // The disk that it stands in for must not pass for one of this life, nor share its numbers.
+        if ledger.heard[volume].replace(found) != Some(found) {
+            ledger.catalog.begin_life();
+            // The other copies hear of that with their next change.
+            storage.queue.lock().changes.barrier(Concern::All);
             next_segment = ledger.catalog.version.first_segment;
         }
         let next_piece = &mut storage.queue.lock().next_piece;
@@ -152,8 +150,9 @@ fn renew_journal(
     });
     let void_draft = || storage.ledger.lock().drafts[volume] = Default::default();
     let written = journal.write(&mut snapshot, void_draft);
-    if written.is_err() {
-        storage.ledger.lock().unjournaled[volume] = None;
+    match written {
+        Ok(()) => storage.ledger.lock().heard[volume] = None,
+        Err(_) => storage.ledger.lock().unjournaled[volume] = None,
     }
     written.map(|()| journal)
 }

@@ -44,7 +44,7 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
     {
         match reclaim {
             // If this fails, the file is found again by the next mend or start.
-            Reclaim::Remove(id) => drop(disk.remove(&segment::name(*id))),
+            Reclaim::Remove(id, _) => drop(disk.remove(&segment::name(*id))),
             Reclaim::Punch(id, holes) => {
                 let punched = &holes[..segment::punch(disk, *id, holes)];
                 let mut ledger = storage.ledger.lock();

@@ -3,6 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI32;
 
 use fastrand::Rng;
 use rangemap::RangeSet;
@@ -254,8 +256,10 @@ fn run(seed: u64, largest_record: usize) {
     for boot in 0..8 {
         // Recovery itself may be cut short.
         if rng.u8(..4) == 0 {
-            set_fuses(Some(rng.u32(..12)));
+            let fuse = Arc::new(AtomicI32::new(rng.i32(0..12 * disks.len() as i32)));
+            (disks.iter()).for_each(|disk| disk.state().shared_fuse = Some(fuse.clone()));
             drop(Host::on_all(&disks, options.clone()));
+            (disks.iter()).for_each(|disk| disk.state().shared_fuse = None);
             set_fuses(None);
         }
         let mut host = Host::on_all(&disks, options.clone()).unwrap();

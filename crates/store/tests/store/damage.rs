@@ -270,3 +270,17 @@ fn a_frame_that_was_written_twice_takes_space_once() {
     eventually("one copy is removed", || disk.list().unwrap().len() == 3);
     host.assert_holds(flow);
 }
+
+#[test]
+fn a_read_error_at_a_start_deletes_nothing() {
+    let flows = [0, 1].map(|index| Flow::new(1, index, 20_000));
+    for unreadable in ["", "journal", "segment"] {
+        let disk = unindexed(&flows);
+        disk.state().unreadable = Some(unreadable);
+        let refusal = Host::on_all(std::slice::from_ref(&disk), Options::default()).err();
+        assert!(refusal.is_some_and(|error| error.to_string().contains(unreadable)));
+        disk.state().unreadable = None;
+        let host = Host::on(&disk, Options::default());
+        flows.iter().for_each(|flow| host.assert_holds(*flow));
+    }
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::io::Errno;
@@ -11,7 +12,7 @@ use tagflow_store::disk::{Access, BLOCK, Disk, File};
 
 const SECTOR: usize = 512;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Contents {
     /// What a read sees.
     pub cached: Vec<u8>,
@@ -20,6 +21,9 @@ pub struct Contents {
     /// Whether each block takes space.
     allocated: Vec<bool>,
 }
+
+/// All of a disk's files, by name.
+pub type Image = BTreeMap<String, Contents>;
 
 #[derive(Default)]
 pub struct State {
@@ -31,6 +35,10 @@ pub struct State {
     pub overstated: u64,
     /// After this many more changes to the disk, every call fails, as if the process had died.
     pub fuse: Option<u32>,
+    /// The same, for the changes to all the disks that share it.
+    pub shared_fuse: Option<Arc<AtomicI32>>,
+    /// What has been mounted in its place. Every call fails until that is attached.
+    pub mounted: Option<Image>,
     /// After this many more syncs, one fails and loses its writes.
     pub bad_sync: Option<u32>,
     /// Syncs of files whose names start with this wait.
@@ -47,6 +55,8 @@ pub struct State {
     pub dead: bool,
     pub read_only: bool,
     pub cannot_punch: bool,
+    /// No journal can be written for lack of space, as where an overwrite takes new blocks.
+    pub journal_is_full: bool,
     /// If set, only this many more syncs are held, and how many are.
     pub holds_left: Option<u32>,
     pub holding: u32,
@@ -66,15 +76,28 @@ impl State {
     }
 
     pub fn works(&self) -> bool {
-        self.listed && !self.dead && self.unreadable.is_none()
+        self.listed && self.answer().is_ok() && self.unreadable.is_none() && !self.read_only
+    }
+
+    pub fn image(&self) -> Image {
+        let copy = |(name, file): (&String, &usize)| (name.clone(), self.files[*file].clone());
+        (self.mounted.clone()).unwrap_or_else(|| self.names.iter().map(copy).collect())
+    }
+
+    pub fn attach(&mut self) {
+        if let Some(image) = self.mounted.take() {
+            self.names = image.keys().cloned().zip(self.files.len()..).collect();
+            self.durable_names.clone_from(&self.names);
+            self.files.extend(image.into_values());
+        }
     }
 
     pub fn recover(&mut self) {
-        (self.dead, self.unreadable) = (false, None);
+        (self.dead, self.unreadable, self.read_only) = (false, None, false);
     }
 
     fn answer(&self) -> io::Result<()> {
-        if self.dead {
+        if self.dead || self.mounted.is_some() {
             Err(Errno::IO.into())
         } else {
             Ok(())
@@ -85,6 +108,9 @@ impl State {
         self.answer()?;
         if self.read_only {
             return Err(Errno::ROFS.into());
+        }
+        if (self.shared_fuse.as_ref()).is_some_and(|left| left.fetch_sub(1, Relaxed) <= 0) {
+            self.fuse = Some(0);
         }
         match &mut self.fuse {
             Some(0) => return Err(io::Error::other("the fuse has blown")),
@@ -116,6 +142,12 @@ impl State {
         cached.resize(cached.len().max(end), 0);
         Ok(())
     }
+}
+
+/// Whether a frame in one of the files starts with these flow bytes.
+pub fn has_frame_of(image: &Image, bytes: &[u8]) -> bool {
+    let mut blocks = (image.values()).flat_map(|file| file.durable.chunks_exact(BLOCK));
+    blocks.any(|block| block[48..80] == bytes[..32])
 }
 
 #[derive(Clone, Default)]
@@ -175,14 +207,6 @@ impl MemoryDisk {
         self.state().files.iter().any(has)
     }
 
-    /// Whether a frame in one of its files starts with these flow bytes.
-    pub fn has_frame_of(&self, bytes: &[u8]) -> bool {
-        let state = self.state();
-        let files = state.names.values().map(|file| &state.files[*file].durable);
-        let mut blocks = files.flat_map(|file| file.chunks_exact(BLOCK));
-        blocks.any(|block| block[48..80] == bytes[..32])
-    }
-
     /// Changes a file behind the store's back.
     pub fn edit(&self, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
         let state = &mut *self.state();
@@ -195,6 +219,11 @@ impl MemoryDisk {
 impl Disk for MemoryDisk {
     fn name(&self) -> String {
         "memory".into()
+    }
+
+    fn attach(&self) -> Result<(), tagflow_store::Error> {
+        self.state().attach();
+        Ok(())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -309,6 +338,9 @@ impl File for MemoryFile {
         }
         let mut state = self.disk.state();
         state.step()?;
+        if state.journal_is_full && self.name.starts_with("journal") {
+            return Err(Errno::NOSPC.into());
+        }
         state.allocate(self.number, start, end)?;
         state.files[self.number].cached[start..end].copy_from_slice(bytes);
         Ok(())

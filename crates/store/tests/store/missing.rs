@@ -305,3 +305,47 @@ fn a_replacement_takes_nothing_from_a_copy_that_may_differ_or_has_already_given(
         assert!(host.read(Flow { key, meta }, 60_000..70_000).is_err());
     }
 }
+
+/// A start from a journal that lacked the discard would join the two versions.
+#[test]
+fn bytes_that_follow_a_discard_of_their_flow_wait_until_every_journal_has_it() {
+    let disks = vec![MemoryDisk::default(), MemoryDisk::default()];
+    let (mut host, flow) = (open(&disks), Flow::new(1, 0, 30_000));
+    save_on(&mut host, &disks, 1, flow, 0..10_000);
+    // This keeps the segment in use, and so nothing else hurries the second journal.
+    save_on(&mut host, &disks, 1, Flow::new(2, 0, 10), 0..10);
+    let witness = [b'w'; 20];
+    host.store.persist("key".into(), Some(witness.into()), None);
+    host.store.discard_flow(flow.key);
+    host.save(flow);
+    assert!(disks.iter().all(|disk| disk.holds(&witness)));
+}
+
+#[test]
+fn disks_that_take_turns_lose_none_of_each_others_flows() {
+    let disks = vec![MemoryDisk::default(), MemoryDisk::default()];
+    let flows = [0, 1].map(|index| Flow::new(1, index, 30_000));
+    let mut host = open(&disks);
+    host.set("key", Some(b"indexed"));
+    eventually("both have the journal", || {
+        disks.iter().all(|disk| disk.holds(b"indexed"))
+    });
+    drop(host);
+    for (disk, flow) in disks.iter().zip(flows) {
+        disk.state().dead = true;
+        let mut host = open(&disks);
+        // A hole at the start of its segment leaves the flow to the journal alone.
+        host.save(Flow::new(2, 0, 300_000));
+        host.save(flow);
+        host.store.discard(Flow::new(2, 0, 0).key.ticket);
+        host.set("key", None);
+        drop(host);
+        let mut host = open(&disks);
+        host.set("key", None);
+        eventually("it is punched", || host.store.stats().disk_bytes < 100_000);
+        drop(host);
+        disk.state().dead = false;
+    }
+    let host = open(&disks);
+    (flows.into_iter()).for_each(|flow| assert_one_whole_copy(&host, flow));
+}

@@ -1,6 +1,6 @@
-//! Seeded runs on several disks that leave, return and fail reads, between crashes. A copy that was
-//! confirmed is there whenever the disks with its bytes are, until its coflow is released, and no
-//! copy has other bytes than its stamp says. `STORE_SEEDS=N` runs more of them.
+//! Seeded runs on several disks that leave, fail, take turns, and return as they were, stale or empty,
+//! between crashes. A copy that was confirmed is there whenever the disks with its bytes are, until its
+//! coflow is released, and no copy has other bytes than its stamp says. `STORE_SEEDS=N` runs more of them.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use fastrand::Rng;
 use tagflow_protocol::io::StoredFlow;
 use tagflow_store::digest;
 
+use super::memory::{Image, has_frame_of};
 use super::*;
 
 /// Pieces start at multiples of this.
@@ -28,6 +29,8 @@ struct Source {
 struct Owner {
     rng: Rng,
     disks: Vec<MemoryDisk>,
+    /// What some of them once held.
+    backups: BTreeMap<usize, Image>,
     pause: Duration,
     sources: Vec<Source>,
     /// The first of the coflows that are not released.
@@ -95,8 +98,9 @@ impl Owner {
             let right = self.sources[self.source_of(copy)].bytes();
             assert!(read(host, copy).is_none_or(|bytes| bytes == right));
         }
+        let images = Vec::from_iter(present.iter().map(|disk| disk.state().image()));
         let is_present = |source: &Source| {
-            let is_held = |piece| present.iter().any(|disk| disk.has_frame_of(piece));
+            let is_held = |piece| images.iter().any(|image| has_frame_of(image, piece));
             // Of a piece that was sent twice, the one that is here may be out of use.
             let is_single = source.sent_bytes == source.flow.meta.length;
             is_single && source.bytes().chunks(PIECE as usize).all(is_held)
@@ -208,7 +212,7 @@ impl Owner {
         let at = self.rng.usize(..self.disks.len());
         let disk = self.disks[at].clone();
         let working = self.disks.iter().filter(|it| it.state().works()).count();
-        let step = self.rng.u8(..16);
+        let step = self.rng.u8(..17);
         self.story.push(format!("step {step}, disk {at}"));
         match step {
             0 => {
@@ -230,6 +234,12 @@ impl Owner {
                 host.set("key", None);
                 std::thread::sleep(self.pause);
             }
+            5 if working > 1 => {
+                self.stand_in(at);
+                // Only a failed write shows that the disk has changed.
+                host.set("key", None);
+                std::thread::sleep(Duration::from_millis(self.rng.u64(..30)));
+            }
             _ => {
                 let flow = Flow::new(self.coflow + self.rng.u64(..3), self.rng.u32(..3), 0);
                 self.fetch(host, flow.key);
@@ -237,21 +247,65 @@ impl Owner {
         }
     }
 
-    /// Starts on some of the disks. The others are dead, cannot be read, or are off the list.
+    /// Mounts an empty disk in the place of one, which a later start may be given too.
+    fn stand_in(&mut self, at: usize) {
+        let (away, mut state) = (MemoryDisk::default(), self.disks[at].state());
+        away.state().mounted = Some(state.image());
+        state.mounted = Some(Image::new());
+        drop(state);
+        let backup = self.backups.remove(&at);
+        (self.backups).extend(backup.map(|image| (self.disks.len(), image)));
+        self.disks.push(away);
+    }
+
+    /// Puts an earlier state on a disk, and excuses the flows that have bytes only in the later.
+    fn restore(&mut self, at: usize, earlier: Image) {
+        let later = self.disks[at].state().image();
+        let is_gone = |piece: &[u8]| has_frame_of(&later, piece) && !has_frame_of(&earlier, piece);
+        for source in &mut self.sources {
+            let is_single = source.sent_bytes == source.flow.meta.length;
+            source.confirmed &= is_single && !source.bytes().chunks(PIECE as usize).any(is_gone);
+        }
+        self.disks[at].state().mounted = Some(earlier);
+    }
+
+    /// What an operator does to a disk while the host is down.
+    fn meddle(&mut self) {
+        let (at, deed) = (self.rng.usize(..self.disks.len()), self.rng.u8(..12));
+        self.story.push(format!("deed {deed}, disk {at}"));
+        match deed {
+            0..4 => _ = self.backups.insert(at, self.disks[at].state().image()),
+            4 => self.stand_in(at),
+            // It is not known where a compaction has moved a flow.
+            _ if !self.pause.is_zero() => {}
+            5 => self.restore(at, Image::new()),
+            6..9 => {
+                (self.backups.pop_first().into_iter()).for_each(|(at, it)| self.restore(at, it))
+            }
+            _ => {}
+        }
+    }
+
+    /// Starts on some of the disks. The others are dead, fail, or are off the list.
     fn start(&mut self, options: &Options, all: bool) -> Host {
+        self.disks.iter().for_each(|disk| disk.state().attach());
         let surely = self.rng.usize(..self.disks.len());
+        // A list of only empty disks makes another store.
+        let has_past = (self.disks[surely].state().image().values())
+            .any(|it| it.durable.starts_with(b"Tagflow"));
         for (at, disk) in self.disks.iter().enumerate() {
             let state = &mut *disk.state();
             state.recover();
             (state.listed, state.capacity) = (true, None);
-            let fault = self.rng.u8(..10);
+            let fault = self.rng.u8(..12);
             self.story.push(format!("fault {fault}, disk {at}"));
             match fault {
                 _ if all || at == surely => {}
                 0 | 1 => state.dead = true,
                 2 => state.unreadable = self.rng.choice(["", "segment", "journal"]),
-                3 => state.listed = false,
-                4 => state.failing_reads = 1,
+                3 | 4 if has_past => state.listed = false,
+                5 => state.failing_reads = 1,
+                6 => state.read_only = true,
                 _ => {}
             }
         }
@@ -283,6 +337,7 @@ fn run(seed: u64) {
     let mut owner = Owner {
         rng: Rng::with_seed(seed),
         disks: Vec::from_iter((0..2 + seed % 3).map(|_| MemoryDisk::default())),
+        backups: BTreeMap::new(),
         pause: Duration::from_millis(if seed % 50 == 49 { 1_200 } else { 0 }),
         sources: Vec::new(),
         coflow: 0,
@@ -295,12 +350,13 @@ fn run(seed: u64) {
         ..Options::default()
     };
     (owner.disks.iter()).for_each(|disk| disk.state().cannot_punch = !owner.pause.is_zero());
-    let mut host = owner.start(&options, true);
+    let mut host = owner.start(&options, seed % 4 > 0);
     for _ in 0..6 {
         for _ in 0..owner.rng.u8(..8) {
             owner.step(&mut host);
         }
         owner.crash(host);
+        owner.meddle();
         let all = owner.rng.u8(..4) == 0;
         host = owner.start(&options, all);
     }

@@ -169,6 +169,20 @@ fn small_flows_hold_little_space_and_can_be_read_while_they_are_moved() {
 }
 
 #[test]
+fn a_full_journal_removes_no_segment_whose_bytes_only_it_would_find_again() {
+    let disk = MemoryDisk::default();
+    disk.state().cannot_punch = true;
+    let mut host = Host::on(&disk, capped());
+    let kept = leave_crumbs(&mut host, 1, 10, 1_000_000);
+    host.set("key", None);
+    disk.state().journal_is_full = true;
+    eventually("the move is refused", || host.store.stats().failures > 0);
+    drop(host);
+    disk.state().journal_is_full = false;
+    Host::on(&disk, capped()).assert_holds(kept[0]);
+}
+
+#[test]
 fn space_that_could_not_be_punched_counts_as_used() {
     let disk = MemoryDisk::default();
     disk.state().cannot_punch = true;
