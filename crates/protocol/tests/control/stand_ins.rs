@@ -44,6 +44,22 @@ fn other_bytes_replace_them_unless_a_reader_may_have_the_old_ones() {
 }
 
 #[test]
+fn they_also_replace_a_copy_that_cannot_be_read() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    let key = *cluster.disks[&3].flows.keys().next().unwrap();
+    cluster.kill(1);
+    cluster.unreadable.insert(key);
+    cluster.on(3, |host, now| host.handle_damage(now, key));
+    cluster.sleep(SECOND);
+    cluster.files.insert("rerun".into(), Some(9));
+    cluster.ok(5, id, rerun(0, 0, 1, 6));
+    cluster.ok(5, id, Call::Seal);
+    completes(&mut cluster, id);
+    assert_eq!(read_first(&mut cluster, id), Ok(9));
+}
+
+#[test]
 fn a_former_senders_copy_on_an_old_disk_is_not_served() {
     let mut cluster = Cluster::new(8);
     let id = saved_and_open(&mut cluster);

@@ -243,7 +243,8 @@ impl Member {
             || (old.sums.is_some() && crc(old) != crc(new))
             || (old.digest().is_some() && old.digest() != new.digest());
         let proven = new.meta.stamp.is_vouched_for();
-        if differs && !unproven && !proven {
+        let stands_in = |sender| !self.is_decided() && self.may_supersede(old, sender);
+        if differs && !unproven && !proven && !new.sender.is_some_and(stands_in) {
             return false;
         }
         let same = !differs && old.digest().is_some();
