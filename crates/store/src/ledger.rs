@@ -48,6 +48,8 @@ pub struct Ledger {
     /// The coflows with changes that no frame shows and later pieces count on, each with the count of
     /// the last. A start from a copy that lacked one would mix two versions, or leave a gap.
     unshared: FxHashMap<Ticket, u64>,
+    /// The count at which this life began, until every working copy has it.
+    unshared_life: Option<u64>,
     /// Space to free, each once every working copy has the version with this count.
     pub reclaims: VecDeque<(u64, VolumeId, Reclaim)>,
     /// Tidyings since holes first waited to be punched.
@@ -72,6 +74,24 @@ impl Ledger {
             self.unshared.insert(key.ticket, self.catalog.version.count);
         }
         self.catalog.apply(change);
+    }
+
+    /// No piece is reported until every working copy knows. A start would take one that did not
+    /// for a disk that has returned.
+    pub fn begin_life(&mut self) {
+        self.catalog.begin_life();
+        // A version is written only with a change.
+        self.count_pieces(self.catalog.next_piece);
+        self.unshared_life = Some(self.catalog.version.count);
+    }
+
+    /// Notes that every piece with a lower number is indexed, or never will be.
+    pub fn count_pieces(&mut self, next_piece: u64) {
+        let next_segment = self.catalog.next_segment;
+        self.record(Change::Counters {
+            next_piece,
+            next_segment,
+        });
     }
 
     fn journal(&mut self, change: &Change) {
@@ -125,7 +145,11 @@ impl Ledger {
             Event::Saved(piece) | Event::Salvaged(piece, _) => self.unshared.get(&piece.key.ticket),
             _ => None,
         });
-        let unshared = unshared.copied().max().unwrap_or(0);
+        let unshared = unshared
+            .copied()
+            .chain(self.unshared_life)
+            .max()
+            .unwrap_or(0);
         if awaits <= self.changes_synced && unshared == 0 {
             return events;
         }
@@ -146,6 +170,7 @@ impl Ledger {
     /// The pieces that can be reported now that every working copy has the version with `count`.
     pub fn shared(&mut self, count: u64) -> Vec<Event> {
         self.unshared.retain(|_, unshared| *unshared > count);
+        self.unshared_life.take_if(|unshared| *unshared <= count);
         let synced = self.changes_synced;
         let is_due = |held: &mut (u64, u64, _)| held.0 <= synced && held.1 <= count;
         let due = self.held_back.extract_if(.., is_due);
@@ -155,6 +180,7 @@ impl Ledger {
     /// The count of the version that something waits for every working copy to have.
     pub fn awaited_of_all(&self) -> Option<u64> {
         let freed = self.reclaims.back().map(|(count, ..)| count);
-        self.unshared.values().chain(freed).copied().max()
+        let unshared = self.unshared.values().chain(&self.unshared_life);
+        unshared.chain(freed).copied().max()
     }
 }

@@ -245,11 +245,7 @@ fn adopt(ledger: &mut Ledger, segments: &Segments) {
     known.into_iter().for_each(|id| catalog.space.close(id));
     // No old discard may catch a new piece, nor an old frame be found again.
     if catalog.unused_piece > catalog.next_piece {
-        let (next_piece, next_segment) = (catalog.unused_piece, catalog.next_segment);
-        ledger.record(Change::Counters {
-            next_piece,
-            next_segment,
-        });
+        ledger.count_pieces(ledger.catalog.unused_piece);
     }
 }
 

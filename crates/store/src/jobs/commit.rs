@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::tidy::{HOLE_TIDYINGS, release};
-use crate::catalog::Change;
 use crate::journal::Journal;
 use crate::latch::Held;
 use crate::ledger::Ledger;
@@ -45,11 +44,7 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     let was_awaited = ledger.changes_applied;
     ledger = apply_queued(storage, ledger);
     if floor > ledger.catalog.next_piece {
-        let next_segment = ledger.catalog.next_segment;
-        ledger.record(Change::Counters {
-            next_piece: floor,
-            next_segment,
-        });
+        ledger.count_pieces(floor);
     }
     let (count, version) = (ledger.changes_applied, ledger.catalog.version);
     let encoded = ledger.unjournaled[volume].replace(Vec::new());

@@ -6,8 +6,6 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tagflow_protocol::io::Concern;
-
 use crate::buffer::BUFFER_BYTES;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
@@ -116,9 +114,7 @@ fn take_up(
         spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
         // The disk that it stands in for must not pass for one of this life, nor share its numbers.
         if ledger.heard[volume].replace(found) != Some(found) {
-            ledger.catalog.begin_life();
-            // The other copies hear of that with their next change.
-            storage.queue.lock().changes.barrier(Concern::All);
+            ledger.begin_life();
             next_segment = ledger.catalog.version.first_segment;
         }
         let next_piece = &mut storage.queue.lock().next_piece;

@@ -350,7 +350,7 @@ fn run(seed: u64) {
         ..Options::default()
     };
     (owner.disks.iter()).for_each(|disk| disk.state().cannot_punch = !owner.pause.is_zero());
-    let mut host = owner.start(&options, seed % 4 > 0);
+    let mut host = owner.start(&options, !seed.is_multiple_of(4));
     for _ in 0..6 {
         for _ in 0..owner.rng.u8(..8) {
             owner.step(&mut host);
