@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use super::config::PATIENCE;
+use super::stint::Returning;
 use super::wire::Offer;
 use crate::{HostId, Nanos, Ticket};
 
@@ -12,7 +13,7 @@ const MOST_KEPT: usize = 1024;
 #[derive(Default)]
 pub(super) struct EarlyOffers {
     kept: VecDeque<(Nanos, HostId, Offer)>,
-    admitted: VecDeque<(HostId, Offer)>,
+    pub admitted: Returning<(HostId, Offer)>,
 }
 
 impl EarlyOffers {
@@ -32,13 +33,9 @@ impl EarlyOffers {
         self.kept.retain(|&(_, from, offer)| {
             let admitted = offer.key.ticket == ticket;
             if admitted {
-                self.admitted.push_back((from, offer));
+                self.admitted.push((from, offer));
             }
             !admitted
         });
-    }
-
-    pub fn pop_admitted(&mut self) -> Option<(HostId, Offer)> {
-        self.admitted.pop_front()
     }
 }

@@ -540,7 +540,7 @@ impl Transport {
 
     /// A datagram for a peer's `handle_datagram`.
     pub fn poll_datagram(&mut self, now: Nanos) -> Option<(HostId, Vec<u8>)> {
-        while let Some((from, offer)) = self.early.pop_admitted() {
+        while let Some((from, offer)) = self.early.admitted.poll(now) {
             self.handle_frame(now, from, Frame::Offer(offer));
         }
         let Self {
@@ -584,6 +584,7 @@ impl Transport {
             coflows.uplink.turn_deadline(),
             paths.deadline(),
             self.common.rack.deadline(),
+            self.early.admitted.deadline(),
         ];
         self.sender
             .deadlines()

@@ -25,29 +25,35 @@ impl Stint {
 }
 
 /// Flows that were set aside, and return to their queue a stint at a time.
-#[derive(Default)]
-pub(super) struct Returning {
-    lots: Vec<VecDeque<Handle>>,
+pub(super) struct Returning<T = Handle> {
+    lots: Vec<VecDeque<T>>,
     stint: Stint,
 }
 
-impl Returning {
-    pub fn add(&mut self, lot: Vec<Handle>) {
+impl<T> Default for Returning<T> {
+    fn default() -> Self {
+        let (lots, stint) = Default::default();
+        Self { lots, stint }
+    }
+}
+
+impl<T> Returning<T> {
+    pub fn add(&mut self, lot: Vec<T>) {
         self.lots.extend((!lot.is_empty()).then(|| lot.into()));
     }
 
-    pub fn push(&mut self, handle: Handle) {
+    pub fn push(&mut self, flow: T) {
         match self.lots.last_mut() {
-            Some(lot) => lot.push_back(handle),
-            None => self.add(vec![handle]),
+            Some(lot) => lot.push_back(flow),
+            None => self.add(vec![flow]),
         }
     }
 
-    pub fn poll(&mut self, now: Nanos) -> Option<Handle> {
+    pub fn poll(&mut self, now: Nanos) -> Option<T> {
         let lot = self.lots.last_mut().filter(|_| self.stint.take(now))?;
-        let handle = lot.pop_front();
+        let flow = lot.pop_front();
         self.lots.pop_if(|lot| lot.is_empty());
-        handle
+        flow
     }
 
     pub fn deadline(&self) -> Option<Nanos> {

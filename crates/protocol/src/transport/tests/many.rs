@@ -26,3 +26,20 @@ fn short_flows_are_granted_a_quantum_at_a_time() {
     let lots = times.windows(2).filter(|two| two[1] > two[0] + apart);
     assert!(lots.count() < 100);
 }
+
+#[test]
+fn offers_that_came_before_their_coflow_are_taken_a_stint_at_a_time() {
+    let mut net = Net::new(Policy::FifoTiers, 9, 1);
+    let profile = net.start(&Vec::from_iter(1..9), &[0; 100], 1);
+    net.hosts[0].close(profile.ticket);
+    net.run_until(10 * MILLISECOND);
+    let (receiver, now) = (&mut net.hosts[0], net.now);
+    receiver.open(now, profile);
+    let mut take = |now| {
+        while receiver.poll_datagram(now).is_some() {}
+        (receiver.offered(profile.ticket).0, receiver.next_deadline())
+    };
+    let (offered, due) = take(now);
+    assert_eq!((offered, due), (256, Some(now + reserve::RESUME)));
+    assert!(take(now + 1).0 > 256);
+}
