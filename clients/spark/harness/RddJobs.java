@@ -107,10 +107,10 @@ public final class RddJobs {
   }
 
   /**
-   * One reducer reads blocks far larger than any buffer. Inside its last but one, it creates the
-   * file "reached" in {@code gate}, and waits for the file "open".
+   * One reducer reads blocks far larger than any buffer. {@code depth} records into its last but
+   * one, it creates the file "reached" in {@code gate}, and waits for the file "open".
    */
-  public static String gated(JavaSparkContext spark, String gate) {
+  public static String gated(JavaSparkContext spark, int depth, String gate) {
     return sortedLines(
         spark
             .parallelize(IntStream.range(0, MAPS).boxed().toList(), MAPS)
@@ -122,7 +122,7 @@ public final class RddJobs {
                   while (records.hasNext()) {
                     var record = records.next();
                     seen.add(record._1() + " " + Arrays.hashCode(record._2()));
-                    if (seen.size() == (MAPS - 2) * GATED_RECORDS_PER_MAP + 50) {
+                    if (seen.size() == (MAPS - 2) * GATED_RECORDS_PER_MAP + depth) {
                       waitAt(gate);
                     }
                   }

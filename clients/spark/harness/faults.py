@@ -17,6 +17,9 @@ SPECULATION = {"spark.speculation": "true", "spark.speculation.quantile": "0.5"}
 IMPATIENCE = {"spark.tagflow.patience": "4s"}
 AWKWARD_NAME = {"spark.app.name": "nightly\tetl " + "\u20ac" * 100}
 REREAD: Job = ("jvm_rdd", "reread")
+# The plugin still has the bytes that it handed out of the block, or only a digest of them.
+EARLY_IN_A_BLOCK: Job = ("jvm_rdd", "gated", 50)
+LATE_IN_A_BLOCK: Job = ("jvm_rdd", "gated", 300)
 
 
 def daemons_restart(judge: Judge) -> None:
@@ -37,7 +40,7 @@ def daemons_restart(judge: Judge) -> None:
 
 
 def at_gate(
-    judge: Judge, action: Callable[[], object], job: Job = ("jvm_rdd", "gated")
+    judge: Judge, action: Callable[[], object], job: Job = EARLY_IN_A_BLOCK
 ) -> Outcome:
     """Acts while a task is held in the middle of a block from another host."""
     gate = judge.bed.folder / GATE
@@ -182,13 +185,16 @@ def await_return(judge: Judge) -> None:
 
 def daemon_dies_inside_a_block(judge: Judge) -> None:
     """Stock shuffle goes on from the same byte, and serves later jobs until the daemon is back."""
-    outcome = at_gate(judge, partial(each_worker, judge, "kill"))
-    fell_back(judge, outcome, "no daemon answers")
-    events = outcome.events
-    require(0 < events.tagflow_bytes < events.remote_bytes, "the read was not split")
-    fell_back(judge, judge.run(("jvm_rdd", "operators")), "no daemon answers")
-    each_worker(judge, "restart")
-    await_return(judge)
+    for job in EARLY_IN_A_BLOCK, LATE_IN_A_BLOCK:
+        outcome = at_gate(judge, partial(each_worker, judge, "kill"), job)
+        fell_back(judge, outcome, "no daemon answers")
+        events = outcome.events
+        require(
+            0 < events.tagflow_bytes < events.remote_bytes, "the read was not split"
+        )
+        fell_back(judge, judge.run(("jvm_rdd", "operators")), "no daemon answers")
+        each_worker(judge, "restart")
+        await_return(judge)
 
 
 def daemons_freeze(judge: Judge) -> None:

@@ -2,9 +2,16 @@
 
 import shutil
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
-from harness.faults import at_gate, await_return, each_worker
+from harness.faults import (
+    EARLY_IN_A_BLOCK,
+    LATE_IN_A_BLOCK,
+    at_gate,
+    await_return,
+    each_worker,
+)
 from harness.judge import Judge
 from harness.testbed import require
 from harness.width import packs
@@ -44,13 +51,18 @@ def flow_changes_between_resumes(judge: Judge) -> None:
 def block_changes_before_fallback(judge: Judge) -> None:
     """Stock shuffle would go on from the same byte, but the bytes before it now differ."""
 
-    def change() -> None:
+    def change(byte: int) -> None:
         each_worker(judge, "kill")
         outputs = judge.bed.folder.glob("scratch-*/*/*/blockmgr-*/*/shuffle_*.data")
         newest = sorted(outputs, key=lambda path: path.stat().st_mtime_ns)[-6:]
-        damage(newest, slice(1000, 1001))
+        damage(newest, slice(byte, byte + 1))
 
-    ends = at_gate(judge, change).events.task_ends
-    require(ends["ExceptionFailure"] == 1, f"tasks ended as {dict(ends)}")
-    each_worker(judge, "restart")
-    await_return(judge)
+    for job, byte in (
+        (EARLY_IN_A_BLOCK, 1000),
+        (LATE_IN_A_BLOCK, 1000),
+        (LATE_IN_A_BLOCK, 2_500_000),
+    ):
+        ends = at_gate(judge, partial(change, byte), job).events.task_ends
+        require(ends["ExceptionFailure"] == 1, f"tasks ended as {dict(ends)}")
+        each_worker(judge, "restart")
+        await_return(judge)

@@ -14,8 +14,6 @@ import java.util.List;
 import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.unsafe.Platform;
 import org.apache.spark.util.TaskCompletionListener;
-import org.sparkproject.guava.hash.Hasher;
-import org.sparkproject.guava.hash.Hashing;
 import tagflow.spark.Read.Block;
 
 /**
@@ -48,6 +46,9 @@ final class FlowBlocks implements Iterator<InputStream> {
   private final boolean joinsMaps;
   private final boolean joinsPartitions;
   private Stored current;
+
+  /** What has been handed out of a block that is partly read. */
+  private final Prefix handedOut = new Prefix();
 
   /** Null until the flows have failed. */
   private Iterator<InputStream> rescued;
@@ -172,10 +173,6 @@ final class FlowBlocks implements Iterator<InputStream> {
    */
   private final class Stored extends BulkInputStream {
     private final Deque<Part> unread;
-
-    /** Has the first block's bytes before {@link #position}, unless there are none. */
-    private Hasher handedOut;
-
     private long position;
     private InputStream fetched;
 
@@ -211,8 +208,7 @@ final class FlowBlocks implements Iterator<InputStream> {
         read.metrics().incLocalBytesRead(count);
       }
       if (position + count < unread.element().length()) {
-        handedOut = handedOut == null ? Hashing.murmur3_128().newHasher() : handedOut;
-        handedOut.putBytes(into, offset, count);
+        handedOut.write(into, offset, count);
       }
       return consume(count);
     }
@@ -220,13 +216,13 @@ final class FlowBlocks implements Iterator<InputStream> {
     private int readFetched(byte[] into, int offset, int length) throws IOException {
       if (fetched == null) {
         fetched = read.fetchStored(unread.element().block());
-        Hasher skipped = Hashing.murmur3_128().newHasher();
+        var skipped = new Prefix();
         for (long left = position; left > 0; left -= BUFFER_BYTES) {
           byte[] bytes = new byte[(int) Math.min(left, BUFFER_BYTES)];
           new DataInputStream(fetched).readFully(bytes);
-          skipped.putBytes(bytes);
+          skipped.write(bytes);
         }
-        if (handedOut != null && !skipped.hash().equals(handedOut.hash())) {
+        if (!skipped.digest().equals(handedOut.digest())) {
           throw new IOException(unread.element().block().id() + " changed while it was being read");
         }
       }
@@ -250,7 +246,7 @@ final class FlowBlocks implements Iterator<InputStream> {
       if (position == unread.element().length()) {
         unread.remove();
         position = 0;
-        handedOut = null;
+        handedOut.reset();
       }
       return count;
     }
