@@ -27,6 +27,9 @@ These were reasoned and then tried, not swept. On 8 real hosts at 1 Gbit/s, a di
 1.3 s in both runs, and a link at a tenth after 1.9 and 2.5 s. One of those runs also called a healthy host slow three times. Only 21 to 45
 of about 200 stages that involved the slow host were told: the finding is made for each coflow, and the others ended first or had one flow there.
 
+Pause runs left 19 of 29 long waiters untold after 2 s, and we guessed that they were the paused host's own clients. `tagflow bad-host` now counts those apart. On seeds 21 to 23, 24 stages
+waited 2 s, 17 were untold, and all 17 had called the paused daemon. No daemon can tell them, and on a paused machine they would be paused too.
+
 ### A host's own account
 
 `tagflow bad-host` then showed how little that finds under load. A gray link was first reported after 2.4 to 3.3 s, and some stages ran for 7 s and heard nothing. The rule wants the slow host's peers idle,

@@ -72,6 +72,8 @@ pub struct Row {
     /// Those that need what the fault has hit and ran for `PROMPT` of it, and how many had not heard by then.
     pub long: usize,
     pub untold: usize,
+    /// The untold whose clients called the bad host's own daemon.
+    pub untold_there: usize,
     /// The stages that heard of a healthy host.
     pub false_alarms: usize,
     /// What the other hosts saved beyond their flows.
@@ -268,6 +270,7 @@ impl Scene<'_> {
         let is_untold = |&(stage, seen): &(&Stage, &Watched)| {
             heard_at((stage, seen)).is_none_or(|at| during(stage, at) > PROMPT)
         };
+        let untold = || all().filter(is_long).filter(is_untold);
         let is_misled = |seen: &&Watched| seen.troubles.iter().any(|it| !is_right(it.0.host));
         Row {
             fault,
@@ -277,7 +280,8 @@ impl Scene<'_> {
             first_heard_ms: (all().filter_map(heard_at).min()).map(|at| ms(at) - ms(self.at)),
             told: all().filter_map(heard_at).count(),
             long: all().filter(is_long).count(),
-            untold: all().filter(is_long).filter(is_untold).count(),
+            untold: untold().count(),
+            untold_there: untold().filter(|it| it.1.front == self.host).count(),
             false_alarms: watched.iter().filter(is_misled).count(),
             bytes_saved_again: 0,
             bytes_in_admission: 0,
@@ -295,7 +299,7 @@ impl fmt::Display for Trial {
         )?;
         writeln!(
             f,
-            "fault      bystander ms     their p99 ms  involved ms  first heard  told     untold  false  MB again"
+            "fault      bystander ms     their p99 ms  involved ms  first heard  told     untold  there  false  MB again"
         )?;
         for row in &self.rows {
             let over_health = |figure: fn(&Row) -> f64| {
@@ -307,7 +311,7 @@ impl fmt::Display for Trial {
             };
             writeln!(
                 f,
-                "{:<9}{:>14}{:>17}{:>13.0}{:>13}{:>6}{:>11}{:>7}{:>10.1}",
+                "{:<9}{:>14}{:>17}{:>13.0}{:>13}{:>6}{:>11}{:>7}{:>7}{:>10.1}",
                 format!("{:?}", row.fault),
                 over_health(|row| row.bystander_mean_ms),
                 over_health(|row| row.bystander_p99_ms),
@@ -315,6 +319,7 @@ impl fmt::Display for Trial {
                 (row.first_heard_ms).map_or("-".into(), |ms| format!("{ms:.0}")),
                 row.told,
                 format!("{} of {}", row.untold, row.long),
+                row.untold_there,
                 row.false_alarms,
                 row.bytes_saved_again as f64 / 1e6,
             )?;

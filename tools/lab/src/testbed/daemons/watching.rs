@@ -19,6 +19,8 @@ pub struct Watched {
     id: CoflowId,
     /// Where they ended up.
     pub flows: Vec<Flow>,
+    /// The host that it called first.
+    pub front: HostId,
     /// Its first submission had no answer.
     pub resubmitted: bool,
     /// From when the stage was due, as is the time of each trouble.
@@ -78,6 +80,7 @@ async fn see_through(
 ) -> Result<Watched> {
     let (id, mut fronts) = (new_id(), fronts.iter().cycle().peekable());
     let (mut admitted, mut silent, mut known) = (false, None, Vec::new());
+    let first = flows.first().context("a stage has no flows")?.from;
     let mut resubmitted = false;
     let mut troubles: Vec<(Trouble, Duration)> = Vec::new();
     loop {
@@ -115,6 +118,7 @@ async fn see_through(
             return Ok(Watched {
                 id,
                 flows,
+                front: first,
                 resubmitted,
                 took,
                 troubles,
