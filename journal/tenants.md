@@ -69,7 +69,25 @@ Simulated at 1 Gbps, in racks of eight whose link is as fast as two hosts. Each 
 
 The last two leave the tenant of 1 ms pieces under 65% of its own half. The choice also helps with no tenants: on ten seeds of 24 hosts in such racks, the mean fell from 47.2 to 45.0 ms.
 
-With pieces of 1 ms, a trace shows the division to be right, and the limit at 72% of the link: bursts of small flows lose bytes below the link's rate, as [shallow buffers](shared-core.md#a-second-look-at-the-learning) do.
+#### Pools
+
+With pieces of 1 ms we took the division to be right, and blamed the limit, which stood at 72% of the link. That was wrong. A trace of each report showed two faults, both because a piece is over before the mates hear of it:
+
+- A host of a piece wants only its bytes over a round. Each of four hosts therefore took nearly all of the tenant's part, and together they overflowed the link.
+- A report's fourth want stands for all the rest. A host that had finished those four then waited behind its mates' stale reports, so the tenant moved four pieces a round whatever the limit. Being held back, it raised the limit until that flooded the link.
+
+So a class's brief coflows now have one share, which outlives them and has one name on all hosts. In the same racks, once the link's rate is known, with the worst of three layouts and two seeds. Cells have the long stage's percent of its half, then the pieces'.
+
+| Pooled, of a round of the host's link | 10 ms | 4 ms | 1 ms | Mean with no tenants: racks of 8, of 4, and of 8 at 25 Gbps |
+|---|---|---|---|---|
+| None | 88, 101 | 85, 81 | 68, 77 | 58.8, 85.3, 27.7 ms |
+| Under 0.3, always | 85, 108 | 90, 96 | 87, 100 | 59.7, 86.1, 27.6 |
+| Under 0.7, always | 93, 93 | 90, 96 | 87, 100 | 60.2, 85.2, 27.8 |
+| **Under 1, when tenants compete or a host has over four** (one seed) | 94, 94 | 95, 98 | 86, 99 | 58.8, 85.3, 27.7 |
+
+A pool gives up the order among its coflows on different hosts, which is the 2%. Each of the two conditions is needed. With tenants alone, single flows of 1 ms had 68%: they
+blocked each other on their receivers' link, where they had no rival. With the count alone, one layout of 10 ms had 68%.
+
 We did not build a count of each tenant's bytes across the rack. It would even the two out, but a tenant that uses its part badly would then pull the other down with it.
 
 ## The default

@@ -110,6 +110,11 @@ impl Rank {
     }
 }
 
+/// The best key of the same priority that is overdue if this one is.
+pub(super) fn timeless(key: u64) -> u64 {
+    key >> TIME_BITS << TIME_BITS
+}
+
 pub(super) fn rank(policy: Policy, progress: &Progress) -> Rank {
     let (profile, view) = (progress.profile(), progress.view());
     // Sizes are in bytes of the basis's link.

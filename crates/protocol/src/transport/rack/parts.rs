@@ -54,6 +54,11 @@ impl Demands {
         (self.0.iter().filter(is_rival)).map(|&(rival, rate)| (rate, rival.weight.into()))
     }
 
+    /// Whether any two tenants share a priority.
+    pub fn has_rivals(&self) -> bool {
+        (self.0.iter()).any(|&(class, _)| self.rivals(class).next().is_some())
+    }
+
     /// The most that a class may have of `limit`.
     pub fn budget(&self, class: Class, limit: Rate) -> Rate {
         let higher = self.0.iter().filter(|it| it.0.priority > class.priority);

@@ -1,8 +1,11 @@
 //! Holds this host's coflows to their parts of a link. The constants are from
 //! `journal/shared-core.md`.
 
+mod pool;
+
+use self::pool::Pools;
 use super::Rate;
-use super::parts::{Demands, Want, part_of};
+use super::parts::{Demands, MOST_WANTS, Want, part_of};
 use crate::transport::queue::Slot;
 use crate::transport::rank::Class;
 use crate::{MICROSECOND, Nanos};
@@ -17,6 +20,9 @@ const SPILLED: f32 = 0.2;
 const HEADROOM: f32 = 1.15;
 /// A share ends after this many rounds without use.
 const IDLE_ROUNDS: u8 = 16;
+/// Brief coflows are pooled for so many rounds after tenants last competed, or there were more of them
+/// than a report names. Pooling them always costs the mean 2%: `journal/tenants.md`.
+const POOLING_ROUNDS: u8 = 16;
 
 /// A coflow at this host that wants to cross the link.
 #[derive(Clone, Copy)]
@@ -56,6 +62,9 @@ struct Share {
 pub struct Shares {
     /// Best first, with ties broken as every mate does. Otherwise each coflow could wait for another.
     all: Vec<Share>,
+    pools: Pools,
+    /// The rounds for which brief coflows are still pooled.
+    pooling: u8,
     /// Of this host's own link.
     link: Rate,
     quantum: f32,
@@ -71,6 +80,8 @@ impl Shares {
     pub fn new(link: Rate, quantum: u64, round: Nanos) -> Self {
         Self {
             all: Vec::new(),
+            pools: Pools::default(),
+            pooling: 0,
             link,
             quantum: quantum as f32,
             round: round as f32,
@@ -103,10 +114,37 @@ impl Shares {
         }
     }
 
+    /// Whether this host's link could carry it in a round.
+    fn is_brief(&self, claim: &Claim) -> bool {
+        claim.bytes_left as f32 <= self.link * self.round
+    }
+
+    /// The claim under which a coflow has its share.
+    fn pool_if_brief(&mut self, claim: Claim) -> Claim {
+        let has_own = || self.all.iter().any(|share| share.claim.is(&claim));
+        if self.pooling == 0 || !self.is_brief(&claim) || has_own() {
+            self.pools.leave(claim.slot);
+            return claim;
+        }
+        let is_news = self.pools.join(claim);
+        match self
+            .all
+            .iter_mut()
+            .find(|s| s.claim.is_pool_of(claim.class))
+        {
+            Some(share) if !is_news => return share.claim,
+            Some(share) => (share.hungry, share.is_new) = (true, true),
+            None => {}
+        }
+        (self.stale, self.changed) = (true, true);
+        self.pools.claim(claim)
+    }
+
     /// Gives a coflow a share if it has none, and says where that is.
     pub fn enter(&mut self, now: Nanos, claim: Claim) -> Option<usize> {
         self.earn(now);
-        let found = self.all.iter().position(|s| s.claim.slot == claim.slot);
+        let claim = self.pool_if_brief(claim);
+        let found = self.all.iter().position(|s| s.claim.is(&claim));
         if let Some(at) = found.filter(|&at| self.all[at].claim.key == claim.key) {
             self.all[at].claim = claim;
             return Some(at);
@@ -165,7 +203,10 @@ impl Shares {
     /// Counts bytes against a coflow and all that cover it, or gives them back.
     pub fn charge(&mut self, now: Nanos, slot: Slot, bytes: f32) {
         self.earn(now);
-        let mut from = self.all.iter_mut().skip_while(|s| s.claim.slot != slot);
+        let pool = self.pools.class_of(slot);
+        let is_own =
+            |claim: &Claim| pool.map_or(claim.slot == slot, |class| claim.is_pool_of(class));
+        let mut from = self.all.iter_mut().skip_while(|s| !is_own(&s.claim));
         let Some(own) = from.next() else {
             return;
         };
@@ -179,6 +220,9 @@ impl Shares {
 
     /// Its class's next coflows take over its debt, or many short ones would have more than one long.
     pub fn remove(&mut self, slot: Slot) {
+        if self.pools.leave(slot) {
+            (self.stale, self.changed) = (true, true);
+        }
         let Some(at) = self.all.iter().position(|share| share.claim.slot == slot) else {
             return;
         };
@@ -190,6 +234,7 @@ impl Shares {
 
     pub fn end_round(&mut self, now: Nanos, took: Nanos) {
         self.earn(now);
+        self.pooling = self.pooling.saturating_sub(1);
         let took = took as f32;
         self.all.retain_mut(|share| {
             share.used = share.moved.max(0.0) / took;
@@ -204,12 +249,22 @@ impl Shares {
         self.stale = true;
     }
 
+    /// The rate at which a share would end in one round. A pool expects as much again as it had.
+    fn most_wanted(&self, share: &Share) -> Rate {
+        let members = self.pools.members(share.claim);
+        let rate = members.map(|it| it.bytes_left as f32).sum::<f32>() / self.round;
+        match share.claim.is_pool() {
+            true => rate.max(HEADROOM * share.used),
+            false => rate,
+        }
+    }
+
     /// Best first. None wants more than those that it covers leave of this host's link.
     pub fn wants(&self) -> Vec<Want> {
         let (mut wants, mut used) = (Vec::new(), Vec::new());
         for share in &self.all {
             let left = self.link - self.covered(share, &used);
-            let most = left.clamp(0.0, share.claim.bytes_left as f32 / self.round);
+            let most = left.clamp(0.0, self.most_wanted(share));
             used.push(share.used.min(most));
             wants.push(Want {
                 key: share.claim.key,
@@ -246,13 +301,14 @@ impl Shares {
             let kin = coflows.filter(|hosts| hosts[0].class.is(class)).count();
             let hosts = all.iter().filter(|want| want.name == name).count();
             let fair = moved * demands.share(class) / (kin * hosts).max(1) as f32;
-            (
-                share.claim.slot,
-                (fair.min(self.link) - share.used).max(0.0),
-            )
+            let best = self
+                .pools
+                .members(share.claim)
+                .min_by_key(|it| (it.key, it.name))?;
+            Some((best.slot, (fair.min(self.link) - share.used).max(0.0)))
         };
         let held_back = self.all.iter().filter(|share| share.held_back);
-        held_back.map(shortfall).collect()
+        held_back.filter_map(shortfall).collect()
     }
 
     /// Works out what each share is allowed of `limit`, beside what `others` want.
@@ -261,6 +317,10 @@ impl Shares {
         self.stale = false;
         let (wants, mut used, mut peers) = (self.wants(), Vec::new(), Vec::new());
         let demands = Demands::of(others.clone().chain(wants.iter().copied()));
+        let brief = (self.all.iter()).filter(|s| !s.claim.is_pool() && self.is_brief(&s.claim));
+        if demands.has_rivals() || brief.count() + self.pools.count() > MOST_WANTS {
+            self.pooling = POOLING_ROUNDS;
+        }
         for (at, want) in wants.iter().enumerate() {
             let own = wants[..at].iter().filter(|own| own.class.is(want.class));
             let mut free = demands.budget(want.class, limit) - own.map(|w| w.rate).sum::<Rate>();
