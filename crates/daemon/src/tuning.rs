@@ -20,9 +20,7 @@ pub fn be_prompt(realtime: bool) -> bool {
     // By default the kernel may end each sleep 50 us late.
     let _ = rustix::thread::set_current_timer_slack(NonZero::new(1));
     let granted = realtime && schedule(Some(priority::DATA), false).is_ok();
-    if granted {
-        crate::latch::assume_realtime();
-    } else {
+    if !granted {
         let _ = priority::schedule_with(None, false, SLICE);
     }
     granted
