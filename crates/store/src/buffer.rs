@@ -127,9 +127,10 @@ impl Map {
         // Only advice: a kernel without huge pages refuses it, and the buffer works as well.
         let _ = map.advise(Advice::NoHugePage);
         if huge {
+            // A map's very first touch, and any touch within a `read`, can hold the lock on all of
+            // the process's maps. A huge page's takes long (`journal/many-flows.md`).
+            map[start + bytes - 1] = 1;
             let _ = map.advise_range(Advice::HugePage, start, bytes - bytes % BUFFER_BYTES);
-            // Within a `read`, the first touch would hold the lock on all of the process's maps
-            // (`journal/many-flows.md`).
             map[start] = 1;
         }
         let raw = map.into();

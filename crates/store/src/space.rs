@@ -18,6 +18,10 @@ const LEAST_COMPACTED_WASTE: u64 = 256 << 10;
 /// One compaction takes no further segment once it has this much to move.
 const MOST_COMPACTED_BYTES: u64 = 16 << 20;
 
+/// One look for holes takes no further segment once it has walked so many runs of live bytes, since
+/// every write waits for it (`journal/many-flows.md`).
+const MOST_WALKED: usize = 2_048;
+
 /// Space to give back, once the journal says that it is unused.
 #[derive(Debug)]
 pub enum Reclaim {
@@ -250,8 +254,12 @@ impl Space {
             }
         }
         if punch {
-            for id in take(&mut self.thinned) {
+            let mut walked = 0;
+            while walked < MOST_WALKED
+                && let Some(id) = self.thinned.pop_first()
+            {
                 let segment = &self.segments[&id];
+                walked += segment.live.len();
                 match (segment.volume, segment.holes()) {
                     (Some(volume), holes) if !holes.is_empty() => {
                         reclaims.push((volume, Reclaim::Punch(id, holes)));
@@ -259,6 +267,8 @@ impl Space {
                     _ => self.punched(id, &[]),
                 }
             }
+            // That brings the next look at once.
+            self.changed.extend(self.thinned.first());
         }
         if self.thinned.is_empty() {
             self.vacated_bytes = 0;
@@ -302,5 +312,28 @@ impl Space {
             taken.insert(id);
         }
         taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holes_among_very_many_flows_are_found_a_segment_at_a_time() {
+        let mut space = Space::default();
+        for id in 0..3 {
+            let runs = (0..MOST_WALKED as u32).map(|n| n << 15..(n << 15) + 1);
+            space.place(id, Some(0));
+            space.extend(id, 1 << 27);
+            space.edit(id, |segment| segment.live = runs.collect());
+            space.close(id);
+        }
+        for id in 0..3 {
+            assert!(space.has_changed());
+            let found = space.take_reclaims(true);
+            assert!(matches!(found[..], [(0, Reclaim::Punch(of, _))] if of == id));
+        }
+        assert!(!space.has_changed() && !space.may_have_holes());
     }
 }
