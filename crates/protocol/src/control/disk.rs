@@ -35,6 +35,8 @@ pub enum Key {
     Tombstones(u32),
     /// The disk was empty, and its keeper has neither voted nor been accepted since.
     Novice,
+    /// There may have been a host list that this disk does not know of.
+    Gap,
 }
 
 impl Key {

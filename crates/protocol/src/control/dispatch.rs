@@ -248,7 +248,7 @@ impl Control {
             Timer::Issue => self.issue_waiting(),
             Timer::Joining => self.keeper.ask_to_join(cx),
             Timer::Expiry => self.keeper.expire(cx),
-            Timer::PreviousList => self.keeper.forget_previous_list(cx),
+            Timer::PreviousList => self.keeper.start_leaving_previous_list(cx),
             Timer::Inquiry => self.members.inquire(cx),
         }
     }

@@ -141,6 +141,7 @@ fn votes() -> [(&'static str, String); 2] {
         }],
         poll: 82,
         view: 142,
+        placed: flag == 1,
         dated: Dated {
             in_this_boot: flag == 0,
             in_future: flag == 1,
@@ -250,6 +251,7 @@ fn others() -> [(&'static str, String); 2] {
             want,
             number,
             list: 68,
+            lacks_list: true,
         }),
         Message::Welcome(Welcome {
             want,
@@ -259,6 +261,12 @@ fn others() -> [(&'static str, String); 2] {
             in_use: true,
             accepts: false,
             vouches: true,
+            whole: false,
+            lists: Digests {
+                current: 146,
+                previous: 147,
+            },
+            gap: true,
             held_back_ms: 143,
         }),
         Message::Packed(Packed::new(b"short")),

@@ -76,6 +76,8 @@ pub struct Hello {
     pub number: u32,
     /// The digest of its host list.
     pub list: u32,
+    /// It knows of no other, and there may be one.
+    pub lacks_list: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -96,6 +98,9 @@ pub struct Welcome {
     pub number: u32,
     /// A host list that still counts, other than the asker's.
     pub list: Option<Roster>,
+    pub lists: Digests,
+    /// There may have been a list that it does not know of.
+    pub gap: bool,
     pub mark: Mark,
     /// The answering host keeps some coflow.
     pub in_use: bool,
@@ -103,6 +108,8 @@ pub struct Welcome {
     pub accepts: bool,
     /// It had forgotten no register that it and the asker both voted on, when it began to send them.
     pub vouches: bool,
+    /// Nor any other.
+    pub whole: bool,
     /// The tombstones of IDs made before this time may not have been sent.
     pub held_back_ms: u64,
 }
@@ -301,6 +308,8 @@ pub struct Promise {
     pub marked: bool,
     /// It holds no other term's promise or write.
     pub alone: bool,
+    /// No host list that it does not know of can hide the ID from it.
+    pub placed: bool,
 }
 
 /// Where a member stands. Each report replaces the one before.

@@ -114,6 +114,9 @@ impl Control {
         cx.set_draining(records.iter().any(|(key, _)| *key == Key::Draining));
         let members = Members::boot(&mut cx, &records, boot.flows);
         let mut keeper = Keeper::boot(&mut cx, records, boot.founding);
+        if empty_disk || changed {
+            keeper.open_gap(&mut cx);
+        }
         keeper.greet(&mut cx, empty_disk);
         if changed {
             keeper.hand_over(&mut cx);

@@ -91,6 +91,11 @@ impl Placement {
         [now].into_iter().chain(former).collect()
     }
 
+    /// The hosts of those sets, some perhaps twice.
+    pub fn keepers_in_sets(&self, id: CoflowId) -> impl Iterator<Item = HostId> + use<> {
+        self.sets(id).into_iter().flat_map(|set| set.hosts)
+    }
+
     /// Whether the host keeps the ID under either list. Among many hosts that is far quicker than
     /// finding who does.
     pub fn is_keeper(&self, id: CoflowId, host: HostId) -> bool {

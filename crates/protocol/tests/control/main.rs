@@ -12,6 +12,7 @@ mod faults;
 mod fuzz;
 mod leases;
 mod limits;
+mod lineage;
 mod membership;
 mod network;
 mod old_formats;

@@ -6,7 +6,7 @@ use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 use crate::cluster::*;
 use crate::overload::dated;
 
-fn issue(cluster: &mut Cluster, host: HostId) -> CoflowId {
+pub fn issue(cluster: &mut Cluster, host: HostId) -> CoflowId {
     let id = cluster.id().as_issued();
     let answer = cluster.call(host, id, Call::Issue);
     assert!(matches!(answer, Response::Issued), "{answer:?}");
@@ -14,7 +14,7 @@ fn issue(cluster: &mut Cluster, host: HostId) -> CoflowId {
 }
 
 /// Kills every host, and starts the first so many again.
-fn power_cut(cluster: &mut Cluster, back: HostId) {
+pub fn power_cut(cluster: &mut Cluster, back: HostId) {
     (0..cluster.list.len() as HostId).for_each(|host| cluster.kill(host));
     cluster.sleep(SECOND);
     (0..back).for_each(|host| cluster.boot(host));

@@ -6,8 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Keeper;
+use super::lineage::Lineage;
 use super::supply::Question;
-use crate::control::context::{Context, Records, Settings, Timer};
+use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
 use crate::control::message::{Hello, Message, Prepare, ToKeeper, Want, Welcome};
@@ -32,12 +33,15 @@ pub struct CatchUp {
     asked: BTreeMap<(Want, HostId), u32>,
     /// Whether it started with its registers, or has asked for them.
     restocked: bool,
+    /// The peers that it has yet to ask for them. The recall does, at its pace.
+    pub unasked: BTreeSet<HostId>,
     /// A host that knows the cluster's past has answered, or else every host has.
     accepted: bool,
     /// Its records, if it has any, were all passed on to it, perhaps without the previous host list.
     pub novice: bool,
     /// While this host waits to join: those that have answered, and know no more than it does.
     ignorant: Option<BTreeSet<HostId>>,
+    pub lineage: Lineage,
     /// Requests for a promise that came during the repair.
     postponed: Vec<Postponed>,
 }
@@ -46,6 +50,7 @@ struct Postponed {
     from: HostId,
     id: CoflowId,
     prepare: Prepare,
+    keepers: Vec<HostId>,
 }
 
 impl CatchUp {
@@ -59,17 +64,20 @@ impl CatchUp {
         self.asked(want).next().is_some()
     }
 
-    /// Whether a live peer has yet to help repair an empty disk. A promise made meanwhile could be
-    /// counted long after, together with that of the next host to be replaced.
-    pub fn is_under_way(&self, cx: &Context) -> bool {
-        let mut asked = self.asked.range(..(Want::Receipt, 0));
-        self.ignorant.is_some() || asked.any(|(&(_, host), _)| !cx.link().is_suspect(host))
+    /// Whether a live peer has yet to help repair an empty disk's copy of this register. A promise made
+    /// meanwhile could be counted long after, together with that of the next host to be replaced.
+    fn holds_up(&self, cx: &Context, keepers: &[HostId]) -> bool {
+        let is_live = |host| !cx.link().is_suspect(host);
+        self.ignorant.is_some()
+            || self.asked(Want::Lists).any(is_live)
+            || (keepers.iter()).any(|&host| self.owes(Want::Restock, host) && is_live(host))
     }
 
-    pub fn postpone(&mut self, from: HostId, id: CoflowId, prepare: Prepare) {
-        if self.postponed.len() < MAX_POSTPONED {
-            self.postponed.push(Postponed { from, id, prepare });
-        }
+    /// Has the recall ask every host for the registers, as any may keep a coflow together with this one.
+    fn start_restock(&mut self, cx: &Context) {
+        self.restocked = true;
+        self.unasked = cx.placement().current().iter().copied().collect();
+        self.unasked.remove(&cx.host());
     }
 
     pub fn withdraw(&mut self, id: CoflowId, term: Ballot) {
@@ -83,7 +91,7 @@ impl CatchUp {
         }
     }
 
-    /// The questions that are open, apart from those of the recall.
+    /// The questions that are open, apart from those of a recall with the disk intact.
     pub fn unanswered(&self) -> usize {
         self.asked.range(..(Want::Recall, 0)).count()
     }
@@ -91,8 +99,14 @@ impl CatchUp {
     pub fn ask(&mut self, cx: &mut Context, want: Want, hosts: &[HostId]) {
         for &host in hosts {
             if host != cx.host() {
-                let (list, number) = (cx.placement().digests().current, self.defer(cx, want, host));
-                cx.send(host, Message::Hello(Hello { want, number, list }));
+                let hello = Hello {
+                    want,
+                    number: self.defer(cx, want, host),
+                    list: cx.placement().digests().current,
+                    lacks_list: (want == Want::Lists || self.lineage.gap)
+                        && cx.placement().previous().is_none(),
+                };
+                cx.send(host, Message::Hello(hello));
             }
         }
     }
@@ -133,8 +147,7 @@ impl Keeper {
         }
         if empty_disk && hosts.len() <= FEW_HOSTS {
             self.catch_up.ask(cx, Want::Lists, &hosts);
-            self.catch_up.ask(cx, Want::Restock, &hosts);
-            self.catch_up.restocked = true;
+            self.catch_up.start_restock(cx);
         } else if empty_disk {
             // Its whole rack may have been replaced along with it.
             let list = cx.placement().roster();
@@ -154,6 +167,7 @@ impl Keeper {
     }
 
     pub(super) fn stop_asking_unlisted(&mut self, cx: &mut Context) {
+        (self.catch_up.unasked).retain(|&host| cx.placement().contains(host));
         self.catch_up
             .forget(cx, |cx, _, host| !cx.placement().contains(host));
     }
@@ -185,7 +199,9 @@ impl Keeper {
 
     /// Whether a restart now should start the repair again.
     pub(super) fn is_empty_disk(&self) -> bool {
-        self.is_newcomer() || self.catch_up.awaits(Want::Restock)
+        self.is_newcomer()
+            || self.catch_up.awaits(Want::Restock)
+            || !self.catch_up.unasked.is_empty()
     }
 
     /// The peer has restarted or come back, so a question to it may have been lost.
@@ -216,28 +232,60 @@ impl Keeper {
         self.make_postponed_promises(cx);
     }
 
+    /// Returns whether the request must wait for the repair. The ID's keepers are asked out of turn.
+    pub(super) fn postpone(
+        &mut self,
+        cx: &mut Context,
+        from: HostId,
+        id: CoflowId,
+        prepare: Prepare,
+    ) -> bool {
+        if !self.is_empty_disk() {
+            return false;
+        }
+        let keepers = Vec::from_iter(cx.placement().keepers_in_sets(id));
+        keepers
+            .iter()
+            .for_each(|&peer| _ = self.ask_to_recall(cx, peer));
+        let waits = self.catch_up.holds_up(cx, &keepers);
+        if waits && self.catch_up.postponed.len() < MAX_POSTPONED {
+            self.catch_up.postponed.push(Postponed {
+                from,
+                id,
+                prepare,
+                keepers,
+            });
+        }
+        waits
+    }
+
     fn make_postponed_promises(&mut self, cx: &mut Context) {
-        if !self.catch_up.postponed.is_empty() && !self.catch_up.is_under_way(cx) {
-            for Postponed { from, id, prepare } in std::mem::take(&mut self.catch_up.postponed) {
-                self.handle(cx, from, id, ToKeeper::Prepare(prepare));
+        for held in std::mem::take(&mut self.catch_up.postponed) {
+            match self.catch_up.holds_up(cx, &held.keepers) {
+                true => self.catch_up.postponed.push(held),
+                false => self.handle(cx, held.from, held.id, ToKeeper::Prepare(held.prepare)),
             }
         }
     }
 
     pub fn on_hello(&mut self, cx: &mut Context, from: HostId, hello: Hello) {
+        let question = Question {
+            hello,
+            vouches: self.boot.recall.vouches_to(from),
+            whole: self.boot.recall.is_whole(),
+        };
         match hello.want {
             Want::Restock | Want::Recall => {
                 self.on_peer_recalling(cx, from);
-                let vouches = self.boot.recall.vouches_to(from);
-                self.supply(cx, Some(from), Some((hello, vouches)));
+                self.supply(cx, Some(from), Some(question));
             }
-            Want::Lists | Want::Receipt => self.welcome(cx, from, (hello, false)),
+            Want::Lists | Want::Receipt => self.welcome(cx, from, question),
         }
     }
 
     pub(super) fn welcome(&self, cx: &mut Context, from: HostId, question: Question) {
-        let (Hello { want, number, list }, vouches) = question;
-        let same = list == cx.placement().digests().current;
+        let (hello, want) = (question.hello, question.hello.want);
+        let same = hello.list == cx.placement().digests().current;
         let other = if same {
             cx.placement().previous()
         } else {
@@ -248,15 +296,18 @@ impl Keeper {
         let has_past = (has_records && !self.catch_up.novice) || other.is_some();
         let welcome = Welcome {
             want,
-            number,
-            list: other.filter(|_| want == Want::Lists).cloned(),
+            number: hello.number,
+            list: other.filter(|_| hello.lacks_list).cloned(),
+            lists: cx.placement().digests(),
+            gap: self.catch_up.lineage.gap,
             mark: match want {
                 Want::Restock => self.archive.mark_for_empty_disk(),
                 _ => self.archive.mark(),
             },
             in_use: self.kept() > 0 || has_tombstones,
             accepts: self.catch_up.accepted || (has_past && !self.is_newcomer()),
-            vouches,
+            vouches: question.vouches,
+            whole: question.whole,
             held_back_ms: (self.archive.mark_for_empty_disk().blank_ms).max(self.boot.held_back_ms),
         };
         cx.send(from, Message::Welcome(welcome));
@@ -264,6 +315,7 @@ impl Keeper {
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
         self.archive.raise_mark(cx, welcome.mark);
+        self.learn_lists(cx, &welcome);
         let question = (welcome.want, from);
         if self.catch_up.asked.get(&question) == Some(&welcome.number) {
             self.catch_up.asked.remove(&question);
@@ -290,15 +342,11 @@ impl Keeper {
             self.catch_up.end_novitiate(cx);
         }
 
-        let hosts = cx.placement().current().clone();
         // A receipt says nothing of whether the cluster was in use when this disk was empty.
         let was_in_use = welcome.in_use && welcome.want == Want::Lists;
-        if was_in_use && !std::mem::replace(&mut self.catch_up.restocked, true) {
-            // Any host may keep a coflow together with this one.
-            self.catch_up.ask(cx, Want::Restock, &hosts);
-        }
-        if welcome.list.is_some() && cx.placement().previous().is_none() {
-            cx.set_previous_list(welcome.list);
+        if was_in_use && !self.catch_up.restocked {
+            self.catch_up.start_restock(cx);
+            self.start_recall(cx);
         }
         self.store_lists(cx);
         self.make_postponed_promises(cx);

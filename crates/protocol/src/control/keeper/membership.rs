@@ -9,6 +9,7 @@ use crate::control::disk::{self, Key};
 impl Keeper {
     pub fn change_list(&mut self, cx: &mut Context, list: Roster) {
         cx.change_list(list);
+        self.catch_up.lineage.on_new_list();
         self.stop_asking_unlisted(cx);
         self.store_lists(cx);
         self.start_recall(cx);
@@ -36,9 +37,14 @@ impl Keeper {
         }
     }
 
-    /// Every register made under the previous list has moved or expired by now, unless it has had no
-    /// quorum all this time. Its new keepers must not take it for unknown, so they get this copy.
-    pub fn forget_previous_list(&mut self, cx: &mut Context) {
+    pub(super) fn adopt_previous_list(&mut self, cx: &mut Context, list: Roster) {
+        cx.set_previous_list(Some(list));
+        self.store_lists(cx);
+    }
+
+    /// A register that has had no quorum all this time has not moved. Its new keepers must not take
+    /// it for unknown, so they get this copy.
+    pub(super) fn forget_previous_list(&mut self, cx: &mut Context) {
         for (&id, copy) in &self.copies {
             let sets = cx.placement().sets(id);
             if sets.len() > 1 && self.is_leaderless(cx, id, copy) {

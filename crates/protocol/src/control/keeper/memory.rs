@@ -66,9 +66,13 @@ impl Boot {
     }
 
     pub fn review_past(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) {
-        if copy.past == Past::Unseen && (self.issued.contains(&id) || self.has_recalled(cx, id)) {
+        if copy.past == Past::Unseen && (self.has_issued(id) || self.has_recalled(cx, id)) {
             copy.past = Past::Known;
         }
+    }
+
+    pub fn has_issued(&self, id: CoflowId) -> bool {
+        self.issued.contains(&id)
     }
 
     /// If the ID is ahead of the clock, one of the two is wrong by that much, and the boot must be as far back.
@@ -116,11 +120,7 @@ impl Boot {
     }
 
     pub fn view(&mut self, cx: &mut Context, id: CoflowId) -> u32 {
-        let hosts = cx
-            .placement()
-            .sets(id)
-            .into_iter()
-            .flat_map(|set| set.hosts);
+        let hosts = cx.placement().keepers_in_sets(id);
         register::view(hosts.map(|host| (host, self.of(cx, host))))
     }
 
@@ -162,8 +162,9 @@ impl Keeper {
 
     pub(super) fn on_issued(&mut self, cx: &mut Context, id: CoflowId, boot: u32) {
         self.on_caught_up(cx, id, boot);
+        let is_news = !(self.can_place(id) && self.boot.has_recalled(cx, id));
         let this = &mut self.boot;
-        if boot == this.name && !this.has_recalled(cx, id) && this.issued.insert(id) {
+        if boot == this.name && is_news && this.issued.insert(id) {
             this.issued_order.push_back(id);
             if this.issued.len() > MOST_ISSUED {
                 let oldest = this.issued_order.pop_front();

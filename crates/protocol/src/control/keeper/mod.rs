@@ -3,6 +3,7 @@
 mod archive;
 mod catch_up;
 mod copy;
+mod lineage;
 mod membership;
 mod memory;
 mod quota;
@@ -79,6 +80,7 @@ impl Keeper {
                     keeper.archive.tombstones.restore(number, page);
                 }
                 Key::Novice => keeper.catch_up.novice = true,
+                Key::Gap => keeper.catch_up.lineage.gap = true,
                 Key::Slot(id) => slots.push((id, disk::decode(&bytes))),
                 Key::Batch(id, chain) => {
                     batches.extend(disk::decode(&bytes).map(|b| ((id, chain), b)))
@@ -188,8 +190,8 @@ impl Keeper {
         }
         let (mut payer, mut slot) = (None, self.archive.empty_slot(cx, id));
         if let ToKeeper::Prepare(prepare) = message {
-            if self.catch_up.is_under_way(cx) {
-                return self.catch_up.postpone(from, id, prepare);
+            if self.postpone(cx, from, id, prepare) {
+                return;
             }
             payer = Some(prepare.payer);
             if !prepare.old {
@@ -287,6 +289,7 @@ impl Keeper {
             dated: self.boot.dated(cx, id, copy),
             marked: self.archive.floor_for(cx, id).is_some(),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
+            placed: self.can_place(id),
         };
         ToSteward::Promise(ballot, promise)
     }

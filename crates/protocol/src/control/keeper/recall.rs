@@ -19,15 +19,29 @@ pub struct Round(Vec<HostId>);
 impl Keeper {
     /// Begins with the hosts after this one, so that all do not ask the same at once.
     pub(super) fn start_recall(&mut self, cx: &mut Context) {
-        self.boot.review_recall(cx);
-        if !self.boot.recall.is_whole() {
-            let hosts = cx.placement().current().iter().copied();
-            let unheard = |&peer: &HostId| peer != cx.host() && self.boot.recall.lacks_answer(peer);
-            let mut peers = Vec::from_iter(hosts.filter(unheard));
+        self.review_recall(cx);
+        let hosts = cx.placement().current().iter().copied();
+        let unheard = |&peer: &HostId| peer != cx.host() && self.question_for(peer).is_some();
+        let mut peers = Vec::from_iter(hosts.filter(unheard));
+        if !peers.is_empty() {
             peers.sort_unstable_by_key(|peer| cx.host().wrapping_sub(*peer));
             self.round = Round(peers);
             self.recall_from(cx, STEP_PEERS);
         }
+    }
+
+    fn review_recall(&mut self, cx: &mut Context) {
+        self.boot.review_recall(cx);
+        self.review_lineage(cx);
+    }
+
+    /// The repair of an empty disk serves as a recall.
+    fn question_for(&self, peer: HostId) -> Option<Want> {
+        if self.catch_up.unasked.contains(&peer) {
+            return Some(Want::Restock);
+        }
+        let lacks = self.boot.recall.lacks_answer(peer) || self.catch_up.lineage.lacks_answer(peer);
+        lacks.then_some(Want::Recall)
     }
 
     pub fn continue_recall(&mut self, cx: &mut Context) {
@@ -38,8 +52,13 @@ impl Keeper {
     }
 
     fn recall_from(&mut self, cx: &mut Context, count: usize) {
-        let open = self.catch_up.asked(Want::Recall).count();
-        let awaited = self.awaited_recalls(cx);
+        let open = || {
+            [Want::Restock, Want::Recall]
+                .into_iter()
+                .flat_map(|want| self.catch_up.asked(want))
+        };
+        let awaited = open().filter(|&peer| !cx.link().is_suspect(peer)).count();
+        let open = open().count();
         let room = (2 * STEP_PEERS).saturating_sub(awaited);
         let mut left = count.min(room).min(MOST_OPEN.saturating_sub(open));
         while left > 0
@@ -49,7 +68,7 @@ impl Keeper {
         }
         if self.round.0.is_empty() {
             self.round = Round::default();
-            self.boot.review_recall(cx);
+            self.review_recall(cx);
             // A peer that starts says so. One that was only cut off may not.
             cx.set_timer(Timer::Recall, cx.now() + 4 * cx.config().host_timeout);
         } else {
@@ -57,28 +76,26 @@ impl Keeper {
         }
     }
 
-    /// Returns whether that took a new question. The repair of an empty disk serves as one.
-    fn ask_to_recall(&mut self, cx: &mut Context, peer: HostId) -> bool {
-        if !cx.placement().contains(peer) {
+    /// Returns whether that took a new question.
+    pub(super) fn ask_to_recall(&mut self, cx: &mut Context, peer: HostId) -> bool {
+        if peer == cx.host() || !cx.placement().contains(peer) {
             return false;
         }
         self.boot.of(cx, peer);
         let owed = [Want::Restock, Want::Recall].map(|want| self.catch_up.owes(want, peer));
-        let asks = self.boot.recall.lacks_answer(peer) && owed == [false; 2];
-        if asks {
-            self.catch_up.ask(cx, Want::Recall, &[peer]);
-        }
-        asks
+        let is_new = |want: &Want| *want == Want::Restock || owed == [false; 2];
+        let Some(want) = self.question_for(peer).filter(is_new) else {
+            return false;
+        };
+        self.catch_up.unasked.remove(&peer);
+        self.catch_up.ask(cx, want, &[peer]);
+        true
     }
 
     /// A dead peer is not counted, or no cluster with one would ever be done.
     pub(super) fn recalls_left(&self, cx: &Context) -> usize {
-        self.round.0.len() + self.awaited_recalls(cx)
-    }
-
-    fn awaited_recalls(&self, cx: &Context) -> usize {
         let asked = self.catch_up.asked(Want::Recall);
-        asked.filter(|&peer| !cx.link().is_suspect(peer)).count()
+        self.round.0.len() + asked.filter(|&peer| !cx.link().is_suspect(peer)).count()
     }
 
     /// The peer has started. What was known of its boot must go before it is answered.
@@ -88,11 +105,14 @@ impl Keeper {
     }
 
     pub(super) fn on_recalled(&mut self, cx: &mut Context, peer: HostId, welcome: &Welcome) {
+        let is_alone = welcome.vouches
+            && (welcome.want == Want::Restock || self.boot.recall.lacks_answer(peer));
         self.boot.recall.on_answer(peer, welcome.vouches);
+        self.on_passed_on(peer, welcome.whole);
         self.boot.doubt_before(welcome.held_back_ms);
         if self.round.0.is_empty() {
-            self.boot.review_recall(cx);
-        } else if welcome.vouches {
+            self.review_recall(cx);
+        } else if is_alone {
             self.recall_from(cx, 1);
         }
     }

@@ -14,8 +14,13 @@ const STEP_IDS: usize = 256;
 const STEP_PAUSE: Nanos = MILLISECOND;
 const MAX_QUESTIONS: usize = 64;
 
-/// A peer's question, and whether the pass that begins with it can be vouched for.
-pub type Question = (Hello, bool);
+/// A peer's question, and what this keeper could say of its memory when the pass for it began.
+#[derive(Clone, Copy)]
+pub struct Question {
+    pub hello: Hello,
+    pub vouches: bool,
+    pub whole: bool,
+}
 
 /// One pass over the registers, in order of ID.
 #[derive(Default)]

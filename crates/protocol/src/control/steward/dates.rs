@@ -18,6 +18,7 @@ struct Opinion {
     host: HostId,
     memory: Memory,
     dated: Dated,
+    placed: bool,
 }
 
 /// Among three or fewer, one wrong keeper would be enough, so no date counts.
@@ -35,6 +36,7 @@ impl Dates {
                 host,
                 memory,
                 dated,
+                placed: promise.placed,
             })
         });
     }
@@ -64,6 +66,18 @@ impl Dates {
             Memory::Unsure { boot } => Some((opinion.host, boot)),
             Memory::Sure => None,
         })
+    }
+
+    /// Whether the ID may have been admitted under a host list that none of these keepers knows of.
+    pub fn may_be_elsewhere(&self, cx: &Context, id: CoflowId) -> bool {
+        let has_promised = |&host: &HostId| self.0.iter().any(|it| it.host == host);
+        let is_new = |set: &Keepers| {
+            let agrees = |it: &&Opinion| it.dated.in_this_boot && set.hosts.contains(&it.host);
+            self.0.iter().filter(agrees).count() >= set.quorum()
+        };
+        !(self.0.iter().any(|it| it.placed)
+            || cx.placement().current().iter().all(has_promised)
+            || sets_that_go_by_date(cx, id).is_some_and(|sets| sets.iter().all(is_new)))
     }
 
     /// Whether the ID could later pass for new although no keeper's clock goes back. One keeper may be

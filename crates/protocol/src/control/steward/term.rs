@@ -352,7 +352,7 @@ impl Term {
             }
             self.go_by_date(cx);
             return None;
-        } else if self.proposer.is_unused() && !self.ahead && self.dates.is_premature(cx, self.id) {
+        } else if self.proposer.is_unused() && self.is_too_soon(cx) {
             return None;
         }
         self.dates = Dates::default();
@@ -376,6 +376,12 @@ impl Term {
         self.dirty = used;
         self.value = value;
         Some(Outcome::Prepared { used })
+    }
+
+    /// Whether it is too soon to take the ID for new, although enough keepers have nothing.
+    fn is_too_soon(&self, cx: &Context) -> bool {
+        self.dates.may_be_elsewhere(cx, self.id)
+            || (!self.ahead && self.dates.is_premature(cx, self.id))
     }
 
     /// The one keeper that an ID waits for, which all others take for new.

@@ -225,6 +225,7 @@ fn records_keep_their_bytes() {
         ("hosts", stored(Key::Hosts, hex(&lists))),
         ("draining", stored(Key::Draining, hex(&()))),
         ("novice", stored(Key::Novice, hex(&()))),
+        ("gap", stored(Key::Gap, hex(&()))),
         ("mark", stored(Key::Mark, hex(&MARK))),
         ("slot", stored(Key::Slot(ID), hex(&slot()))),
         ("batch", stored(Key::Batch(ID, 39), hex(&(40u64, entry())))),

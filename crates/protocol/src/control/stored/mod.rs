@@ -56,7 +56,7 @@ fn known_length(key: Key, value: &[u8]) -> Option<usize> {
     }
     match key {
         Key::Hosts => of::<Lists>(value),
-        Key::Draining | Key::Novice => of::<()>(value),
+        Key::Draining | Key::Novice | Key::Gap => of::<()>(value),
         Key::Mark => of::<Mark>(value),
         Key::Slot(_) => of::<Slot<Value>>(value),
         Key::Final(_) => of::<Final>(value),
