@@ -65,7 +65,7 @@ impl Control {
             Message::Reply(number, text) => self.interviews.on_reply(cx, from, number, text),
             Message::WhichBoot(number) => self.keeper.on_which_boot(cx, from, number),
             Message::InBoot { number, boot } => {
-                self.keeper.on_in_boot(from, number, boot);
+                self.keeper.on_in_boot(cx, from, number, boot);
                 self.issue_waiting();
             }
             Message::Packed(_) => {}
@@ -190,7 +190,7 @@ impl Control {
                 };
                 if let Some(mut message) = message {
                     if let Message::Member(_, ToMember::Join(brief, _)) = &mut message {
-                        brief.replayed = replayed;
+                        brief.replayed = replayed && !self.cx.greetings.has_heard(from);
                     }
                     self.on_message(net, from, message);
                 } else {

@@ -52,10 +52,10 @@ pub enum Message {
     /// From one daemon to another, for an operator.
     Question(u64, String),
     Reply(u64, String),
-    /// A numbered question to a keeper, and its answer.
-    WhichBoot(u32),
+    /// A numbered question to a keeper, and its answer. The upper half names the boot that asks.
+    WhichBoot(u64),
     InBoot {
-        number: u32,
+        number: u64,
         boot: u32,
     },
 }

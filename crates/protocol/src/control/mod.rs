@@ -18,6 +18,7 @@ mod dispatch;
 mod front;
 #[cfg(test)]
 mod golden;
+mod greetings;
 mod interviews;
 mod issuer;
 mod keeper;

@@ -225,13 +225,32 @@ fn a_receiver_that_has_been_there_all_along_knows_its_copy_to_be_the_first() {
 
 #[test]
 fn so_does_one_that_has_just_started_and_is_sent_its_share_twice() {
-    let mut cluster = Cluster::new(6);
-    let id = cluster.id();
-    cluster.network.deaf_to_control.extend([1, 2]);
-    cluster.start(0, id, whole(shuffle(&[1], &[2])));
-    cluster.sleep(10 * HOP);
-    cluster.network.deaf_to_control.clear();
-    assert_eq!((outcome(&mut cluster, id), cluster.checks), (Ok(()), 1));
-    let found = cluster.call(2, id, locate(0, 0));
-    assert!(matches!(found, Response::Located { original: true, .. }));
+    for (is_open, has_met) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = Cluster::new(6);
+        cluster.network.deaf_to_control.extend([1, 2]);
+        if !has_met {
+            (0..6).for_each(|host| cluster.kill(host));
+            cluster.network.cuts.extend([(1, 0), (2, 0)]);
+            (0..6).for_each(|host| cluster.boot(host));
+            cluster.sleep(10 * HOP);
+        }
+        let (id, batch) = (cluster.id().as_issued(), shuffle(&[1], &[2]));
+        cluster.call(0, id, Call::Issue);
+        if is_open {
+            cluster.ok(0, id, open());
+            cluster.start(0, id, Call::Add { number: 0, batch });
+            cluster.start(0, id, Call::Seal);
+        } else {
+            cluster.start(0, id, whole(batch));
+        }
+        cluster.sleep(5 * SYNC);
+        cluster.network.deaf_to_control.clear();
+        cluster.network.cuts.clear();
+        assert_eq!(
+            (outcome(&mut cluster, id), cluster.checks),
+            (Ok(()), u32::from(!has_met))
+        );
+        let found = cluster.call(2, id, locate(0, 0));
+        assert!(matches!(found, Response::Located { original: true, .. }));
+    }
 }

@@ -129,6 +129,16 @@ fn an_id_from_the_future_needs_more_than_a_quorum_until_its_time() {
 }
 
 #[test]
+fn nor_does_it_pass_for_a_new_one_among_restored_keepers() {
+    for backup_has_it in [true, false] {
+        let mut cluster = Cluster::new(6);
+        let id = dated(&mut cluster, 10_000);
+        forget_verdict(&mut cluster, id, backup_has_it);
+        assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
+    }
+}
+
+#[test]
 fn a_date_counts_only_if_all_but_one_keeper_agree() {
     let waits = |back, fast: Option<HostId>| {
         let mut cluster = Cluster::new(6);
@@ -222,6 +232,9 @@ fn new_coflows_do_not_wait_after_a_power_cut_with_a_host_still_down() {
         let mut cluster = Cluster::new(size);
         let old = cluster.submit(0, shuffle(&[0], &[1]));
         power_cut(&mut cluster, size - 1);
+        let start = cluster.now;
+        cluster.submit(0, shuffle(&[0], &[1]));
+        assert!(cluster.now - start < 200 * MILLISECOND);
         // By then the others have missed that host.
         cluster.sleep(SECOND / 10);
         let start = cluster.now;

@@ -12,6 +12,7 @@ pub use self::pump::Pump;
 use super::additions::{self, Additions};
 use super::clock::Clock;
 use super::disk;
+use super::greetings::Greetings;
 use super::link::{Link, Watch};
 use super::message::{Answer, Message, ToKeeper, ToMember, ToSteward};
 use super::packed::Packed;
@@ -62,6 +63,7 @@ pub struct Context {
     clock: Clock,
     rng: fastrand::Rng,
     link: Link,
+    pub greetings: Greetings,
     link_bytes_per_s: u64,
     timers: Timers<Timer>,
     /// Messages from one of this host's roles to another.
@@ -97,6 +99,7 @@ impl Context {
             clock: Clock::new(boot.now, boot.unix_nanos),
             rng,
             link,
+            greetings: Greetings::new(config.host, boot.founding),
             link_bytes_per_s: config.transport.link_bytes_per_s,
             timers: Timers::default(),
             local: VecDeque::new(),

@@ -22,7 +22,7 @@ const FOUNDING: u32 = 0;
 enum PeerBoot {
     /// Only an answer with this number is recent enough. One may be lost, so after a time it is asked again.
     Asked {
-        number: u32,
+        number: u64,
         again_at: Nanos,
     },
     Known(u32),
@@ -125,7 +125,7 @@ impl Boot {
     }
 
     pub fn ask(&mut self, cx: &mut Context, peer: HostId) {
-        let number = cx.rng().u32(..);
+        let number = u64::from(self.name) << 32 | u64::from(cx.rng().u32(..));
         let again_at = cx.now() + cx.config().host_timeout;
         self.peers
             .insert(peer, PeerBoot::Asked { number, again_at });
@@ -145,7 +145,10 @@ impl Keeper {
         self.boot.of(cx, host)
     }
 
-    pub fn on_in_boot(&mut self, from: HostId, number: u32, boot: u32) {
+    pub fn on_in_boot(&mut self, cx: &mut Context, from: HostId, number: u64, boot: u32) {
+        if number >> 32 == u64::from(self.boot.name) {
+            cx.greetings.on_heard(from);
+        }
         if let Some(peer) = self.boot.peers.get_mut(&from)
             && matches!(*peer, PeerBoot::Asked { number: asked, .. } if asked == number)
         {

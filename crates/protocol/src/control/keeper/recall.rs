@@ -117,8 +117,9 @@ impl Keeper {
         }
     }
 
-    pub fn on_which_boot(&self, cx: &mut Context, from: HostId, number: u32) {
+    pub fn on_which_boot(&self, cx: &mut Context, from: HostId, number: u64) {
         let boot = self.boot.name;
+        cx.greetings.on_answered(from);
         cx.send(from, Message::InBoot { number, boot });
     }
 }

@@ -343,8 +343,9 @@ impl Crew {
         host: HostId,
         parts: Vec<Part>,
     ) {
-        let admitted = phase == Phase::Admitted;
         let again = sending == Sending::Again;
+        // A member that takes a share for an earlier boot's, key and all, doubts what readers have seen.
+        let confirmed = phase == Phase::Admitted && (again || cx.greetings.has_answered(host));
         let at = self.members.partition_point(|member| member.host < host);
         if !self.has(host) {
             cx.rewatch(None, Some(host), Watch::Loose);
@@ -356,7 +357,7 @@ impl Crew {
             serial: member.serial,
             progress: member.progress,
             told: member.told,
-            confirmed: admitted,
+            confirmed,
             checked: if again { 0 } else { self.shared - 1 },
             ..MemberView::default()
         };
@@ -371,7 +372,7 @@ impl Crew {
             serial: member.serial,
             profile: self.survey.profile,
             tenant: record.tenant.clone(),
-            key: admitted.then_some(record.key),
+            key: confirmed.then_some(record.key),
             label: record.label.clone(),
             lease_ms: record.lease.shortest_ms(),
             decision: record.decision_for(host),
