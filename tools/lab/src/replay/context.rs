@@ -74,6 +74,18 @@ pub fn unix_ms() -> u64 {
 }
 
 impl Context {
+    /// Moves time zero.
+    pub fn start_at(&mut self, start_ms: u64) {
+        let (now, now_ms) = (Instant::now(), unix_ms());
+        let apart = Duration::from_millis(start_ms.abs_diff(now_ms));
+        self.start = if start_ms < now_ms {
+            now - apart
+        } else {
+            now + apart
+        };
+        self.start_ms = start_ms;
+    }
+
     pub fn now_ms(&self) -> f64 {
         self.start.elapsed().as_secs_f64() * 1e3
     }

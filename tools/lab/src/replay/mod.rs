@@ -12,12 +12,12 @@ mod observe;
 mod rendezvous;
 mod run;
 mod sources;
+mod start;
 mod timed;
 mod waits;
 
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use tagflow_fabric::model::standard_queue_bytes;
@@ -35,8 +35,6 @@ pub use fit::Machine;
 use run::Run;
 use sources::Sources;
 
-/// Time between the end of set-up and the workload's time zero.
-const HEAD_START_MS: u64 = 200;
 /// Below the daemons' default `host_timeout`, by a margin for restarts.
 const HOST_PATIENCE_MS: f64 = 30_000.0;
 
@@ -53,7 +51,7 @@ pub struct Options {
     pub at_peak: Option<Outage>,
     /// Check and release each stage as it ends, even if the disk could hold it until all have.
     pub check_at_once: bool,
-    /// Time zero, in milliseconds since the Unix epoch. Several machines need one.
+    /// The earliest time zero, in milliseconds since the Unix epoch. Several machines need one.
     pub start_ms: Option<u64>,
 }
 
@@ -100,15 +98,8 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     let plan = chaos
         .as_ref()
         .map_or_else(|| plan(workload, options), |chaos| chaos.plan().clone());
-    let now_ms = unix_ms();
-    let start_ms = options.start_ms.unwrap_or(now_ms + HEAD_START_MS);
-    ensure!(
-        start_ms >= now_ms,
-        "set-up ended {} ms after --start-at: choose a later time",
-        now_ms.saturating_sub(start_ms)
-    );
-    let context = Arc::new(Context {
-        start: Instant::now() + Duration::from_millis(start_ms - now_ms),
+    let mut context = Context {
+        start: Instant::now(),
         workload: workload.clone(),
         faulty: options.chaos_seed.is_some() || options.at_peak.is_some(),
         starved: options.starved,
@@ -122,8 +113,11 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
         doubtful: Mutex::default(),
         sources,
         local,
-        start_ms,
-    });
+        start_ms: options.start_ms.unwrap_or_else(unix_ms),
+    };
+    let start = start::await_hosts(&cluster, &context).context("the run did not start")?;
+    context.start_at(start.at_ms);
+    let context = Arc::new(context);
 
     let mut report = Report::new(
         options.cluster.policy,
@@ -137,8 +131,9 @@ pub fn replay(workload: &Workload, options: &Options) -> Result<(Report, History
     report.part = (options.cluster.span.as_ref()).map(|span| Part {
         machine: span.machine,
         machines: span.machines.len(),
-        start_ms,
+        start_ms: start.at_ms,
     });
+    (report.figures).extend(start.figures.map(|(name, value)| (name.into(), value)));
     let misbehave = |seed| mischief::start(&cluster, context.clone(), seed, plan.healed_ms());
     let mischief = options.chaos_seed.map(misbehave);
     let injector = inject(&cluster, plan, context.clone())?;

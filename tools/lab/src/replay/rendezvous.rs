@@ -6,22 +6,33 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
-use tagflow_api::{Flow, HostId, State, Submission};
+use tagflow_api::{Flow, HostId, State, Status, Submission};
 
 use super::context::{Clients, Context};
 use super::timed::LEASE_MS;
+use crate::cluster::Cluster;
 
 const POLL: Duration = Duration::from_secs(5);
 /// A machine that is alive but this far behind the others has lost its replay.
 const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 
-/// Returns once every machine has called this with the same `round`. `firsts` has one host of each.
+#[derive(Clone, Copy)]
+pub enum Meeting {
+    Ready,
+    Ended,
+    Checked,
+}
+
+/// Returns the meeting's verdict, once every machine has come to it.
 pub async fn meet(
     context: &Context,
     clients: &Clients,
-    firsts: &[HostId],
-    round: usize,
-) -> Result<()> {
+    cluster: &Cluster,
+    meeting: Meeting,
+) -> Result<Status> {
+    let (options, round) = (cluster.options(), meeting as usize);
+    let mut firsts: Vec<HostId> = (0..options.hosts).collect();
+    firsts.dedup_by_key(|host| options.machine_of(*host));
     let id = context.id(context.workload.stages.len() + round);
     let path = context.sources.root.join(format!("meeting-{round}"));
     let flow = |&host| Flow {
@@ -49,10 +60,10 @@ pub async fn meet(
         }
         let failure = status
             .failure
-            .map(|problem| problem.message)
-            .unwrap_or_default();
+            .as_ref()
+            .map_or("", |problem| &problem.message);
         ensure!(status.state == State::Complete, "{failure}");
-        Ok(())
+        Ok(status)
     };
     let outcome = tokio::time::timeout(LONGEST_WAIT, meeting)
         .await

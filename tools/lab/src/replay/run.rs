@@ -5,7 +5,6 @@ use std::ops::Add;
 use std::sync::Arc;
 
 use anyhow::Result;
-use tagflow_api::HostId;
 use tagflow_measure::report::{Outcome, Report, StageResult, quantile};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{JoinHandle, JoinSet};
@@ -14,7 +13,7 @@ use super::census::Census;
 use super::check::{Checked, Checker};
 use super::context::{Clients, Context};
 use super::observe::{self, LinkWatch};
-use super::rendezvous;
+use super::rendezvous::{self, Meeting};
 use super::timed::{self, LEAD_MS, Timing};
 use crate::chaos;
 use crate::cluster::Cluster;
@@ -96,7 +95,7 @@ impl<'a> Run<'a> {
             }
         })?;
         let of_faults = healed()?;
-        let met = self.meet(0);
+        let met = self.meet(Meeting::Ended);
 
         report.stages = ended.iter().map(|ended| self.result(ended)).collect();
         self.timing.block_on(census.finish(report));
@@ -134,7 +133,7 @@ impl<'a> Run<'a> {
         if context.faulty && self.machines() == 1 {
             self.checking.block_on(self.release_the_rest(&held))?;
         }
-        self.meet(1)?;
+        self.meet(Meeting::Checked)?;
         if self.machines() > 1 {
             std::thread::sleep(LINGER);
         }
@@ -276,19 +275,12 @@ impl<'a> Run<'a> {
         }
     }
 
-    fn meet(&self, round: usize) -> Result<()> {
+    fn meet(&self, meeting: Meeting) -> Result<()> {
         if self.machines() == 1 {
             return Ok(());
         }
-        let options = self.cluster.options();
-        let mut firsts: Vec<HostId> = (0..options.hosts).collect();
-        firsts.dedup_by_key(|host| options.machine_of(*host));
-        self.timing.block_on(rendezvous::meet(
-            &self.context,
-            &self.clients,
-            &firsts,
-            round,
-        ))
+        let met = rendezvous::meet(&self.context, &self.clients, self.cluster, meeting);
+        self.timing.block_on(met).map(drop)
     }
 
     fn result(&self, Ended { number, timing, .. }: &Ended) -> StageResult {
