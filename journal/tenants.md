@@ -172,7 +172,38 @@ The second stop follows the bytes that are left, so it needs no guess of the sta
 The short window after a stage helps only the next one. A job's stages follow one another on the same hosts, so we think that is the usual case, and the figures also have a stage that comes after a calm.
 It keeps at least 2 ms, so it changes nothing at 25 Gbps. A stage of over 400 quanta gains under 5% from any of this, and is left alone.
 
-The simulator has no client, so there a stage of 2 ms takes 5 to 7 alone, and 1.3 to 2.2 times that beside the load. Its first hop meets a queue whatever its hosts do, and at 100 Mbit/s one datagram in it is 0.7 ms.
+#### The neighbours
+
+Only the stage's own hosts made way. In a trace of one flow at 100 Mbit/s, credit that other senders already held kept the receiver's link busy for 7 ms after it had stopped granting. Then the votes waited in the keepers' queues.
+And the two hosts with short windows lost to neighbours with long ones, so the load paid more than when all made way.
+
+Simulated at 100 Mbit/s, with disks of four times the link, in a load on all hosts. Each cell is one flow of 20 ms over its 24 ms alone, and then the load's time over its ideal. The flows come 1.2 s apart, so each meets a whole window.
+
+| | 4 hosts | 12 | 48 |
+|---|---|---|---|
+| Its own hosts make way | 1.35, 1.17 | 1.54, 1.21 | 1.58, 1.24 |
+| And recall the credit that is out | 1.30, 1.17 | 1.54, 1.21 | |
+| Bursts of one datagram, in place of three | 1.26, 1.16 | 1.44, 1.19 | |
+| **The senders that hold that credit make way too** | 1.21, 1.05 | 1.37, 1.09 | 1.52, 1.23 |
+| That, with bursts of one datagram | 1.16, 1.05 | | |
+
+We expected the recall to do it, but most of that credit is spent before the word arrives. The gain of the choice shrinks as fewer of the keepers are among the neighbours. It costs each neighbour's lower priorities a stop, within that host's own budget.
+Bursts of one datagram would triple the wake-ups and the news on a slow link for all traffic, to gain 1 to 2 ms.
+
+#### What no order can remove
+
+Bytes that were handed to a link before a stage existed stay ahead of its first messages. One flow of 2 ms at 1 Gbps takes 4.5 ms alone, so 1.3 times allows 1.35 ms more. In a trace of one that took 8.1:
+
+| Wait | ms | Behind |
+|---|---|---|
+| The share, to the sender | 0.8 | Bytes sent before either host knew of the stage |
+| The offer, to the receiver | 1.2 | The same |
+| The grant | 0.4 | Credit given before then |
+| The data and its sync | 0.9 | The same bytes, on the link and at the disk |
+| The votes | 0.7 | The keepers' own load, unless they make way |
+
+The first two are already over the allowance. They are half a burst and the pacer's lead at each uplink, which keep a link full when a thread is late. At 100 Mbit/s even one datagram on each link, half sent, is 0.36 ms.
+Three hops of two links then cost 2.2 ms, and a stage of 2 ms is allowed 1.8. So the bound needs a stage that takes about 10 ms alone at 1 Gbps, and 25 to 45 ms at 100 Mbit/s, or switches that know priorities.
 
 #### The same for every small stage
 

@@ -263,6 +263,16 @@ impl Coflows {
             .way(now, &self.config, self.all[slot].rank.class.priority)
     }
 
+    /// Has priorities below this one make way, for a coflow on another host.
+    pub fn make_way(&mut self, now: Nanos, priority: i8) {
+        self.rushes.follow(now, &self.config, priority);
+    }
+
+    /// The priority of a rush that has begun here, if lower ones are using the downlink.
+    pub fn poll_rush(&mut self) -> Option<i8> {
+        (self.rushes.begun.take()).filter(|&priority| self.downlink.has_below(priority))
+    }
+
     pub fn queue(&self, side: Side) -> &Queue {
         match side {
             Side::Sends => &self.uplink,

@@ -410,6 +410,7 @@ impl Transport {
                 common.rack.hear(now, from, side, usage.into());
                 sending.stirred |= side == Side::Sends;
             }
+            Frame::MakeWay { priority } => common.coflows.make_way(now, priority),
             Frame::Ping => common.outbox.push(from, Frame::Pong),
             Frame::Pong => {
                 let Some(silent) = common.paths.reopen(now, from) else {
@@ -551,6 +552,7 @@ impl Transport {
         } = self;
         common.coflows.catch_up(now);
         sender.stirred |= common.poll_rack(now);
+        receiver.announce_rush(common);
         receiver.make_grants(now, common);
         sender.make_offers(now, common);
         let (to, bytes) = common.outbox.pop()?;

@@ -202,6 +202,19 @@ fn a_short_urgent_stage_takes_little_longer_beside_a_saturating_load() {
 }
 
 #[test]
+fn the_senders_that_hold_its_receivers_credit_make_way_for_an_urgent_flow() {
+    let at = |nth| {
+        let mut single = mesh(1, f64::from(nth) * 171.0, 20);
+        single.senders[0].host = 1;
+        single
+    };
+    let urgent = Vec::from_iter((0..10).map(at));
+    let total = |load_ms| beside_a_load(&urgent, load_ms).0[1..].iter().sum::<f64>();
+    let (alone, beside) = (total(0), total(2_000));
+    assert!(beside < 1.3 * alone, "{beside:.0} ms against {alone:.0} ms");
+}
+
+#[test]
 fn a_stream_of_tiny_urgent_stages_does_not_idle_the_links() {
     let load_ms = |count: u16| {
         let urgent = Vec::from_iter((0..count).map(|nth| mesh(8, f64::from(nth) * 8.0, 0)));

@@ -3,6 +3,7 @@
 //! Those cross queues that know no order, which is most of a short coflow's time. So each of its hosts
 //! *rushes* it as it starts and as it ends: lower priorities stop, which lets the queues drain. That
 //! can idle a link, so it has a budget. In between, and for a while after, they keep the queues short.
+//! The senders that hold such a host's credit do the same, since their bytes are the next in its queue.
 //! `journal/tenants.md` has the reasons for the constants.
 
 use crate::transport::config::Config;
@@ -43,12 +44,16 @@ pub(in crate::transport) enum Way {
     Crawls(Nanos, u64),
 }
 
-/// By priority, from the lowest.
 #[derive(Default)]
-pub(super) struct Rushes([Rush; 7]);
+pub(super) struct Rushes {
+    /// By priority, from the lowest.
+    all: [Rush; 7],
+    /// The highest priority that has begun one for a coflow of this host, until its senders are told.
+    pub begun: Option<i8>,
+}
 
 fn index(priority: i8) -> usize {
-    (priority - PRIORITIES.start()) as usize
+    (priority.clamp(*PRIORITIES.start(), *PRIORITIES.end()) - PRIORITIES.start()) as usize
 }
 
 /// Whether lower priorities make way for a coflow.
@@ -58,7 +63,17 @@ pub(super) fn is_worthwhile(config: &Config, profile: &Profile) -> bool {
 
 impl Rushes {
     pub fn begin(&mut self, now: Nanos, config: &Config, priority: i8) {
-        let rush = &mut self.0[index(priority)];
+        let is_on = |it: &Self| now < it.all[index(priority)].ends;
+        let was_on = is_on(self);
+        self.follow(now, config, priority);
+        if is_on(self) && !was_on {
+            self.begun = self.begun.max(Some(priority));
+        }
+    }
+
+    /// Begins one that goes no further.
+    pub fn follow(&mut self, now: Nanos, config: &Config, priority: i8) {
+        let rush = &mut self.all[index(priority)];
         rush.crawl_ends = now + CRAWL;
         if rush.paid_at <= now + ONE_PART_IN * MOST_AT_ONCE {
             let hops = config.time_of(config.quanta(HOPS_QUANTA)).max(LEAST_HOPS);
@@ -70,7 +85,7 @@ impl Rushes {
 
     /// A link has carried `bytes` of a coflow, which has so many `left` for it.
     pub fn carried(&mut self, now: Nanos, config: &Config, priority: i8, bytes: u64, left: u64) {
-        let rush = &mut self.0[index(priority)];
+        let rush = &mut self.all[index(priority)];
         rush.crawl_ends = now + CRAWL;
         if now < rush.ends {
             let refund = config.time_of(bytes).saturating_mul(ONE_PART_IN) / 2;
@@ -82,7 +97,7 @@ impl Rushes {
     }
 
     pub fn way(&self, now: Nanos, config: &Config, priority: i8) -> Option<Way> {
-        let higher = || self.0[index(priority) + 1..].iter();
+        let higher = || self.all[index(priority) + 1..].iter();
         let crawl_ends = higher().map(|rush| rush.crawl_ends).find(|&at| now < at)?;
         let ends = higher().map(|rush| rush.ends).find(|&at| now < at);
         let kept = (config.quanta(CRAWL_QUANTA)).max(config.bytes_in(LEAST_CRAWL));

@@ -149,6 +149,10 @@ impl List {
         self.get(handle).map_or(0, |own| own.cost)
     }
 
+    pub fn senders(&self) -> impl Iterator<Item = HostId> {
+        self.by_sender.keys().copied()
+    }
+
     pub fn cost_of_sender(&self, sender: HostId) -> u64 {
         self.by_sender.get(&sender).copied().unwrap_or(0)
     }

@@ -107,6 +107,11 @@ impl Outstanding {
         self.awaited.cost_of_sender(sender)
     }
 
+    /// Those that hold any.
+    pub fn senders(&self) -> impl Iterator<Item = HostId> {
+        self.awaited.senders()
+    }
+
     /// Stops awaiting a flow's bytes in `range`, and lists those that were.
     pub fn void(&mut self, handle: Handle, range: Range<u64>) -> SmallVec<[Range<u64>; 4]> {
         let mut voided = SmallVec::new();

@@ -99,6 +99,15 @@ impl Receiver {
         }
     }
 
+    /// Tells the senders that hold credit of a rush that has begun.
+    pub fn announce_rush(&self, common: &mut Common) {
+        if let Some(priority) = common.coflows.poll_rush() {
+            for sender in self.outstanding.senders().filter(|&it| it != common.host) {
+                common.outbox.push(sender, Frame::MakeWay { priority });
+            }
+        }
+    }
+
     pub fn has(&self, handle: Handle) -> bool {
         self.flows.contains_key(&handle)
     }

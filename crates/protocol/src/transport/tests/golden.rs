@@ -158,6 +158,7 @@ fn frames_keep_their_bytes() {
         (Frame::Ping, "90"),
         (Frame::Pong, "a0"),
         (Frame::Heard { rung: 3 }, "b003"),
+        (Frame::MakeWay { priority: -2 }, "e0fe"),
         (
             Frame::Lost {
                 bytes: -300,

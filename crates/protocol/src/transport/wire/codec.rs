@@ -26,6 +26,7 @@ const PONG: u8 = 10;
 const HEARD: u8 = 11;
 const LOST: u8 = 12;
 const USAGE: u8 = 13;
+const MAKE_WAY: u8 = 14;
 /// Has no fields. The kinds of later versions are in its additions, where this one can skip them.
 const NEW_KIND: u8 = 15;
 
@@ -105,6 +106,7 @@ pub fn encode(frame: Frame, buffer: &mut [u8; FRAME_BYTES]) -> &[u8] {
             digest,
             report,
         } => out.put(SAVED, false, (six(sender), digest), report),
+        Frame::MakeWay { priority } => out.put(MAKE_WAY, false, priority, None),
         Frame::Ping => out.put(PING, false, (), None),
         Frame::Pong => out.put(PONG, false, (), None),
         Frame::Heard { rung } => out.put(HEARD, false, rung, None),
@@ -212,6 +214,9 @@ impl<'a> Reader<'a> {
                 sender: self.handle()?,
                 digest: self.take()?,
                 report: self.report(lead)?,
+            },
+            MAKE_WAY => Frame::MakeWay {
+                priority: self.take()?,
             },
             PING => Frame::Ping,
             PONG => Frame::Pong,

@@ -168,4 +168,8 @@ pub enum Frame {
     },
     /// To a rack-mate, about the link to the core or the one from it.
     Usage(Side, UsageFields),
+    /// To a sender that holds credit: its receiver has begun to rush a coflow of this priority.
+    MakeWay {
+        priority: i8,
+    },
 }
