@@ -29,7 +29,7 @@ fn vanish(rounds: usize, coflows: usize) {
     let mut site = Site::new(HOSTS, 1.0);
     site.configure(|config| config.limits.retention_ms = 5_000);
     site.start_all();
-    let baseline = usage(&site);
+    let baseline = usage_once_started(&site);
     println!("at the start: {baseline:?}");
     let round = |round| {
         block_on(abandon(&site, coflows));
@@ -77,6 +77,18 @@ fn usage(site: &Site) -> Vec<Usage> {
         }
     };
     (0..HOSTS).map(of).collect()
+}
+
+/// A daemon listens before it has opened its last descriptor, the watch on its own socket.
+fn usage_once_started(site: &Site) -> Vec<Usage> {
+    let mut found = usage(site);
+    until("all hosts rest with the same descriptors", || {
+        let before = found[0].descriptors;
+        std::thread::sleep(Duration::from_millis(200));
+        found = usage(site);
+        found.iter().all(|host| host.descriptors == before)
+    });
+    found
 }
 
 fn settle(site: &Site, baseline: &[Usage]) -> Vec<Usage> {
