@@ -64,24 +64,20 @@ impl Pool {
             .then(|| spares.lock().pop())
             .flatten();
         let map = spare.unwrap_or_else(|| Map::new(bytes.max(POOLED_BYTES), filled));
-        Buffer {
-            map: Some(map),
-            spares: spares.clone(),
-        }
+        Buffer::new(map, spares)
     }
 
     /// A buffer of [`BUFFER_BYTES`] for a thread that moves a link's data. The first touch of a huge
     /// page takes up to 2 ms, so it leaves that to [`Pool::restock`] (`journal/many-flows.md`).
     pub fn take_promptly(&self, filled: bool) -> Buffer {
         let spare = filled.then(|| self.huge.lock().pop()).flatten();
-        if spare.is_some() {
-            return Buffer {
-                map: spare,
-                spares: self.huge.clone(),
-            };
+        if let Some(map) = spare {
+            return Buffer::new(map, &self.huge);
         }
         self.lacking.fetch_or(filled, Relaxed);
-        self.take(BUFFER_BYTES, false)
+        let mut buffer = self.take(BUFFER_BYTES, false);
+        buffer.stands_in_for = filled.then(|| self.huge.clone());
+        buffer
     }
 
     /// Whether the caller is to restock.
@@ -91,10 +87,7 @@ impl Pool {
 
     /// Adds a huge buffer that has its memory.
     pub fn restock(&self) {
-        drop(Buffer {
-            map: Some(Map::new(POOLED_BYTES, true)),
-            spares: self.huge.clone(),
-        });
+        drop(Buffer::new(Map::new(POOLED_BYTES, true), &self.huge));
     }
 
     /// Frees the buffers that were not needed since the last call. Returns whether any remain,
@@ -142,9 +135,19 @@ impl Map {
 pub struct Buffer {
     map: Option<Map>,
     spares: Arc<Latch<Spares>>,
+    /// It was taken for lack of one of these, and is kept only while they are lacking.
+    stands_in_for: Option<Arc<Latch<Spares>>>,
 }
 
 impl Buffer {
+    fn new(map: Map, spares: &Arc<Latch<Spares>>) -> Self {
+        Self {
+            map: Some(map),
+            spares: spares.clone(),
+            stands_in_for: None,
+        }
+    }
+
     /// The memory, for threads that fill separate parts of it. Nobody may borrow it meanwhile.
     pub fn place(&self) -> *mut [u8] {
         let map = self.map.as_ref().expect("only `drop` takes it");
@@ -176,6 +179,9 @@ impl AsRef<[u8]> for Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
+        if (self.stands_in_for.as_ref()).is_some_and(|huge| !huge.lock().maps.is_empty()) {
+            return;
+        }
         let mut spares = self.spares.lock();
         if self.len() == POOLED_BYTES && spares.maps.len() < SPARE_LIMIT {
             spares.maps.extend(self.map.take());
@@ -207,5 +213,15 @@ mod tests {
         assert!(!is_huge(pool.take_promptly(true)) && pool.take_lack());
         pool.restock();
         assert!(is_huge(pool.take_promptly(true)) && !pool.take_lack());
+    }
+
+    #[test]
+    fn a_stand_in_is_kept_only_while_huge_buffers_are_lacking() {
+        let pool = Pool::default();
+        let [first, second] = [true; 2].map(|filled| pool.take_promptly(filled));
+        drop(first);
+        pool.restock();
+        drop(second);
+        assert_eq!(pool.small.lock().maps.len(), 1);
     }
 }
