@@ -55,7 +55,7 @@ pub struct Frame {
 
 impl Frame {
     /// Each entry, with its piece's number and place.
-    pub fn pieces(&self) -> impl Iterator<Item = (u64, &Entry, Extent)> {
+    pub fn pieces(&self) -> impl Iterator<Item = (u64, &Entry, Extent)> + Clone {
         let mut position = self.start + HEADER_BYTES as u32;
         (self.first_piece..)
             .zip(&self.entries)
@@ -202,7 +202,11 @@ impl Catalog {
                 }
             }
             Change::Frame(frame) => self.add_frame(frame),
-            Change::Flow { key, meta, extents } => self.add_extents(key, meta, &extents, None),
+            Change::Flow { key, meta, extents } => {
+                let (meta, _) = self.make_way(key, meta);
+                extents.iter().for_each(|extent| self.space.occupy(extent));
+                self.index.add(key, meta, &extents, None);
+            }
             Change::Sums {
                 key,
                 crc32c,
@@ -335,41 +339,40 @@ impl Catalog {
     fn add_frame(&mut self, mut frame: Frame) {
         let mut partials = std::mem::take(&mut frame.partials).into_iter();
         self.extend_segment(frame.segment, frame.end);
+        let extents = frame.pieces().map(|(.., extent)| extent);
+        self.space.occupy_run(extents.filter(|it| it.length > 0));
         for (number, entry, extent) in frame.pieces() {
             let partial = partials.next();
             let covers = |target| self.tombstones.get(target).is_some_and(|b| number < *b);
-            match Target::covering(entry.key).iter().any(covers) {
-                true => self.space.note_unused(&extent),
-                false => self.add_piece(entry, extent, partial),
+            let is_discarded = Target::covering(entry.key).iter().any(covers);
+            if (is_discarded || !self.add_piece(entry, extent, partial)) && extent.length > 0 {
+                self.space.vacate(&extent);
             }
         }
         let after = frame.first_piece + frame.entries.len() as u64;
         self.unused_piece = self.unused_piece.max(after);
     }
 
-    fn add_piece(&mut self, &Entry { key, meta, .. }: &Entry, at: Extent, sum: Option<Partial>) {
-        // A load that was written twice may be found twice, and a snapshot may have the frame.
-        let is_twin = |flow: &Flow| flow.meta.joined(meta).is_some() && flow.has_twin(&at);
-        match self.index.get(key).is_some_and(is_twin) {
-            true => self.space.note_unused(&at),
-            false => self.add_extents(key, meta, (at.length > 0).then_some(at).as_slice(), sum),
+    /// Returns false if the flow has it: a load that was written twice may be found twice, and a
+    /// snapshot may have the frame.
+    fn add_piece(&mut self, entry: &Entry, at: Extent, sum: Option<Partial>) -> bool {
+        let (meta, flow) = self.make_way(entry.key, entry.meta);
+        if flow.is_some_and(|flow| flow.has_twin(&at)) {
+            return false;
         }
+        let extent = (at.length > 0).then_some(at);
+        self.index.add(entry.key, meta, extent.as_slice(), sum);
+        true
     }
 
-    fn add_extents(
-        &mut self,
-        key: FlowKey,
-        meta: FlowMeta,
-        extents: &[Extent],
-        partial: Option<Partial>,
-    ) {
+    /// Removes what `key` has if bytes under `meta` cannot join it. Returns what they make together.
+    fn make_way(&mut self, key: FlowKey, meta: FlowMeta) -> (FlowMeta, Option<&Flow>) {
         while self.index.is_discarded(key.ticket) && self.sweep() {}
-        let joined = self.index.get(key).map(|flow| flow.meta.joined(meta));
-        if joined == Some(None) {
-            self.remove(Target::Flow(key));
+        match self.index.get(key).map(|flow| flow.meta.joined(meta)) {
+            Some(Some(joined)) => return (joined, self.index.get(key)),
+            Some(None) => self.remove(Target::Flow(key)),
+            None => {}
         }
-        let meta = joined.flatten().unwrap_or(meta);
-        extents.iter().for_each(|extent| self.space.occupy(extent));
-        self.index.add(key, meta, extents, partial);
+        (meta, None)
     }
 }

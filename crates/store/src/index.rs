@@ -265,7 +265,7 @@ impl Index {
             extents: SmallVec::new(),
             sums: None,
             salvaged: false,
-            partial: Some(Box::default()),
+            partial: (partial.is_some() || meta.length == 0).then(Box::default),
         };
         let flow = self.flows.entry(key).or_insert_with(|| Box::new(empty()));
         self.edge_count -= flow.edge_count();

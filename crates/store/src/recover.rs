@@ -79,6 +79,9 @@ pub fn recover(
     let heard = |one: &Opened| (one.readable && one.journal.is_none()).then_some(one.found.version);
     ledger.heard = opened.iter().map(heard).collect();
     adopt(&mut ledger, &segments);
+    if several {
+        spare::regroup(&mut ledger);
+    }
     if lacks {
         ledger.catalog.begin_life();
     }
@@ -107,8 +110,9 @@ pub fn recover(
         ledger.unjournaled.fill(None);
         queue.changes.barrier(Concern::All);
     }
-    let mut news = ledger.take_completed();
-    news.extend((!lost.is_empty()).then_some(Event::Lost(lost)));
+    // The owner is given these with their sums.
+    ledger.catalog.index.completed = Vec::new();
+    let news = Vec::from_iter((!lost.is_empty()).then_some(Event::Lost(lost)));
     let storage = Arc::new(Storage {
         options,
         volumes: disks.into_iter().map(Volume::new).collect(),

@@ -103,6 +103,12 @@ impl Space {
         self.segments.contains_key(&id)
     }
 
+    /// Whether a disk has the extent's file, and its place there has not been freed.
+    pub fn holds(&self, extent: &Extent) -> bool {
+        let segment = (self.segments.get(&extent.segment)).filter(|it| it.volume.is_some());
+        segment.is_some_and(|it| it.held.gaps(&extent.place()).next().is_none())
+    }
+
     pub fn volume_of(&self, id: SegmentId) -> Option<VolumeId> {
         self.segments.get(&id)?.volume
     }
@@ -197,6 +203,19 @@ impl Space {
         segment.live_bytes += u64::from(extent.length);
     }
 
+    /// The same for extents that lie end to end, at the cost of one.
+    pub fn occupy_run(&mut self, extents: impl Iterator<Item = Extent> + Clone) {
+        let join = |run: Extent, next: Extent| Extent {
+            length: run.length + next.length,
+            ..run
+        };
+        let is_free = |run: &Extent| !self.segments[&run.segment].live.overlaps(&run.place());
+        match extents.clone().reduce(join).filter(is_free) {
+            Some(run) => self.occupy(&run),
+            None => extents.for_each(|extent| self.occupy(&extent)),
+        }
+    }
+
     pub fn vacate(&mut self, extent: &Extent) {
         if let Some(segment) = self.segments.get_mut(&extent.segment) {
             if let Some(others) = segment.shared.remove(&extent.position) {
@@ -205,7 +224,8 @@ impl Space {
             }
             segment.live.remove(extent.place());
             segment.live_bytes = segment.live_bytes.saturating_sub(extent.length.into());
-            self.note_unused(extent);
+            self.changed.insert(extent.segment);
+            self.vacated_bytes += u64::from(extent.length);
         }
     }
 
@@ -213,14 +233,6 @@ impl Space {
         self.vacate(from);
         self.occupy(to);
         (self.segments.entry(from.segment)).and_modify(|segment| segment.moved = true);
-    }
-
-    /// Notes bytes that nothing points at.
-    pub fn note_unused(&mut self, extent: &Extent) {
-        if self.knows(extent.segment) {
-            self.changed.insert(extent.segment);
-            self.vacated_bytes += u64::from(extent.length);
-        }
     }
 
     fn forget(&mut self, id: SegmentId) {

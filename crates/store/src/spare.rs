@@ -6,12 +6,12 @@
 //! and it shares the extents. The store never chooses between versions: a spare stays until the
 //! owner discards it or its coflow (`journal/several-disks.md`).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{FlowKey, FlowMeta};
 
-use crate::catalog::Change;
+use crate::catalog::{Catalog, Change};
 use crate::index::{self, Extent, Flow, Index};
 use crate::ledger::Ledger;
 
@@ -68,8 +68,44 @@ pub fn keep(ledger: &mut Ledger, flow: FlowKey, parts: &[Part]) -> Vec<StoredFlo
     for whole in joins(&ledger.catalog.index, flow) {
         gained.extend(add(ledger, flow, &whole));
     }
-    let stored = |key| Some(ledger.catalog.index.get(key)?.stored_as(key));
-    gained.into_iter().filter_map(stored).collect()
+    stored(&ledger.catalog.index, gained)
+}
+
+/// A spare may have a run of bytes twice, and only the first counts, even if its disk is gone. So
+/// where no spare of a stamp can be read and their other bytes suffice, this returns a new one.
+pub fn regroup(ledger: &mut Ledger) -> Vec<StoredFlow> {
+    let Catalog { index, space, .. } = &ledger.catalog;
+    let mut groups = BTreeMap::<_, Vec<&Flow>>::new();
+    for (key, spare) in index.flows().filter(|(key, _)| key.is_spare()) {
+        groups.entry(key.with_copy(0)).or_default().push(spare);
+    }
+    let held = |spare: &Flow| {
+        let extents = spare.extents.iter().filter(|extent| space.holds(extent));
+        Vec::from_iter(extents.copied())
+    };
+    let is_sound = |spare: &&Flow| spare.is_whole() && held(spare).len() == spare.extents.len();
+    let mut wholes = Vec::new();
+    for (flow, mut rest) in groups {
+        while let Some(meta) = rest.first().map(|spare| spare.meta) {
+            let alike = Vec::from_iter(rest.extract_if(.., |spare| spare.meta == meta));
+            let mut part = Part::new(meta, &[]);
+            alike.iter().for_each(|spare| part.add(&held(spare)));
+            part.extents.dedup();
+            if part.is_whole() && !alike.iter().any(is_sound) {
+                wholes.push((flow, part));
+            }
+        }
+    }
+    let begun = wholes
+        .iter()
+        .filter_map(|(flow, it)| begin(ledger, *flow, it));
+    let begun = begun.collect();
+    stored(&ledger.catalog.index, begun)
+}
+
+fn stored(index: &Index, keys: BTreeSet<FlowKey>) -> Vec<StoredFlow> {
+    let stored = |key| Some(index.get(key)?.stored_as(key));
+    keys.into_iter().filter_map(stored).collect()
 }
 
 /// A whole part has a spare to itself, since another's extents may have been freed by now.
@@ -79,14 +115,18 @@ fn add(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<FlowKey> {
     if alike.iter().any(|(_, spare)| part.beyond(spare).is_empty()) {
         return None;
     }
-    let (key, extents) = match alike.iter().find(|(_, spare)| !spare.is_whole()) {
-        Some(&(key, spare)) if !part.is_whole() => (key, part.beyond(spare)),
-        _ => (
-            keys(flow).find(|&key| index.get(key).is_none())?,
-            part.extents.clone(),
-        ),
+    let unfinished = alike.iter().find(|(_, spare)| !spare.is_whole());
+    let Some(&(key, spare)) = unfinished.filter(|_| !part.is_whole()) else {
+        return begin(ledger, flow, part);
     };
-    let (meta, extents) = (part.meta, extents.into());
+    let (meta, extents) = (part.meta, part.beyond(spare).into());
+    ledger.record(Change::Flow { key, meta, extents });
+    Some(key)
+}
+
+fn begin(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<FlowKey> {
+    let key = keys(flow).find(|&key| ledger.catalog.index.get(key).is_none())?;
+    let (meta, extents) = (part.meta, part.extents.as_slice().into());
     ledger.record(Change::Flow { key, meta, extents });
     Some(key)
 }

@@ -18,7 +18,7 @@ use crate::seat::Part;
 use crate::segment::{self, Writer};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, Event, snapshot};
+use crate::{Error, Event, snapshot, spare};
 
 /// Not a segment's name, so recovery ignores it.
 const TRIAL_FILE: &str = "segment-trial";
@@ -128,6 +128,9 @@ fn take_up(
     });
     for (&id, file) in &files {
         (storage.ledger.lock().catalog.space).adopt(id, volume, &file.allocated);
+    }
+    if !files.is_empty() {
+        spares.extend(spare::regroup(&mut storage.ledger.lock()));
     }
     storage.post(Vec::from_iter(
         (!spares.is_empty()).then_some(Event::Found(spares)),

@@ -59,11 +59,9 @@ fn a_digest_costs_no_read_unless_its_flow_spans_a_boot() {
     let digests = |host: &mut Host| {
         host.poll();
         let told = |flow: Flow| {
-            host.whole
-                .iter()
-                .rfind(|whole| whole.0 == flow.key)?
-                .1
-                .digest
+            let at_boot = (host.found.flows.iter()).filter_map(|it| Some((it.key, it.sums?)));
+            let mut told = at_boot.chain(host.whole.iter().copied());
+            told.rfind(|whole| whole.0 == flow.key)?.1.digest
         };
         flows.map(told)
     };

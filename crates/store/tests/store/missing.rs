@@ -33,18 +33,30 @@ fn crash_between(
     let mut host = open(&disks);
     save_on(&mut host, &disks, 0, Flow::new(9, 0, 10), 0..10);
     before(&mut host, &disks);
-    host.set("key", Some(b"indexed"));
-    eventually("both have the journal", || {
-        disks.iter().all(|disk| disk.holds(b"indexed"))
-    });
-    let names = ["journal-0", "journal-1"];
-    let journals = names.map(|name| disks[1].contents(name));
-    work(&mut host, &disks);
-    drop(host);
-    for (name, before) in names.into_iter().zip(journals) {
-        disks[1].edit(name, |bytes| *bytes = before);
-    }
+    await_journals(&mut host, &disks);
+    crash_lagging(host, &disks[1..], |host| work(host, &disks));
     disks
+}
+
+fn await_journals(host: &mut Host, disks: &[MemoryDisk]) {
+    let mark = fastrand::u128(..).to_le_bytes();
+    host.set("key", Some(&mark));
+    eventually("both have the journal", || {
+        disks.iter().all(|disk| disk.holds(&mark))
+    });
+}
+
+/// The journals of `disks` lack all that `work` did.
+fn crash_lagging(mut host: Host, disks: &[MemoryDisk], work: impl FnOnce(&mut Host)) {
+    let files = disks
+        .iter()
+        .flat_map(|disk| [(disk, "journal-0"), (disk, "journal-1")]);
+    let journals = Vec::from_iter(files.map(|(disk, name)| (disk, name, disk.contents(name))));
+    work(&mut host);
+    drop(host);
+    for (disk, name, before) in journals {
+        disk.edit(name, |bytes| *bytes = before);
+    }
 }
 
 /// Runs on the second disk until its journal is the later, and has frames of its own.
@@ -326,10 +338,7 @@ fn disks_that_take_turns_lose_none_of_each_others_flows() {
     let disks = vec![MemoryDisk::default(), MemoryDisk::default()];
     let flows = [0, 1].map(|index| Flow::new(1, index, 30_000));
     let mut host = open(&disks);
-    host.set("key", Some(b"indexed"));
-    eventually("both have the journal", || {
-        disks.iter().all(|disk| disk.holds(b"indexed"))
-    });
+    await_journals(&mut host, &disks);
     drop(host);
     for (disk, flow) in disks.iter().zip(flows) {
         disk.state().dead = true;
@@ -348,4 +357,30 @@ fn disks_that_take_turns_lose_none_of_each_others_flows() {
     }
     let host = open(&disks);
     (flows.into_iter()).for_each(|flow| assert_one_whole_copy(&host, flow));
+}
+
+#[test]
+fn bytes_on_a_disk_that_is_gone_do_not_hide_those_that_were_sent_again() {
+    for restarts in [true, false] {
+        let mut disks = vec![MemoryDisk::default(), MemoryDisk::default()];
+        let (mut host, flow) = (open(&disks), Flow::new(1, 0, 30_000));
+        save_on(&mut host, &disks, 0, flow, 0..10_000);
+        await_journals(&mut host, &disks);
+        drop(host);
+        disks[0] = MemoryDisk::default();
+        crash_lagging(open(&disks), &disks, |host| {
+            save_on(host, &disks, 1, flow, 0..10_000);
+            save_on(host, &disks, 0, flow, 10_000..30_000);
+        });
+        let mut host = run_without_the_first(&disks, |_| ());
+        if restarts {
+            drop(host);
+            host = open(&disks);
+        } else {
+            host.wait(|host| host.notices.iter().any(|n| n.contains("works again")));
+        }
+        let read = |copy| host.read(copy, 0..30_000).ok();
+        let copies = Vec::from_iter(whole_copies(&host, flow).into_iter().filter_map(read));
+        assert!(copies == [flow.bytes(0..30_000)]);
+    }
 }
