@@ -195,6 +195,9 @@ fn damage_in_the_middle_of_a_read_is_mended_or_reported() {
     let damage = |site: &mut Site| {
         site.stop(0, rustix::process::Signal::TERM);
         site.start(0);
+        // It may read a new copy by itself as it starts, and would mend what it found. Reads wait for that.
+        site.run(0, &format!("read {id} 0 -o sound")).unwrap();
+        assert!(fs::read(site.path("sound")).unwrap() == bytes);
         // Pieces are cut at each MiB, so none is cut just after.
         let needle = &bytes[10 << 20..][..8];
         let mut copies = 0;
