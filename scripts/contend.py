@@ -9,6 +9,7 @@ import argparse
 import multiprocessing
 import os
 import random
+import re
 import subprocess
 import tempfile
 import time
@@ -197,14 +198,14 @@ def main() -> None:
     parser.add_argument("--tagflow", default="target/release/tagflow")
     parser.add_argument("--gbps", type=float, default=0.1, help="each link (0.1)")
     parser.add_argument("--runs", type=int, default=3, help="of each scene (3)")
-    parser.add_argument("--only", default="", help="text in the names of the scenes")
+    parser.add_argument("--only", default="", help="a pattern for the scenes' names")
     plan = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         # A token may send only what every user can read.
         Path(folder).chmod(0o755)
         plan.pool = Path(folder).resolve() / "pool"
         plan.pool.write_bytes(os.urandom(int(plan.gbps * 125e6 * POOL_SECONDS)))
-        for scene in (scene for scene in SCENES if plan.only in scene.name):
+        for scene in (scene for scene in SCENES if re.search(plan.only, scene.name)):
             with cluster(plan, scene) as sockets:
                 runs = sorted(run(plan, scene, sockets) for _ in range(plan.runs))
             cells = [f"{took:7.4f} s" for took, _ in runs]
