@@ -120,7 +120,18 @@ first section a ninth of its link once overdue, which more than doubles its time
 ### On the core again
 
 The stage behind a rack's link takes 17 s at 100 Mbit/s, where it took 21 before senders [handed credit back sooner](tenants.md#short-pieces). At 1 Gbps it still takes 15 to 23 s, over seven runs.
-We traced only the quickest, and first took it for a cure: the stage was overdue after 13 s and done 2.4 s later, as on a host's link. The slow runs are not explained. Under `fair` it takes 5 s, since loss gives it more than a third.
+We traced only the quickest, and first took it for a cure: the stage was overdue after 13 s and done 2.4 s later, as on a host's link. Under `fair` it takes 5 s, since loss gives it more than a third.
+
+A trace of the slow runs explains them. Both racks' links were full, and a flow waits at only one end at a time: unoffered at its sender, or ungranted at its receiver. Each end counted only the rounds in which it held the flow back, so
+the two counts shared the wait, and the stage fell overdue up to twice as late. Now an end that has held a coflow back goes on counting while its host is all but idle.
+
+| Counted after a wait | The stage, at 1 Gbps | Simulated racks |
+|---|---|---|
+| Not at all | 20.4, 21.1, 25.8 s | |
+| Until the coflow has an eighth of its host's link | 13.3, 14.0, 14.4 s | Two tests fail: a pinned mean rises 6%, and 50 equal stages take too long |
+| **Until its host moves that much** | [Figures](../docs/performance/order.md#beside-a-saturating-load) | They pass |
+
+A host that moves other coflows already credits this one with a share of them, so the second rule counted twice.
 
 ## What the rule costs now
 

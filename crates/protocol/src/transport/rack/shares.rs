@@ -20,6 +20,8 @@ const SPILLED: f32 = 0.2;
 const HEADROOM: f32 = 1.15;
 /// A share ends after this many rounds without use.
 const IDLE_ROUNDS: u8 = 16;
+/// A coflow that was held back counts as passed over until its host moves this much of its own link.
+const TRICKLE: f32 = 1.0 / 8.0;
 /// Brief coflows are pooled for so many rounds after tenants last competed, or there were more of them
 /// than a report names. Pooling them always costs the mean 2%: `journal/tenants.md`.
 const POOLING_ROUNDS: u8 = 16;
@@ -54,6 +56,9 @@ struct Share {
     used: Rate,
     held_back: bool,
     hungry: bool,
+    /// Its host has hardly moved since it had to wait. A flow waits at only one of its ends at a time, so each
+    /// would otherwise see a part of the wait: `journal/overdue.md`.
+    passed_over: bool,
     /// It has not seen a whole round, so its rate says too little.
     is_new: bool,
     idle_rounds: u8,
@@ -159,6 +164,7 @@ impl Shares {
             used: 0.0,
             held_back: false,
             hungry: true,
+            passed_over: false,
             is_new: true,
             idle_rounds: 0,
         });
@@ -236,12 +242,16 @@ impl Shares {
         self.earn(now);
         self.pooling = self.pooling.saturating_sub(1);
         let took = took as f32;
+        let moved: f32 = self.all.iter().map(|share| share.moved).sum();
+        let is_idle_host = moved < TRICKLE * self.link * took;
         self.all.retain_mut(|share| {
             share.used = share.moved.max(0.0) / took;
             share.held_back = share.waited;
+            let is_stuck = is_idle_host && !share.claim.is_pool();
+            share.passed_over = share.waited || (share.passed_over && is_stuck);
             let spent_all = share.waited && share.spilled <= SPILLED * share.allowed * took;
             share.hungry = std::mem::take(&mut share.is_new) || spent_all;
-            let is_idle = !share.waited && share.moved <= 0.0;
+            let is_idle = !share.passed_over && share.moved <= 0.0;
             share.idle_rounds = if is_idle { share.idle_rounds + 1 } else { 0 };
             (share.moved, share.spilled, share.waited) = (0.0, 0.0, false);
             share.idle_rounds < IDLE_ROUNDS
@@ -287,7 +297,7 @@ impl Shares {
         covered.map(|(_, rate)| rate).sum()
     }
 
-    /// For each coflow that the limit held back, the rate that this host would have had beyond its
+    /// For each coflow that the limit has passed over, the rate that this host would have had beyond its
     /// own, if its tenant's part of `moved` had gone equally to the coflows, and then to their hosts.
     pub fn shortfalls(&self, moved: Rate, others: impl Iterator<Item = Want>) -> Vec<(Slot, Rate)> {
         let own = self.all.iter().zip(self.wants());
@@ -307,8 +317,8 @@ impl Shares {
                 .min_by_key(|it| (it.key, it.name))?;
             Some((best.slot, (fair.min(self.link) - share.used).max(0.0)))
         };
-        let held_back = self.all.iter().filter(|share| share.held_back);
-        held_back.filter_map(shortfall).collect()
+        let passed_over = self.all.iter().filter(|share| share.passed_over);
+        passed_over.filter_map(shortfall).collect()
     }
 
     /// Works out what each share is allowed of `limit`, beside what `others` want.
@@ -338,5 +348,45 @@ impl Shares {
             share.allowed = if part > 0.0 { covered + part } else { 0.0 };
             used.push(share.used.min(part));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MILLISECOND;
+
+    #[test]
+    fn a_coflow_that_was_held_back_is_owed_its_share_until_it_moves_again() {
+        const ROUND: Nanos = 4 * MILLISECOND;
+        let mut shares = Shares::new(0.125, 60_000, ROUND);
+        let (class, bytes_left) = (Class::USUAL, 1 << 30);
+        let better = Want {
+            key: 1,
+            name: 1,
+            class,
+            rate: 0.125,
+        };
+        let claim = Claim {
+            slot: 0,
+            key: 2,
+            name: 2,
+            class,
+            bytes_left,
+        };
+        let at = shares.enter(0, claim).expect("there is room");
+        shares.divide(0, 0.125, [better].into_iter());
+        assert_eq!(shares.opens_at(0, at, 0.0), None);
+        // From now on it waits at its other end, and asks for nothing here.
+        let mut owed_after = |round: u64, bytes| {
+            shares.charge(round * ROUND, claim.slot, bytes);
+            shares.end_round(round * ROUND, ROUND);
+            shares.shortfalls(0.125, [better].into_iter())
+        };
+        for round in 1..100 {
+            assert_eq!(owed_after(round, 0.0), [(claim.slot, 0.0625)]);
+        }
+        assert_eq!(owed_after(100, 500_000.0), []);
+        assert_eq!(owed_after(101, 0.0), []);
     }
 }
