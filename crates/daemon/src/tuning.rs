@@ -28,10 +28,19 @@ pub fn be_prompt(realtime: bool) -> bool {
 
 /// glibc puts off merging small freed blocks, and then merges all of them in one call. After a million
 /// flows that takes tens of milliseconds, under whatever latch its caller holds (`journal/store-threads.md`).
+///
+/// It also learns to keep ever larger blocks in its heaps, where growing one copies it, and freeing
+/// one unmaps it, under the heap's lock (`journal/many-flows.md`).
 pub fn free_in_small_steps() {
-    // SAFETY: the call has no preconditions.
     #[cfg(target_env = "gnu")]
-    let _ = unsafe { libc::mallopt(libc::M_MXFAST, 0) };
+    for (setting, bytes) in [
+        (libc::M_MXFAST, 0),
+        (libc::M_MMAP_THRESHOLD, 1 << 20),
+        (libc::M_TRIM_THRESHOLD, 2 << 20),
+    ] {
+        // SAFETY: the call has no preconditions.
+        let _ = unsafe { libc::mallopt(setting, bytes) };
+    }
 }
 
 /// Returns a buffer's whole pages to the system. They read as zeros afterwards.

@@ -16,6 +16,8 @@ use std::time::{Duration, Instant};
 
 use rustix::thread::futex::{self, Flags};
 
+use crate::heap;
+
 /// A holder that takes longer than this has lost its core, perhaps to the waiter.
 const SPIN: Duration = Duration::from_micros(50);
 /// Naps double up to this. On busy cores each wake-up preempts a thread, perhaps the holder.
@@ -71,6 +73,7 @@ impl<T> Latch<T> {
     }
 
     fn held(&self) -> Held<'_, T> {
+        heap::latch_taken();
         Held {
             latch: self,
             _this_thread: PhantomData,
@@ -129,6 +132,7 @@ impl<T> Drop for Held<'_, T> {
             fence(Release);
             futex::unlock_pi(holder, Flags::PRIVATE).expect("this thread holds it");
         }
+        heap::latch_left();
     }
 }
 

@@ -24,6 +24,7 @@ mod fill;
 mod frame;
 #[cfg(test)]
 mod golden;
+pub mod heap;
 mod index;
 mod jobs;
 mod journal;

@@ -7,6 +7,9 @@ use clap::Parser;
 
 use self::output::{Unread, plain};
 
+#[global_allocator]
+static HEAP: tagflow_daemon::Heap = tagflow_daemon::Heap;
+
 /// Declares the subcommands. A line's doc comment is its help.
 macro_rules! subcommands {
     ($($(#[$help:meta])* $name:ident => $($module:ident)::+,)*) => {
