@@ -68,7 +68,7 @@ the discard of their flow wait in the same way, or such a start would join two v
 
 ### Spares
 
-What a returning disk adds, and what was unfinished at a start that lacked one, goes to *spares*: ordinary flows with copy numbers from 128 up, one for each stamp, which share the extents. Writes and discards know nothing of them.
+What a returning disk adds, and what was unfinished at a start that lacked one, goes to *spares*: ordinary flows with copy numbers from 128 up, each of one stamp, which share the extents. Writes and discards know nothing of them.
 
 | Option | Verdict |
 |---|---|
@@ -80,8 +80,8 @@ What a returning disk adds, and what was unfinished at a start that lacked one, 
 The control plane keeps them on a shelf beside the copy that counts, tries each in turn when that one cannot be read or fails the verdict's sum, and deletes them only once the sum is made or the coflow is released.
 
 `tests/store/returns.rs` has disks die, fail reads, turn read-only, leave the list, stand in for each other, and return stale or empty, between crashes. Late in the work it found that an empty disk which is mounted at run time began no life, so
-the disk before it could pass for current. In one seed of some 5,000 it found that a spare's bytes on a dead disk hid the same bytes on a good one. A reader that falls back to the second could serve what no digest has covered, so the
-bytes that can be read become a spare of their own. The simulator has one disk, so the soak reaches none of this.
+the disk before it could pass for current. In one seed of some 5,000 it found that a spare's bytes on a dead disk hid the same bytes on a good one. A reader that falls back to the second could serve what no digest has covered, so whole spares
+are put together from the bytes that the disks have at the time. The first attempt also drew on whole ones, which may join two versions for a digest to judge, and lost a flow in three seeds of 7,000. The simulator has one disk, so the soak reaches none of this.
 
 ## No boot after a failed write
 

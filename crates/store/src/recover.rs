@@ -80,7 +80,7 @@ pub fn recover(
     ledger.heard = opened.iter().map(heard).collect();
     adopt(&mut ledger, &segments);
     if several {
-        spare::regroup(&mut ledger);
+        spare::assemble(&mut ledger);
     }
     if lacks {
         ledger.catalog.begin_life();
@@ -234,7 +234,7 @@ fn spare_unfinished(ledger: &mut Ledger) {
     let flows = ledger.catalog.index.flows();
     let unfinished = flows.filter(|(key, flow)| !key.is_spare() && !flow.is_whole());
     for (key, part) in Vec::from_iter(unfinished.map(|(key, flow)| (key, spare::Part::of(flow)))) {
-        spare::keep(ledger, key, &[part]);
+        spare::keep(ledger, key, &part);
     }
 }
 

@@ -40,11 +40,8 @@ impl Returned {
         for frame in files.values_mut().flat_map(|file| file.tail.drain(..)) {
             for (number, entry, extent) in frame.pieces() {
                 let extent = (extent.length > 0).then_some(extent);
-                let parts = tails.entry(entry.key).or_default();
-                match parts.iter_mut().find(|part| part.meta == entry.meta) {
-                    Some(part) => part.add(extent.as_slice()),
-                    None => parts.push(Part::new(entry.meta, extent.as_slice())),
-                }
+                Part::new(entry.meta, extent.as_slice())
+                    .add_to(tails.entry(entry.key).or_default());
                 theirs.unused_piece = theirs.unused_piece.max(number + 1);
             }
             theirs.extend_segment(frame.segment, frame.end);
@@ -71,18 +68,17 @@ impl Returned {
         for (key, flow) in self.theirs.index.flows() {
             let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
             if is_new_and_empty || flow.extents.iter().any(is_unheard) || parts.contains_key(&key) {
-                let (parts, mut part) = (parts.entry(key).or_default(), Part::of(flow));
-                let goes_on = |tail: &mut Part| tail.meta == flow.meta && !flow.is_whole();
-                parts
-                    .extract_if(.., goes_on)
-                    .for_each(|tail| part.join(&tail));
-                parts.push(part);
+                parts.entry(key).or_default().insert(0, Part::of(flow));
             }
         }
-        let spares = parts
-            .iter()
-            .flat_map(|(&key, parts)| spare::keep(ledger, key, parts));
-        let spares = spares.collect();
+        let mut spares = Vec::new();
+        for (key, parts) in parts {
+            spares.extend(
+                parts
+                    .iter()
+                    .filter_map(|part| spare::keep(ledger, key, part)),
+            );
+        }
         for (id, end) in self.ends {
             ledger.record(Change::Segment { id, end });
         }

@@ -103,10 +103,11 @@ impl Space {
         self.segments.contains_key(&id)
     }
 
-    /// Whether a disk has the extent's file, and its place there has not been freed.
-    pub fn holds(&self, extent: &Extent) -> bool {
+    /// Whether a disk has the extent's file, and that goes as far.
+    pub fn has_file_of(&self, extent: &Extent) -> bool {
         let segment = (self.segments.get(&extent.segment)).filter(|it| it.volume.is_some());
-        segment.is_some_and(|it| it.held.gaps(&extent.place()).next().is_none())
+        let last = segment.and_then(|it| it.held.last());
+        last.is_some_and(|last| last.end >= extent.place().end)
     }
 
     pub fn volume_of(&self, id: SegmentId) -> Option<VolumeId> {

@@ -2,11 +2,11 @@
 //!
 //! While a disk is missing, the owner takes a flow whose end lies there for unfinished, and may
 //! discard it or store another version under its key. So what such a start finds of a flow goes to a
-//! *spare*, and so does what the disk [brings back](crate::returned). There is one for each stamp,
-//! and it shares the extents. The store never chooses between versions: a spare stays until the
+//! *spare*, and so does what the disk [brings back](crate::returned). Each has one stamp, and
+//! shares the extents. The store never chooses between versions: a spare stays until the
 //! owner discards it or its coflow (`journal/several-disks.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{FlowKey, FlowMeta};
@@ -32,15 +32,25 @@ impl Part {
         Self::new(flow.meta, &flow.extents)
     }
 
-    pub fn add(&mut self, extents: &[Extent]) {
-        for extent in extents {
+    /// Where both have the same bytes, its own count.
+    pub fn with(mut self, other: &Self) -> Self {
+        for extent in &other.extents {
             let place = self.extents.partition_point(|e| e.offset <= extent.offset);
-            self.extents.insert(place, *extent);
+            let before = self.extents[..place].iter().rev();
+            if !(before.take_while(|e| e.offset == extent.offset)).any(|e| e == extent) {
+                self.extents.insert(place, *extent);
+            }
         }
+        self
     }
 
-    pub fn join(&mut self, other: &Self) {
-        self.add(&other.extents);
+    /// Joins the one of `parts` that has its stamp, or becomes it.
+    pub fn add_to(self, parts: &mut Vec<Self>) {
+        let joined = match parts.iter().position(|part| part.meta == self.meta) {
+            Some(at) => parts.swap_remove(at).with(&self),
+            None => self,
+        };
+        parts.push(joined);
     }
 
     fn is_whole(&self) -> bool {
@@ -62,92 +72,60 @@ fn spares(index: &Index, flow: FlowKey) -> impl Iterator<Item = (FlowKey, &Flow)
     keys(flow).filter_map(|key| Some((key, index.get(key)?)))
 }
 
-/// Keeps parts of a flow, under any of its keys. Returns the spares that gained by that.
-pub fn keep(ledger: &mut Ledger, flow: FlowKey, parts: &[Part]) -> Vec<StoredFlow> {
-    let mut gained = BTreeSet::from_iter(parts.iter().filter_map(|part| add(ledger, flow, part)));
-    for whole in joins(&ledger.catalog.index, flow) {
-        gained.extend(add(ledger, flow, &whole));
-    }
-    stored(&ledger.catalog.index, gained)
-}
-
-/// A spare may have a run of bytes twice, and only the first counts, even if its disk is gone. So
-/// where no spare of a stamp can be read and their other bytes suffice, this returns a new one.
-pub fn regroup(ledger: &mut Ledger) -> Vec<StoredFlow> {
-    let Catalog { index, space, .. } = &ledger.catalog;
-    let mut groups = BTreeMap::<_, Vec<&Flow>>::new();
-    for (key, spare) in index.flows().filter(|(key, _)| key.is_spare()) {
-        groups.entry(key.with_copy(0)).or_default().push(spare);
-    }
-    let held = |spare: &Flow| {
-        let extents = spare.extents.iter().filter(|extent| space.holds(extent));
-        Vec::from_iter(extents.copied())
+/// Keeps a part of a flow, under any of its keys. Returns the spare that gained by that.
+///
+/// An unfinished spare never becomes whole, since only the first of two runs of the same bytes
+/// counts, and that one's disk may be gone. [`assemble`] chooses among them.
+pub fn keep(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<StoredFlow> {
+    let (index, is_whole) = (&ledger.catalog.index, part.is_whole());
+    let is_alike = |spare: &Flow| spare.meta == part.meta && spare.is_whole() == is_whole;
+    let alike = Vec::from_iter(spares(index, flow).filter(|(_, spare)| is_alike(spare)));
+    let has_it = |spare: &Flow| match is_whole {
+        true => spare.extents[..] == part.extents,
+        false => part.beyond(spare).is_empty(),
     };
-    let is_sound = |spare: &&Flow| spare.is_whole() && held(spare).len() == spare.extents.len();
-    let mut wholes = Vec::new();
-    for (flow, mut rest) in groups {
-        while let Some(meta) = rest.first().map(|spare| spare.meta) {
-            let alike = Vec::from_iter(rest.extract_if(.., |spare| spare.meta == meta));
-            let mut part = Part::new(meta, &[]);
-            alike.iter().for_each(|spare| part.add(&held(spare)));
-            part.extents.dedup();
-            if part.is_whole() && !alike.iter().any(is_sound) {
-                wholes.push((flow, part));
-            }
-        }
-    }
-    let begun = wholes
-        .iter()
-        .filter_map(|(flow, it)| begin(ledger, *flow, it));
-    let begun = begun.collect();
-    stored(&ledger.catalog.index, begun)
-}
-
-fn stored(index: &Index, keys: BTreeSet<FlowKey>) -> Vec<StoredFlow> {
-    let stored = |key| Some(index.get(key)?.stored_as(key));
-    keys.into_iter().filter_map(stored).collect()
-}
-
-/// A whole part has a spare to itself, since another's extents may have been freed by now.
-fn add(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<FlowKey> {
-    let index = &ledger.catalog.index;
-    let alike = Vec::from_iter(spares(index, flow).filter(|(_, spare)| spare.meta == part.meta));
-    if alike.iter().any(|(_, spare)| part.beyond(spare).is_empty()) {
+    if alike.iter().any(|(_, spare)| has_it(spare)) {
         return None;
     }
-    let unfinished = alike.iter().find(|(_, spare)| !spare.is_whole());
-    let Some(&(key, spare)) = unfinished.filter(|_| !part.is_whole()) else {
-        return begin(ledger, flow, part);
+    let stays_unfinished = |(_, spare): &&(_, &Flow)| !Part::of(spare).with(part).is_whole();
+    let (key, extents) = match alike.iter().find(stays_unfinished) {
+        Some(&(key, spare)) => (key, part.beyond(spare)),
+        None => (
+            keys(flow).find(|&key| index.get(key).is_none())?,
+            part.extents.clone(),
+        ),
     };
-    let (meta, extents) = (part.meta, part.beyond(spare).into());
+    let (meta, extents) = (part.meta, extents.into());
     ledger.record(Change::Flow { key, meta, extents });
-    Some(key)
+    Some(ledger.catalog.index.get(key)?.stored_as(key))
 }
 
-fn begin(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<FlowKey> {
-    let key = keys(flow).find(|&key| ledger.catalog.index.get(key).is_none())?;
-    let (meta, extents) = (part.meta, part.extents.as_slice().into());
-    ledger.record(Change::Flow { key, meta, extents });
-    Some(key)
-}
-
-/// The whole copies that two unfinished spares make, where a digest will show whether they belong
-/// together. A source that is opened again in mid-flow leaves such a pair.
-fn joins(index: &Index, flow: FlowKey) -> Vec<Part> {
-    let unfinished = Vec::from_iter(spares(index, flow).filter(|(_, spare)| !spare.is_whole()));
-    let mut wholes = Vec::new();
-    for (_, first) in unfinished
-        .iter()
-        .filter(|it| it.1.meta.stamp.digest().is_some())
-    {
-        for (_, other) in unfinished
-            .iter()
-            .filter(|it| it.1.meta.length == first.meta.length)
-        {
-            let mut joined = Part::of(first);
-            joined.add(&Part::of(other).beyond(first));
-            wholes.extend(joined.is_whole().then_some(joined));
+/// Makes whole spares from what the disks now have of the unfinished ones, and returns them.
+pub fn assemble(ledger: &mut Ledger) -> Vec<StoredFlow> {
+    let Catalog { index, space, .. } = &ledger.catalog;
+    let mut flows = BTreeMap::<_, Vec<Part>>::new();
+    for (key, spare) in index.flows() {
+        if key.is_spare() && !spare.is_whole() {
+            let mut part = Part::of(spare);
+            part.extents.retain(|extent| space.has_file_of(extent));
+            part.add_to(flows.entry(key.with_copy(0)).or_default());
         }
     }
-    wholes
+    let mut gained = Vec::new();
+    for (flow, parts) in flows {
+        gained.extend(wholes(&parts).filter_map(|whole| keep(ledger, flow, &whole)));
+    }
+    gained
+}
+
+/// Parts of two stamps are joined only where a digest will show whether they belong together. A
+/// source that is opened again in mid-flow leaves such a pair.
+fn wholes(parts: &[Part]) -> impl Iterator<Item = Part> {
+    let joins = |first: &Part, other: &Part| {
+        let is_checked = first.meta.stamp.digest().is_some() && !first.is_whole();
+        first.meta == other.meta || (is_checked && first.meta.length == other.meta.length)
+    };
+    let pairs = (parts.iter()).flat_map(|first| parts.iter().map(move |other| (first, other)));
+    let joined = pairs.filter(move |(first, other)| joins(first, other));
+    (joined.map(|(first, other)| first.clone().with(other))).filter(Part::is_whole)
 }

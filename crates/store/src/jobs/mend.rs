@@ -130,7 +130,7 @@ fn take_up(
         (storage.ledger.lock().catalog.space).adopt(id, volume, &file.allocated);
     }
     if !files.is_empty() {
-        spares.extend(spare::regroup(&mut storage.ledger.lock()));
+        spares.extend(spare::assemble(&mut storage.ledger.lock()));
     }
     storage.post(Vec::from_iter(
         (!spares.is_empty()).then_some(Event::Found(spares)),

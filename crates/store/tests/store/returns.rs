@@ -362,7 +362,8 @@ fn run(seed: u64) {
     }
     if owner.disks.iter().all(|disk| disk.state().listed) {
         owner.disks.iter().for_each(|disk| disk.state().recover());
-        eventually("the disks that return complete all", || {
+        let what = format!("all is whole after {}", owner.story.join("\n"));
+        eventually(&what, || {
             owner.hear(&mut host);
             owner.lost(&host, |_| true).is_none()
         });
