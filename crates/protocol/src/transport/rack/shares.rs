@@ -5,7 +5,7 @@ mod pool;
 
 use self::pool::Pools;
 use super::Rate;
-use super::parts::{Demands, MOST_WANTS, Want, part_of};
+use super::parts::{Demands, Want, part_of};
 use crate::transport::queue::Slot;
 use crate::transport::rank::Class;
 use crate::{MICROSECOND, Nanos};
@@ -22,8 +22,10 @@ const HEADROOM: f32 = 1.15;
 const IDLE_ROUNDS: u8 = 16;
 /// A coflow that was held back counts as passed over until its host moves this much of its own link.
 const TRICKLE: f32 = 1.0 / 8.0;
-/// Brief coflows are pooled for so many rounds after tenants last competed, or there were more of them
-/// than a report names. Pooling them always costs the mean 2%: `journal/tenants.md`.
+/// A coflow is brief if its host's link could carry it in a round, up to so many quanta. Brief ones are
+/// pooled for so many rounds after a weight last counted. A pool has no order, so with more, or with no
+/// weights, the mean suffers: `journal/tenants.md`.
+const BRIEF_QUANTA: f32 = 10.0;
 const POOLING_ROUNDS: u8 = 16;
 
 /// A coflow at this host that wants to cross the link.
@@ -119,9 +121,8 @@ impl Shares {
         }
     }
 
-    /// Whether this host's link could carry it in a round.
     fn is_brief(&self, claim: &Claim) -> bool {
-        claim.bytes_left as f32 <= self.link * self.round
+        claim.bytes_left as f32 <= (self.link * self.round).min(BRIEF_QUANTA * self.quantum)
     }
 
     /// The claim under which a coflow has its share.
@@ -327,8 +328,8 @@ impl Shares {
         self.stale = false;
         let (wants, mut used, mut peers) = (self.wants(), Vec::new(), Vec::new());
         let demands = Demands::of(others.clone().chain(wants.iter().copied()));
-        let brief = (self.all.iter()).filter(|s| !s.claim.is_pool() && self.is_brief(&s.claim));
-        if demands.has_rivals() || brief.count() + self.pools.count() > MOST_WANTS {
+        let is_weighted = |share: &Share| share.claim.class.tenant != 0;
+        if demands.has_rivals() || self.all.iter().any(is_weighted) {
             self.pooling = POOLING_ROUNDS;
         }
         for (at, want) in wants.iter().enumerate() {

@@ -49,10 +49,6 @@ impl Pools {
         self.0.get(&slot).map(|claim| claim.class)
     }
 
-    pub fn count(&self) -> usize {
-        self.0.len()
-    }
-
     /// The claim of a member's pool. It goes before the coflows of its class, unless only they are overdue.
     pub fn claim(&self, member: Claim) -> Claim {
         let pool = Claim {
@@ -127,6 +123,23 @@ mod tests {
             }
         }
         moved as f32 / (limit / 8.0 * (rounds * ROUND) as f32)
+    }
+
+    #[test]
+    fn with_no_weights_brief_coflows_keep_their_order() {
+        let mut shares = Shares::new(0.125, 60_000, ROUND);
+        for slot in 0..20 {
+            let claim = Claim {
+                slot,
+                key: slot as u64,
+                name: slot as u16,
+                class: Class::USUAL,
+                bytes_left: PIECE,
+            };
+            shares.enter(0, claim);
+            shares.divide(0, 0.25, std::iter::empty());
+        }
+        assert!(shares.wants().iter().map(|want| want.key).eq(0..20));
     }
 
     #[test]
