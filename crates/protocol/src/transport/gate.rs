@@ -1,6 +1,7 @@
 //! Where a sender or a receiver meets its rack's link: which flow may go, and what it then owes.
 
 use super::common::Common;
+use super::paths::Route;
 use super::queue::Slot;
 use super::rack::{Claim, Rate};
 use super::side::Side;
@@ -19,6 +20,13 @@ impl Common {
     fn crosses(&self, peer: HostId) -> bool {
         let mates = self.rack.mates();
         !mates.is_empty() && peer != self.host && mates.binary_search(&peer).is_err()
+    }
+
+    pub fn route(&self, sender: HostId) -> Route {
+        match self.crosses(sender) {
+            true => Route::Core,
+            false => Route::Direct,
+        }
     }
 
     fn is_limited(&self, now: Nanos, side: Side, peer: HostId) -> bool {

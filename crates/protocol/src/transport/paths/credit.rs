@@ -4,7 +4,7 @@
 //! up the others. The limit for the whole downlink falls only when the losses are not a few paths' fault.
 
 use super::limit::{KEPT, Limit, Loss};
-use super::{GRANTS, Paths};
+use super::{GRANTS, Paths, Route};
 use crate::transport::config::Config;
 use crate::{HostId, Nanos};
 
@@ -55,7 +55,7 @@ impl Paths {
         }
     }
 
-    fn limit_of(&self, sender: HostId) -> Option<u64> {
+    pub(super) fn limit_of(&self, sender: HostId) -> Option<u64> {
         let by_loss = self.table.get(&sender).and_then(|path| path.limit);
         let by_rate = self.downlink.window_of(sender, &self.sizes);
         let both = by_loss
@@ -94,17 +94,19 @@ impl Paths {
     }
 
     /// Bytes came over the link, which raises the limits. A path's ends once it passes the window.
-    pub fn arrived(&mut self, now: Nanos, sender: HostId, bytes: u64) {
+    pub fn arrived(&mut self, now: Nanos, (sender, route): (HostId, Route), bytes: u64) {
         self.sweep(now);
         self.downlink.arrived(now, &self.sizes, sender, bytes);
-        self.limit.grow(bytes, self.sizes.growth);
+        let law = self.law(route);
+        self.limit.grow(bytes, law.growth);
         self.brought += bytes;
         self.since_cut.all += bytes;
         if let Some(path) = self.table.get_mut(&sender)
             && let Some((limit, active_at)) = &mut path.limit
         {
             self.since_cut.lossy += bytes;
-            limit.grow(bytes, self.sizes.growth);
+            limit.grow(bytes, law.growth);
+            limit.bytes = limit.bytes.min(law.most);
             *active_at = now;
             if limit.bytes > self.downlink.window(&self.sizes) {
                 path.limit = None;
@@ -114,7 +116,14 @@ impl Paths {
     }
 
     /// Bytes of a grant did not come, and `granted` is out now.
-    pub fn lost(&mut self, now: Nanos, sender: HostId, issue: Issue, bytes: u64, granted: u64) {
+    pub fn lost(
+        &mut self,
+        now: Nanos,
+        (sender, route): (HostId, Route),
+        issue: Issue,
+        bytes: u64,
+        granted: u64,
+    ) {
         self.sweep(now);
         let full = self.sizes.bytes_in(now.saturating_sub(issue.at)).max(1);
         let loss = Loss {
@@ -123,7 +132,7 @@ impl Paths {
             timeout: self.timeout(),
             used: issue.granted.max(granted),
             filled: ((self.brought - issue.brought) as f64 / full as f64).min(1.0),
-            least: self.sizes.least,
+            least: self.law(route).least,
             is_slow: !issue.is_marked
                 && self.sizes.bytes_in(self.downlink.took) > 2 * self.sizes.least,
             window: self.window(),
@@ -169,7 +178,7 @@ mod tests {
 
     fn lose(paths: &mut Paths, now: Nanos, sender: HostId) {
         let issue = paths.issue(now - 1, paths.window(), 0);
-        paths.lost(now, sender, issue, 1000, 0);
+        paths.lost(now, (sender, Route::Direct), issue, 1000, 0);
     }
 
     /// The downlink's limit after 100 ms in which each of four senders brings a megabyte every
@@ -178,7 +187,7 @@ mod tests {
         let mut paths = paths();
         for now in (1..100).map(|ms| ms * MILLISECOND) {
             for sender in 0..lossy {
-                (0..4).for_each(|from| paths.arrived(now, from, 250_000));
+                (0..4).for_each(|from| paths.arrived(now, (from, Route::Direct), 250_000));
                 lose(&mut paths, now, sender);
             }
         }
@@ -190,9 +199,9 @@ mod tests {
     fn the_limit_of_a_sender_that_has_finished_ends_while_others_send() {
         let mut paths = paths();
         lose(&mut paths, 1, 0);
-        paths.arrived(MEMORY / 2, 1, 1000);
+        paths.arrived(MEMORY / 2, (1, Route::Direct), 1000);
         assert!(paths.limit_of(0) < Some(paths.window()));
-        paths.arrived(2 * MEMORY, 1, 1000);
+        paths.arrived(2 * MEMORY, (1, Route::Direct), 1000);
         assert_eq!(paths.limit_of(0), None);
     }
 
@@ -218,8 +227,12 @@ mod tests {
         let percent_kept = |filled: u64| {
             let mut paths = paths();
             let issue = paths.issue(TIME, paths.window(), 0);
-            paths.arrived(2 * TIME, 0, paths.sizes.bytes_in(TIME) * filled / 100);
-            paths.lost(2 * TIME, 0, issue, 1000, 0);
+            paths.arrived(
+                2 * TIME,
+                (0, Route::Direct),
+                paths.sizes.bytes_in(TIME) * filled / 100,
+            );
+            paths.lost(2 * TIME, (0, Route::Direct), issue, 1000, 0);
             (100 * paths.limit_of(0).unwrap() + 1000) / paths.window()
         };
         assert_eq!([100, 85, 50].map(percent_kept), [94, 79, 70]);

@@ -4,6 +4,7 @@
 mod credit;
 mod downlink;
 mod gauge;
+mod law;
 mod limit;
 mod shape;
 mod silence;
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 pub(super) use self::credit::Issue;
 use self::downlink::Downlink;
+pub(super) use self::law::Route;
 use self::limit::Limit;
 use self::shape::Search;
 use self::silence::Silent;

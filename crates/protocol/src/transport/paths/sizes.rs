@@ -1,6 +1,7 @@
 //! What follows from a link's configured rate.
 
 use super::GRANTS;
+use super::limit::KEPT;
 use crate::transport::config::Config;
 use crate::{MILLISECOND, Nanos};
 
@@ -8,6 +9,8 @@ use crate::{MILLISECOND, Nanos};
 /// few TCP connections. On a slow link it is under a quantum, or it would undo each cut at once:
 /// `journal/fast-links.md`, `journal/loss-limits.md`.
 const GROWTH_BYTES: u64 = 48_000;
+/// In datagrams, from RFC 9438.
+const TCP_GROWTH: f64 = 3.0 * (1.0 - KEPT) / (1.0 + KEPT);
 /// A thread may be descheduled for this long.
 const LEAST_TIMEOUT: Nanos = 10 * MILLISECOND;
 
@@ -20,6 +23,8 @@ pub(in crate::transport) struct Sizes {
     /// The same, in the smallest grants that are worth a message.
     pub narrowest: u64,
     pub growth: u64,
+    /// What CUBIC regrows by on a short path.
+    pub tcp_growth: u64,
     /// How far grants may run ahead of the link.
     pub grant_lead: Nanos,
     /// An answer may stand in two queues, and wait at a busy sender.
@@ -41,6 +46,7 @@ impl Sizes {
             least: (2 * quantum).max(GRANTS * u64::from(config.burst_bytes)),
             narrowest: GRANTS * turn,
             growth: quantum.saturating_sub(turn).max(turn).min(GROWTH_BYTES),
+            tcp_growth: (TCP_GROWTH * f64::from(config.datagram_bytes)) as u64,
             grant_lead: config.lead(),
             least_timeout: config.time_of(queued).max(LEAST_TIMEOUT),
             nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64

@@ -59,7 +59,9 @@ impl Receiver {
         }
         let awaited = self.window.store(now, &common.paths, new_bytes);
         if from != common.host {
-            common.paths.arrived(now, from, new_bytes);
+            common
+                .paths
+                .arrived(now, (from, common.route(from)), new_bytes);
             common.rank_by_real_rates();
         }
         common.counters.bytes_received += new_bytes;

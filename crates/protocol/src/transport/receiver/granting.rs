@@ -190,9 +190,8 @@ impl Receiver {
 
     /// Tells every limit on the way that bytes were lost or marked.
     pub fn lost(&self, now: Nanos, common: &mut Common, from: HostId, issue: Issue, bytes: u64) {
-        common
-            .paths
-            .lost(now, from, issue, bytes, self.window.granted);
+        let path = (from, common.route(from));
+        (common.paths).lost(now, path, issue, bytes, self.window.granted);
         common.lose(now, Side::Receives, from, bytes as i64);
     }
 
