@@ -14,6 +14,8 @@ const DOUBLING_ROUNDS: f32 = 4.0;
 /// It waits this many rounds for each cut that found the same rate, up to so many cuts.
 const CALM_ROUNDS: u8 = 12;
 const MOST_TRUST: u8 = 8;
+/// Until a rate has been found twice it is a guess, and a round counts so many times: `journal/shallow-racks.md`.
+const HASTE: u8 = 4;
 /// A rate up to this many times the proven one is much the same.
 const SAME: f32 = 1.1;
 /// Loss below this share of the proven rate was probably on another link.
@@ -61,6 +63,16 @@ impl Capacity {
         (self.proven * (KEPT + STEP * doublings.exp2())).max(self.peak)
     }
 
+    /// The limit, where so much more of the proven rate is allowed for stray loss.
+    pub fn limit_with(&self, allowance: f32) -> Rate {
+        self.limit().max(self.proven * (KEPT + allowance))
+    }
+
+    /// Whether the link has delivered so much before.
+    pub fn has_room_for(&self, moved: Rate) -> bool {
+        self.is_known() && moved <= self.proven
+    }
+
     fn is_known(&self) -> bool {
         self.proven.is_finite()
     }
@@ -75,7 +87,8 @@ impl Capacity {
     }
 
     pub fn rise(&mut self) {
-        self.rounds = self.rounds.saturating_add(1);
+        let is_guess = self.trust == 0 && self.top > 0.0;
+        self.rounds = (self.rounds).saturating_add(if is_guess { HASTE } else { 1 });
         if self.rounds >= CALM_ROUNDS {
             self.top = self.top.min(self.proven);
         }

@@ -7,6 +7,7 @@ use super::Rate;
 use super::capacity::Capacity;
 use super::parts::{self, MOST_WANTS, Want};
 use super::shares::{Claim, Shares};
+use super::stray::Stray;
 use crate::transport::config::Config;
 use crate::transport::queue::Slot;
 use crate::{HostId, Nanos, SECOND};
@@ -59,6 +60,7 @@ impl Usage {
 pub struct Crossing {
     shares: Shares,
     capacity: Capacity,
+    stray: Stray,
     /// What each mate last said, and when.
     mates: FxHashMap<HostId, (Nanos, Usage)>,
     /// A mate has spoken since the shares were divided, and when that was.
@@ -92,6 +94,7 @@ impl Crossing {
         Self {
             shares: Shares::new(link, config.quantum(), round),
             capacity: Capacity::UNKNOWN,
+            stray: Stray::default(),
             mates: FxHashMap::default(),
             heard: false,
             divided_at: 0,
@@ -138,7 +141,7 @@ impl Crossing {
             (self.heard, self.divided_at) = (false, now);
             self.forget_silent(now);
             let wants = self.mates.values().flat_map(|mate| mate.1.wants);
-            let limit = self.capacity.limit();
+            let limit = self.capacity.limit_with(self.stray.allowance());
             (self.shares).divide(now, limit, wants.flatten());
         }
         let opens_at = self.shares.opens_at(now, at, debt);
@@ -275,6 +278,10 @@ impl Crossing {
         self.mean_moved += (moved - self.mean_moved) / DELIVERY_ROUNDS;
         self.mean_lost += (lost - self.mean_lost) / DELIVERY_ROUNDS;
         let delivered = (self.mean_moved.min(mean) - self.mean_lost).max(0.0);
+        match self.capacity.has_room_for(moved.max(self.mean_moved)) {
+            true => self.stray.count(moved, lost),
+            false => self.stray.fade(),
+        }
         let is_resting = self.capacity.is_resting();
         self.capacity.peak = match now < self.settles_at || is_resting {
             true => delivered,
@@ -332,6 +339,25 @@ mod tests {
     fn bytes_that_were_lost_prove_nothing_whichever_link_was_blamed() {
         let usage = hear(&mut crossing(), 1..20, [0.6, 0.35, 0.05]);
         assert!((0.2..0.26).contains(&usage.capacity.proven), "{usage:?}");
+    }
+
+    #[test]
+    fn loss_at_a_rate_that_the_link_has_delivered_raises_the_limit_and_overload_does_not() {
+        let limit_over_proven = |rates| {
+            let mut link = crossing();
+            hear(&mut link, 1..20, [0.25, 0.05, 0.05]);
+            let proven = hear(&mut link, 20..80, rates).capacity.proven;
+            link.capacity.limit_with(link.stray.allowance()) / proven
+        };
+        assert!(limit_over_proven([0.17, 0.015, 0.015]) > 1.1);
+        assert!(limit_over_proven([0.25, 0.05, 0.05]) <= 1.0);
+    }
+
+    #[test]
+    fn a_rate_that_was_found_only_once_is_soon_left_behind() {
+        let mut capacity = hear(&mut crossing(), 1..8, [0.1, 0.02, 0.02]).capacity;
+        (0..8).for_each(|_| capacity.rise());
+        assert!(capacity.limit() > 2.0 * capacity.proven, "{capacity:?}");
     }
 
     #[test]

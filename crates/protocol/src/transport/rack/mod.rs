@@ -10,6 +10,7 @@ mod crossing;
 mod fields;
 mod parts;
 mod shares;
+mod stray;
 
 use self::crossing::Crossing;
 pub(super) use self::crossing::Usage;
