@@ -97,3 +97,16 @@ and 4.2% (`fair`) below 0.1.0's.
   The same stages at 200 and 400 Mbit/s were 6.5 and 11% slower than 0.1.0. With quanta held at 18 kB they are 1.5% quicker
   (`3507f3a`). At 1 Gbps the simulator still has 62 kB quanta 13% slower on these small flows, while real hosts, which pay
   for each call to the kernel, are quicker with them.
+
+## Behind a rack's limit
+
+Once a sender handed credit back at half a quantum of debt to its rack's link ([tenants.md](tenants.md)), a quarter of the grants came back at 100 Mbit/s. Each costs a grant, a return and an offer.
+Simulated, in racks of 12 at MTU 1500 with open stages, on two seeds:
+
+| Debt at which credit goes back, in quanta | Grants returned | Control, % |
+|---|---|---|
+| 0.5 | 83,000, 69,000 | 1.05, 1.02 |
+| 1.2 | 50,000, 42,000 | 1.02, 0.99 |
+| **2.9** | 21,000, 22,000 | 0.93, 0.97 |
+
+That is the square of the factor by which a slow link's other margins widen, so from 1 Gbps up nothing changes. Rounds of twice the length saved 0.06 of a point for 8% of the mean, and rarer news saved nothing.

@@ -8,6 +8,9 @@ const OFFER_BELOW: f64 = 2.0;
 /// Credit that would wait behind more quanta of other flows is handed back. Less makes for more
 /// messages, and more strands a receiver's window.
 const HOLD: f64 = 5.0;
+/// New credit is handed back while its coflow owes the rack's link so many quanta. With more, its
+/// hosts' bursts overflow that link: `journal/tenants.md`.
+const OWING: f64 = 0.5;
 /// Grants are paced this much below the link's rate. That leaves room for messages, and lets a queue
 /// that has formed drain.
 const PACE_SLACK: f64 = 0.005;
@@ -15,12 +18,13 @@ const PACE_SLACK: f64 = 0.005;
 /// proportion, up to so many times.
 const THRIFT: (f64, f64) = (60_000.0, 2.4);
 
-/// In bytes, but for the slack.
+/// In bytes, but for the last two.
 #[derive(Clone, Copy)]
 pub(super) struct Margins {
     pub window: u64,
     pub offer_below: u64,
     pub hold: u64,
+    pub owing: f64,
     pub pace_slack: f64,
 }
 
@@ -33,6 +37,8 @@ impl Margins {
             window: (WINDOW * wider).round() as u64 * quantum,
             offer_below: (OFFER_BELOW * wider * quantum as f64) as u64,
             hold: (HOLD * thrift).round() as u64 * quantum,
+            // Each return costs a grant and an offer too: `journal/control-bytes.md`.
+            owing: OWING * thrift * thrift,
             pace_slack: PACE_SLACK * thrift,
         }
     }

@@ -20,10 +20,8 @@ use crate::{HostId, Nanos};
 /// for one less.
 const GROW_BELOW: u64 = 1;
 const SHRINK_FROM: u64 = 3;
-/// A coflow that owes its rack's link this many quanta asks for one less, and at the second figure it
-/// hands new credit back. With more, its hosts' bursts overflow that link: `journal/tenants.md`.
+/// A coflow that owes its rack's link this many quanta asks for one less.
 const SHRINK_OWING: f64 = 1.0;
-const RETURN_OWING: f64 = 0.5;
 
 impl Sender {
     /// Credit for a flow that cannot be found lapses, and is then granted in full.
@@ -76,7 +74,8 @@ impl Sender {
                 .insert(now, Key::default(), slot, Grant { turn: true, ..turn });
         }
         // Credit never waits for the rack's link, or it would lapse.
-        if grant.length > 0 && common.owes(now, slot, from, RETURN_OWING) {
+        let owing = common.config.margins().owing;
+        if grant.length > 0 && common.owes(now, slot, from, owing) {
             self.give_back(now, common, grant, 0);
         } else if grant.length > 0 {
             common.pass(now, Side::Sends, slot, from, grant.length.into());
