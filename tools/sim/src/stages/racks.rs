@@ -170,6 +170,18 @@ fn random_loss_does_not_shut_a_racks_link() {
     assert!(times[0] < 3_000.0, "{times:?}");
 }
 
+#[test]
+fn shallow_queues_do_not_leave_a_racks_link_idle() {
+    let options = Options {
+        queue_bytes: Some(64 << 10),
+        grain: Grain::Datagrams,
+        ..in_racks()
+    };
+    let (times, _) = times_ms(vec![mesh(0, 8, 0.0, 2_000)], &options);
+    // Where every loss lowers the limit, it takes 2.5 s.
+    assert!(times[0] < 2_000.0 / 0.87, "{times:?}");
+}
+
 fn uneven(load: f64) -> Workload {
     let shape = Shape {
         hosts: 24,
@@ -187,7 +199,7 @@ fn uneven(load: f64) -> Workload {
 /// pin the figures that the failure prints.
 #[test]
 fn a_seeded_workload_keeps_its_means_at_25_gbps() {
-    const PINNED_MS: [f64; 2] = [60.2, 30.0];
+    const PINNED_MS: [f64; 2] = [60.2, 32.0];
     let means = [(0.5, Options::default()), (0.2, in_racks())].map(|(load, options)| {
         let grain = Grain::Chunks(256 << 10);
         let report = run(&uneven(load), &Options { grain, ..options });

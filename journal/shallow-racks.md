@@ -1,0 +1,32 @@
+# A shallow link to the core
+
+**Kept: loss at a rate that the link has delivered before raises the rack's limit. A rate that was found only once is left four times as fast.**
+
+## The problem
+
+With queues of 64 KiB at 1 Gbps, two bursts that meet overflow at any load. Each loss cut the rack's limit, which so never rose from its first guess. The mean in racks was a quarter longer than in 0.2.0, which has no limit.
+
+## Options
+
+Simulated: 24 hosts at 1 Gbps in racks of eight at 4:1, with those queues. With usual ones the mean is 60 ms.
+
+| Mean in ms, and bytes lost | Two seeds | Four seeds | Those with [cubic's law in the core](beside-tcp.md) |
+|---|---|---|---|
+| Before | 113, 7% | 112, 7% | 100, 5% |
+| No limit | 90, 35% | | 76, 12% |
+| The limit told the link's rate | 72, 17% | | |
+| A limit of all the proven rate, not 91% | | | 82, 6% |
+| A limit on the bytes that arrive, not those sent | 85, 12% | | |
+| `HASTE` alone | | 106, 8% | |
+| The allowance for stray loss alone | | 76, 14% | 71, 7% |
+| That and `HASTE`, with half the `GAIN` | | | 84, 5% |
+| **That and `HASTE`** | 75, 14% | 71, 14% | 69, 7% |
+
+The last column had a form of that law which halves the limit. With the form that was kept, the last row is 66 ms and 8%.
+
+The allowance cannot stand alone. In racks of four the traffic swings within a round, so real overload looks stray, and a tenth of the bytes were sent again. With cubic's law it is 2%.
+The other constants of `stray.rs` were not varied.
+
+## What is left
+
+At 25 Gbps a queue of 256 KiB holds one burst, and the mean is 1.6 to 1.8 times that with usual queues, in racks or not. Shorter bursts would cost CPU on every network.
