@@ -20,6 +20,9 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [control-bytes.md](control-bytes.md) | Control under 1% at 100 Mbit/s, at no cost in time |
 | | [loss-limits.md](loss-limits.md) | A limit for each lossy path, and how low it may fall |
 | | [shared-core.md](shared-core.md) | An exchange among rack-mates against priority by delay, and learning a rack's rate |
+| | [beside-tcp.md](beside-tcp.md) | Cubic's law where a queue stands in the core |
+| | [shallow-racks.md](shallow-racks.md) | Telling a shallow link to the core from a full one |
+| | [two-machines.md](two-machines.md) | One flow through a tunnel, and datagrams that come one by one |
 | | [one-controller.md](one-controller.md) | One estimate, one gauge and one failure detector; a probe to tell a long path from a slow link |
 | | [gray-links.md](gray-links.md) | A link that goes slow in silence: the kernel's queue against delay |
 | | [dead-paths.md](dead-paths.md) | Finding a path's datagram size and batching, and the cost of a late answer |
