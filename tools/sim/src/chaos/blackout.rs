@@ -15,17 +15,24 @@ pub enum Ids {
     Ahead(u64),
 }
 
-/// Draws the faults, and IDs that will then look new to the keepers.
-pub fn draw(rng: &mut Rng, budget: &Budget, host_timeout: Nanos) -> (Plan, Ids) {
+/// Draws the faults, and IDs that will then look new to the keepers. If the host list `moves` meanwhile,
+/// they also aim at the previous one: no disk that is up has it, or the blackout outlasts it.
+pub fn draw(rng: &mut Rng, budget: &Budget, host_timeout: Nanos, moves: bool) -> (Plan, Ids) {
     let mut hosts = Vec::from_iter(0..budget.hosts);
     rng.shuffle(&mut hosts);
     let (restored, others) = hosts.split_at(budget.forgetful_hosts);
     let (absent, others) = others.split_at(if budget.hosts >= 6 { 2 } else { 1 });
     let timeout_ms = host_timeout.min(4_000 * MILLISECOND) / MILLISECOND;
-    let backup = rng.u64(..=budget.duration_ms / 2);
+    let is_empty = moves && rng.bool();
+    let backup = if is_empty {
+        0
+    } else {
+        rng.u64(..=budget.duration_ms / 2)
+    };
     let cut = backup + rng.u64(1..=budget.duration_ms);
     let back = cut + rng.u64(200..=timeout_ms / 2);
-    let healed = back + rng.u64(1..=4 * timeout_ms);
+    let outlasts = u64::from(moves && !is_empty);
+    let healed = back + 10 * timeout_ms * outlasts + rng.u64(1..=4 * timeout_ms);
 
     let mut steps = Vec::new();
     let mut each = |at_ms, hosts: &[HostId], fault: &dyn Fn(HostId) -> Fault| {
@@ -37,6 +44,8 @@ pub fn draw(rng: &mut Rng, budget: &Budget, host_timeout: Nanos) -> (Plan, Ids) 
     each(backup, absent, &Fault::Crash);
     each(cut, &[restored, others].concat(), &Fault::Crash);
     let ids = match rng.bool() {
+        // Nothing can prove such an ID new among hosts that have lost their lists.
+        true if is_empty => Ids::Mixed,
         true => Ids::Ahead(back - backup + rng.u64(..=healed - back)),
         false => {
             // As in a machine's snapshot, the clocks go back with the disks.

@@ -113,16 +113,17 @@ fn run_with(workload: &Workload, options: &Options, trace: bool, bug: Option<Bug
     setup.meets_at_start = workload.hosts <= MOST_HOSTS_THAT_MEET;
     let mut habits = Rng::with_seed(options.seed.rotate_left(16));
     let aged = habits.u32(..3) == 0;
-    let operator = Operator::new(&mut rng, &mut setup, workload.stages.len(), aged);
+    let moves = !aged && Rng::with_seed(options.seed.rotate_left(48)).u32(..12) == 0;
+    let operator = Operator::new(&mut rng, &mut setup, workload.stages.len(), aged, moves);
     let (seed, limits) = (rng.u64(..), &setup.control);
     let budget = budget(&mut rng, workload, limits, &operator);
     let (mut aims, mut ids) = (Rng::with_seed(options.seed.rotate_left(40)), Ids::Mixed);
-    let aimed = aims.u32(..8) == 0 && budget.hosts >= 3 && budget.forgetful_hosts > 0;
+    let aimed = (aims.u32(..8) == 0 || moves) && budget.hosts >= 3 && budget.forgetful_hosts > 0;
     let (plan, second_act) = match aged {
         true => ageing::draw(&mut habits, &budget, limits.retention),
         false if aimed => {
             let plan;
-            (plan, ids) = blackout::draw(&mut aims, &budget, limits.host_timeout);
+            (plan, ids) = blackout::draw(&mut aims, &budget, limits.host_timeout, moves);
             (plan, 0)
         }
         false => (Plan::draw(seed, &budget), 0),

@@ -50,8 +50,8 @@ pub struct Operator {
 impl Operator {
     /// Draws the deadlines, limits and spares of a run. Most have deadlines short enough that
     /// faults often outlast them. The rest have the default, so that a recovery which leans on a
-    /// deadline shows as a long wait.
-    pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize, aged: bool) -> Self {
+    /// deadline shows as a long wait. With `moves`, a change of the list moves many registers.
+    pub fn new(rng: &mut Rng, setup: &mut Setup, stages: usize, aged: bool, moves: bool) -> Self {
         let host_timeout = match rng.u32(..5) {
             0 => control::Config::default().host_timeout,
             _ => rng.u64(2..=4) * SECOND,
@@ -77,7 +77,7 @@ impl Operator {
         }
         let first_spare = setup.hosts.len() as HostId;
         let spares = if rng.u32(..4) == 0 { rng.u16(1..=3) } else { 0 };
-        let leaps = aged && habits.u32(..3) == 0;
+        let leaps = moves || (aged && habits.u32(..3) == 0);
         let spares = if leaps { habits.u16(2..=16) } else { spares };
         setup.hosts = (0..first_spare.saturating_add(spares)).collect();
         setup.listed = setup.hosts[..usize::from(first_spare)].into();
