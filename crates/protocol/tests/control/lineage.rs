@@ -150,3 +150,19 @@ fn an_empty_disk_asks_a_few_peers_at_a_time_and_a_promise_waits_only_for_the_ids
     cluster.sleep(3 * SECOND);
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
 }
+
+#[test]
+fn nor_does_it_call_on_hundreds_of_silent_hosts_at_once() {
+    let mut cluster = Cluster::new(6);
+    admit(&mut cluster, 0);
+    cluster.list = (0..300).collect();
+    for host in 0..6 {
+        let list = cluster.list.clone();
+        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+    }
+    cluster.sleep(SECOND / 4);
+    cluster.datagrams.clear();
+    cluster.boot(299);
+    cluster.sleep(5 * MILLISECOND);
+    assert!(cluster.datagrams.len() < 200, "{}", cluster.datagrams.len());
+}
