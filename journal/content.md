@@ -115,3 +115,11 @@ files on disks by way of the threads.
   the damage on the disk. The test now damages a stopped host.
 - One flag said both that a copy set aside lacked a proof and that it could be read. So one that was neither proved nor readable was put back when its sender refused,
   failed its next read, and was asked for again, for ever, while readers of the other flows waited for the sum (seed 73235 at 20c059c). The first suspect was the rejection of replacements, but none ever arrived.
+
+## A repeated share is no restart
+
+A host cannot tell a repeated share from one that its earlier boot had too, so in its first two minutes it took any for that. With a lost datagram at each end, `offset` alone was then refused with no fault at all.
+The first mend covered only whole coflows, whose first share has no key and so lets no boot serve a reader.
+
+Hosts now ask each other which boot they are in, and messages arrive in order. So a share that follows the answer is for this boot alone, at no cost. A steward that has not been asked yet leaves the key out, and that receiver's first
+read takes a round trip. Naming the receiver's boot in each share would do too, for 5 bytes a share.

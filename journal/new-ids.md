@@ -95,9 +95,4 @@ With the old rule put back, the soak breaks 5 of seeds 0 to 999, by a denial or 
 
 With racing terms, the searches of four and six keepers were stopped after 25 minutes of CPU each, with no violation and no end. The model has no dates.
 
-## A fault that is left
-
-Seed 22016163 denies an admitted coflow. Two of six hosts die before their first sync, three are restored to before theirs, and the sixth is down. Meanwhile two hosts were added. By its
-trace, no host that is up then knows that there was another list, and the ID's keepers under the new one all answer that they have nothing. The seed fails with the old rule too.
-
-Hosts with empty disks cannot tell that from a new cluster with one host not yet started. An issued ID could wait there, since a new one would have its issuer's word. That was not built.
+Seed 22016163 then showed that all this assumes the right keepers: [forgotten-lists.md](forgotten-lists.md).
