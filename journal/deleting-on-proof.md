@@ -59,6 +59,8 @@ It had missed all this because no coflow lived past the retention time while any
 
 With that soak laid over 770b50c, 341 of seeds 0 to 2,999 break a promise, most through clocks. Seeds 232 and 258 are the first fault, with no wrong clock: a second after the
 host list changes, a complete coflow answers `expired`, and then cannot be read.
+To repeat it, apply 8bf9a6e's changes under `tools` to 770b50c, drop the two calls of `set_lag`, and run `tagflow soak --explain 232`. Today's soak, with absence taken for expiry again
+in today's code, breaks 12 of seeds 33,000,000 to 33,002,999.
 
 On the new code it found these, each in about one seed in 1,000 or fewer. The unanswered question has no test of its own.
 

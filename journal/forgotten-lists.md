@@ -25,7 +25,7 @@ To its hosts, the first case is a new cluster with one host not yet started. So 
 | **Such a disk has a gap, which any peer without one can close** | One byte in each promise, and one small record |
 | **The previous list goes only after a recall from its hosts** | A minute of light work among 4,000 hosts, an hour after each change |
 
-That recall counts a peer as a witness only if it has forgotten nothing at all. So the list stays while four of its hosts are down or have not recalled. A removed host counts as one of those.
+That recall counts a peer as a witness only if it has forgotten nothing at all. So the list stays while three of its other hosts are down or have not recalled. A removed host counts as one of those.
 Meanwhile a term needs both quorums, as in the first hour.
 
 A gap holds up only the finding that an ID is unused. If it held up older coflows too, a stop of the whole cluster to add hosts would leave all of them waiting for any dead one. So two histories
@@ -33,8 +33,8 @@ remain that no host which is up can tell from a power cut: every such host is re
 
 ## Evidence
 
-Each rule was switched off in turn, and a test in `lineage::` failed for each. The soak now aims one seed in about 24 at these cases. Of seeds 33,000,000 to 33,002,999, GAPN broke a promise
-with no gaps, PREVN with the previous list dropped on time, and none with both rules.
+Each rule was switched off in turn, and a test in `lineage::` failed for each. The soak now aims one seed in about 24 at these cases. Of seeds 33,000,000 to 33,002,999, one broke a promise
+with no gaps, one with the previous list dropped on time, and none with both rules.
 
 ## Restocking at the recall's pace
 
@@ -42,6 +42,3 @@ A host with an empty disk that found the cluster in use asked every host at once
 late. The repair is now the recall's round with another question, and a promise waits only for its own ID's keepers, who are asked out of turn. Among 300 hosts, the first 5 ms of such a start
 take 107 datagrams where they took 362.
 
-## Cold starts
-
-COLD
