@@ -8,8 +8,9 @@ use super::side::Side;
 use super::wire::{Frame, Handle};
 use crate::{HostId, Nanos};
 
-/// The search for a flow passes at most this many that cannot go. Behind a limit it passes only so many
-/// of one coflow, to find those that stay in the rack.
+/// The search for a flow passes at most this many that cannot go. Behind a limit that is for each class,
+/// or a tenant of many pieces would hide another. There it passes only so many of one coflow, to find
+/// those that stay in the rack.
 const MOST_PASSED: usize = 128;
 const MOST_PASSED_IN_COFLOW: usize = 16;
 
@@ -113,30 +114,33 @@ impl Common {
         side: Side,
         peer_of: impl Fn(&Self, Handle) -> Option<HostId>,
     ) -> (Option<Handle>, Option<Nanos>) {
-        let (queue, mut opens_at, mut passed) = (self.coflows.queue(side), None, 0);
+        let (queue, mut opens_at) = (self.coflows.queue(side), None);
         if !self.rack.is_engaged(now, side) {
             let mut waiting = queue.in_order().take(MOST_PASSED);
             return (waiting.find(|&flow| peer_of(self, flow).is_some()), None);
         }
-        for slot in queue.coflows_in_order() {
-            let mut is_shut = false;
-            for flow in queue.waiting(slot).take(MOST_PASSED_IN_COFLOW) {
-                passed += 1;
-                let Some(peer) = peer_of(self, flow) else {
-                    continue;
-                };
-                if !self.crosses(peer) {
-                    return (Some(flow), opens_at);
-                } else if !std::mem::replace(&mut is_shut, true) {
-                    let claim = self.claim(side, slot);
-                    match self.rack.wake(now, side).opens_at(now, claim, 0.0) {
-                        Some(at) if at == now => return (Some(flow), opens_at),
-                        at => opens_at = opens_at.into_iter().chain(at).min(),
+        for class in queue.classes_in_order() {
+            let mut passed = 0;
+            for slot in class {
+                let mut is_shut = false;
+                for flow in queue.waiting(slot).take(MOST_PASSED_IN_COFLOW) {
+                    passed += 1;
+                    let Some(peer) = peer_of(self, flow) else {
+                        continue;
+                    };
+                    if !self.crosses(peer) {
+                        return (Some(flow), opens_at);
+                    } else if !std::mem::replace(&mut is_shut, true) {
+                        let claim = self.claim(side, slot);
+                        match self.rack.wake(now, side).opens_at(now, claim, 0.0) {
+                            Some(at) if at == now => return (Some(flow), opens_at),
+                            at => opens_at = opens_at.into_iter().chain(at).min(),
+                        }
                     }
                 }
-            }
-            if passed >= MOST_PASSED {
-                break;
+                if passed >= MOST_PASSED {
+                    break;
+                }
             }
         }
         (None, opens_at)

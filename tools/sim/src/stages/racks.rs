@@ -125,6 +125,24 @@ fn a_tenant_of_pieces_that_last_two_rounds_neither_floods_a_racks_link_nor_loses
 }
 
 #[test]
+fn a_backlog_of_brief_pieces_does_not_hide_another_tenant_on_the_same_hosts() {
+    let options = Options {
+        mix: Mix {
+            tenants: NonZeroUsize::new(2),
+            ..Mix::default()
+        },
+        grain: Grain::Chunks(60 << 10),
+        ..in_racks()
+    };
+    let mut stages = vec![mesh(0, 8, 0.0, 400)];
+    for nth in 0..150 {
+        stages.extend([4, 0].map(|ms| mesh(0, 16, f64::from(nth) * 2.0, ms)));
+    }
+    let (times, _) = times_ms(stages, &options);
+    assert!(times[0] < 800.0 / 0.8, "{}", times[0]);
+}
+
+#[test]
 fn stages_of_one_rank_do_not_wait_for_each_other() {
     // They are admitted in the same microsecond.
     let stages = vec![mesh(0, 8, 0.0, 40); 50];

@@ -126,7 +126,7 @@ impl Classes {
     }
 
     /// The coflows that have flows waiting, class by class.
-    pub fn in_order(&self) -> impl Iterator<Item = Slot> {
+    pub fn in_order(&self) -> impl Iterator<Item = impl Iterator<Item = Slot>> {
         let next = |after: Option<Entry>| {
             // This runs at every poll, and nearly always for one class.
             if let [only] = &self.all[..] {
@@ -146,7 +146,7 @@ impl Classes {
             last = Some(head);
             Some(lineup)
         });
-        lineups.flat_map(|lineup| lineup.order.iter().map(|entry| entry.2))
+        lineups.map(|lineup| lineup.order.iter().map(|entry| entry.2))
     }
 }
 

@@ -318,11 +318,12 @@ impl Queue {
 
     /// The flows that wait, coflow by coflow.
     pub fn in_order(&self) -> impl Iterator<Item = Handle> {
-        self.coflows_in_order().flat_map(|slot| self.waiting(slot))
+        let coflows = self.classes_in_order().flatten();
+        coflows.flat_map(|slot| self.waiting(slot))
     }
 
-    /// The coflows that have flows waiting. After the first, they come class by class.
-    pub fn coflows_in_order(&self) -> impl Iterator<Item = Slot> {
+    /// Each class's coflows that have flows waiting.
+    pub fn classes_in_order(&self) -> impl Iterator<Item = impl Iterator<Item = Slot>> {
         self.classes.in_order()
     }
 
