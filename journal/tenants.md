@@ -83,10 +83,24 @@ So a class's brief coflows now have one share, which outlives them and has one n
 | None | 88, 101 | 85, 81 | 68, 77 | 58.8, 85.3, 27.7 ms |
 | Under 0.3, always | 85, 108 | 90, 96 | 87, 100 | 59.7, 86.1, 27.6 |
 | Under 0.7, always | 93, 93 | 90, 96 | 87, 100 | 60.2, 85.2, 27.8 |
-| **Under 1, when tenants compete or a host has over four** (one seed) | 94, 94 | 95, 98 | 86, 99 | 58.8, 85.3, 27.7 |
+| Under 1, when tenants compete or a host has over four (one seed; `006590a`) | 94, 94 | 95, 98 | 86, 99 | 58.8, 85.3, 27.7 |
 
-A pool gives up the order among its coflows on different hosts, which is the 2%. Each of the two conditions is needed. With tenants alone, single flows of 1 ms had 68%: they
-blocked each other on their receivers' link, where they had no rival. With the count alone, one layout of 10 ms had 68%.
+A pool gives up the order among its coflows on different hosts, which is the 2%. The last row looked free, but we had tried only fast links. At 100 Mbit/s in racks of twelve a round is 130 ms, nearly every coflow
+is brief, and a mean with no tenants went from 354 to 824 ms. So nothing is pooled without weights, and brief also has a bound in quanta. On half of that workload with two tenants, means in ms on two seeds:
+
+| Pooled | Mean | |
+|---|---|---|
+| None | 358, 408 | |
+| Under a round | 549, 659 | |
+| Under 0.3 of a round | 371, 478 | |
+| Under a round and 6 quanta | 358, 426 | Pieces of 7 ms at 1 Gbps, just too large for it, had 77% |
+| **Under a round and 10 quanta** | 371, 427 | They have 96% |
+
+A weighted tenant is pooled even where it has no rival. Otherwise single flows of 1 ms had 68%: they blocked each other on their receivers' link.
+
+A third fault showed where both tenants are on the same hosts. The search for a flow that may go gave up after 128, so a backlog of 32 pieces hid the other tenant. Counting for each class took the long stage from 77 to 90%.
+
+What remained was the first 300 ms, in which the rack's first guess of its link was under half the truth. That is [the learning's](shared-core.md) affair.
 
 We did not build a count of each tenant's bytes across the rack. It would even the two out, but a tenant that uses its part badly would then pull the other down with it.
 
