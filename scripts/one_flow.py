@@ -64,7 +64,9 @@ def send(args: argparse.Namespace) -> None:
     systems |= {api: partial(by_tagflow, args, api) for api in args.socket}
     gigabits = args.file.stat().st_size * 8e-9
     # The first turn warms the memory.
-    turns = [[gigabits / run() for run in systems.values()] for _ in range(args.runs + 1)]
+    turns = [
+        [gigabits / run() for run in systems.values()] for _ in range(args.runs + 1)
+    ]
     cubic = statistics.median(turn[0] for turn in turns[1:])
     for name, rates in zip(systems, zip(*turns[1:])):
         median = statistics.median(rates)
