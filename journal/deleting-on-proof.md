@@ -19,7 +19,11 @@ to remember a register, and absence deletes nothing.
 | Flows on disk with no member record | Deleted after `host_timeout`, even if no steward could be reached | An inquiry |
 | A sender's fingerprints | Dropped on any of those answers | The same. They are no saved bytes, and tallies stand in for them |
 | A copy that failed a read, or may be of another version | See [content.md](content.md) | |
-| Recovery forgets the extents of a segment that is gone | The bytes are already lost | The same |
+| Recovery finds a segment missing or short | Its flows were cut at the gap, so the file's return could not mend them | A whole copy stays until it is replaced, and no verdict is given while it is read again |
+| Recovery fails to read a frame | Any I/O error counted as a bad sector, and the frame was freed | Only one that stays while the rest of the file reads |
+| A full journal removes emptied segments before its sync | Also those that a compaction had emptied, whose bytes a crash then lost | Only those that discards have emptied |
+| A disk returns with bytes that the journal lacks | Freed, if the disks had taken turns | Kept as [spares](several-disks.md#spares) |
+| A damaged journal, with no other copy | The segments are scanned again, each up to its first hole or bad header. The rest is freed | The same. To scan on would take a tenant's bytes for a frame's header |
 
 A keeper still drops its copy of a register on a tombstone, or when a quorum under every list is blank. That deletes no bytes. For a live coflow it takes one older than 262,144 releases,
 or than 4,096 on a keeper that was replaced, and a whole quorum that missed it or forgot it.

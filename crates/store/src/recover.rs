@@ -31,7 +31,7 @@ const LEAP: u64 = 1 << 40;
 pub struct Recovered {
     /// In key order.
     pub records: Vec<(Vec<u8>, Vec<u8>)>,
-    /// With [spares](FlowKey::is_spare), and the whole ones of a missing disk, which [`Event::Lost`] then names.
+    /// With [spares](FlowKey::is_spare), and the whole ones that lack a file, which [`Event::Lost`] then names.
     pub flows: Vec<StoredFlow>,
     /// What was lost to corruption, for the log.
     pub damage: Vec<String>,
@@ -85,13 +85,13 @@ pub fn recover(
     if lacks {
         ledger.catalog.begin_life();
     }
-    let (pruned, lost) = prune(
-        &mut ledger.catalog,
-        &segments,
-        (several, lacks),
-        &mut recovered.damage,
-    );
-    let catalog = &ledger.catalog;
+    let (extents, catalog) = (ledger.catalog.index.extent_count, &mut ledger.catalog);
+    let lost = drop_absent(catalog, &segments, several, &mut recovered.damage);
+    drop_beyond_gaps(catalog);
+    if !lacks {
+        catalog.space.forget_absent();
+    }
+    let pruned = catalog.index.extent_count < extents;
     let records = catalog.records.iter();
     recovered.records = records.map(|(k, v)| (k.to_vec(), v.to_vec())).collect();
     let flows = catalog.index.flows();
@@ -253,44 +253,48 @@ fn adopt(ledger: &mut Ledger, segments: &Segments) {
     }
 }
 
-/// Drops what no file holds, and what lies beyond a gap. Where there have been `several` disks, a
-/// whole copy or a spare waits for a file that is missing. Returns whether it dropped any, and the
-/// whole copies that wait.
-fn prune(
+/// Drops what no file holds of the unfinished flows. A whole copy or a spare waits, since the file
+/// may return. Lists the whole copies that do. Where there have been `several` disks, a file that is
+/// missing counts as on one of them.
+fn drop_absent(
     catalog: &mut Catalog,
     segments: &Segments,
-    (several, lacks): (bool, bool),
+    several: bool,
     damage: &mut Vec<String>,
-) -> (bool, Vec<FlowKey>) {
-    let is_away = |extent: &Extent| several && !segments.contains_key(&extent.segment);
-    let whole = (catalog.index.flows()).filter(|(_, flow)| several && flow.is_whole());
-    let away = whole.filter(|(_, flow)| flow.extents.iter().any(is_away));
-    let away = Vec::from_iter(away.map(|(key, _)| key));
-    if !away.is_empty() {
-        let count = away.len();
-        damage.push(format!(
-            "{count} flows have bytes on a disk that is missing"
-        ));
+) -> Vec<FlowKey> {
+    let reaches = |id, end: u32| (segments.get(&id)).is_some_and(|it| it.1.size >= end.into());
+    if catalog.space.ends().all(|(id, end)| reaches(id, end)) {
+        return Vec::new();
     }
-    let (before, mut lost) = (catalog.index.extent_count, BTreeMap::<_, u64>::new());
+    let is_held = |extent: &Extent| reaches(extent.segment, extent.place().end);
+    let is_away = |extent: &Extent| several && !segments.contains_key(&extent.segment);
+    let (mut waiting, mut away, mut lost) = (Vec::new(), 0, BTreeMap::<_, u64>::new());
+    for (key, flow) in catalog.index.flows() {
+        if flow.is_whole() && !flow.extents.iter().all(is_held) {
+            waiting.push(key);
+            away += usize::from(flow.extents.iter().any(is_away));
+        }
+    }
     catalog.index.retain(|key, _, extent| {
-        let is_held = |(_, file): &(_, Listed)| file.size >= extent.place().end.into();
-        let waits = || key.is_spare() || away.binary_search(&key).is_ok();
-        let kept = segments.get(&extent.segment).is_some_and(is_held) || (several && waits());
+        if !is_held(extent) && !is_away(extent) {
+            *lost.entry(extent.segment).or_default() += u64::from(extent.length);
+        }
+        let kept = is_held(extent) || key.is_spare() || waiting.binary_search(&key).is_ok();
         if !kept {
             catalog.space.vacate(extent);
         }
-        // The spares have what a missing disk may bring back.
-        if !(kept || (lacks && is_away(extent))) {
-            *lost.entry(extent.segment).or_default() += u64::from(extent.length);
-        }
         kept
     });
+    damage.extend((away > 0).then(|| format!("{away} flows have bytes on a disk that is missing")));
     damage.extend(lost.into_iter().map(|(id, bytes)| {
         let name = segment::name(id);
         format!("{name} is missing or short, so {bytes} saved bytes are lost")
     }));
-    // A flow resumes at its first gap, so what lies beyond would be stored twice.
+    waiting
+}
+
+/// A flow resumes at its first gap, so what lies beyond would be stored twice.
+fn drop_beyond_gaps(catalog: &mut Catalog) {
     catalog.index.retain(|key, durable, extent| {
         let kept = extent.offset < durable || key.is_spare();
         if !kept {
@@ -298,8 +302,4 @@ fn prune(
         }
         kept
     });
-    if !lacks {
-        catalog.space.forget_absent();
-    }
-    (catalog.index.extent_count < before, away)
 }

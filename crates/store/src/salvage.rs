@@ -19,7 +19,7 @@ pub fn salvage(ledger: &mut Ledger, key: FlowKey) -> Option<Vec<Range<u64>>> {
     let (catalog, old_key) = (&ledger.catalog, key.with_copy(key.copy().checked_sub(1)?));
     let old = catalog.index.get(old_key).filter(|old| !old.salvaged)?;
     let new = catalog.index.get(key).filter(|new| new.sums.is_none())?;
-    let is_there = |extent: &&Extent| catalog.space.volume_of(extent.segment).is_some();
+    let is_there = |extent: &&Extent| catalog.space.has_file_of(extent);
     let kept = Vec::from_iter(old.extents.iter().filter(is_there).copied());
     let applies = (1..old.extents.len()).contains(&kept.len()) && are_alike(old, new);
     let meta = new.meta;

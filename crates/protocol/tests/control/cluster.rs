@@ -60,6 +60,7 @@ pub struct Cluster {
     pub hung_check: Option<u32>,
     /// Copies that cannot be read.
     pub unreadable: BTreeSet<FlowKey>,
+    pub reread_time: Nanos,
     /// Hosts whose sources never open.
     pub hung: BTreeSet<HostId>,
     pub flow_bytes: u64,
@@ -114,6 +115,7 @@ impl Cluster {
             openings: BTreeMap::new(),
             checks: 0,
             hung_check: None,
+            reread_time: SYNC,
             unreadable: BTreeSet::new(),
             hung: BTreeSet::new(),
             flow_bytes: FLOW_BYTES,
@@ -435,7 +437,9 @@ impl Cluster {
             Output::Disputed(id) => _ = self.disputed.insert(id),
             Output::AppendEmpty(piece) => self.after_sync(host, Input::Saved(piece)),
             Output::DiscardFlow(key) => _ = disk.flows.remove(&key),
-            Output::Reread(key) => self.after_sync(host, Input::Reread(key)),
+            Output::Reread(key) => {
+                (self.network).schedule(self.now + self.reread_time, host, Input::Reread(key))
+            }
             Output::Discard(ticket) => {
                 disk.flows.retain(|key, _| key.ticket != ticket);
                 self.after_sync(host, Input::Freed);

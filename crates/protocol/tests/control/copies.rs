@@ -248,3 +248,23 @@ fn such_a_copy_is_served_as_soon_as_it_can_be_read_though_no_sum_can_choose() {
     assert_eq!(read(&mut cluster, id, 0), Ok(0));
     assert_eq!(copies(&cluster), [0]);
 }
+
+#[test]
+fn no_verdict_counts_a_copy_while_it_is_known_to_have_failed_a_read() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::new(8);
+        let id = crate::reroutes::saved_and_open(&mut cluster);
+        let key = *cluster.disks[&3].flows.keys().next().unwrap();
+        cluster.reread_time = 3 * SECOND;
+        if restarts {
+            cluster.boot(3);
+        }
+        cluster.on(3, |host, now| host.handle_damage(now, key));
+        cluster.sleep(SECOND);
+        cluster.ok(5, id, Call::Seal);
+        cluster.sleep(SECOND);
+        assert_eq!(cluster.ok(5, id, Call::Status).verdict, None);
+        cluster.sleep(2 * SECOND);
+        assert!(cluster.ok(5, id, Call::Status).verdict.is_some());
+    }
+}

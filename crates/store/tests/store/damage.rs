@@ -45,21 +45,46 @@ fn a_short_or_missing_segment_is_never_read_as_a_short_flow() {
         host.wait_for_pieces();
     }
     host.set("index", None);
+    let whole = disk.state().image();
     disk.edit(SEGMENT, |bytes| bytes.truncate(1_200_001));
     assert_damaged(&host, flow, "cut short");
 
+    // The copy stays until it is replaced, since its file may return.
+    for cause in ["cut short", "no working disk"] {
+        drop(host);
+        host = Host::on(&disk, Options::default());
+        host.set("index", None);
+        assert!(host.found.damage[0].contains(SEGMENT) && host.lost == [flow.key]);
+        assert_damaged(&host, flow, cause);
+        let _ = disk.remove(SEGMENT);
+        assert!(matches!(
+            host.read(flow, 0..1),
+            Err(ReadError::Damaged { .. })
+        ));
+    }
     drop(host);
-    let host = Host::on(&disk, Options::default());
-    assert_eq!(host.durable_at_boot(flow), Some(1_100_000));
-    assert!(host.found.damage[0].contains(SEGMENT));
-    assert_damaged(&host, flow, "lacks byte 1100000");
-    disk.remove(SEGMENT).unwrap();
-    assert!(matches!(
-        host.read(flow, 0..1),
-        Err(ReadError::Damaged { .. })
-    ));
+    let mut image = disk.state().image();
+    image.insert(SEGMENT.into(), whole[SEGMENT].clone());
+    disk.state().mounted = Some(image);
+    Host::on(&disk, Options::default()).assert_holds(flow);
+}
 
+#[test]
+fn an_unfinished_flow_resumes_where_its_segment_is_cut_short() {
+    let disk = MemoryDisk::default();
+    let (mut host, flow) = (Host::on(&disk, Options::default()), Flow::new(1, 0, 90_000));
+    for start in [0, 30_000] {
+        host.append(flow, start..start + 30_000);
+        host.wait_for_pieces();
+    }
+    host.set("index", None);
     drop(host);
+    disk.edit(SEGMENT, |bytes| bytes.truncate(50_000));
+    let host = Host::on(&disk, Options::default());
+    assert_eq!(host.durable_at_boot(flow), Some(30_000));
+    assert_damaged(&host, flow, "lacks byte 30000");
+    drop(host);
+    disk.remove(SEGMENT).unwrap();
     assert_eq!(
         Host::on(&disk, Options::default()).durable_at_boot(flow),
         Some(0)

@@ -195,14 +195,20 @@ impl Member {
         self.failure().is_none() && !matches!(self.content.recorded, Some(ContentSum::Digests(_)))
     }
 
-    /// The sum of its digests, unless its flows may not be those that a verdict counted.
+    /// The sum of its digests, unless its flows may not be those that a verdict counted, or one that
+    /// is still to come would count a copy that may be lost.
     pub(super) fn sound_sum(&self) -> Option<Digest> {
         let in_doubt = (self.content.doubts.as_ref()).is_some_and(|it| !it.unproven.is_empty());
         self.content_sum().filter(|_| match self.content.recorded {
-            _ if in_doubt && self.is_complete() => false,
+            _ if (in_doubt && self.is_complete()) || self.holds_up_verdict() => false,
             Some(ContentSum::Crcs(recorded)) => self.crc_sum() == Some(recorded),
             _ => true,
         })
+    }
+
+    pub(super) fn holds_up_verdict(&self) -> bool {
+        let rereads = (self.content.doubts.as_ref()).is_some_and(|it| !it.rereading.is_empty());
+        rereads && !self.is_decided()
     }
 
     fn compare_with_verdict(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {

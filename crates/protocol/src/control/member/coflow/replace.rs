@@ -60,6 +60,9 @@ impl Member {
         if let Some(copy) = self.copy_of(flow).filter(|copy| copy.number == key.copy()) {
             self.content.doubts().unjudged.insert(flow);
             self.reread(cx, flow, copy);
+            if self.holds_up_verdict() {
+                self.report_at = Some(cx.now());
+            }
         } else if self.copy_of(flow).is_none() {
             self.content.doubts().tainted.insert(key);
         }
@@ -80,7 +83,11 @@ impl Member {
         key: FlowKey,
         sums: Option<Checksums>,
     ) {
+        let held_up = self.holds_up_verdict();
         self.content.doubts().rereading.remove(&key);
+        if held_up && !self.holds_up_verdict() && !self.lacks_flows() {
+            self.report_at = Some(cx.now());
+        }
         let refusal = self.content.doubts().refusals.remove(&key);
         let flow = key.with_copy(0).flow;
         self.note_reading(key, sums);
