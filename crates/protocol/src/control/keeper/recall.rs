@@ -2,6 +2,7 @@
 //! up with which boot each peer is in.
 
 use super::Keeper;
+use super::catch_up::FEW_HOSTS;
 use crate::HostId;
 use crate::control::context::{Context, Timer};
 use crate::control::message::{Message, Want, Welcome};
@@ -9,12 +10,21 @@ use crate::control::message::{Message, Want, Welcome};
 /// So many peers are asked twice a second, and one more for each that vouches. So a lone restart is
 /// over in moments, and a power cut of 4,000 hosts costs each a minute of light work: `journal/new-ids.md`.
 const STEP_PEERS: usize = 32;
+/// So many are awaited at a time, and more once peers vouch. Hosts that start together on too little CPU
+/// then ask only as fast as they are answered, and calls get through: `journal/forgotten-lists.md`.
+const WINDOW: usize = 2;
 /// With so many silent as well, it is this host that is cut off.
 const MOST_OPEN: usize = 256;
 
-/// The peers that are still to be asked, the next one last.
 #[derive(Default)]
-pub struct Round(Vec<HostId>);
+pub struct Round {
+    /// The peers that are still to be asked, the next one last.
+    left: Vec<HostId>,
+    /// How many more may be asked in this step.
+    credit: usize,
+    awaited: Vec<HostId>,
+    vouchers: usize,
+}
 
 impl Keeper {
     /// Begins with the hosts after this one, so that all do not ask the same at once.
@@ -25,8 +35,8 @@ impl Keeper {
         let mut peers = Vec::from_iter(hosts.filter(unheard));
         if !peers.is_empty() {
             peers.sort_unstable_by_key(|peer| cx.host().wrapping_sub(*peer));
-            self.round = Round(peers);
-            self.recall_from(cx, STEP_PEERS);
+            self.round.left = peers;
+            self.step_recall(cx);
         }
     }
 
@@ -45,28 +55,37 @@ impl Keeper {
     }
 
     pub fn continue_recall(&mut self, cx: &mut Context) {
-        match self.round.0.is_empty() {
+        match self.round.left.is_empty() {
             true => self.start_recall(cx),
-            false => self.recall_from(cx, STEP_PEERS),
+            false => self.step_recall(cx),
         }
     }
 
-    fn recall_from(&mut self, cx: &mut Context, count: usize) {
-        let open = || {
-            [Want::Restock, Want::Recall]
-                .into_iter()
-                .flat_map(|want| self.catch_up.asked(want))
+    /// A peer that has not answered for a step is likely to be down, unless all answers are late.
+    fn step_recall(&mut self, cx: &mut Context) {
+        let is_strained = cx.link().strained_timeout() > 0;
+        (self.round.awaited).retain(|&peer| is_strained && !cx.link().is_suspect(peer));
+        self.round.credit = STEP_PEERS;
+        self.recall_from_next(cx);
+    }
+
+    fn recall_from_next(&mut self, cx: &mut Context) {
+        let open = [Want::Restock, Want::Recall].map(|want| self.catch_up.asked(want).count());
+        let window = match cx.placement().current().len() {
+            ..=FEW_HOSTS => FEW_HOSTS,
+            _ => (WINDOW + self.round.vouchers).min(STEP_PEERS),
         };
-        let awaited = open().filter(|&peer| !cx.link().is_suspect(peer)).count();
-        let open = open().count();
-        let room = (2 * STEP_PEERS).saturating_sub(awaited);
-        let mut left = count.min(room).min(MOST_OPEN.saturating_sub(open));
-        while left > 0
-            && let Some(peer) = self.round.0.pop()
+        while self.round.credit > 0
+            && self.round.awaited.len() < window
+            && open[0] + open[1] < MOST_OPEN
+            && let Some(peer) = self.round.left.pop()
         {
-            left -= usize::from(self.ask_to_recall(cx, peer));
+            if self.ask_to_recall(cx, peer) {
+                self.round.credit -= 1;
+                self.round.awaited.push(peer);
+            }
         }
-        if self.round.0.is_empty() {
+        if self.round.left.is_empty() {
             self.round = Round::default();
             self.review_recall(cx);
             // A peer that starts says so. One that was only cut off may not.
@@ -95,7 +114,7 @@ impl Keeper {
     /// A dead peer is not counted, or no cluster with one would ever be done.
     pub(super) fn recalls_left(&self, cx: &Context) -> usize {
         let asked = self.catch_up.asked(Want::Recall);
-        self.round.0.len() + asked.filter(|&peer| !cx.link().is_suspect(peer)).count()
+        self.round.left.len() + asked.filter(|&peer| !cx.link().is_suspect(peer)).count()
     }
 
     /// The peer has started. What was known of its boot must go before it is answered.
@@ -110,10 +129,13 @@ impl Keeper {
         self.boot.recall.on_answer(peer, welcome.vouches);
         self.on_passed_on(peer, welcome.whole);
         self.boot.doubt_before(welcome.held_back_ms);
-        if self.round.0.is_empty() {
+        if self.round.left.is_empty() {
             self.review_recall(cx);
-        } else if is_alone {
-            self.recall_from(cx, 1);
+        } else {
+            self.round.awaited.retain(|&awaited| awaited != peer);
+            self.round.credit += usize::from(is_alone);
+            self.round.vouchers += usize::from(is_alone);
+            self.recall_from_next(cx);
         }
     }
 
