@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Simulates two tenants on a rack's link to the core: one with a long stage, one with short pieces.
 
-It prints what each has of its half of the link, in percent, over the layouts and seeds.
+It prints what each has of its half of the link, in percent, over the layouts, seeds and loads.
 """
 
 import argparse
@@ -20,8 +20,8 @@ LAYOUTS = [((0, 8), (4, 16)), ((8, 0), (16, 4)), ((0, 8), (0, 16))]
 FLAGS = "--rack-hosts 8 --oversubscription 4 --tenants 2 --chunk-kib 60 --threads 1"
 BYTES_PER_MS = 250_000
 LONG_MS = 1_000
-# What the pieces would take of the link, if they could.
-OFFERED = 0.6
+# What the pieces would take of the link, if they could. With the second, hundreds wait.
+OFFERED = [0.6, 1.5]
 Route = tuple[int, int]
 Stage = dict[str, object]
 
@@ -38,12 +38,12 @@ def mesh(name: str, route: Route, arrival_ms: float, alone_ms: float) -> Stage:
 
 
 def shares(
-    program: str, piece_ms: float, case: tuple[tuple[Route, Route], int]
+    program: str, piece_ms: float, case: tuple[tuple[Route, Route], int, float]
 ) -> tuple[float, float]:
     """Those of the long stage, and of the pieces meanwhile."""
-    (long, short), seed = case
-    count = int(2.6 * LONG_MS * OFFERED / piece_ms)
-    arrivals = {f"piece {nth}": nth * piece_ms / OFFERED for nth in range(count)}
+    (long, short), seed, offered = case
+    count = int(1.6 * LONG_MS / piece_ms)
+    arrivals = {f"piece {nth}": nth * piece_ms / offered for nth in range(count)}
     stages = [mesh("long", long, 0, LONG_MS)]
     for name, at in arrivals.items():
         # Stages are dealt to the tenants in turn, so every second one is empty.
@@ -70,7 +70,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, nargs="+", default=[11, 12, 13])
     parser.add_argument("--jobs", type=int, default=4, help="runs at once")
     args = parser.parse_args()
-    cases = list(itertools.product(LAYOUTS, args.seeds))
+    cases = list(itertools.product(LAYOUTS, args.seeds, OFFERED))
     for ms in args.ms:
         with ThreadPoolExecutor(args.jobs) as pool:
             runs = list(pool.map(partial(shares, args.program, ms), cases))
