@@ -144,6 +144,7 @@ impl Crossing {
             let limit = self.capacity.limit_with(self.stray.allowance());
             (self.shares).divide(now, limit, wants.flatten());
         }
+        let debt = self.shares.may_owe(at, claim, debt);
         let opens_at = self.shares.opens_at(now, at, debt);
         opens_at.into_iter().chain(self.heard.then_some(due)).min()
     }

@@ -50,6 +50,8 @@ struct Share {
     /// What this coflow and the better ones that it covers may move together, and the bytes in hand.
     allowed: Rate,
     balance: f32,
+    /// The worst key at the front of a pool.
+    front: u64,
     /// In this round: the bytes moved, those allowed but left unused, and whether it had to wait.
     moved: f32,
     spilled: f32,
@@ -159,6 +161,7 @@ impl Shares {
             claim,
             allowed: 0.0,
             balance: 0.0,
+            front: u64::MAX,
             moved: 0.0,
             spilled: 0.0,
             waited: false,
@@ -193,6 +196,15 @@ impl Shares {
         let at = worst.map_or(last, |(at, _)| at);
         self.all.remove(at);
         at
+    }
+
+    /// The debt at which a coflow may go, if the usual one is `debt`. One that is far back in its pool
+    /// has only what the better ones leave unused.
+    pub fn may_owe(&self, at: usize, claim: Claim, debt: f32) -> f32 {
+        match claim.key > self.all[at].front {
+            true => -self.quantum,
+            false => debt,
+        }
     }
 
     /// When a share will owe no more than `debt` bytes. `None` is not before it is divided again.
@@ -346,6 +358,7 @@ impl Shares {
             let part = part_of(free.max(0.0), 1.0, &mut peers).min(self.link);
             let covered = self.covered(&self.all[at], &used);
             let share = &mut self.all[at];
+            share.front = (self.pools).front(share.claim, (BRIEF_QUANTA * self.quantum) as u64);
             share.allowed = if part > 0.0 { covered + part } else { 0.0 };
             used.push(share.used.min(part));
         }

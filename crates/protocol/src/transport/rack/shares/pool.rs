@@ -65,6 +65,20 @@ impl Pools {
         }
     }
 
+    /// The key at which a pool's best coflows first have over so many bytes left.
+    pub fn front(&self, claim: Claim, mut bytes: u64) -> u64 {
+        if !claim.is_pool() {
+            return u64::MAX;
+        }
+        let mut all = Vec::from_iter(self.members(claim).map(|it| (it.key, it.bytes_left)));
+        all.sort_unstable();
+        let last = all.into_iter().find(|&(_, left)| {
+            bytes = bytes.saturating_sub(left);
+            bytes == 0
+        });
+        last.map_or(u64::MAX, |(key, _)| key)
+    }
+
     /// The coflows that a claim stands for: a pool's, or itself.
     pub fn members(&self, claim: Claim) -> impl Iterator<Item = Claim> {
         let all = claim.is_pool().then(|| self.0.values().copied());
@@ -81,6 +95,19 @@ mod tests {
 
     const ROUND: Nanos = 8 * MILLISECOND;
     const PIECE: u64 = 30_000;
+
+    fn piece(slot: Slot, tenant: u32) -> Claim {
+        Claim {
+            slot,
+            key: slot as u64,
+            name: slot as u16 + 2,
+            class: Class {
+                tenant,
+                ..Class::USUAL
+            },
+            bytes_left: PIECE,
+        }
+    }
 
     /// What one of four hosts moves of a stream of pieces, over its part of the link. Its mates have
     /// the same pieces, and another tenant wants all of the link.
@@ -104,13 +131,7 @@ mod tests {
                 others = [vec![rival], shares.wants().repeat(3)].concat();
             }
             for slot in (next..).take(at_once) {
-                let claim = Claim {
-                    slot,
-                    key: slot as u64,
-                    name: slot as u16 + 2,
-                    class: class(1),
-                    bytes_left: PIECE,
-                };
+                let claim = piece(slot, 1);
                 let at = shares.enter(now, claim).expect("there is room");
                 shares.divide(now, limit, others.iter().copied());
                 if shares.opens_at(now, at, 0.0) == Some(now) && slot == next {
@@ -129,17 +150,23 @@ mod tests {
     fn with_no_weights_brief_coflows_keep_their_order() {
         let mut shares = Shares::new(0.125, 60_000, ROUND);
         for slot in 0..20 {
-            let claim = Claim {
-                slot,
-                key: slot as u64,
-                name: slot as u16,
-                class: Class::USUAL,
-                bytes_left: PIECE,
-            };
-            shares.enter(0, claim);
+            shares.enter(0, piece(slot, 0));
             shares.divide(0, 0.25, std::iter::empty());
         }
         assert!(shares.wants().iter().map(|want| want.key).eq(0..20));
+    }
+
+    #[test]
+    fn a_coflow_far_back_in_a_pool_has_only_what_is_left_unused() {
+        let mut shares = Shares::new(0.125, 60_000, ROUND);
+        let mut may_owe = |slot: Slot| {
+            let claim = piece(slot, 1);
+            let at = shares.enter(0, claim).expect("there is room");
+            shares.divide(0, 0.25, std::iter::empty());
+            shares.may_owe(at, claim, 0.0)
+        };
+        let debts = Vec::from_iter((0..30).map(&mut may_owe));
+        assert!(debts[5] == 0.0 && debts[29] < 0.0, "{debts:?}");
     }
 
     #[test]
