@@ -1,6 +1,6 @@
 # No idle link beside a million flows
 
-**Kept: every step under the latch is bounded, credit is indexed, and a sender offers one receiver 256 of a coflow's flows at a time, in the order that they came.**
+**Kept: every step under the latch is bounded, credit is indexed, and a sender offers one receiver 256 of a coflow's flows at a time, in the order that they came. A latch's holder waits for no other thread, and borrows its waiter's priority.**
 
 The aim: while a list of 40,000 flows or a shuffle of a million is admitted, run and released, no link with work idles for over 2 ms on a
 calm machine. [workers.md](workers.md#beside-very-many-flows) ended with gaps of 250 ms, and a shuffle that had not finished after two minutes on 8 cores.
@@ -139,10 +139,50 @@ and in brackets the count over 2 ms on both. A dash is no gap over 2 ms.
 Some core was away for 4 to 22% of each phase. On 8 cores at `66484d8`, where the six daemons and their client crowd each other, the own parts were 4.5 (3), 3.4 (3) and 2.1 (2) for the list, and 4.9 (4), 4.1 (8) and 4.2 (8)
 for the shuffle. Raw gaps there reached the class of 64 ms, beside pauses of up to 188.
 
-### What remains
+### What remained then
 
 - Taking on a million flows keeps control busy for 0.22 to 0.27 s, and for up to 0.65 s on 8 cores. The list's manifest takes 0.13 s. Other stages' admissions and verdicts wait meanwhile. A member that kept only
   its runs and its saved flows would have nothing to fill.
 - The gaps on 8 cores were not traced. Real-time threads of one priority do not preempt each other, so a standby may wake behind another daemon's pass of control.
 - On links up to 1.5 Gbps the standby waits for eight bursts, so a long pass of control can idle a link of 1 Gbps for 4 ms ([slow-links.md](slow-links.md)). The benchmark was not run at that rate.
 - A tiny flow counts for a sixteenth of a burst, so the shuffle leaves three quarters of the downlink unused, and the bulk flow gets none of that.
+
+## The third pass
+
+The same kind of machine, with 12 to 16 cores for each run. This time `perf` recorded every switch and wake-up, and a sample of each core every 250 µs, and every logged gap was read against that.
+
+### The probe made most of the gaps
+
+Its threads woke 24,000 times a second above the daemons' priority. Each time that one displaced a latch's holder, the kernel moved the holder to an idle virtual core, which could take 2 to 4 ms to wake. It also took our own long calls in the kernel
+for the machine's pauses. The probe is now a timer's interrupt on each core, whose times the kernel notes (`054f786`). That displaces nothing, and no lock or thread of ours can delay it, so it excuses less.
+
+| One traced run each, on 12 cores | Gaps over 2 ms, in all phases | Some core away, of the shuffle |
+|---|---|---|
+| Threads, at `84afe14` | 327, 58 | 14%, 7% |
+| Interrupts, at `054f786` | 4 | 2% |
+
+The machine's other load differed between these runs, and the daemons by `052ffe4`, `02835b4` and the cipher.
+
+### Causes
+
+| Cause | Seen as | Cure |
+|---|---|---|
+| A thread of ordinary priority, serving a read or running control beyond its ration, lost its core with a latch | A hold of 3 ms. Once two readers got no core for over 0.5 s, while the store started 260 real-time threads that napped at a latch, which we take one of the readers to have held | A real-time waiter lends its priority (`f50eda4`) |
+| A reader first touched a huge page within `read`, which holds the lock on all of the process's maps | Every thread that mapped or touched memory stood for 8 to 9 ms | The page is touched when it is mapped, after a small one (`052ffe4`, `19e471e`) |
+| Up to 1,024 offers that came before their coflow were taken at once | A hold of 2.5 ms as the shuffle began | 256 at a time (`2d93178`) |
+| The search for holes walked every thinned segment under the ledger's latch | 5.7 ms, and a gap of 4.6 once credit waited for the disk | It takes no further segment after 2,048 runs (`19e471e`) |
+| The holder freed a block of another thread's heap, and slept on that heap's lock | Holds of 2.5, 3.2 and 4.6 ms, about one in each shuffle | Below (`8938774`) |
+
+**Lending.** The latch's word is now the kernel's futex with priority inheritance. Only one waiter uses it, only a real-time one, and only for an ordinary holder. If all waiters did, the latch would pass from sleeper to sleeper, which
+[workers.md](workers.md#the-latch) rejects. Keeping ordinary threads away from each latch would have taken a rule for each of five, and the next one added would have lacked it.
+
+**The heaps.** In those three holds the heap's lock was with a store thread that copied a growing buffer, with a reader that had lost its core, and with a thread that let go at once, but the woken holder then waited 4 ms for a core.
+
+| | Own gaps over 2 ms in the shuffle | The longest, ms | The shuffle, s | Peak with 50,000 coflows, MiB | Idle, MiB |
+|---|---|---|---|---|---|
+| glibc, at `19e471e` | 2, 2 | 2.6, 4.9 | 18.8, 18.2 | 239 | 19 |
+| mimalloc 3.7, without huge pages (not kept) | 6, 6 | 10.9, 12.5 | 15.9, 14.8 | 251 | 28 |
+| **glibc, with frees put off until the latch is free, and blocks of 1 MiB mapped apart** | 0, 0, 0 | | 18.4, 18.4, 18.5 | | |
+
+We expected mimalloc to win, since it frees without a lock. But its owner collects other threads' frees, and returns pages to the system, within some later allocation, and that took up to 18 ms under the latch.
+It does show that glibc costs a tiny flow a sixth of its time. The last row had 14 cores for 12, and none that took the disk's interrupts, which had stretched some holds to 2 ms. Its two changes were not measured apart.
