@@ -186,3 +186,20 @@ The machine's other load differed between these runs, and the daemons by `052ffe
 
 We expected mimalloc to win, since it frees without a lock. But its owner collects other threads' frees, and returns pages to the system, within some later allocation, and that took up to 18 ms under the latch.
 It does show that glibc costs a tiny flow a sixth of its time. The last row had 14 cores for 12, and none that took the disk's interrupts, which had stretched some holds to 2 ms. Its two changes were not measured apart.
+
+### Results
+
+**No gap of the daemons' own passed 2 ms.** Three traced runs of `8938774` before its last rebase, on 14 cores with links of 3.5 Gbps. One had no gap over 2 ms at all. The others had seven, counting both links, in four moments:
+
+| Gap, ms | In it |
+|---|---|
+| 10.6, and 3.6 and 6.9 on the other link | The probe's longest pause, 10.4 ms. Four woken threads waited 9.5 ms for cores, three of which were idle |
+| 2.6, and 2.5 on the other link | At least five cores took no interrupt for 2.5 ms |
+| 2.7 | The core of the latch's holder took none for 2.1 ms |
+| 2.1 | A hold of 2.0 ms, which began as its core came back from a pause |
+
+### What remains
+
+- A worker that yields after a long turn can wait behind its own daemon's pass of control, while the third rests. That cost 4.9 ms once, at `19e471e`, as four senders took on the shuffle on 12 cores.
+- One segment's search for holes is still one step, and an allocation under the latch still takes its own heap's lock.
+- The last three points of the second pass's list, and control's long passes, stand as they were.

@@ -145,3 +145,12 @@ Simulated means in seconds, at `c040968` and `8e0a339`, which differ only in rac
 
 So the rule is free, and the 2.5% and 2.2% since 0.2.0 have another cause. The trace took 21.78 at `07d221d` and 22.36 at `64ed87a`, and `fair` rose from 58.4 to 61.2, so it is in the transport and not in the order. The trace's runs lapse
 nearly 30,000 grants with no queue dropping any. We did not find the commit. All 300 s of fleet were not run again.
+
+## Beside other traffic
+
+`beside` on seed 7 took 189, 187, 216 and 244 ms at `8938774`, on 16 cores, with like losses in each run. In the slowest, every stage into one host waited for up to 1.3 s, and they all ended as a giant did. That looks like an overdue
+giant, though nothing logged it. A log in later runs showed that a host's measured slowness changes over 100 times in such a run, and reads 3 to 13 on a downlink that TCP shares. A coflow falls due at its size over that slowness, against a
+share that was counted earlier at the full rate.
+
+So we counted each share times the slowness as it accrued, and left the due point alone. That was no better: 211 and 202 ms, against 190 and 193 without it. The slowness is a recent peak, so it then counts too much. It was not kept. The two logged runs
+without it were not slow ones, so the cause is not proved. Next would be a gauge that does not take a share of a link for its rate.

@@ -73,3 +73,23 @@ digest, the store's bookkeeping and the allocator lead.
 Small flows to disk left the cores half idle, on a disk that other programs used too. Listed ones were 15% behind in one set of three, and 4% ahead in the next, by their medians. That is not settled. The p99 of `shelf` on seed 62 was not traced.
 
 Control on the API's thread, and first bytes without a grant, were again not built. [short-stages.md](short-stages.md) puts them at a seventh of a tiny stage together, and its client alone takes longer than TCP's whole stage.
+
+## Writes that followed a hurried one
+
+The store's threads were the largest part of what `shelf` had gained: it made 31,000 syncs where 0.2.0 made 9,700. Once a third of the [limit on unsynced bytes](disk-credit.md) was there, every piece was hurried until the
+disk's answer came. So each good write was followed by one of a single burst. Now a hurry starts the count again (`02835b4`).
+
+Builds ran side by side on the same cores, with five hosts each, since one build's CPU moved by 15% from one minute to the next. Seeds 62 to 64, without link-time optimisation but for 0.2.0:
+
+| | Syncs, thousands | CPU-s/GB |
+|---|---|---|
+| 0.2.0 | 3.5, 3.9, 3.7 | 5.35, 5.25, 5.17 |
+| `84afe14` | 9.9, 10.4, 10.8 | 6.29, 5.51, 6.00 |
+| **A hurry starts the count again** | 6.4, 7.1, 7.1 | 5.83, 5.98, 5.80 |
+| That, and three times the least buffer | 5.8, 6.1, 6.0 | 5.97, 5.83, 5.71 |
+
+The gain in CPU is within that noise. With the [new cipher](sealing.md) too, at `8938774`, `shelf` cost 5.12 and 5.18 against 5.25 and 5.24, and `pod` 3.28 and 3.27 against 3.16 and 3.07.
+On `pod` the store's threads are the rest, with twice as many writes, and the transport. Longer writes would make small stages wait, and were not tried.
+
+**The p99 of `shelf` on seed 62** is the second longest of 105 stages. It is a wide stage that shares links with the longest, and it takes 3.15 s in both runs of ours and 1.84 under 0.2.0, where two other large stages
+end 0.2 and 0.3 s later instead. The means are equal, and the simulator gives 2.85 s for both releases. So it is the order of two stages of like rank, and no slowing of the transport. We did not find what breaks the tie.
