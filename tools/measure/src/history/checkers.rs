@@ -203,7 +203,8 @@ fn resumes(history: &History) -> Breaches {
     let mut breaches = stored_twice(history, Since::EarlierBoot);
     let mut receivers = BTreeMap::new();
     let mut complete = BTreeSet::new();
-    let mut misreading = BTreeSet::new();
+    // Until when each host's reads have failed.
+    let mut misreading = BTreeMap::new();
     let (mut vouched, mut dropped) = (BTreeSet::new(), BTreeSet::new());
     let mut excuses = Excuses::new(history);
     for (at, event) in history.events() {
@@ -215,14 +216,15 @@ fn resumes(history: &History) -> Breaches {
                 outcome: Outcome::Complete,
                 ..
             } => _ = complete.insert(*coflow),
-            Event::ReadsFail { host } => _ = misreading.insert(*host),
+            Event::ReadsFail { host } => _ = misreading.insert(*host, f64::INFINITY),
+            Event::ReadsRecover { host } => _ = misreading.insert(*host, at),
             Event::Discarded { flow } if vouched.remove(flow) => _ = dropped.insert(*flow),
             Event::Stored {
                 flow, acknowledged, ..
             } => {
                 vouched.extend(acknowledged.then_some(*flow));
                 let sound = receivers.get(flow).is_some_and(|hosts: &(Host, Host)| {
-                    !excuses.forgetful.contains(&hosts.1) && !misreading.contains(&hosts.1)
+                    !excuses.forgetful.contains(&hosts.1) && !misreading.contains_key(&hosts.1)
                 });
                 if dropped.remove(flow) && sound && !excuses.may_end(flow.coflow) {
                     breaches.push((at, format!("{flow:?} was thrown away and fetched again")));
@@ -236,7 +238,10 @@ fn resumes(history: &History) -> Breaches {
                     let no_source = excuses.is_spoiled(*flow)
                         || excuses.out_of_reach(at, flow.coflow, Some(from));
                     let no_room = *cause == Cause::NoSpace && excuses.short_of_room;
-                    excuses.forgetful.contains(&to) && (no_source || no_room)
+                    // Its copy cannot be read, and there is no room for another.
+                    let unreadable = misreading.get(&to).is_some_and(|&until| at <= until);
+                    (excuses.forgetful.contains(&to) && (no_source || no_room))
+                        || (unreadable && no_room)
                 });
                 if !excused {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
@@ -501,6 +506,47 @@ mod tests {
         assert!(!is_excused(&[late, fair], 60_000.0));
         assert!(!is_excused(&[(1200.0, 7, 1), (1200.0, 0, 2)], 60_000.0));
         assert!(is_excused(&[], 1600.0) && !is_excused(&[early], 1600.0));
+    }
+
+    #[test]
+    fn a_full_disk_excuses_a_read_only_while_its_copy_cannot_be_read() {
+        let is_excused = |read_ms| {
+            let (coflow, host, mut history) = (0, 1, History::default());
+            let flow = Flow {
+                coflow,
+                batch: 0,
+                index: 0,
+            };
+            let content = Content {
+                length: 1,
+                digest: 0,
+            };
+            let outcome = Outcome::Complete;
+            history.record(
+                0.0,
+                Event::Written {
+                    flow,
+                    from: 0,
+                    to: host,
+                    content,
+                },
+            );
+            history.record(
+                0.0,
+                Event::Verdict {
+                    coflow,
+                    host,
+                    outcome,
+                },
+            );
+            history.record(0.0, Event::Fault(Fault::FillDisk(host)));
+            history.record(2.0, Event::ReadsFail { host });
+            history.record(4.0, Event::ReadsRecover { host });
+            let result = Err(Cause::NoSpace);
+            history.insert(read_ms, Event::Read { flow, result });
+            resumes(&history).is_empty()
+        };
+        assert_eq!([1.0, 3.0, 5.0].map(is_excused), [false, true, false]);
     }
 
     #[test]

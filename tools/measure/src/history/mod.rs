@@ -187,6 +187,9 @@ pub enum Event {
     ReadsFail {
         host: Host,
     },
+    ReadsRecover {
+        host: Host,
+    },
     /// The receiver's copy of a flow is gone.
     Discarded {
         flow: Flow,

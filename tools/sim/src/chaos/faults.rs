@@ -103,9 +103,11 @@ impl Chaos<'_> {
 
     pub(super) fn fail_reads(&mut self, world: &mut World, host: HostId, failing: bool) {
         self.trace(world, host, format_args!("reads fail: {failing}"));
-        if failing {
-            self.recorder.record(world.now, Event::ReadsFail { host });
-        }
+        let event = match failing {
+            true => Event::ReadsFail { host },
+            false => Event::ReadsRecover { host },
+        };
+        self.recorder.record(world.now, event);
         world.node_mut(host).reads_fail = failing;
         self.misreading
             .insert(host, if failing { NEVER } else { world.now });
