@@ -1,5 +1,7 @@
 //! What waits for what.
 
+use std::time::Duration;
+
 use tagflow_protocol::{FlowId, FlowKey, FlowMeta, Stamp, Ticket};
 use tagflow_store::{Options, Span};
 
@@ -57,6 +59,8 @@ fn a_light_coflow_passes_the_backlog_even_after_a_release() {
     let light = Flow::new(2, 0, 10);
     host.store.discard(Flow::new(3, 0, 0).key.ticket);
     host.append(light, 0..10);
+    // On a disk that takes no time, one writer could end the backlog while another lacks a core.
+    disk.state().block_time = Duration::from_micros(200);
     disk.hold_syncs(None);
     host.wait_for_pieces();
     let after = host.saved.iter().skip_while(|p| p.key != light.key);
