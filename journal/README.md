@@ -51,6 +51,7 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [records-and-leases.md](records-and-leases.md) | Stored formats, leases, calls that admit nothing, cut links and racks |
 | | [restored-keepers.md](restored-keepers.md) | Catching up before a vote, and what a power cut then costs |
 | | [new-ids.md](new-ids.md) | Telling a new ID from a forgotten one without a clock |
+| | [forgotten-lists.md](forgotten-lists.md) | Host lists that no disk remembers, and what a cold start costs |
 | | [deleting-on-proof.md](deleting-on-proof.md) | Every place that deletes, tombstones, and wrong clocks |
 | | [early-replacements.md](early-replacements.md) | How a new machine has the old hosts wait for its line |
 | | [reroutes.md](reroutes.md) | Hearing of a lost host, and giving its flows to another |

@@ -39,6 +39,39 @@ with no gaps, one with the previous list dropped on time, and none with both rul
 ## Restocking at the recall's pace
 
 A host with an empty disk that found the cluster in use asked every host at once, and made no promise until all had answered. In a cold start, one early coflow did that to each host that was
-late. The repair is now the recall's round with another question, and a promise waits only for its own ID's keepers, who are asked out of turn. Among 300 hosts, the first 5 ms of such a start
-take 107 datagrams where they took 362.
+late. The repair is now the recall's round with another question, and a promise waits only for its own ID's keepers, who are asked out of turn.
 
+## Cold starts
+
+With 201 daemons on one core, a submission just after the start ended in `unavailable`. We blamed the restock, and mended it as above. The submission still failed.
+
+Each host had up to 64 questions open, and more once their peers seemed silent. The queue for the CPU then outlasted the links' timeouts, and repeats, detours and probes made a pair of hosts cost 20 to 30
+datagrams each way where it needs 3. In memory, one relay stands for the shared CPU. Each cell has the time to admit a coflow that is submitted after 1 s, and the time until all hosts are ready.
+
+| Hosts | µs a datagram | 32 questions at a time | 4 | **2** | 1 |
+|---|---|---|---|---|---|
+| 200 | 4 | 0.08 s, 2 s | | 0.01 s, 2 s | |
+| 200 | 50 | 19.5 s, 22 s | | 0.5 s, 6 s | |
+| 200 | 100 | Fails, 42 s | | 7.4 s, 85 s | |
+| 120 | 200 | Fails, 35 s | 17 s, 54 s | 9.2 s, 75 s | 9.6 s, 97 s |
+| 60 | 300 | 16 s, 17 s | 9.0 s, 16 s | 5.4 s, 20 s | 3.3 s, 22 s |
+
+A peer that vouches has not just started, so each adds one to the window, and a lone restart is as quick as before. After a power cut each dead peer costs a quarter of a second.
+
+We also tried asking only one peer in a step after a late answer. It gained nothing: 5.5 s and 9.9 s in the last two rows. With still less CPU, 60 hosts at 1 ms a datagram, the submission fails with two at a time too.
+
+The 201 real daemons now admit it in 4.9 and 7.2 s. It failed in all three runs before.
+
+### 4,000 hosts
+
+No cluster of that size was started. These are real daemons on links of 5 Mbit/s, one run each, before the window of two.
+
+| Hosts | Cores | Ready after | For each peer: CPU, and bytes sent |
+|---|---|---|---|
+| 250 | 8 | 2 s | 0.30 ms, 304 |
+| 1,000 | 8 | 79 s | 0.66 ms, 714 |
+
+So 125 daemons a core, which is 15 times a lab run's, got through. On such links a step takes 0.7 s, so a host meets about 90 peers a second, half of them by their asking. That makes 44 s for 4,000, at 22% of the CPU with
+8 daemons a core, and 4% of each link. One machine of 66 such hosts, with the other 60 not started, used 0.7 of a core on repeats.
+
+`replay` now waits for this before its clock starts. Several machines learn that all are ready from one more meeting, whose verdict gives each the same time.

@@ -79,7 +79,7 @@ Real daemons on four cores of one machine. All are killed, some are started agai
 | 24 | 23 | 6.5 | 8.2 |
 
 One host of 100 has recalled 10 to 12 ms after it first answers. When 200 start at once on those four cores they have all recalled after 6.6 s, where they were up after 0.9 s
-before. That is 0.5 ms of CPU for each peer, so about 2 s for a host among 4,000. No larger cluster was run.
+before. That is 0.5 ms of CPU for each peer, so about 2 s for a host among 4,000. [forgotten-lists.md](forgotten-lists.md#cold-starts) has larger clusters, and today's pace.
 
 A healthy coflow on six hosts has 30 more control bytes, of 3,660, and no more syncs. With two clusters side by side and calls to each in turn, its median time was 0 to 3% longer in six runs of 700.
 A call for an ID takes about 0.4 ms more than `/healthz`.
