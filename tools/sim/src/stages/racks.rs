@@ -143,6 +143,43 @@ fn a_backlog_of_brief_pieces_does_not_hide_another_tenant_on_the_same_hosts() {
 }
 
 #[test]
+fn an_urgent_flow_is_not_slowed_by_the_queue_that_others_keep_in_a_slow_core() {
+    let flow = |host, arrival_ms, alone_ms: u64| {
+        let mut stage = mesh(host, host + 4, arrival_ms, 0);
+        stage.senders.truncate(1);
+        stage.receivers.truncate(1);
+        stage.receivers[0].bytes = alone_ms * 12_500;
+        stage
+    };
+    // Small ones fill the core. The first stage, which is empty, and the large one are urgent.
+    let small = |nth: u16| flow(1 + nth % 2, f64::from(nth.max(1) - 1) * 190.0, 200);
+    let mut stages = Vec::from_iter([flow(3, 0.0, 0)].into_iter().chain((0..13).map(small)));
+    stages.insert(8, flow(0, 1_000.0, 2_000));
+    stages.push(flow(1, 2_200.0, 2_500));
+    let workload = Workload {
+        hosts: 8,
+        link_gbps: 0.1,
+        stages,
+    };
+    for seed in 1..=5 {
+        let options = Options {
+            seed,
+            racks: Some(Racks {
+                hosts_per_rack: 4,
+                oversubscription: 4.0,
+            }),
+            mix: Mix {
+                urgent_every: NonZeroUsize::new(8),
+                ..Mix::default()
+            },
+            ..Options::default()
+        };
+        let took = run(&workload, &options).stages[8].completion_ms;
+        assert!(took < 1.3 * 2_000.0, "{took} ms");
+    }
+}
+
+#[test]
 fn stages_of_one_rank_do_not_wait_for_each_other() {
     // They are admitted in the same microsecond.
     let stages = vec![mesh(0, 8, 0.0, 40); 50];

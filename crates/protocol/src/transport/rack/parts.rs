@@ -5,6 +5,10 @@ use super::Rate;
 use crate::transport::rank::Class;
 pub(super) use crate::transport::wire::MOST_WANTS;
 
+/// A want and its room are at most so many times its host's link. It is over 1 because the rack's limit
+/// can be too high: `journal/tenants.md`.
+const MOST_WITH_ROOM: f32 = 1.3;
+
 /// What one coflow at one host could use of the link.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Want {
@@ -54,6 +58,10 @@ impl Demands {
         (self.0.iter().filter(is_rival)).map(|&(rival, rate)| (rate, rival.weight.into()))
     }
 
+    pub fn has_above(&self, class: Class) -> bool {
+        self.0.iter().any(|it| it.0.priority > class.priority)
+    }
+
     /// Whether any two tenants share a priority.
     pub fn has_rivals(&self) -> bool {
         (self.0.iter()).any(|&(class, _)| self.rivals(class).next().is_some())
@@ -72,6 +80,15 @@ impl Demands {
         let weight = f32::from(class.weight);
         weight / (weight + self.rivals(class).map(|rival| rival.1).sum::<f32>())
     }
+}
+
+/// What a class leaves unused, so that each want of a higher priority could double. Otherwise its
+/// own queue could slow that one, which would then want less.
+pub fn room_above(class: Class, link: Rate, wants: impl Iterator<Item = Want>) -> Rate {
+    let higher = wants.filter(|want| want.class.priority > class.priority);
+    higher
+        .map(|it| it.rate.min(MOST_WITH_ROOM * link - it.rate).max(0.0))
+        .sum()
 }
 
 /// One taker's part of `free` by `weight`, if none of its `peers` takes more than it wants. Those

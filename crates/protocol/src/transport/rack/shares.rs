@@ -5,7 +5,7 @@ mod pool;
 
 use self::pool::Pools;
 use super::Rate;
-use super::parts::{Demands, Want, part_of};
+use super::parts::{Demands, Want, part_of, room_above};
 use crate::transport::queue::Slot;
 use crate::transport::rank::Class;
 use crate::{MICROSECOND, Nanos};
@@ -346,6 +346,11 @@ impl Shares {
         }
         for (at, want) in wants.iter().enumerate() {
             let own = wants[..at].iter().filter(|own| own.class.is(want.class));
+            let all = others.clone().chain(wants.iter().copied());
+            let limit = match demands.has_above(want.class) {
+                true => limit - room_above(want.class, self.link, all),
+                false => limit,
+            };
             let mut free = demands.budget(want.class, limit) - own.map(|w| w.rate).sum::<Rate>();
             peers.clear();
             for other in others.clone().filter(|other| other.class.is(want.class)) {
