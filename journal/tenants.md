@@ -100,6 +100,12 @@ A weighted tenant is pooled even where it has no rival. Otherwise single flows o
 
 A third fault showed where both tenants are on the same hosts. The search for a flow that may go gave up after 128, so a backlog of 32 pieces hid the other tenant. Counting for each class took the long stage from 77 to 90%.
 
+With hundreds of pieces waiting, the pool had its bytes but finished only 61 to 82% of its half in whole pieces. Each turn offered a flow from far back, which then took ordinary credit from the pool as if it were the best.
+Now a coflow behind the pool's first ten quanta goes only when a quantum has been left unused, and that is 94 to 98%.
+
+A sender's turns are still not counted against its rack's link, so a backlog gains up to 3% of each host's link. Counting them took the long stage beside pieces of 1 ms from 86 to 92% and from 84 to 91% in two layouts, and left the third at 82%.
+But the means on slow links rose 3 to 8%, and the test of random loss failed.
+
 What remained was the first 300 ms, in which the rack's first guess of its link was under half the truth. That is [the learning's](shared-core.md) affair.
 
 We did not build a count of each tenant's bytes across the rack. It would even the two out, but a tenant that uses its part badly would then pull the other down with it.
@@ -204,6 +210,21 @@ Simulated at 100 Mbit/s, with disks of four times the link, in a load on all hos
 We expected the recall to do it, but most of that credit is spent before the word arrives. The gain of the choice shrinks as fewer of the keepers are among the neighbours. It costs each neighbour's lower priorities a stop, within that host's own budget.
 Bursts of one datagram would triple the wake-ups and the news on a slow link for all traffic, to gain 1 to 2 ms.
 
+#### On the core
+
+A coflow wants 1.15 times what it used, and lower priorities take the rest. When a rack's limit is too high but its queue is deep, nothing is lost. The lower priorities' queue then slows the urgent flow, it wants less, and they take more.
+That grew worse once a path [pushed as one TCP connection](beside-tcp.md) in such a queue: a real flow of 2 s at 100 Mbit/s took 2.5 to 3.1. Simulated, on twelve seeds:
+
+| Lower priorities leave room for | The flow, in s |
+|---|---|
+| What it wants | 2.54 to 4.84 |
+| 1.3 times that | 2.29 to 2.95 |
+| Twice | 2.29 to 2.51 |
+| Twice, up to its host's link | 2.48 to 2.80 |
+| **Twice, up to 1.3 times its host's link** | 2.29 to 2.51 |
+
+The bound keeps a host at full rate from idling as much again. The price is an idle part of the link while an urgent coflow is held up elsewhere, of at most its own want.
+
 #### What no order can remove
 
 Bytes that were handed to a link before a stage existed stay ahead of its first messages. One flow of 2 ms at 1 Gbps takes 4.5 ms alone, so 1.3 times allows 1.35 ms more. In a trace of one that took 8.1:
@@ -218,6 +239,8 @@ Bytes that were handed to a link before a stage existed stay ahead of its first 
 
 The first two are already over the allowance. They are half a burst and the pacer's lead at each uplink, which keep a link full when a thread is late. At 100 Mbit/s even one datagram on each link, half sent, is 0.36 ms.
 Three hops of two links then cost 2.2 ms, and a stage of 2 ms is allowed 1.8. So the bound needs a stage that takes about 10 ms alone at 1 Gbps, and 25 to 45 ms at 100 Mbit/s, or switches that know priorities.
+
+Real runs before the neighbours made way: a flow that came over a second after the last took 1.1 to 1.4 times its time alone. On 8 cores of a busy machine, a thousandth of the mesh took 1.39 times at 100 Mbit/s.
 
 #### The same for every small stage
 
