@@ -2,7 +2,7 @@
 //!
 //! A thread that only receives keeps its buffer in its core's cache, and takes each batch while the
 //! kernel's copy is still warm. That costs a fifth less CPU than leaving data to the workers
-//! (`journal/workers.md`). Any other thread reads a socket that its own has neglected.
+//! (`journal/workers.md`). Any other thread reads a socket whose own is late or behind.
 
 use std::sync::Arc;
 use std::thread;
@@ -59,8 +59,11 @@ impl Receiver {
         while !self.closing.is_rung() {
             let began = clock::now();
             self.reader.batch.clear();
-            let more = self.reader.drain(self.socket)
-                | (self.reader).drain_neglected(began.saturating_sub(self.patience));
+            let more =
+                self.reader.drain(self.socket) | self.reader.drain_neglected(began, self.patience);
+            if more {
+                self.ask_for_help(began);
+            }
             let any = !self.reader.batch.items.is_empty();
             let gathers = trickle.goes_on(began, self.reader.batch.bytes());
             if any {
@@ -75,6 +78,14 @@ impl Receiver {
             } else if !more {
                 self.sleep(&mut received_at, &mut timer);
             }
+        }
+    }
+
+    /// Calls a worker if a backlog has lasted.
+    fn ask_for_help(&self, now: Nanos) {
+        let outside = &self.hub.outside;
+        if (outside.sockets.neglected(now, self.patience)).any(|socket| socket == self.socket) {
+            outside.mailer.bell.ring();
         }
     }
 

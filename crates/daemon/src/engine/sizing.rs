@@ -9,8 +9,11 @@ use super::rota::Timing;
 use crate::config::Link;
 use crate::net::Sockets;
 
-/// What one thread sends, or receives, with room to spare, even in small datagrams.
+/// What one thread sends with room to spare, even in small datagrams.
 const GBPS_PER_LANE: f64 = 9.0;
+/// What one receives with none. More threads would each wake more often, to a colder cache, and
+/// workers help with a backlog.
+const GBPS_PER_RECEIVER: f64 = 12.5;
 /// More lanes than this gain nothing on busy cores.
 const ORDINARY_LANES: usize = 6;
 /// Up to this rate one thread does all the work, and messages and data share a socket.
@@ -50,6 +53,10 @@ impl Sizing {
             lanes => lanes,
         };
         let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
+        let receivers = match realtime && link.lanes == 0 {
+            true => lanes.min((link.gbps / GBPS_PER_RECEIVER).ceil().max(2.0) as usize),
+            false => lanes,
+        };
         Self {
             lanes,
             // Beyond the lanes they run the control plane, stand in, or let the others sleep.
@@ -58,7 +65,7 @@ impl Sizing {
                 (true, true) => lanes + 2,
                 (true, false) => 2 * lanes,
             },
-            data_sockets: if apart { lanes } else { 0 },
+            data_sockets: if apart { receivers } else { 0 },
             realtime,
         }
     }

@@ -48,8 +48,7 @@ impl Worker {
         loop {
             let began = clock::now();
             self.reader.batch.clear();
-            let more = self.reader.drain(0)
-                | (self.reader).drain_neglected(began.saturating_sub(patience));
+            let more = self.reader.drain(0) | self.reader.drain_neglected(began, patience);
             match self.take_turn() {
                 Some(found) => worked |= found,
                 None => return,

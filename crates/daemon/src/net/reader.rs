@@ -19,7 +19,7 @@ const BUFFER_BYTES: usize = 1 << 16;
 /// Buffers filled by one system call.
 const BUFFERS: usize = 4;
 /// A batch with this much takes no more, so that it stays in the core's cache.
-const BATCH_BYTES: usize = 5 * BUFFER_BYTES;
+const BATCH_BYTES: usize = 3 * BUFFER_BYTES;
 /// The most calls on one socket for a batch.
 const MOST_CALLS: usize = 8;
 /// And on one that has only messages, each of which may concern many flows (`journal/many-flows.md`).
@@ -41,9 +41,9 @@ impl Reader {
         }
     }
 
-    /// Drains the sockets for data that nobody has read since `time`.
-    pub fn drain_neglected(&mut self, time: Nanos) -> bool {
-        let neglected = Vec::from_iter(self.sockets.unread_since(time));
+    /// Drains the sockets for data whose own threads are late or behind.
+    pub fn drain_neglected(&mut self, now: Nanos, patience: Nanos) -> bool {
+        let neglected = Vec::from_iter(self.sockets.neglected(now, patience));
         neglected.into_iter().any(|socket| self.drain(socket))
     }
 

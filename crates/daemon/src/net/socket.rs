@@ -38,6 +38,9 @@ const SEND_PATIENCE: Timespec = Timespec {
 const MESSAGE_PORTS: usize = 8;
 const MESSAGE_PORT_SPELL: Nanos = 20 * MILLISECOND;
 
+/// A socket's own thread works off a shorter backlog alone, for less CPU (`journal/workers.md`).
+const BACKLOG_SPANS: u64 = 5;
+
 pub enum Unsent {
     /// The path's first hop refused a datagram for its size.
     TooLarge,
@@ -303,9 +306,13 @@ impl Sockets {
         filled
     }
 
-    /// The sockets for data that nobody has read since `time`.
-    pub(super) fn unread_since(&self, time: Nanos) -> impl Iterator<Item = usize> {
-        (1..self.listening.len()).filter(move |&at| self.read_at[at][0].load(Relaxed) < time)
+    /// The sockets for data that nobody has read for `patience`, or emptied for several times that.
+    pub fn neglected(&self, now: Nanos, patience: Nanos) -> impl Iterator<Item = usize> {
+        (1..self.listening.len()).filter(move |&socket| {
+            let [read_at, emptied_at] = &self.read_at[socket];
+            read_at.load(Relaxed) + patience < now
+                || emptied_at.load(Relaxed) + BACKLOG_SPANS * patience < now
+        })
     }
 
     /// All that arrived before this time has been read.
