@@ -110,3 +110,6 @@ Simulated, in racks of 12 at MTU 1500 with open stages, on two seeds:
 | **2.9** | 21,000, 22,000 | 0.93, 0.97 |
 
 That is the square of the factor by which a slow link's other margins widen, so from 1 Gbps up nothing changes. Rounds of twice the length saved 0.06 of a point for 8% of the mean, and rarer news saved nothing.
+
+[Cubic's law in the core](beside-tcp.md) split low limits into small grants, and a fresh seed then took 1.10%. A slow link now keeps four whole quanta there. That seed takes 1.00%, and four others 0.79 to 0.99.
+With no racks it takes 1.01%, where 0.2.0 takes 0.94: the control plane's own bytes have grown by 22% since.

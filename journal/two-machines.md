@@ -29,3 +29,28 @@ Two daemons and a process that copies packets between two `tun` devices, all on 
 | No real-time priority | 2.0 to 2.4 |
 
 The eight keep a short stage from waiting. Real-time priority stays, because without it busy cores cost the whole gain of the order ([workers.md](workers.md)).
+
+## Between machines again
+
+Flows of 200 MiB, in turn with cubic. Cells are the median rate over cubic's, of three to five runs.
+
+| Cubic, Gbps | MTU 1500, before | After | MTU 9000, after |
+|---|---|---|---|
+| 1.5 to 1.9 | 0.71, 0.65 | 0.96, 0.88 | 0.97 |
+| 0.35 to 0.39 | 0.72 | 0.77 | 0.91 |
+| 0.33 | 0.93 | 0.91 | 0.91 |
+| 0.30, with 150 MiB | | 0.86, 0.92 | |
+
+## What is left
+
+A slow tunnel has some other cause, which we did not find. There the daemons are told 70 times the true rate. Each flow opens with a window of about 20 MB, a seventh to a third of its bytes are
+dropped, and the path is probed several times a second. Two changes were tried on the last pair:
+
+| | Rate over cubic's | Bytes sent again |
+|---|---|---|
+| Neither | 0.86, 0.92 | 14% |
+| A cut keeps no more than has come since the lost grant | 0.92 | 8% |
+| Probes are eight times as far apart as data took before the last | 0.90 | 24% |
+| Both | 0.92, 0.90 | 8% |
+
+The rates are within the noise, so neither was kept. On the fast pair, daemons with no real-time priority still get a fifth more. Taking that priority only while cores are busy is untried.

@@ -41,9 +41,9 @@ impl Paths {
         let part = (PART_OF_QUEUE * sizes.bytes_in(round_trip) as f64) as u64;
         Law {
             growth: sizes.tcp_growth,
-            least: sizes.narrowest,
+            least: sizes.tcp_least,
             most: match self.window() > sizes.window {
-                true => part.max(sizes.narrowest),
+                true => part.max(sizes.tcp_least),
                 false => u64::MAX,
             },
         }
@@ -83,6 +83,15 @@ mod tests {
         assert_eq!(after(Route::Core, 2 * MILLISECOND), [35, 40]);
         assert_eq!(after(Route::Core, 400 * MICROSECOND), [250, 298]);
         assert_eq!(after(Route::Direct, 2 * MILLISECOND), [250, 298]);
+    }
+
+    #[test]
+    fn a_slow_link_keeps_its_whole_grants_there() {
+        let config = Config::new(Policy::FifoTiers, 12_500_000, 1472);
+        let mut paths = Paths::new(9, &config);
+        paths.downlink.took = 10 * MILLISECOND;
+        let [cut, _] = limits(paths, Route::Core, 20);
+        assert_eq!(cut, 4 * config.quantum() / 1000);
     }
 
     #[test]

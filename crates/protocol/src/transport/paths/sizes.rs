@@ -25,6 +25,8 @@ pub(in crate::transport) struct Sizes {
     pub growth: u64,
     /// What CUBIC regrows by on a short path.
     pub tcp_growth: u64,
+    /// The least credit in a queue in the core. A slow link cannot afford the messages of small grants.
+    pub tcp_least: u64,
     /// How far grants may run ahead of the link.
     pub grant_lead: Nanos,
     /// An answer may stand in two queues, and wait at a busy sender.
@@ -40,13 +42,15 @@ impl Sizes {
         let datagram_time = config.time_of((config.datagram_bytes + config.framing_bytes).into());
         let queued =
             2 * (margins.window.max(margins.hold)).max(16 * u64::from(config.datagram_bytes));
+        let growth = quantum.saturating_sub(turn).max(turn).min(GROWTH_BYTES);
         Self {
             quantum,
             window: window.max(quantum),
             least: (2 * quantum).max(GRANTS * u64::from(config.burst_bytes)),
             narrowest: GRANTS * turn,
-            growth: quantum.saturating_sub(turn).max(turn).min(GROWTH_BYTES),
+            growth,
             tcp_growth: (TCP_GROWTH * f64::from(config.datagram_bytes)) as u64,
+            tcp_least: GRANTS * if growth < GROWTH_BYTES { quantum } else { turn },
             grant_lead: config.lead(),
             least_timeout: config.time_of(queued).max(LEAST_TIMEOUT),
             nanos_per_byte: (1.0 + margins.pace_slack) * datagram_time as f64
