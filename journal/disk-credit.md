@@ -46,6 +46,7 @@ the sharing of a link, and the policy lost most of its lead over `fair`, so only
 
 At `9e4c82e`, where a coflow's waiting batches take its latest rank, seeds 811 to 813 gave 1.21, 1.14 and 1.28 on slow-disk, and 1.13, 1.18 and 1.14 on half-disk. Up to 3% of the
 cores' time was stolen. The simulator's disk still ranks each piece as it came.
+At `da0fd06`, seeds 7311 to 7313 gave 1.18, 1.28 and 1.20 on slow-disk, and 1.13, 1.13 and 1.14 on half-disk.
 
 ## What remains on slow-disk
 

@@ -139,3 +139,4 @@ The store acts when the replacement's first piece is indexed, since only then do
 the result is a flow that resumed: it has no digest, is read once, and is judged like any replacement. The simulator's disk never salvages, so the soak does not reach this.
 
 `tagflow bench --only disks` at `9e4c82e`, three runs on 8 cores: all alike 98, 98 and 98%; one slow 98, 97 and 98%; one failing 98, 94 and 90%.
+At `da0fd06`, with lives and spares as they now are: 98%, 97%, and 96 to 100%.

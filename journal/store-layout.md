@@ -113,6 +113,31 @@ runs each, in turn:
 
 The disk's own rate was 35 Gbps, so a third writer does not reach 90% of it either, and every small stage would pay.
 
+## Memory and recovery against 0.2.0
+
+The published peak had gone from 60 MiB to 132-166, and serving after a crash from 214 ms to 548. Part of the first was method: with `--runs 3` the later
+transfers keep frames for readers, and 0.2.0 then peaks at 111 to 114 too.
+
+The rest was in the pool. A thread that finds no huge buffer takes one of small pages and fills it, and a worker adds a huge one. Both were kept, so the pool held its peak twice. Such a stand-in is now
+unmapped once a huge one is in stock. After a first transfer of 2 GiB the receiver held 112 and 68 MiB before, and 62 and 59 after. 0.2.0 held 48 and 50. Stand-ins still overlap with their successors for a moment, and the heap and the program have grown by 10 MiB.
+
+A profile of a start with 100,000 flows showed where its time went.
+
+| Cost | Share | Now |
+|---|---|---|
+| The control plane takes the flows on, with digests and 128-bit sums, through the transport's port | A third, and over four times 0.2.0's | The same |
+| Each piece is entered in its segment's space by itself | 12% | 8%: a frame's pieces are entered at once |
+| Each piece is looked up twice before it is added | 8% | 3% |
+| A walk over all flows for missing files, and an event for each whole flow | About 5% | Only if a file is short, and no event |
+
+`tagflow bench --only memory,durable,recovery --mtu 9000 --runs 1`, in turn, on 8 cores of a busy machine:
+
+| | 0.2.0 | `da0fd06` |
+|---|---|---|
+| Peak to disk, MiB | 57, 58, 58 | 69, 64, 78 |
+| Peak into memory, MiB | 56, 56, 58 | 98, 74, 86 |
+| Serving after a crash, ms | 286, 302, 386 | 433, 305, 425 |
+
 ## Faults
 
 - A full disk first looked like one more failed write, to be met with a restart. That would loop, and
