@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::num::NonZero;
 
-use tagflow_protocol::{MICROSECOND, Nanos, transport};
+use tagflow_protocol::{MICROSECOND, Nanos, SECOND, transport};
 
 use super::rota::Timing;
 use crate::config::Link;
@@ -11,9 +11,11 @@ use crate::net::Sockets;
 
 /// What one thread sends with room to spare, even in small datagrams.
 const GBPS_PER_LANE: f64 = 9.0;
-/// What one receives with none. More threads would each wake more often, to a colder cache, and
-/// workers help with a backlog.
-const GBPS_PER_RECEIVER: f64 = 12.5;
+/// One receiver stays busy on so much, and workers take what it cannot. More receivers would each
+/// sleep and wake often, for an eighth more CPU.
+const GBPS_PER_RECEIVER: f64 = 25.0;
+/// But there are enough that their sockets hold so much of the link.
+const BUFFERED: Nanos = 1_250 * MICROSECOND;
 /// More lanes than this gain nothing on busy cores.
 const ORDINARY_LANES: usize = 6;
 /// Up to this rate one thread does all the work, and messages and data share a socket.
@@ -40,8 +42,8 @@ pub struct Sizing {
 
 impl Sizing {
     /// Without real-time priority there are more threads than the work needs, because only one that
-    /// uses little of a busy core gets it promptly.
-    pub fn new(link: &Link, realtime: bool) -> Self {
+    /// uses little of a busy core gets it promptly. A socket can hold `buffer_bytes`.
+    pub fn new(link: &Link, realtime: bool, buffer_bytes: usize) -> Self {
         let needed = (link.gbps / GBPS_PER_LANE).ceil() as usize;
         let wanted = match realtime {
             true => needed,
@@ -53,8 +55,9 @@ impl Sizing {
             lanes => lanes,
         };
         let apart = lanes > 1 || link.gbps > ONE_THREAD_GBPS;
+        let buffers = (link.bytes_per_s() * BUFFERED / SECOND) as f64 / buffer_bytes as f64;
         let receivers = match realtime && link.lanes == 0 {
-            true => lanes.min((link.gbps / GBPS_PER_RECEIVER).ceil().max(2.0) as usize),
+            true => lanes.min(buffers.max(link.gbps / GBPS_PER_RECEIVER).ceil() as usize),
             false => lanes,
         };
         Self {
@@ -105,4 +108,24 @@ pub fn transport_for(link: &Link, sockets: &Sockets, address: SocketAddr) -> tra
         config.framing_bytes = Sockets::framing_bytes(address);
     }
     config
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fast_link_has_one_receiver_unless_its_buffer_is_small_or_lanes_are_set() {
+        let sizing = |lanes, buffer_bytes| {
+            let link = Link {
+                gbps: 25.0,
+                lanes,
+                ..Link::default()
+            };
+            Sizing::new(&link, true, buffer_bytes)
+        };
+        assert_eq!(sizing(0, 4 << 20).data_sockets, 1);
+        assert_eq!(sizing(0, 212_992).data_sockets, sizing(0, 212_992).lanes);
+        assert_eq!(sizing(4, 4 << 20).data_sockets, 4);
+    }
 }

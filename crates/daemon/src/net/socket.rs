@@ -1,7 +1,7 @@
 //! The UDP sockets, with segmentation offload where the kernel has it.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -174,10 +174,8 @@ impl Sockets {
         } else {
             1
         };
-        let Socket { io, state } = &listening[0];
         Ok(Self {
-            // The kernel reports twice what was granted, and spends the rest on bookkeeping.
-            receive_buffer_bytes: state.recv_buffer_size(io.into())? / 2,
+            receive_buffer_bytes: Self::granted_buffers(link)?.0,
             read_at: listening.iter().map(|_| Default::default()).collect(),
             listening,
             sending,
@@ -187,6 +185,18 @@ impl Sockets {
             sent: Latch::new(Totals::new(link.bytes_per_s())),
             received: Latch::new(Totals::new(link.bytes_per_s())),
         })
+    }
+
+    /// What the kernel will let one socket hold, to receive and to send.
+    pub fn granted_buffers(link: &Link) -> io::Result<(usize, usize)> {
+        let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+        sockopt::set_socket_recv_buffer_size(&socket, link.socket_buffer_bytes)?;
+        sockopt::set_socket_send_buffer_size(&socket, link.socket_buffer_bytes)?;
+        // It reports twice what was granted, and spends the rest on bookkeeping.
+        Ok((
+            sockopt::socket_recv_buffer_size(&socket)? / 2,
+            sockopt::socket_send_buffer_size(&socket)? / 2,
+        ))
     }
 
     /// What Ethernet carries for a datagram beyond its payload: UDP and IP headers, its own header

@@ -7,6 +7,7 @@ use rustix::net::sockopt;
 
 use super::Finding;
 use crate::config::{Config, HostList, Link};
+use crate::net::Sockets;
 use crate::ops::init::header_bytes;
 
 pub fn address(address: SocketAddr) -> Finding {
@@ -44,18 +45,8 @@ pub fn clock() -> Finding {
 
 pub fn buffers(link: &Link) -> Finding {
     let wanted = link.socket_buffer_bytes;
-    let granted = || {
-        let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
-        sockopt::set_socket_recv_buffer_size(&socket, wanted)?;
-        sockopt::set_socket_send_buffer_size(&socket, wanted)?;
-        // The kernel reports double, to cover its own bookkeeping.
-        io::Result::Ok((
-            sockopt::socket_recv_buffer_size(&socket)? / 2,
-            sockopt::socket_send_buffer_size(&socket)? / 2,
-        ))
-    };
     let advice = format!("Run: sysctl -w net.core.rmem_max={wanted} net.core.wmem_max={wanted}");
-    match granted() {
+    match Sockets::granted_buffers(link) {
         Ok((receive, send)) => {
             let found = format!(
                 "{} KiB to receive and {} KiB to send, of {} KiB wanted",
