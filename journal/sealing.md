@@ -49,10 +49,25 @@ Messages are capped at 1,200 bytes, so they pass on any path and need no reassem
 network namespaces with MTUs of 1500 and 1280 on both ends, and with 9000 facing 1500, where the
 loss is silent: 300 MB arrived intact each time, and the daemon named the limit.
 
-**Two libraries.** AWS-LC has AES-GCM for AVX-512 and for 128-bit AES-NI, and nothing between. On Zen 3 that was 24% of the data
+**Two libraries**, until `7f8f535`. AWS-LC has AES-GCM for AVX-512 and for 128-bit AES-NI, and nothing between. On Zen 3 that was 24% of the data
 threads' time. ring has code for 256-bit VAES: with it, encrypting and decrypting came to 8.7% of the daemon's samples on Zen 3, plus
 6% for the copies that its in-place calls need. Decrypting in the receive buffer, with a shift, removed one of those. A run with
 and without ring on one machine was not made.
+
+**AEGIS for AES-GCM** (`7f8f535`). Even with ring, sealing was 12.7% of the daemon on Zen 3. GCM's hash is bound by that processor's slow carry-less multiply, and AEGIS (RFC 10032) uses
+AES rounds alone. These are CPU-seconds to seal a GB on one core, from a warm cache, as the best of 15 runs:
+
+| Datagrams of | 8,960 bytes, Zen 3 | 1,472 | 128 | 8,960, Zen 5 | 1,472 | 128 |
+|---|---|---|---|---|---|---|
+| AES-128-GCM, ring | 0.138 | 0.21 | 1.05 | 0.160 | 0.24 | 0.95 |
+| AES-128-GCM, AWS-LC | 0.247 | 0.33 | 1.45 | 0.094 | 0.20 | 1.21 |
+| AEGIS-128L | 0.072 | 0.09 | 0.37 | 0.071 | 0.10 | 0.36 |
+| **AEGIS-128X2** | 0.056 | 0.10 | 0.64 | 0.045 | 0.10 | 0.64 |
+| AEGIS-128X4 | 0.055 | 0.14 | 1.10 | 0.022 | 0.05 | 0.45 |
+
+A cluster has one cipher, so we took the one that is never far from the best on bulk data. Sealing fell to 5.3% of the daemon, and 0.8% more goes to moving each plaintext down, which ring did as it
+decrypted. We expected 8% less CPU on `fast`, and five pairs of runs gave 2 to 6%. It also ends the choice between two libraries. The price is a young standard, with no FIPS validation.
+No processor without VAES was measured.
 
 **Gaps, not bits.** The replay window was a ring of at most 8,128 bits, which is 3.9 ms at 25 Gbps and MTU 1500. A ring for 20 ms
 would take 5 kB for each of 4,000 peers. A list of the missing ranges covers 100 ms, and is empty on a path that loses nothing. One

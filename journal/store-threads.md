@@ -85,6 +85,9 @@ removed (`437275c`). In the store they cut writes to 0.6 to 1.0 s/GB, and reads 
 
 Our guess is that a collapse drains every core's page lists, and so waits for the core that is away.
 
+A second try collapsed each segment's pages ahead of its writes, in a job of its own (`42ca001`, removed in `a72a228`). A small program fell from 0.8 to 0.3 s/GB, but four daemons on Zen 3 saved only 4% of their CPU.
+Their mean rose from 41 to 52 ms, and with stolen cores from 48 to 98. No disk would gain from it, so we stopped.
+
 ## The store's share of `fast`
 
 Samples of two daemons at 25 Gbps on Zen 5, in percent of their 2.9 CPU-s/GB:

@@ -1,6 +1,6 @@
 # No late thread may stop a link
 
-**Kept: receivers on their own sockets, and a few like workers for everything else, each with a stand-in. Control meets the
+**Kept: as few receivers as stay busy, on their own sockets, and a few like workers for everything else, each with a stand-in. Control meets the
 transport only through a port.**
 
 | Design | Commit | Removed in |
@@ -234,3 +234,37 @@ threads waking on that core. The victim then waits for the next tick. Most of th
 
 On later machines a shorter tick with 16 workers, and naps that skip the line when behind, stayed within the spread, which is 78 to 118 ms for one build.
 One daemon on a host could give each thread a core of its own, and end this. Four on one machine cannot, so it was not measured.
+
+## A third pass: fewer and busier threads
+
+The CPU floor was still missed, at 2.07. These are runs of `fast` for 4 s on 32 Zen 3 cores, with switches in one binary and no read-back. Each row compares runs on one machine, a minute
+apart. One build's CPU varies by 3% there, and cubic took 1.32 to 1.51 CPU-s/GB.
+
+| Change, by itself | CPU-s/GB, before and after | Mean, ms | |
+|---|---|---|---|
+| Sources read straight into the datagrams | 3.14 to 3.01 | 43.0 to 41.0 | Kept, `5699dd5` |
+| [AEGIS for AES-GCM](sealing.md) | 3.16 to 3.04 | 42.7 to 42.5 | Kept, `7f8f535` |
+| Two receivers for three | 3.06 to 2.77 | 43.6 to 37.8 | `271920e` |
+| **One receiver for two, with workers taking its backlog** | 2.91 to 2.50 | 38.7 to 37.3 | Kept, `c690bed` |
+| The same, helped after 0.8 ms for 2 | 2.51 to 2.61 | 35.6 to 34.7 | |
+| Bursts of 500 kB for 250, in quanta of 1 MB | 3.06 to 2.84 | 43.6 to 43.3 | |
+| Bursts and quanta of 500 kB | 2.97 to 2.72 | 40.6 to 41.5 | See below |
+| Bursts and quanta of 750 kB | 2.91 to 2.64 | 38.7 to 39.2 | |
+| Two bursts a turn, at half the ticks | 2.91 to 2.72 | 38.7 to 38.8 | |
+| Every send padded to whole cache lines | 2.91 to 2.88 | 41.1 to 40.1 | |
+| Three writers for five; batches of 192 kB for 320; four sends sealed at once; fat link-time optimisation | Within 3% | Level | Only the smaller batches are kept |
+
+**We had sized the receivers so that none would be full, and that was the mistake.** Three slept 5,000 times for each GB, two 2,300 times, and one 450. Sleeping and waking are under 5% of the samples, so
+most of the gain is elsewhere. Our guess is that a thread which never sleeps keeps its core and its cache, and leaves more cores whole for the others. A receiver that cannot empty its socket for 2 ms now
+calls the workers, which read it beside it. With packets sent one by one, two receivers and that help were as fast as three without it. The machines granted 4 MB a socket, so
+one socket also cut the window from 6 MB to 4, and we did not part the two effects.
+
+**Quanta of 500 kB broke the protocol's margins.** They were about to be kept when `scripts/holds.py` showed one flow at 25 Gbps falling from 98% of a 5 ms path to 59%. A pinned mean in racks rose by 7%. The margins count
+quanta, and assume that one lasts about as long as a grant's lead. We did not trace which one failed. Larger bursts within today's quantum are the next thing to try: they saved 7 to 9% with two receivers, and were not run with one.
+
+**Alignment is not why copies are slow.** The kernel's copy into a packet takes 7.5% of the samples on Zen 3, and 0.7% on Zen 5. We guessed that one short send misaligns all later ones. But on Zen 3 `rep movsb` runs at
+0.02 s/GB at any alignment, unless its target is just ahead of its source within a page, and padding gained nothing. The pages were last read by another core.
+
+What is left, in percent of the samples with two receivers: the kernel's four copies 25, tmpfs's pages 13, the test bed's bridge and queues 17, sealing 6, checksums and the copy into the log 7. Cubic pays two of
+the copies, the pages and the test bed. The mean is 8 to 12 ms over the ideal's, and fell by far less than the CPU did. The smallest quarter of the stages takes 6 ms where the ideal takes 1, because each hop of the
+admission and the verdict waits in a queue of data. The largest take 12% longer than in the ideal, when four full links need every core.
