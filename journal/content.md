@@ -38,7 +38,7 @@ In a profile of two daemons moving 25 Gbps over loopback to tmpfs, on a machine 
 and joining cut blocks 0.35%. That was 0.5% while a join touched the whole block. The CRC stays: it guards each extent, and clients check bytes with it.
 
 Spark's plugin hashes what it hands out, in case it must go on from stock shuffle. In the JVM, CRC-32C took 0.03 s/GB, two XXH64 0.13 to 0.21,
-Murmur3-128 0.21 to 0.24, and SHA-256 0.63. It uses Murmur3, and skips a block's last read.
+Murmur3-128 0.21 to 0.24, and SHA-256 0.63. It uses Murmur3, and [only for long blocks](spark-speed.md#the-hash-after-all).
 
 ## Who compares
 

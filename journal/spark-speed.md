@@ -146,6 +146,35 @@ Each release ran with its own plugin. Cells are stock shuffle's time over Tagflo
 Congested links are level or better. On an idle network with full cores, queries are about 2% worse and the sort 7%, and we did not find why. The daemons take about 1.3% of a core each
 there. We suspected the plugin's new hash of each block, but it runs at 3 GB/s, which is 40 ms of a sort's stage and not the 200 or more that were lost. The old plugin on the new daemons gave 0.95 for queries and 0.98 for the sort, on machine B.
 
+### The hash, after all
+
+A profile put Guava's Murmur3 at 2 to 6% of a sort's task CPU, so the estimate above was too low. The plugin needs the hash only if it must go on from stock shuffle inside a block.
+
+| Option | Why not, or why |
+|---|---|
+| XXH64, from the LZ4 library that Spark ships | Built, and dropped unmeasured: versions must be told apart by 128 bits |
+| The daemon's digest | It covers a whole flow, so the task would fetch all of that again, rebuild its index entries, and need XXH3 in Java |
+| Fail the task inside a block | A daemon's death would then count against the job |
+| **Keep the bytes, and hash them on a failure** | One copy. Past 2 MiB of a block it hashes as before |
+
+The limit of 2 MiB was not tuned. The benchmark's blocks have about 450 kB, and a read's buffer stays under 4 MiB, where stock shuffle has 48 in flight.
+
+Each release then ran with its own plugin, in turns, on cores of their own in a busy machine. Cells are Tagflow's mean seconds, and stock shuffle's over that. There is one run of each, and
+the idle runs of 0.3.0 had the daemon of `84afe14`, the congested one that of `1cb04cc`. The share of `4870f2f`, which stopped huge pages being faulted again for each stage, is not known.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| Congested: queries | 3.18 (1.25) | 3.26 (1.27) |
+| Their stages under 10 MB | 0.203 (1.37) | 0.230 (1.11) |
+| All sorts | 14.9 (1.07) | 14.8 (1.04) |
+| Idle: queries | 1.87 (1.00) | 1.71 (1.04) |
+| The one sort among them | 4.75 (0.87) | 4.64 (0.87) |
+| Twelve sorts apart | 4.44 (0.99) | 4.49 (0.97) |
+| Their stage | 1.99 (1.01) | 2.06 (0.92) |
+| Its tasks' CPU, and their wait for bytes | 7.19, 1.69 | 7.09, 1.50 |
+
+The two are level, as far as so few rounds can tell. One stage of 3.0 s makes the difference in the sorts' stage, and stock shuffle itself moved by 6% between those runs.
+
 ### Other layouts, under 0.2.0
 
 *Used* is the links' mean load under stock shuffle, and *full* the share of the time in which one was over 90%. *Alone* is a query's time with no sorts.
