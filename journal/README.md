@@ -75,4 +75,5 @@ The first commit that did the whole job is 99c106d17c56a7c29ea5402feddb5b33926ae
 | | [relay-timing.md](relay-timing.md) | How the fabric keeps time |
 | | [replay-checking-bytes.md](replay-checking-bytes.md) | Checking every byte without changing the timing |
 | | [measuring-against-tcp.md](measuring-against-tcp.md) | Links that the kernel enforces, and delay without `netem` |
+| | [ci-time.md](ci-time.md) | Fitting every check into two cores, and three tests that failed by chance |
 | | [cluster-cleanup.md](cluster-cleanup.md) | Leaving nothing behind |

@@ -1,0 +1,35 @@
+# CI on two cores
+
+`.ci/run` took 1,140 to 1,230 s of the 20 minutes that it has. No check could go. All figures are from one busy AMD EPYC virtual machine, and single runs.
+
+## Where the time went
+
+At `84afe14` a run took 1,710 CPU-seconds. The protocol's and the simulator's tests had 305 of them. The checks on real processes mostly sleep, and none
+of them began before every test was built.
+
+| Change | Effect | Kept |
+|---|---|---|
+| Build the binary first, and the other tests while `checks.local` sleeps | About 130 CPU-seconds leave the critical path | Yes |
+| The test cluster keeps its hosts' deadlines in order, where it asked every host at each event | The control tests fall from 109 to 48 CPU-seconds | Yes |
+| The register's model hashes a state at once | The protocol's unit tests fall from 93 to about 65 | Yes |
+| No optimising of the other crates' unit tests | The daemon's take 22 CPU-seconds to build, where its library takes 57, and run as fast | Yes |
+| No optimising of any test | The store's tests run for 59 CPU-seconds, not 15, and the protocol's did not end in 200 s | No |
+| One codegen unit | The simulator builds in 152 CPU-seconds, not 136, and runs 15% faster | No |
+| The same at `opt-level = 2` | 183, and 29% faster | No |
+| Build with `clippy-driver`, and so lint in the same pass | It lengthens the build, where a separate pass runs on idle cores. Tests would also run another compiler driver's code | No |
+| Build pyspark's wheel uncompressed | 12 CPU-seconds | No |
+
+The first guess was to leave all tests unoptimised, because that shortens the build most. It had been judged by the build alone.
+
+Timed in four parts, each on two cores of its own, the run now takes 227 s to the binary, 115 s for the black-box check and Python, about 260 s for the
+other tests on real processes, and 213 s for Spark.
+
+## Three tests that failed by chance
+
+Running eight copies of one test on two cores shows in a minute what whole runs show once a day.
+
+- `vanishing` counted a daemon's descriptors as soon as it listened. It opens the watch on its socket just after, so the count could be one too low for ever.
+- `damage_in_the_middle_of_a_read` restarted a host and then damaged its disk. A host that has two copies of a flow reads the new one as it starts. It sometimes found the
+  damage, and mended it before the test had removed the source: 9 of 200 runs. The bytes were right each time. With a read before the damage, none of 300 failed.
+- `a_light_coflow_passes_the_backlog` had a disk that took no time, so one writer could end the backlog while the other lacked a core: 19 of 140 runs. With a rate for the disk, none of
+  200 failed, and the test still fails if batches go in order of age.
