@@ -40,3 +40,7 @@ Simulated means in ms, with the share of the bytes that were lost. Both have [th
 | Cubic's growth only once the queue has stood for 20 ms | 123, 5.7% | 21.6, 1.1% |
 
 So small racks at 25 Gbps lose 1 to 3%, and the seed that a test pins lost 7%. We took that for the other two gains.
+
+## What is left
+
+With the shortest queue, five later runs on a quieter machine left the greedy flow 39%. We suspect that this queue often dips under `LATE`, when the limit regrows at the fast rate, and did not test that.

@@ -113,3 +113,6 @@ That is the square of the factor by which a slow link's other margins widen, so 
 
 [Cubic's law in the core](beside-tcp.md) split low limits into small grants, and a fresh seed then took 1.10%. A slow link now keeps four whole quanta there. That seed takes 1.00%, and four others 0.79 to 0.99.
 With no racks it takes 1.01%, where 0.2.0 takes 0.94: the control plane's own bytes have grown by 22% since.
+
+Three more seeds of that dense workload were worse: 1.03, 1.13 and 1.20% with no racks, where 0.2.0 takes 0.97, 1.05 and 1.11. Quanta of 21 datagrams in place of 18 saved 0.04 of a point for 2.4% of the mean, so we left them.
+Stages that are submitted whole take 0.91 to 1.04% there, so most of the excess is the control plane's work for open ones.

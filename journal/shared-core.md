@@ -123,6 +123,18 @@ Views 50 ms stale cost 7% in racks, against 1% without. We did not look into why
 **The tests.** Each of these changes to the code now fails one: no exchange, ranks reversed, ranks ignored, either direction deaf, dead mates believed for 100 rounds, no standing aside, flows within a rack held back,
 both racks always blamed, and ties broken differently. The earlier bounds let the dead mates pass. The mean in racks is also held to the ideal, so that pinning a new figure cannot hide a lost order.
 
+Shallow buffers are taken further in [shallow-racks.md](shallow-racks.md), and the share beside TCP in [beside-tcp.md](beside-tcp.md). With both, at `97335bd`, on three fresh seeds:
+
+| | Median | Worst |
+|---|---|---|
+| Real `racks`, from the outside harness: gain over cubic | 1.82 | 1.61 |
+| The same: bytes sent again | 3.2% | 3.3% |
+| Real `gray-link`: stages on that host, over the ideal | 1.29 | 1.31 |
+| `hall` in racks, over Sincronia | 1.22 | 1.38 |
+
+On `hall` the means are 276, 262 and 291 ms, against 246, 266 and 283 at `84afe14`. In the first run a dozen stages that arrived together waited up to 1.5 s, and we did not trace why.
+With another seed for the simulator that workload takes 254 ms against 253, and with only those two changes 247.
+
 ## What is left
 
 While the limit holds a host back, every event scans up to 128 waiting flows for one that may go. That is bounded, but with hundreds of active coflows it is most of the transport's time.
