@@ -93,3 +93,30 @@ On `pod` the store's threads are the rest, with twice as many writes, and the tr
 
 **The p99 of `shelf` on seed 62** is the second longest of 105 stages. It is a wide stage that shares links with the longest, and it takes 3.15 s in both runs of ours and 1.84 under 0.2.0, where two other large stages
 end 0.2 and 0.3 s later instead. The means are equal, and the simulator gives 2.85 s for both releases. So it is the order of two stages of like rank, and no slowing of the transport. We did not find what breaks the tie.
+
+## The last check against 0.2.0
+
+Seeds 901 to 903, which were not tuned on, at `271920e`. [The docs](../docs/performance/datapath.md#against-020) have the method and the ratios. `pause` is from `97335bd`, crowd from `da0fd06` and the trace from `8938774`. Fleet takes hours, and was not run.
+
+| | Cores | 0.2.0 | Now |
+|---|---|---|---|
+| `pod`: mean, ms; CPU-s/GB | 12 | 183, 141, 127; 3.24, 3.45, 3.55 | 103, 96, 81; **3.65**, 3.60, 3.70 |
+| `shelf` | 8 | 162, 133, 128; 5.52, 5.62, 5.43 | 153, 127, 123; 5.56, 5.43, 5.44 |
+| `beside` | 20 | 167, 240, 185; 4.14, 4.22, 4.06 | 172, **260, 203**; **4.82, 4.87, 4.81** |
+| Its other traffic, ms | | 157, 133, 138 | 125, 122, 109 |
+| `pause` | 6 | 622, 478, 289; 4.82, 4.65, 4.83 | 642, 496, 290; 4.59, 4.82, 4.33 |
+| `tiny` | 6 | 8.5, 4.5, 4.4; 97, 71, 77 | 3.8, 3.6, 2.9; 61, 58, 54 |
+| `idle`: mean, ms | 6 | Cubic: 17.0, 20.1, 16.6 | 16.2, 15.9, 15.8 |
+| The rack, 901 and 903: mean, ms; CPU-s | 10 each | 972, 1,008; 305, 327 | 1,012, 874; 302, 320 |
+| Thousands of small flows a second | 14 | 37.0, 30.2, 25.3 | 29.2, 30.0, 29.8 |
+| The same, listed | 14 | 28.2, 30.0, 27.4 | **24.2, 25.0, 23.3** |
+| Simulated rack, ms | | 566, 643, 553 | 570, 645, 556 |
+| Simulated crowd, ms | | 1,185, 1,262, 1,244 | 1,186, 1,262, 1,244 |
+| Simulated trace: mean, p99, s | | 21.83, 543 | 22.49, **628** |
+
+**`beside` and listed flows are missed.** In `beside` we now resend 0.5% of our bytes for 1 to 1.7%, and the other traffic gains about what we lose, so part of it is a fairer share. Its slow runs are in [overdue.md](overdue.md#beside-other-traffic).
+Its CPU, and the listed flows, were not traced. Those were level in one earlier pair of runs, at `8938774`.
+
+0.2.0's first run of `tiny` had 6.5% of its time stolen. On seed 900 `tiny` was at 0.34 of cubic's speed, for 2.5 times its CPU, and the goal of 0.7 was not tried for. The rack's seed 902 filled the machine's disk under both releases.
+
+With 50,000 live coflows on one host, `da0fd06` held 235 MiB and peaked at 239. From 15 to 75 s after a transfer, each of six daemons woke once.
