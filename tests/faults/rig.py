@@ -1,0 +1,166 @@
+"""Real daemons on loopback, for the scripts beside this one."""
+
+import http.client
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import uuid
+
+BINARY = os.path.abspath(os.environ.get("TAGFLOW", "target/release/tagflow"))
+MIB = 1 << 20
+
+
+def new_id(ahead_s=0):
+    ms = int((time.time() + ahead_s) * 1000)
+    return str(
+        uuid.UUID(
+            int=ms << 80
+            | 7 << 76
+            | random.getrandbits(12) << 64
+            | 2 << 62
+            | random.getrandbits(62)
+        )
+    )
+
+
+def bind_below_ephemeral(probe):
+    """Daemons send from ports that the kernel chooses, which must not take a sibling's listed port."""
+    while True:
+        try:
+            return probe.bind(
+                ("127.0.0.1", random.SystemRandom().randrange(10_000, 28_000))
+            )
+        except OSError:
+            pass
+
+
+class Cluster:
+    """Real daemons on loopback. `edit(host, text)` changes each host's configuration."""
+
+    def __init__(self, hosts):
+        self.dir = os.path.realpath(tempfile.mkdtemp(prefix="fault-"))
+        self.root, self.count, self.daemons = self.dir + "/in", hosts, {}
+        os.mkdir(self.root)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        for host in list(self.daemons):
+            self.kill(host)
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def boot(self, edit=lambda host, text: text, label=lambda host: "", **options):
+        probes = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(self.count)]
+        with open(self.dir + "/addresses", "w") as out:
+            for host, probe in enumerate(probes):
+                bind_below_ephemeral(probe)
+                out.write("127.0.0.1:%d%s\n" % (probe.getsockname()[1], label(host)))
+        for probe in probes:
+            probe.close()
+        subprocess.run(
+            [
+                BINARY,
+                "init",
+                self.dir + "/addresses",
+                "--dir",
+                self.dir + "/c",
+                "--root",
+                self.root,
+                "--gbps",
+                "1",
+                "--in-place",
+            ],
+            check=True,
+            capture_output=True,
+        )
+        for host in range(self.count):
+            path = self.home(host) + "/tagflow.toml"
+            text = edit(
+                host, open(path).read().replace("realtime = true", "realtime = false")
+            )
+            with open(path, "w") as out:
+                out.write(text)
+            self.start(host, **options)
+
+    def home(self, host):
+        return "%s/c/host-%d" % (self.dir, host)
+
+    def start(self, host, **options):
+        self.daemons[host] = subprocess.Popen(
+            [BINARY, "daemon", "--config", self.home(host) + "/tagflow.toml"],
+            stdout=subprocess.DEVNULL,
+            stderr=open(self.home(host) + "/log", "a"),
+            env=dict(os.environ, TAGFLOW_LOG="warn"),
+            **options,
+        )
+        for _ in range(600):
+            if self.call(host, "GET", "/healthz", timeout=1)[0] == 200:
+                return
+            if self.daemons[host].poll() is not None:
+                return print("host %d exited at its start" % host, file=sys.stderr)
+            time.sleep(0.05)
+        raise RuntimeError("host %d did not start" % host)
+
+    def kill(self, host):
+        daemon = self.daemons.pop(host)
+        daemon.kill()
+        daemon.wait()
+
+    def file(self, name, data):
+        path = self.root + "/" + name
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        with open(path, "wb") as out:
+            out.write(data)
+        return path
+
+    def request(self, host, method, path, body=None, token=None, timeout=60):
+        link = http.client.HTTPConnection("localhost")
+        link.sock = socket.socket(socket.AF_UNIX)
+        link.sock.settimeout(timeout)
+        link.sock.connect(self.home(host) + "/api.sock")
+        headers = {"Authorization": "Bearer " + token} if token else {}
+        body = (
+            body
+            if body is None or isinstance(body, bytes)
+            else json.dumps(body, separators=(",", ":")).encode()
+        )
+        link.request(method, path, body, headers)
+        return link.getresponse()
+
+    def call(self, *args, **options):
+        """(HTTP status, JSON or bytes). The status is 0 if there was no answer."""
+        try:
+            answer = self.request(*args, **options)
+            data = answer.read()
+        except (OSError, http.client.HTTPException) as error:
+            return 0, {"code": "no answer: %s" % type(error).__name__}
+        return answer.status, json.loads(data) if "json" in answer.getheader(
+            "content-type", ""
+        ) else data
+
+    def submit(self, host, manifest, **options):
+        url = "/v1/coflows/" + new_id()
+        return (url, *self.call(host, "PUT", url, manifest, **options))
+
+    def outcome(self, host, url, seconds, **options):
+        """`complete`, `running`, `open`, or an error's code."""
+        _, body = self.call(
+            host,
+            "GET",
+            "%s?wait_ms=%d" % (url, seconds * 1000),
+            timeout=seconds + 25,
+            **options,
+        )
+        return (body.get("failure") or body).get("code") or body["state"]
+
+
+def finish(good, line):
+    print(("ok: " if good else "BUG: ") + line)
+    sys.exit(0 if good else 1)

@@ -1,0 +1,52 @@
+"""Runs each script in the folders beside this file. See docs/testing.md."""
+
+import fcntl
+import os
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+SECONDS = 900
+# Whatever a script starts, mounts or binds is its own, and ends with it.
+ISOLATED = [
+    *["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"],
+    *["sh", "-c", 'ip link set lo up && "$@"; exit', "sh"],
+]
+
+
+def case(script):
+    lines = script.read_text().splitlines()
+    marks = []
+    if "# Expected to fail" in lines:
+        marks.append(pytest.mark.xfail(reason="a known issue"))
+    if "# Needs a quiet machine" in lines:
+        marks.append(pytest.mark.quiet)
+    return pytest.param(script, id=f"{script.parent.name}/{script.stem}", marks=marks)
+
+
+def release(commit):
+    """The program as it was at that commit."""
+    tree = ROOT / "target/releases" / commit
+    tree.mkdir(parents=True, exist_ok=True)
+    binary = tree / "target/release/tagflow"
+    with open(tree / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not binary.exists():
+            archive = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
+            subprocess.run(["tar", "-x"], input=archive, cwd=tree, check=True)
+            build = "cargo build --quiet --release --locked --target-dir target"
+            subprocess.run(build.split(), cwd=tree, check=True)
+    return str(binary)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("script", [case(p) for p in sorted(HERE.glob("*/*.py"))])
+def test_fault(script):
+    env = {**os.environ, "PYTHONPATH": str(HERE)}
+    if old := re.search(r"^# Upgrades from (\w+)$", script.read_text(), re.MULTILINE):
+        env["TAGFLOW_OLD"] = release(old[1])
+    subprocess.run([*ISOLATED, script], cwd=ROOT, env=env, timeout=SECONDS, check=True)

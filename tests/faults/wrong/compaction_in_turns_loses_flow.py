@@ -1,0 +1,159 @@
+#!/usr/bin/env python3
+# Expected to fail
+""" "Disks may leave and return in any order ... One that was only missing loses nothing, even if the disks
+took turns", and "compaction changes no live flow".
+
+Saved flows have bytes on both of a receiver's disks, beside many small flows. The receiver starts once with only its first
+disk, and once with only its second. Other coflows have been released, so it compacts a segment each time. With both disks
+back, whole, the flows must be readable. Their sources have been cleaned up. `--control` releases after both are back.
+Needs root and loop devices.
+"""
+
+import glob
+import os
+import subprocess
+import sys
+import threading
+import time
+
+from rig import Cluster, finish, new_id
+
+if "FAULT_ISOLATED" not in os.environ:
+    os.execvpe(
+        "unshare",
+        ["unshare", "--mount", "--net", sys.executable, *sys.argv],
+        dict(os.environ, FAULT_ISOLATED="1"),
+    )
+
+
+def run(*command):
+    subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+
+
+def add(url, number, data):
+    """One flow, saved before the next."""
+    path = c.file("%s-%d" % (url[-12:], number), data)
+    assert (
+        c.call(
+            0,
+            "PUT",
+            "%s/batches/%d" % (url, number),
+            {"flows": [{"from": 0, "to": 1, "path": path}]},
+        )[0]
+        == 200
+    )
+    assert c.call(1, "GET", "%s/flows/%d/0" % (url, number))[1] == data
+
+
+def segments(disk):
+    return set(glob.glob(disk + "/d/segment-*"))
+
+
+def shares(data):
+    """The percentage of `data` that each disk has."""
+    held = [
+        b"".join(open(path, "rb").read() for path in segments(disk)) for disk in disks
+    ]
+    return [
+        sum(data[at : at + 16] in part for at in range(0, len(data), len(data) // 100))
+        for part in held
+    ]
+
+
+def restart_with(present):
+    c.kill(1)
+    for disk in disks:
+        if os.path.ismount(disk):
+            run("umount", disk)
+        if disk in present:
+            run("mount", "-o", "loop", disk + ".image", disk)
+    c.start(1)
+
+
+def release():
+    for url in released:
+        c.call(0, "DELETE", url)
+
+
+def configure(host, text):
+    text = text.replace("gbps = 1.0", "gbps = 0.05")
+    return (
+        text.replace('dir = "data"', 'dir = ["%s/d", "%s/d"]' % tuple(disks))
+        if host == 1
+        else text
+    )
+
+
+run("ip", "link", "set", "lo", "up")
+with Cluster(4) as c:
+    disks = [c.dir + "/a", c.dir + "/b"]
+    try:
+        for disk in disks:
+            os.mkdir(disk)
+            run("mkfs.ext4", "-q", "-b", "4096", disk + ".image", "100M")
+            run("mount", "-o", "loop", disk + ".image", disk)
+        c.boot(configure)
+        # Many coflows, since one's flows may all have the same home.
+        urls = ["/v1/coflows/" + new_id() for _ in range(40)]
+        kept, released = urls[0], urls[20:]
+        for url in urls:
+            assert c.call(0, "PUT", url, {"open": True})[0] == 200
+        for number in range(100, 900):
+            add(urls[number % 20], number, os.urandom(1000))
+            add(released[number % 20], number, os.urandom(3900))
+        # A flow spills to the other disk when its home is busy for a moment.
+        split = {}
+        for target in range(8):
+            data = os.urandom(400_000)
+            run("fsfreeze", "--freeze", disks[target % 2])
+            thaw = threading.Timer(
+                0.25, run, ["fsfreeze", "--unfreeze", disks[target % 2]]
+            )
+            thaw.start()
+            add(kept, target, data)
+            thaw.join()
+            if 0 < min(shares(data)) and max(shares(data)) < 100:
+                split[target] = data
+            if len(split) == 3:
+                break
+        assert split, "no flow went to both disks"
+        for url in urls:
+            assert (
+                c.call(0, "POST", url + "/seal?wait_ms=10000")[1]["state"] == "complete"
+            )
+        for path in glob.glob(c.root + "/*"):
+            os.remove(path)
+        time.sleep(3)
+        compacted = []
+        for disk in disks:
+            restart_with([disk])
+            old = segments(disk)
+            if "--control" not in sys.argv:
+                release()
+            time.sleep(15)
+            compacted.append(bool(segments(disk) - old))
+        restart_with(disks)
+        release()
+        for _ in range(10):
+            time.sleep(1)
+            got = {
+                target: c.call(1, "GET", "%s/flows/%d/0" % (kept, target), timeout=20)[
+                    1
+                ]
+                for target in split
+            }
+        wrong = [
+            (got[target]["code"], shares(data))
+            for target, data in split.items()
+            if got[target] != data
+        ]
+    finally:
+        for number in list(c.daemons):
+            c.kill(number)
+        for disk in filter(os.path.ismount, disks):
+            run("umount", disk)
+finish(
+    not wrong,
+    "with both disks back, %d of %d flows cannot be read (the error, and each disk's percentage of the bytes: %s); compacted: %s"
+    % (len(wrong), len(split), wrong, compacted),
+)
