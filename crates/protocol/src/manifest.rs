@@ -8,6 +8,9 @@ use crate::HostId;
 pub const MAX_PATH_BYTES: usize = 4_096;
 /// Offsets have 48 bits on the wire.
 pub const MAX_SOURCE_BYTES: u64 = (1 << 48) - 1;
+/// In place of a user: root or the daemon's user named the source, in another tenant's coflow.
+/// The kernel gives this ID to nobody.
+pub const ROOT_RIGHTS: u32 = u32::MAX;
 /// What an entry or a path counts for in [`Batch::expanded_bytes`], apart from its text.
 const ITEM_BYTES: u64 = 64;
 
@@ -128,6 +131,14 @@ impl Source {
         let mut bytes = ITEM_BYTES;
         self.path_lengths(|length| bytes += ITEM_BYTES + length as u64);
         bytes
+    }
+
+    /// Who named it, if that limits what it may be.
+    pub fn user(&self) -> Option<u32> {
+        match self {
+            Self::AsUser { user, .. } => Some(*user),
+            _ => None,
+        }
     }
 
     /// The source apart from who named it.

@@ -218,6 +218,11 @@ impl Entry {
         })
     }
 
+    /// Its number among those of its kind.
+    pub fn number(&self) -> u32 {
+        self.key as u32
+    }
+
     /// `None` unless it is a batch.
     pub fn batch_number(&self) -> Option<u32> {
         self.key.try_into().ok()

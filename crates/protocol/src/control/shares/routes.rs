@@ -13,7 +13,7 @@ use crate::control::placement::Placement;
 use crate::control::record::Log;
 use crate::control::shares::{self, Change, Feed, Part, Receives, Retarget, Sends, Targets};
 use crate::control::sizes;
-use crate::manifest::{Batch, Group, Source};
+use crate::manifest::{Batch, Group, ROOT_RIGHTS, Source};
 use crate::request::{Code, Error};
 use crate::reroute::{Move, Reroute, SenderMove};
 use crate::transport::Load;
@@ -60,6 +60,12 @@ impl Plan {
                 ))
             })
             .collect()
+    }
+
+    /// The moves that name a flow of this batch.
+    fn named(&self, side: usize, batch: u32) -> impl Iterator<Item = (&FlowId, &usize)> {
+        let flow = |index| FlowId { batch, index };
+        self.by_flow[side].range(flow(0)..=flow(u32::MAX))
     }
 
     fn hosts(&self, side: usize, at: usize) -> Move {
@@ -129,6 +135,56 @@ impl Routed {
         Ok(parts.all)
     }
 
+    /// Refuses a move that would not take effect whole, or would have more rights than its caller.
+    /// It is only for a new plan: one that is in the log was chosen, by whichever release.
+    fn vet(&self, plan: &Plan, by_root: bool) -> Result<(), Error> {
+        let moving = self.moving(plan)?;
+        for side in [SENDS, RECEIVES] {
+            for (&flow, &one) in plan.named(side, self.number) {
+                let (at, entry) = self.find(flow, side).ok_or_else(|| no_flow(flow))?;
+                let (group, wanted) = (&self.batch.groups[at], plan.hosts(side, one));
+                let taken = moving.get(&at).and_then(|sides| sides[side].get(&entry));
+                let files = |one: usize| {
+                    let one = plan.reroute.senders.get(one).filter(|_| side == SENDS);
+                    one.map(|one| (&one.source, one.late))
+                };
+                let reason = if host_of(group, side, entry) == wanted.from {
+                    let is_same = |&other: &usize| {
+                        plan.hosts(side, other).to == wanted.to && files(other) == files(one)
+                    };
+                    (!taken.is_some_and(is_same)).then(|| "has two moves that differ".into())
+                } else {
+                    let differs = |(source, late): (&Option<(Source, _)>, bool)| {
+                        let now = &group.senders[entry];
+                        let is_other = |(files, bytes): &(Source, _)| {
+                            files.unwrapped() != now.source.unwrapped() || *bytes != now.bytes
+                        };
+                        source.as_ref().is_some_and(is_other) || (late && !now.late)
+                    };
+                    let to = wanted.to;
+                    (files(one).is_some_and(differs))
+                        .then(|| format!("is on host {to} already, and keeps its source there"))
+                };
+                if let Some(reason) = reason {
+                    let FlowId { batch, index } = flow;
+                    let message = format!("the entry of flow {index} of batch {batch} {reason}");
+                    return Err(Error::new(Code::Conflict, message));
+                }
+            }
+        }
+        // A token is no user, and may have fewer rights than any.
+        let by_token = plan.reroute.user.is_none() && !by_root;
+        for (&at, sides) in moving.iter().filter(|_| by_token) {
+            for (&entry, &one) in &sides[SENDS] {
+                let source = &self.batch.groups[at].senders[entry].source;
+                if let (Some(user), None) = (source.user(), &plan.reroute.senders[one].source) {
+                    return Err(named_by(user, source));
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn moving(&self, plan: &Plan) -> Result<BTreeMap<usize, Moving>, Error> {
         let mut moving: BTreeMap<usize, Moving> = BTreeMap::new();
         for side in [SENDS, RECEIVES] {
@@ -142,11 +198,7 @@ impl Routed {
                 }
             }
             let batch = self.number;
-            let named = FlowId { batch, index: 0 }..=FlowId {
-                batch,
-                index: u32::MAX,
-            };
-            for (&flow, &one) in plan.by_flow[side].range(named) {
+            for (&flow, &one) in plan.named(side, batch) {
                 let (at, entry) = self.find(flow, side).ok_or_else(|| no_flow(flow))?;
                 let (host, wanted) = (
                     host_of(&self.batch.groups[at], side, entry),
@@ -406,11 +458,7 @@ fn host_of(group: &Group, side: usize, entry: usize) -> HostId {
 fn as_user(source: Source, mover: Option<u32>) -> Result<Source, Error> {
     match (&source, mover) {
         (Source::AsUser { user, .. }, Some(mover)) if *user != mover => {
-            let message = format!(
-                "user {user} named {:?}, so give a source of your own",
-                source.name()
-            );
-            Err(Error::new(Code::SourceForbidden, message))
+            Err(named_by(*user, &source))
         }
         (Source::AsUser { .. }, _) | (_, None) => Ok(source),
         (_, Some(user)) => Ok(Source::AsUser {
@@ -418,6 +466,16 @@ fn as_user(source: Source, mover: Option<u32>) -> Result<Source, Error> {
             source: source.into(),
         }),
     }
+}
+
+fn named_by(user: u32, source: &Source) -> Error {
+    let who = match user {
+        ROOT_RIGHTS => "an operator".into(),
+        _ => format!("user {user}"),
+    };
+    let name = source.name();
+    let message = format!("{who} named {name:?}, so give a source of your own");
+    Error::new(Code::SourceForbidden, message)
 }
 
 pub fn undecodable() -> Error {
@@ -434,19 +492,20 @@ pub fn no_flow(FlowId { batch, index }: FlowId) -> Error {
     Error::new(Code::NotFound, message)
 }
 
-/// Refuses a reroute that cannot follow this log.
-pub fn check(log: &Log, reroute: Reroute) -> Result<(), Error> {
+/// Refuses a reroute that cannot follow this log. `by_root` means that its caller may send any file.
+pub fn check(log: &Log, reroute: Reroute, by_root: bool) -> Result<(), Error> {
     let is_unknown = |flow: &FlowId| log.position_of(flow.batch).is_none();
     if let Some(flow) = reroute.moves().filter_map(|one| one.flow).find(is_unknown) {
         return Err(no_flow(flow));
     }
-    let mut plans = Plan::all(log, log.len())?;
-    plans.push(Plan::new(log.len(), reroute));
+    let (plans, new) = (Plan::all(log, log.len())?, Plan::new(log.len(), reroute));
     for position in 0..log.len() {
         let entry = log.get(position);
         if let Some(number) = entry.batch_number() {
             let mut routed = Routed::new(number, position, entry.unpack().ok_or_else(undecodable)?);
             (plans.iter()).try_for_each(|plan| routed.apply(plan, |_| false).map(drop))?;
+            routed.vet(&new, by_root)?;
+            routed.apply(&new, |_| false)?;
         }
     }
     Ok(())
@@ -494,4 +553,86 @@ fn a_move_widens_no_users_rights() {
         assert_eq!(as_user(source, mover), Ok(of(1)));
     }
     assert!(as_user(of(1), Some(2)).is_err());
+}
+
+#[cfg(test)]
+#[test]
+fn a_new_reroute_takes_effect_whole_and_with_its_callers_rights() {
+    use crate::control::record::Entry;
+    use crate::manifest::{Receiver, Sender};
+
+    let file = |name: &str| Source::Partitioned {
+        path: name.into(),
+        index: name.into(),
+    };
+    let sender = Sender {
+        host: 3,
+        source: file("/a"),
+        late: false,
+        bytes: None,
+    };
+    let receivers = [0, 1].map(|host| Receiver { host, bytes: None }).into();
+    let senders = vec![sender];
+    let mut batch = Batch {
+        groups: vec![Group { senders, receivers }],
+    };
+    batch.limit_to(7);
+    let one = |to, index, name: Option<&str>, late| SenderMove {
+        hosts: Move {
+            from: 3,
+            to,
+            flow: Some(FlowId { batch: 0, index }),
+        },
+        source: name.map(|name| (file(name), None)),
+        late,
+    };
+    let plan = |senders: &[SenderMove], user| Reroute {
+        senders: senders.into(),
+        receivers: Vec::new(),
+        user,
+    };
+    let code = |log: &Log, plan, by_root| check(log, plan, by_root).err().map(|it| it.code);
+    let mut log = Log::from_iter([Entry::pack(0, &batch).unwrap()]);
+    let (by_name, named) = (one(5, 0, None, false), one(5, 0, Some("/b"), false));
+    let (conflict, forbidden) = (Some(Code::Conflict), Some(Code::SourceForbidden));
+    for (moves, user, by_root, expected) in [
+        (vec![by_name.clone()], Some(7), false, None),
+        (vec![by_name.clone()], None, true, None),
+        (vec![by_name.clone()], None, false, forbidden),
+        (vec![named.clone()], None, false, None),
+        (
+            vec![by_name.clone(), one(5, 1, None, false)],
+            None,
+            true,
+            None,
+        ),
+        (
+            vec![by_name.clone(), one(6, 1, None, false)],
+            None,
+            true,
+            conflict,
+        ),
+        (
+            vec![named.clone(), one(5, 1, None, false)],
+            None,
+            true,
+            conflict,
+        ),
+    ] {
+        assert_eq!(
+            code(&log, plan(&moves, user), by_root),
+            expected,
+            "{moves:?}"
+        );
+    }
+    let first = plan(std::slice::from_ref(&named), Some(7));
+    log.push(Entry::pack_reroute(0, &first).unwrap());
+    for (again, expected) in [
+        (by_name, None),
+        (named, None),
+        (one(5, 0, Some("/c"), false), conflict),
+        (one(5, 0, None, true), conflict),
+    ] {
+        assert_eq!(code(&log, plan(&[again], Some(7)), false), expected);
+    }
 }

@@ -146,9 +146,10 @@ impl Steward {
         }
         match ask.op {
             Op::Add(entry) | Op::Reroute(entry) => {
+                let entry = self.with_rights_of(&ask.caller, record, entry)?;
                 let position = match entry.batch_number() {
                     Some(number) => self.add(cx, record, number, entry)?,
-                    None => self.reroute(cx, record, entry)?,
+                    None => self.reroute(cx, record, &ask.caller, entry)?,
                 };
                 let until = cx.now() + cx.link().patience();
                 return Ok(Hold::Added { position, until });

@@ -14,6 +14,7 @@ mod lease;
 mod old_formats;
 mod quota;
 mod reroute;
+mod rights;
 mod term;
 
 use std::collections::VecDeque;

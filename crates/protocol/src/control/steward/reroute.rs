@@ -2,11 +2,12 @@
 
 use super::Steward;
 use super::quota::check_quota;
+use super::rights::has_root_rights;
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_MANIFEST_BYTES, MAX_REROUTES};
 use crate::control::context::Context;
 use crate::control::record::{Entry, Record};
 use crate::control::shares::routes;
-use crate::request::{Code, Error};
+use crate::request::{Caller, Code, Error};
 
 impl Steward {
     /// Appends it, unless it is there, and returns its position.
@@ -14,6 +15,7 @@ impl Steward {
         &mut self,
         cx: &mut Context,
         record: &Record,
+        caller: &Caller,
         entry: Entry,
     ) -> Result<u32, Error> {
         let log = &mut self.term.log;
@@ -43,7 +45,8 @@ impl Steward {
             return Err(Error::new(Code::TooLarge, message));
         }
         check_quota(cx, &record.tenant, self.holding, manifest_bytes)?;
-        routes::check(log, reroute)?;
+        let by_root = has_root_rights(caller, reroute.user);
+        routes::check(log, reroute, by_root)?;
         log.push(entry);
         let tip = log.tip();
         self.charge_tenant(cx);
