@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Data that was confirmed as saved is deleted only when its owner or an operator asked for that."
 
 A flow of an open coflow is saved and read. Its owner asked for no lease, and makes no call for the default lease (10

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A verdict never changes, every host gives the same one, and "a paused steward that wakes gives no stale answer".
 
 Host 0 admits some coflows whose sender, host 1, is dead. Host 0 is paused, and another host takes over and cancels them.

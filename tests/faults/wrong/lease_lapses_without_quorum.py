@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A lease "can run long but never short: it starts afresh after ... a lack of quorum".
 
 A complete coflow has a lease of 4 s, and its owner reads it on host 2 several times a second. Four of six hosts, host 2

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "a wait or a read renews [the lease] for as long as it lasts. A lease can run long but never short: it starts
 afresh after ... a lack of quorum."
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A cut "fails only coflows with a flow across it", and with no quorum "the verdict follows when a quorum is back".
 Six hosts split three and three for longer than the host timeout. A coflow's sender and receiver are on one side, and save its
 only flow. Its admitting host is on the other, with no quorum, and still writes `host_lost` to the keepers that it can reach. After

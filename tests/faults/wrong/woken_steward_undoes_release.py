@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "A paused steward that wakes gives no stale answer", and "a release is never undone". Host 0 is paused while it is busy.
 Its complete coflows are released at another host, and only then are asked about at host 0, which wakes. If the pause came after its
 engine had read the clock, it takes those calls at the old time, trusts its last write, and answers `released: false`. With

@@ -67,8 +67,9 @@ pub struct Saved {
 /// How long a coflow outlives its owner's last call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leases {
+    /// Until it fails for that.
     pub ms: u64,
-    /// The same once it is complete, if its owner or the operator chose that.
+    /// Until it is released, if its owner or the operator chose that.
     pub complete_ms: Option<u64>,
 }
 
@@ -83,8 +84,17 @@ impl Record {
     pub fn lease_ms(&self) -> Option<u64> {
         match self.verdict {
             _ if self.released => None,
-            Some(Verdict::Complete) => self.lease.complete_ms,
-            _ => Some(self.lease.ms),
+            Some(_) => self.release_ms(),
+            None => Some(self.lease.ms),
+        }
+    }
+
+    /// How long after its owner's last call it may be released. That takes a lease that someone
+    /// chose, unless it has no flows to delete.
+    pub fn release_ms(&self) -> Option<u64> {
+        match self.flows == 0 && self.verdict != Some(Verdict::Complete) {
+            true => Some(self.lease.ms),
+            false => self.lease.complete_ms,
         }
     }
 

@@ -2,9 +2,10 @@
 
 use tagflow_protocol::control::Config;
 use tagflow_protocol::request::{Call, Code, Response, Selection, Verdict};
-use tagflow_protocol::{CoflowId, HostId, SECOND};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
+use crate::reroutes::{fails, saved_and_open};
 
 fn leased(lease_ms: u64) -> Call {
     Call::Submit {
@@ -103,20 +104,39 @@ fn an_operator_who_looks_on_keeps_no_lease() {
     assert_eq!(released, [false, false, true]);
 }
 
-/// The old steward may answer for an eighth of the lease after its last write.
 #[test]
-fn a_new_steward_allows_for_renewals_that_the_old_one_may_still_give() {
-    let mut cluster = Cluster::new(6);
-    let id = cluster.id();
-    cluster.ok(0, id, leased(8_000));
-    cluster.ok(0, id, Call::Wait);
-    cluster.boot(0);
-    (cluster.caller.operator, cluster.caller.key[0]) = (true, 1);
-    cluster.ok(0, id, Call::Status);
-    cluster.sleep(SECOND * 17 / 2);
-    assert_eq!(cluster.total(|stats| stats.coflows_joined), 2);
-    cluster.sleep(SECOND);
-    assert_eq!(cluster.total(|stats| stats.coflows_joined), 0);
+fn the_default_lease_fails_a_coflow_and_deletes_no_flow_before_the_operators() {
+    for operators in [None, Some(2_000 * SECOND)] {
+        let limits = Config {
+            complete_lease: operators,
+            ..Config::default()
+        };
+        let mut cluster = Cluster::with(6, limits);
+        let id = saved_and_open(&mut cluster);
+        cluster.sleep(2_000 * SECOND);
+        assert_eq!(fails(&mut cluster, id), Code::LeaseExpired);
+        let read = cluster.call(3, id, locate(0, 0));
+        assert!(matches!(read, Response::Located { .. }), "{read:?}");
+        cluster.sleep(2_200 * SECOND);
+        assert_eq!(cluster.disks[&3].flows.is_empty(), operators.is_some());
+    }
+}
+
+#[test]
+fn a_lease_starts_afresh_however_late_its_steward_loses_the_quorum() {
+    for (lease_ms, before_ms) in [(4_000, 3_900), (4_000, 300), (600_000, 2_000)] {
+        let mut cluster = Cluster::new(6);
+        let id = cluster.id();
+        cluster.ok(0, id, leased(lease_ms));
+        cluster.sleep((lease_ms - before_ms) * MILLISECOND);
+        cluster.network.deaf_to_control.extend([2, 3, 4, 5]);
+        cluster.sleep(8 * SECOND);
+        cluster.network.deaf_to_control.clear();
+        cluster.sleep(3 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), FLOW_BYTES);
+        cluster.sleep(lease_ms * MILLISECOND + 3 * SECOND);
+        assert_eq!(cluster.stored_bytes(2), 0);
+    }
 }
 
 #[test]

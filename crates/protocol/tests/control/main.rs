@@ -8,6 +8,7 @@ mod content;
 mod copies;
 mod cost;
 mod cuts;
+mod deposed;
 mod faults;
 mod fuzz;
 mod leases;

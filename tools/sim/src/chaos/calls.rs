@@ -261,10 +261,15 @@ impl Chaos<'_> {
         }
     }
 
-    /// Every lease has run out long ago, so only a complete coflow may be left.
+    /// Every lease has run out long ago, so a coflow that is left has had its verdict, and has flows.
     fn swept(&mut self, now: Nanos, call: &Pending, response: Response) -> bool {
         match response {
             Response::Status(status) if status.verdict == Some(Verdict::Complete) => true,
+            Response::Status(Status {
+                verdict: Some(Verdict::Failed(error)),
+                flows: 1..,
+                ..
+            }) if error.code != Code::Released => true,
             Response::Error(error) if matches!(error.code, Code::NotFound | Code::Expired) => true,
             Response::Error(error)
                 if matches!(error.code, Code::Unavailable | Code::Overloaded) =>
@@ -285,7 +290,7 @@ impl Chaos<'_> {
             return self.wrong(now, call, "a status, though a rival has the ID".into());
         }
         let is_complete = status.verdict == Some(Verdict::Complete);
-        if status.released && is_complete && !self.jobs[call.job].left {
+        if status.released && (is_complete || status.flows > 0) && !self.jobs[call.job].left {
             return self.wrong(now, call, "a release that no one asked for".into());
         }
         let job = &mut self.jobs[call.job];

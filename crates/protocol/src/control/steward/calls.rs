@@ -25,6 +25,8 @@ pub struct Held {
     pub call: u64,
     write: u32,
     hold: Hold,
+    /// The lease does not run while it waits.
+    pub renews: bool,
 }
 
 pub enum Hold {
@@ -94,13 +96,12 @@ impl Held {
 }
 
 impl Steward {
-    /// Holds a call, behind a new write if one is needed to show that this term still leads. A
-    /// verdict cannot change, but an answer also tells the owner that its lease is renewed.
+    /// Holds a call behind a new write, since only that shows that this term led after the call came.
     pub(super) fn hold(&mut self, cx: &Context, from: HostId, call: u64, hold: Hold) {
         let trusted_for = match (&self.term.chosen.value, &hold) {
             // That the ticket was admitted stays true, whoever leads.
             (Some(_), Hold::Locate(_, Standing::Receives)) => Nanos::MAX,
-            (Some(record), _) if record.verdict.is_some() => super::lease_slack(record),
+            // The verdict's write is still to come. This one only keeps the lease with the leader.
             (Some(record), Hold::Verdict { .. }) => record.lease.ms * MILLISECOND / 4,
             (None, Hold::Verdict { .. }) => Nanos::MAX,
             _ => 0,
@@ -116,6 +117,7 @@ impl Steward {
             call,
             write,
             hold,
+            renews: false,
         };
         self.held.edit(|all| all.push(held));
     }
@@ -124,8 +126,12 @@ impl Steward {
         match self.term.value.clone() {
             Some(record) => {
                 let (from, call) = (asked.from, asked.ask.call);
+                let renews = renews(&record, &asked.ask);
                 let outcome = self.apply_to(cx, &record, asked.ask);
+                // A wait may outlast its client, and comes again in time if it does not.
+                let is_brief = !matches!(outcome, Ok(Hold::Verdict { .. }) | Err(_));
                 self.hold(cx, from, call, outcome.unwrap_or_else(Hold::Error));
+                (self.held).edit(|all| all.last_mut().map(|it| it.renews = renews && is_brief));
             }
             None if self.term.is_too_old() => self.deny(cx, &asked, expired()),
             None if matches!(asked.ask.op, Op::Submit { .. }) => self.draft(cx, asked),
@@ -136,12 +142,7 @@ impl Steward {
 
     fn apply_to(&mut self, cx: &mut Context, record: &Record, ask: Ask) -> Result<Hold, Error> {
         record.permit(&ask.caller, &ask.op)?;
-        let renews = match ask.op {
-            Op::Renew | Op::Locate(..) => true,
-            Op::Rejoin(_) => false,
-            _ => ask.caller.is_owner(&record.tenant, &record.key),
-        };
-        if renews {
+        if renews(record, &ask) {
             self.lease.renew(cx.now());
         }
         match ask.op {
@@ -154,6 +155,7 @@ impl Steward {
                 let until = cx.now() + cx.link().patience();
                 return Ok(Hold::Added { position, until });
             }
+            Op::Wait | Op::Watch(_) if record.verdict.is_some() => {}
             Op::Wait => return Ok(wait(cx, record, None)),
             Op::Watch(known) => return Ok(wait(cx, record, Some(known))),
             Op::Inventory => return Ok(Hold::Inventory(None)),
@@ -240,10 +242,8 @@ impl Steward {
             .is_some_and(|r| r.verdict.is_none())
         {
             cx.count_verdict(self.id, &verdict);
-            if verdict == Verdict::Complete {
-                // It may be a shorter lease that starts now.
-                self.lease.renew(cx.now());
-            }
+            // It may be a shorter lease that starts now.
+            self.lease.renew(cx.now());
             let crew = self.crew.as_ref();
             let saved = crew.map(Crew::saved).unwrap_or_default();
             let duration_micros = self.account_for(cx, &verdict, saved.bytes);
@@ -337,7 +337,12 @@ impl Steward {
                     watch: Some(known), ..
                 },
                 Some(crew),
-            ) if !decided && crew.troubles(cx).any(|it| !known.contains(&it)) => Ok(()),
+            ) if !decided && crew.troubles(cx).any(|it| !known.contains(&it)) => {
+                // A deposed steward finds trouble too.
+                (held.hold, held.write) = (Hold::Status, self.term.touch());
+                self.term.flush(cx);
+                return None;
+            }
             (Hold::Verdict { until, .. }, _) if !decided => {
                 return (*until <= cx.now()).then_some(Answer::Waiting);
             }
@@ -404,6 +409,14 @@ impl Steward {
             _ => return Err(no_flow(flow)),
         }
         Ok(())
+    }
+}
+
+fn renews(record: &Record, ask: &Ask) -> bool {
+    match ask.op {
+        Op::Renew | Op::Locate(..) => true,
+        Op::Rejoin(_) => false,
+        _ => ask.caller.is_owner(&record.tenant, &record.key),
     }
 }
 

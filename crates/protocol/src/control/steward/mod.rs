@@ -6,6 +6,7 @@
 
 mod accounting;
 mod admission;
+mod blame;
 mod calls;
 mod crew;
 mod dates;
@@ -20,6 +21,7 @@ mod term;
 use std::collections::VecDeque;
 
 use self::admission::Draft;
+use self::blame::Vigil;
 use self::calls::{Held, Hold};
 use self::crew::{Crew, Farewell, Phase};
 use self::lease::Lease;
@@ -34,16 +36,10 @@ use super::stewarded::Holding;
 use super::sums::SourceSums;
 use crate::request::{Code, Error, Verdict};
 use crate::sparse::Sparse;
-use crate::{CoflowId, HostId, MILLISECOND, Nanos, SECOND, Ticket};
+use crate::{CoflowId, HostId, MILLISECOND, Nanos, Ticket};
 
 /// Fronts number their calls from 1.
 const NO_CALL: u64 = 0;
-
-/// How long after its last write a term may answer for a decided coflow on its own. The next term
-/// adds as much to the lease, so a renewal by a deposed steward still holds.
-fn lease_slack(record: &Record) -> Nanos {
-    (record.lease.shortest_ms() * MILLISECOND / 8).min(SECOND)
-}
 
 /// Why a stewardship ends.
 #[derive(Clone, Debug)]
@@ -79,6 +75,7 @@ pub struct Steward {
     held: Sparse<Vec<Held>>,
     holding: Holding,
     lease: Lease,
+    vigil: Option<Box<Vigil>>,
     end: Option<Box<End>>,
 }
 
@@ -96,6 +93,7 @@ impl Steward {
             held: Sparse::default(),
             holding: Holding::default(),
             lease: Lease::default(),
+            vigil: None,
             end: None,
         }
     }
@@ -224,9 +222,7 @@ impl Steward {
 
     /// The term has admitted or found a coflow. Its lease starts afresh.
     fn take_charge(&mut self, cx: &mut Context) {
-        if let Some(record) = &self.term.value {
-            self.lease.renew(cx.now() + lease_slack(record));
-        }
+        self.lease.renew(cx.now());
         self.charge_tenant(cx);
     }
 
@@ -266,12 +262,6 @@ impl Steward {
         self.crew
             .as_ref()
             .is_some_and(|crew| crew.awaits_suspect(cx))
-    }
-
-    pub fn on_silence(&mut self, cx: &Context) {
-        if let Some(crew) = self.crew.as_mut().filter(|_| self.draft.is_none()) {
-            crew.on_silence(cx);
-        }
     }
 
     pub fn on_timer(&mut self, cx: &mut Context) {
@@ -365,28 +355,41 @@ impl Steward {
     }
 
     fn judge(&mut self, cx: &mut Context) {
+        self.end_if_abandoned(cx);
         let Some(record) = self.term.value.as_ref().filter(|record| !record.released) else {
             return;
         };
-        let connected = || self.term.hears_quorum(cx);
-        let lapsed = |ms| self.lease.has_lapsed(cx.now(), ms * MILLISECOND, connected);
-        if record.lease_ms().is_some_and(lapsed) {
-            let message = format!("its owner made no call for {} ms", record.lease.ms);
-            self.release(cx, Error::new(Code::LeaseExpired, message));
-        } else if let Some(crew) = self.crew.as_ref().filter(|_| record.verdict.is_none()) {
-            if let Some(fault) = crew.fault.as_deref() {
-                self.fail(cx, fault.clone());
+        if let Some(crew) = self.crew.as_mut().filter(|_| record.verdict.is_none()) {
+            if let Some(fault) = crew.fault.as_deref().cloned() {
+                return self.fail(cx, fault);
             } else if record.sealed && crew.shared == record.tip.len {
                 match crew.is_complete(cx) {
-                    true => self.complete(cx),
-                    false => self
-                        .crew
-                        .iter_mut()
-                        .for_each(|crew| crew.recheck_if_stuck(cx)),
+                    true => return self.complete(cx),
+                    false => crew.recheck_if_stuck(cx),
                 }
             }
+            self.blame_if_proved(cx);
         } else if record.verdict == Some(Verdict::Complete) && record.sums == SourceSums::Unknown {
             self.record_missing_sums(cx);
+        }
+    }
+
+    /// A lease that runs out fails the coflow. Only one that someone chose also deletes its flows.
+    fn end_if_abandoned(&mut self, cx: &mut Context) {
+        let record = self.term.value.as_deref();
+        let Some((ms, record)) = record.and_then(Record::lease_ms).zip(record) else {
+            return;
+        };
+        let releases = record.release_ms().is_some_and(|after| after <= ms);
+        if self.held.iter().any(|held| held.renews) {
+            self.lease.renew(cx.now());
+        } else if self.lease.has_lapsed(cx, &mut self.term, ms * MILLISECOND) {
+            let message = format!("its owner made no call for {ms} ms");
+            let error = Error::new(Code::LeaseExpired, message);
+            match releases {
+                true => self.release(cx, error),
+                false => self.fail(cx, error),
+            }
         }
     }
 
@@ -415,16 +418,16 @@ impl Steward {
         }
     }
 
-    fn next_look_at_lease(&self) -> Option<Nanos> {
+    fn next_look_at_lease(&self, cx: &Context) -> Option<Nanos> {
         let length = self.term.value.as_ref()?.lease_ms()? * MILLISECOND;
-        Some(self.lease.next_look(length))
+        Some(self.lease.next_look(cx, length))
     }
 
     fn deadline(&self, cx: &Context) -> Option<Nanos> {
         let checking = self.draft.is_some() || self.held.iter().any(Held::awaits_checks);
         let own = [
             self.draft.as_ref().map(|draft| draft.until),
-            self.next_look_at_lease(),
+            self.next_look_at_lease(cx),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
             self.crew.as_ref().and_then(Crew::summands_deadline),

@@ -487,21 +487,16 @@ impl Crew {
             .any(|member| member.is_needed() && cx.link().is_suspect(member.host))
     }
 
-    /// Fails the coflow if it is waiting for a host that has been silent too long.
-    pub fn on_silence(&mut self, cx: &Context) {
+    /// A member that the verdict waits for, and that has been silent for so long.
+    pub fn silent_for(&self, cx: &Context, span: Nanos) -> Option<HostId> {
         // The fault may be on this side. A live member that cannot reach its steward gets another
         // well within this time.
         if cx.now() < self.gathered_at + 8 * cx.link().patience() {
-            return;
+            return None;
         }
-        if let Some(member) = self
-            .members
-            .iter()
-            .find(|m| !m.is_done() && cx.is_lost(m.host))
-        {
-            self.fault
-                .get_or_insert_with(|| Box::new(cx.host_lost(member.host)));
-        }
+        let awaited = self.members.iter().filter(|member| !member.is_done());
+        let mut hosts = awaited.map(|member| member.host);
+        hosts.find(|&host| cx.link().silence(host) >= span)
     }
 
     /// How many of the log's batches every member that answers has checked.
