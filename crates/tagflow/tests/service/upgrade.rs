@@ -125,7 +125,16 @@ fn a_disk_of_format_1_opens_whole() {
 
 #[test]
 fn a_disk_of_format_2_opens_whole() {
-    assert_opens(site_with("format-2.tar.gz", Some(2)), async |site| {
+    assert_opens_with_later_states("format-2.tar.gz");
+}
+
+#[test]
+fn a_disk_of_format_3_opens_whole() {
+    assert_opens_with_later_states("format-3.tar.gz");
+}
+
+fn assert_opens_with_later_states(archive: &str) {
+    assert_opens(site_with(archive, Some(2)), async |site| {
         assert_whole(site).await;
         assert_later_states(site).await;
     });
