@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Bytes never pass a tenant's quota, which counts the "received or reserved bytes of its unreleased coflows".
 
 The receiver's quota is 20 MB. A tenant submits declared coflows of 4 MB one after another, and cancels each a few milliseconds

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Declared bytes are reserved at admission", and storage.md: "declared sizes guarantee room".
 
 The receiver's quota is 100 MB. Batch 0 of an open coflow has an undeclared flow of 60 MB, which is saved, and a late one

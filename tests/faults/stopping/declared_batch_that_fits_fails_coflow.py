@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Declared bytes are reserved once, and only a coflow that alone exceeds the quota can never fit. No fault is needed.
 
 The receiver's quota is 100 MB, and it holds nothing. An open coflow gets an empty batch, and then one that declares 60 MB.

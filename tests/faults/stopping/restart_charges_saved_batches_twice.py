@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Quotas and reservations hold through a restart, which costs time only.
 
 The receiver's quota is 100 MB. An open coflow declares every size, and needs 62 MB in all: an empty batch, one of 60 MB,

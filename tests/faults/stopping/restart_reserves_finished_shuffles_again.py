@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Quotas and reservations hold through a restart, which costs time only.
 
 An open coflow has five skewed shuffles whose senders declare 30 MB each. Host 1 reserves an even share of each, gets 0.5 MB of it, and

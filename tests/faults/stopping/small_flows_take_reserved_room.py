@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Declared bytes are reserved at admission", and other bytes never take that space.
 
 A receiver has `max_bytes` of 64 MiB. A coflow that declares 40 MiB is admitted, and waits for its late source. A second

@@ -14,7 +14,7 @@ use super::progress::{Progress, Step};
 use super::queue::{Place, Queue, Slot};
 use super::rank::{self, Rank};
 use super::side::Side;
-use super::types::Profile;
+use super::types::{Offered, Profile};
 use super::wire::{Handle, Report};
 use crate::small_map::SmallMap;
 use crate::sparse::Sparse;
@@ -45,8 +45,17 @@ pub(super) struct Coflow {
     /// they may add up to.
     pub offered_bytes: u64,
     pub allowance: u64,
+    /// How `offered_bytes` has changed since the port last looked.
+    pub offered: Sparse<Vec<Offered>>,
     /// Flows that were offered past the allowance, and get no credit until it grows.
     pub held: Sparse<Vec<Handle>>,
+}
+
+impl Coflow {
+    pub fn count_offered(&mut self, flow: FlowId, bytes: i64) {
+        self.offered_bytes = self.offered_bytes.saturating_add_signed(bytes);
+        self.offered.edit(|all| all.push(Offered { flow, bytes }));
+    }
 }
 
 /// Removes a finished flow, and frees the table with the last: idle coflows are many.
@@ -126,6 +135,7 @@ impl Coflows {
             saved_bytes: 0,
             offered_bytes: 0,
             allowance: u64::MAX,
+            offered: Sparse::default(),
             held: Sparse::default(),
         });
         self.slots.insert(profile.ticket, slot);

@@ -186,6 +186,11 @@ impl Transport {
         })
     }
 
+    fn take_offered(&mut self, ticket: Ticket) -> Vec<Offered> {
+        let coflows = &mut self.common.coflows;
+        (coflows.slot(ticket)).map_or(Vec::new(), |slot| coflows.all[slot].offered.take())
+    }
+
     /// Drops up to `most` of a coflow's unfinished flows, and counts them.
     fn shed(&mut self, ticket: Ticket, most: usize) -> usize {
         self.common.coflows.slot(ticket).map_or(0, |slot| {

@@ -13,7 +13,7 @@ use self::gait::Stride;
 use super::Transport;
 use super::coflows::SavedFlows;
 use super::pieces::{FlowCopy, Piece, StoredFlow};
-use super::types::{Counters, Event, Gait, Outgoing, Profile, Stake};
+use super::types::{Counters, Event, Gait, Offered, Outgoing, Profile, Stake};
 use crate::{FlowId, FlowKey, HostId, Nanos, Ticket};
 
 /// Room that the queues keep while they are empty.
@@ -34,7 +34,8 @@ enum Command {
     Forget(FlowKey),
     Keep(FlowKey, Box<FlowCopy>),
     Allow(Ticket, u64),
-    Close(Ticket),
+    /// Says whether a [`Notice::Closed`] is to follow.
+    Close(Ticket, bool),
     StrainedTimeout(Nanos),
     Rack(Vec<HostId>),
     TryAgain(HostId),
@@ -52,7 +53,9 @@ impl Command {
     fn ticket(&self) -> Option<Ticket> {
         match *self {
             Self::Open(ref profile) => Some(profile.ticket),
-            Self::Extend(ticket, _) | Self::Allow(ticket, _) | Self::Close(ticket) => Some(ticket),
+            Self::Extend(ticket, _) | Self::Allow(ticket, _) | Self::Close(ticket, _) => {
+                Some(ticket)
+            }
             Self::Restore(StoredFlow { key, .. })
             | Self::Send(Outgoing { key, .. })
             | Self::Cancel(key)
@@ -67,7 +70,7 @@ impl Command {
         match *self {
             Self::Send(Outgoing { key, .. }) | Self::Cancel(key) => Some(Subject::Outgoing(key)),
             Self::Forget(key) | Self::Keep(key, _) => Some(Subject::Incoming(key.with_copy(0))),
-            Self::Close(ticket) => Some(Subject::Coflow(ticket)),
+            Self::Close(ticket, _) => Some(Subject::Coflow(ticket)),
             _ => None,
         }
     }
@@ -103,6 +106,8 @@ pub enum Notice {
     Event(Event),
     /// Follows [`Port::ask`]. The port's account of the links is fresh while this is handled.
     Answer(Ticket, Question),
+    /// Follows [`Port::close_and_count`], with the bytes that the coflow has received here, synced or not.
+    Closed(Ticket, u64),
 }
 
 /// What a receiver has of one coflow.
@@ -143,6 +148,8 @@ pub struct Port {
     silent: Vec<HostId>,
     /// Only for coflows that have any.
     totals: FxHashMap<Ticket, Totals>,
+    /// The changes that led to those, until their member takes them.
+    offered: FxHashMap<Ticket, Vec<Offered>>,
     /// Flows that are wholly saved, until their member takes them.
     saved: BTreeMap<FlowKey, FlowCopy>,
     disk_bound: bool,
@@ -180,6 +187,10 @@ impl Port {
         let (flows, bytes) = totals.offered;
         totals.offered = (flows + 1, bytes.saturating_add(flow.meta.length));
         totals.saved_bytes += flow.durable;
+        (self.offered.entry(flow.key.ticket).or_default()).push(Offered {
+            flow: flow.key.with_copy(0).flow,
+            bytes: flow.meta.length.cast_signed(),
+        });
         if let Some(copy) = flow.whole() {
             self.saved.insert(flow.key.with_copy(0), copy);
         }
@@ -219,8 +230,19 @@ impl Port {
     }
 
     pub fn close(&mut self, ticket: Ticket) {
+        self.end(ticket, false);
+    }
+
+    /// Closes a coflow whose bytes stay on the disk.
+    pub fn close_and_count(&mut self, ticket: Ticket) {
+        self.end(ticket, true);
+    }
+
+    fn end(&mut self, ticket: Ticket, counted: bool) {
         self.totals.remove(&ticket);
+        self.offered.remove(&ticket);
         if self.totals.is_empty() {
+            self.offered.shrink_to(KEPT);
             self.totals.shrink_to(KEPT);
         }
         let key = |end| FlowKey {
@@ -238,7 +260,7 @@ impl Port {
             }
         });
         self.closes = true;
-        self.command(Command::Close(ticket));
+        self.command(Command::Close(ticket, counted));
     }
 
     pub fn set_strained_timeout(&mut self, timeout: Nanos) {
@@ -269,6 +291,11 @@ impl Port {
         self.totals.get(&ticket).map_or((0, 0), |sums| sums.offered)
     }
 
+    /// Which flows have changed [`Port::offered`] since the last call.
+    pub fn take_offered(&mut self, ticket: Ticket) -> Vec<Offered> {
+        self.offered.remove(&ticket).unwrap_or_default()
+    }
+
     /// A coflow's durable bytes here, those of restored and unfinished flows included.
     pub fn saved_bytes(&self, ticket: Ticket) -> u64 {
         self.totals.get(&ticket).map_or(0, |sums| sums.saved_bytes)
@@ -277,6 +304,10 @@ impl Port {
     /// What a flow holds, if it is wholly saved here. The port then forgets it.
     pub fn take_saved(&mut self, key: FlowKey) -> Option<FlowCopy> {
         self.saved.remove(&key)
+    }
+
+    pub fn has_saved(&self, key: FlowKey) -> bool {
+        self.saved.contains_key(&key)
     }
 
     pub fn disk_bound(&self) -> bool {
@@ -383,7 +414,7 @@ impl Port {
             && let Some(command) = self.commands.front()
         {
             net.unready.extend(command.ticket());
-            if let Command::Close(ticket) = *command {
+            if let Command::Close(ticket, _) = *command {
                 steps -= net.shed(ticket, steps);
             }
             if let Some(command) = self.commands.pop_front_if(|_| steps > 0) {
@@ -413,7 +444,11 @@ impl Port {
         match command {
             Command::Open(profile) => net.open(now, *profile),
             Command::Extend(ticket, stake) => net.extend(ticket, &stake),
-            Command::Restore(flow) => net.restore(flow),
+            Command::Restore(flow) => {
+                net.restore(flow);
+                // The port has counted it already, and the coflow has yet to take offers.
+                net.take_offered(flow.key.ticket);
+            }
             Command::Send(flow) => net.send(now, flow),
             Command::Cancel(key) => net.cancel(key),
             Command::Bar(key, sender) => net.bar(now, key, sender),
@@ -426,7 +461,10 @@ impl Port {
                 self.recount(net, key.ticket);
             }
             Command::Allow(ticket, bytes) => net.allow(ticket, bytes),
-            Command::Close(ticket) => {
+            Command::Close(ticket, counted) => {
+                if counted && net.common.coflows.slot(ticket).is_some() {
+                    (self.notices).push_back(Notice::Closed(ticket, net.saved(ticket).1));
+                }
                 let coflows = &mut net.common.coflows;
                 if let Some(slot) = coflows.slot(ticket)
                     && coflows.all[slot].saved.len() > MOST_FREED
@@ -453,6 +491,10 @@ impl Port {
                 offered: net.offered(ticket),
                 saved_bytes: net.saved(ticket).1,
             };
+            let offered = net.take_offered(ticket);
+            if !offered.is_empty() {
+                self.offered.entry(ticket).or_default().extend(offered);
+            }
             match totals == Totals::default() {
                 true => self.totals.remove(&ticket),
                 false => self.totals.insert(ticket, totals),
@@ -502,6 +544,6 @@ fn is_current(notice: &Notice, outdated: &FxHashMap<Subject, u32>) -> bool {
     let is_outdated = |subject| outdated.contains_key(subject);
     match notice {
         Notice::Event(event) => outdated.is_empty() || !event.subjects().iter().any(is_outdated),
-        Notice::Answer(..) => true,
+        Notice::Answer(..) | Notice::Closed(..) => true,
     }
 }

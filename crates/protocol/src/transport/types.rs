@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::level::Level;
 use super::marks::Span;
 use super::pieces::{FlowCopy, Piece, SourceRef};
-use crate::{Digest, FlowKey, FlowMeta, HostId, Nanos, Ticket};
+use crate::{Digest, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
 
 /// What every participant is told about a coflow, and ranks it by. Loads leave out flows within
 /// one host.
@@ -192,4 +192,12 @@ impl Gait {
             Self::Keeps(level) | Self::Lags(level) => Some(level.bytes()),
         }
     }
+}
+
+/// A flow that has come to count among its coflow's offered bytes, or has ceased to.
+#[derive(Clone, Copy, Debug)]
+pub struct Offered {
+    pub flow: FlowId,
+    /// Its length, negated if it has gone.
+    pub bytes: i64,
 }

@@ -429,3 +429,55 @@ fn each_of_a_hosts_receivers_must_get_what_was_declared_for_it() {
         }
     }
 }
+
+fn add(cluster: &mut Cluster, id: CoflowId, number: u32, batch: Batch) {
+    cluster.ok(0, id, Call::Add { number, batch });
+    cluster.sleep(SECOND);
+}
+
+fn late(mut batch: Batch) -> Batch {
+    batch.groups[0].senders[0].late = true;
+    batch
+}
+
+#[test]
+fn the_same_batches_have_the_same_charge_across_a_restart() {
+    let mut cluster = with_quota(10 * FLOW_BYTES);
+    cluster.files.insert("data-1".into(), None);
+    let id = cluster.id();
+    cluster.ok(0, id, open());
+    let mut skewed = declaring(&[4], None);
+    skewed.groups[0].senders[0].bytes = Some(FLOW_BYTES);
+    let batches = [
+        declaring(&[3], None),
+        declaring(&[3, 4], Some(2 * FLOW_BYTES)),
+        skewed,
+        late(declaring(&[1], Some(FLOW_BYTES))),
+    ];
+    (0..)
+        .zip(batches)
+        .for_each(|(n, it)| add(&mut cluster, id, n, it));
+    for _ in 0..2 {
+        assert_eq!(cluster.stored_bytes(2), 4 * FLOW_BYTES);
+        assert_eq!(cluster.total(|stats| stats.bytes_reserved), FLOW_BYTES);
+        cluster.boot(2);
+        cluster.sleep(10 * SECOND);
+    }
+    source_appears(&mut cluster);
+    cluster.ok(0, id, Call::Seal);
+    assert_eq!(failure(&mut cluster, id), None);
+}
+
+#[test]
+fn an_undeclared_flow_leaves_its_own_batch_the_room_that_was_declared() {
+    let mut cluster = with_quota(2 * FLOW_BYTES + FLOW_BYTES / 2);
+    cluster.files.insert("data-1".into(), None);
+    let mut batch = late(declaring(&[1], Some(FLOW_BYTES)));
+    batch.groups.extend(declaring(&[3], None).groups);
+    let id = cluster.submit(0, batch);
+    cluster.sleep(SECOND);
+    let newcomer = declaring(&[4], Some(FLOW_BYTES));
+    assert_eq!(outcome(&mut cluster, newcomer), Some(Code::OverQuota));
+    source_appears(&mut cluster);
+    assert_eq!(failure(&mut cluster, id), None);
+}

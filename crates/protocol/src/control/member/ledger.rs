@@ -12,20 +12,29 @@ use crate::request::{Code, Error};
 /// flows would be free of any quota.
 const BYTES_PER_FLOW: u64 = 128;
 
+/// What a flow takes of the store's tables, however short it is.
+const TABLE_BYTES_PER_FLOW: u64 = 80;
+/// The store keeps back one byte in so many for its tables.
+const TABLE_SHARE: u64 = 64;
+const BLOCK_BYTES: u64 = 4_096;
+
 /// The most that the sources of a host's unreleased coflows may expand to.
 const MAX_SOURCE_BYTES: u64 = 512 << 20;
 
 /// What one coflow holds on this host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Charge {
+    /// For its unfinished batches.
     pub declared: u64,
-    /// The whole lengths of the offered flows that were given room.
+    /// The room that offered flows were given past that, those of finished batches included.
     pub allowed: u64,
     /// What its offers so far suggest that it will need in all. It promises nothing.
     pub forecast: u64,
     /// Durable bytes, those of unfinished flows included.
     pub written: u64,
     pub flows: u64,
+    /// How many flows it has yet to save here.
+    pub unsaved: u64,
     /// What the names of its sources expand to.
     pub source_bytes: u64,
 }
@@ -33,12 +42,22 @@ pub struct Charge {
 impl Charge {
     /// The bytes that it may store.
     pub fn bytes(self) -> u64 {
-        self.declared.max(self.allowed)
+        self.declared.saturating_add(self.allowed)
     }
 
-    /// The part of them that the disk still shows as free.
+    /// What it may yet take of the space that the disk shows as free.
     pub fn reserved(self) -> u64 {
+        self.unwritten().saturating_add(self.tables())
+    }
+
+    fn unwritten(self) -> u64 {
         self.bytes().saturating_sub(self.written)
+    }
+
+    /// The whole blocks that its flows' entries take past the store's own allowance, as those of tiny flows do.
+    fn tables(self) -> u64 {
+        let bytes = self.unsaved * TABLE_BYTES_PER_FLOW;
+        bytes.saturating_sub(self.unwritten() / TABLE_SHARE) / BLOCK_BYTES * BLOCK_BYTES
     }
 
     fn claim(self) -> u64 {
@@ -276,8 +295,9 @@ impl Ledger {
             return Ok(());
         }
         // A new coflow of unknown size needs room for something.
-        let more = (new.bytes() - was.bytes()).max(is_new.into());
-        self.check_room(cx, Some(tenant), more, None)
+        let more = (new.bytes().saturating_sub(was.bytes())).max(is_new.into());
+        let tables = new.tables().saturating_sub(was.tables());
+        self.check_room(cx, Some(tenant), (more, tables), None)
     }
 
     /// A tenant's name, in the memory that its other coflows share.
@@ -310,13 +330,13 @@ impl Ledger {
         Err(refusal(cx, code, reason, Lasts::ForGood))
     }
 
-    /// Refuses `more` bytes, for now, if they do not fit the tenant's quota or the disk. An
-    /// `undeclared` coflow also comes after the claims of older ones.
+    /// Refuses `more` bytes, for now, if they do not fit the tenant's quota or the disk. The disk
+    /// must hold `tables` too. An `undeclared` coflow also comes after the claims of older ones.
     pub fn check_room(
         &self,
         cx: &Context,
         tenant: Option<&str>,
-        more: u64,
+        (more, tables): (u64, u64),
         undeclared: Option<Ticket>,
     ) -> Result<(), Error> {
         let lack = |room, claims: Option<&Claims>| match undeclared.zip(claims) {
@@ -340,7 +360,9 @@ impl Ledger {
         let room = self.free().saturating_sub(self.reserved());
         if self.free() == 0 {
             Err(self.no_space(cx, 0))
-        } else if let Some(lack) = lack(room, Some(&self.claims)) {
+        } else if let room = room.saturating_sub(tables)
+            && let Some(lack) = lack(room, Some(&self.claims))
+        {
             let reason = format!("has room on its disk for {room} bytes, and {lack}");
             Err(refusal(cx, Code::NoSpace, reason, Lasts::ForNow))
         } else if let Some(tenant) = tenant

@@ -14,6 +14,7 @@ mod intake;
 mod lease;
 mod ledger;
 mod readers;
+mod reserves;
 mod resources;
 mod restart;
 mod room;
@@ -248,7 +249,7 @@ impl Members {
             }
             Some(_) => {}
             None => {
-                let demand = Room::default().with(share.parts.iter());
+                let demand = Room::default().with(share.parts.iter(), |_| false);
                 let ledger = &self.all.ledger;
                 let admitted = ledger.admit(cx, &brief.tenant, None, demand);
                 if let Err(error) = admitted
@@ -291,6 +292,11 @@ impl Members {
     pub fn on_notice(&mut self, cx: &mut Context, net: &mut Port, notice: Notice) {
         match notice {
             Notice::Event(event) => self.on_event(cx, net, event),
+            Notice::Closed(ticket, bytes) => {
+                self.with(cx, net, ticket, |member, cx, all, _| {
+                    member.on_closed(cx, all, bytes)
+                });
+            }
             Notice::Answer(ticket, question) => {
                 self.with(cx, net, ticket, |member, cx, _, net| {
                     member.on_answer(cx, net, question)

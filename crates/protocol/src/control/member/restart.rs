@@ -35,10 +35,12 @@ impl Members {
                 .into_iter()
                 .flatten()
                 .filter(takes_room);
+            let allowed = all.unowned.remove(ticket).unwrap_or(0);
             member.room.restored = Some(Box::new(Charge {
-                declared: promise.declared,
-                allowed: all.unowned.remove(ticket).unwrap_or(0),
+                declared: promise.declared.saturating_sub(allowed),
+                allowed,
                 forecast: 0,
+                unsaved: 0,
                 written: flows.map(|flow| flow.durable).sum(),
                 flows: promise.flows,
                 source_bytes: promise.source_bytes,

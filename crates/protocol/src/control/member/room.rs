@@ -3,15 +3,21 @@
 use serde::{Deserialize, Serialize};
 
 use super::ledger::{Charge, Demand};
-use crate::Nanos;
+use super::reserves::{Reserves, Sums};
+use crate::control::earlier;
 use crate::control::shares::Part;
+use crate::{FlowId, Nanos, SECOND};
 
 /// Bytes that are being written have left the free space, and are not yet known to be durable.
 pub const MOST_IN_FLIGHT: u64 = 32 << 20;
 
-/// The part of a charge that the flows on disk do not show.
+/// How long the disk may be short of what is promised, since deleted bytes take time to show.
+pub const SHORTFALL_GRACE: Nanos = 2 * SECOND;
+
+/// What is stored of a charge. The flows on disk may show more bytes.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reservation {
+    /// The room that it had been given, for whatever bytes.
     pub declared: u64,
     pub flows: u64,
     pub source_bytes: u64,
@@ -23,11 +29,16 @@ pub struct Room {
     pub charge: Charge,
     /// The lengths of the flows that are wholly saved.
     pub saved: u64,
-    /// Some flows that it receives have no declared size.
-    pub partly_undeclared: bool,
+    pub reserves: Reserves,
+    /// The lengths of the flows that are offered, begun or saved, as far as `reserves` has heard.
+    pub offered: u64,
+    /// It has had room for bytes that were not declared.
+    pub overran: bool,
     pub waiting_since: Nanos,
     /// When flows that wait for room will ask again.
     pub retry_at: Option<Nanos>,
+    /// When it fails, unless the disk could finish it by then.
+    pub give_up_at: Option<Nanos>,
     /// What is stored of the charge.
     pub promise: Option<Reservation>,
     /// What the ledger holds for it from a restart until its share comes.
@@ -41,24 +52,52 @@ impl Room {
         self.restored.as_deref().copied()
     }
 
-    /// What the coflow would need with these parts added.
-    pub fn with<'a>(&self, parts: impl Iterator<Item = &'a Part>) -> Demand {
-        let (mut charge, mut receives) = (self.charge, false);
-        // Otherwise what was allowed is for flows of these very parts, whose offers came first.
-        if self.partly_undeclared {
-            charge.declared = charge.bytes();
+    pub fn deadline(&self) -> Option<Nanos> {
+        earlier(self.retry_at, self.give_up_at)
+    }
+
+    /// The offered bytes that no reservation covers.
+    pub fn uncovered(&self, sums: Sums) -> u64 {
+        self.offered.saturating_sub(narrow(sums.used))
+    }
+
+    /// Its charge with other reservations. Flows keep the room that they have: those that a new
+    /// reservation covers need no other, and one that ends leaves its flows theirs.
+    pub fn charge_with(&self, sums: Sums) -> Charge {
+        let (had, declared) = (self.charge, narrow(sums.declared));
+        let given_back = had.declared.saturating_sub(declared);
+        let may_keep = had.allowed.saturating_add(given_back);
+        let covered = declared.saturating_sub(had.declared);
+        let covered = covered.min(narrow(sums.used.saturating_sub(self.reserves.sums().used)));
+        Charge {
+            declared,
+            allowed: (had.allowed.saturating_sub(covered)).max(self.uncovered(sums).min(may_keep)),
+            ..had
         }
+    }
+
+    /// What the coflow would need with these parts added.
+    pub fn with<'a>(
+        &self,
+        parts: impl Iterator<Item = &'a Part> + Clone,
+        is_saved: impl Fn(FlowId) -> bool,
+    ) -> Demand {
+        let mut charge = self.charge_with(self.reserves.with(parts.clone(), is_saved));
+        let mut receives = false;
         for part in parts {
             charge.flows += part.flows_in() + part.flows_out();
+            charge.unsaved += part.flows_in();
             charge.source_bytes += part.source_bytes();
-            charge.declared = charge.declared.saturating_add(part.reserve);
             if let Some(change) = &part.change {
                 charge.flows -= change.flows_in() + change.flows_out;
                 charge.source_bytes -= change.source_bytes;
-                charge.declared = charge.declared.saturating_sub(change.unreserve);
             }
             receives |= !part.receives.is_empty();
         }
         Demand { charge, receives }
     }
+}
+
+fn narrow(bytes: u128) -> u64 {
+    bytes.try_into().unwrap_or(u64::MAX)
 }

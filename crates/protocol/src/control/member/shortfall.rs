@@ -3,13 +3,10 @@
 use super::Members;
 use super::coflow::Member;
 use super::ledger::Disk;
-use super::room::MOST_IN_FLIGHT;
+use super::room::{MOST_IN_FLIGHT, SHORTFALL_GRACE};
+use crate::Ticket;
 use crate::control::context::Context;
 use crate::transport::Port;
-use crate::{Nanos, SECOND, Ticket};
-
-/// How long the disk may be short of what is promised, since deleted bytes take time to show.
-const SHORTFALL_GRACE: Nanos = 2 * SECOND;
 
 impl Members {
     /// Takes in news of the disk.
@@ -21,7 +18,9 @@ impl Members {
         let concerned = |ticket: &&Ticket| {
             self.members.get(ticket).is_some_and(|member| {
                 let charge = member.room.charge;
-                charge.reserved() > free || charge.written != net.saved_bytes(**ticket)
+                charge.reserved() > free
+                    || member.room.give_up_at.is_some()
+                    || charge.written != net.saved_bytes(**ticket)
             })
         };
         let tickets: Vec<_> = match was_full == (free == 0) {
@@ -53,7 +52,7 @@ impl Members {
             .filter(|member| !member.is_decided())
             .map(|member| {
                 let charge = member.room.charge;
-                let undeclared = charge.allowed > charge.declared;
+                let undeclared = member.room.overran || charge.declared == 0;
                 (
                     member.is_doomed(),
                     undeclared,

@@ -157,7 +157,7 @@ impl Receiver {
             return;
         }
         coflow.saved_bytes += stored.durable;
-        coflow.offered_bytes = coflow.offered_bytes.saturating_add(stored.meta.length);
+        coflow.count_offered(flow, stored.meta.length.cast_signed());
         if let Some(copy) = stored.whole() {
             coflow.saved.insert(flow, (copy.meta.length, copy.digest()));
         } else {
@@ -233,14 +233,14 @@ impl Receiver {
         let whole = coflow.saved.remove(&key.flow).map_or(0, |saved| saved.0);
         let (begun, durable) = partial.map_or((0, 0), |f| (f.meta.length, f.durable.prefix()));
         coflow.saved_bytes -= whole + durable;
-        coflow.offered_bytes = coflow.offered_bytes.saturating_sub(whole + begun);
+        coflow.count_offered(key.flow, -(whole + begun).cast_signed());
     }
 
     /// Counts a new flow against its coflow's allowance, and holds it back if it does not fit.
     fn ask_room(&mut self, common: &mut Common, slot: Slot, handle: Handle) {
         let flow = self.flows.get_mut(&handle).expect("it was just added");
         let coflow = &mut common.coflows.all[slot];
-        coflow.offered_bytes = coflow.offered_bytes.saturating_add(flow.meta.length);
+        coflow.count_offered(flow.key.flow, flow.meta.length.cast_signed());
         if coflow.offered_bytes > coflow.allowance {
             flow.held = true;
             coflow.held.edit(|held| held.push(handle));
@@ -260,7 +260,12 @@ impl Receiver {
     pub fn shed(&mut self, common: &mut Common, slot: Slot, most: usize) -> usize {
         let flows = common.coflows.all[slot].incoming.values();
         let handles = Vec::from_iter(flows.take(most).copied());
-        (handles.iter()).for_each(|&handle| _ = self.remove(common, handle));
+        for &handle in &handles {
+            let flow = self.remove(common, handle).expect("a coflow's flows exist");
+            // What has arrived is on its way to the disk.
+            let arrived = flow.meta.length - flow.bytes_left;
+            common.coflows.all[slot].saved_bytes += arrived - flow.durable.prefix();
+        }
         handles.len()
     }
 

@@ -30,6 +30,9 @@ impl Member {
             self.room.saved += new.meta.length;
             self.content.add(flow, new);
         }
+        if old.is_some() != new.is_some() {
+            self.room.reserves.count(flow, new.is_some());
+        }
         if !self.is_decided() {
             let [old, new] = [old, new].map(|copy| copy.and_then(|copy| term(flow, copy)));
             let change = new.unwrap_or_default().minus(old.unwrap_or_default());

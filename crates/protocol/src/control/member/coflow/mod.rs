@@ -194,11 +194,11 @@ impl Member {
         // Any other share has just been admitted, though against the known tenants' bytes only.
         let unproven = brief.again || restarted || !all.unowned.is_empty();
         let refusal = (undecided && !fresh)
-            .then(|| self.vet_reroutes(cx, all, &share))
+            .then(|| self.vet_reroutes(cx, (all, net), &share))
             .flatten();
         refusal.into_iter().for_each(|error| self.fail(error));
         let excess = (undecided && unproven)
-            .then(|| self.vet(cx, all, &share, restored))
+            .then(|| self.vet(cx, (all, net), &share, restored))
             .flatten();
         let again = brief.again || brief.replayed || restarted;
         self.content.first_hand |= fresh && !again;
@@ -246,8 +246,7 @@ impl Member {
         };
         match order {
             Order::Add(share) => {
-                let more = share.parts.iter().filter(|part| !self.has(part));
-                let (had, demand) = (self.room.charge, self.room.with(more));
+                let (had, demand) = (self.room.charge, self.demand(net, &share.parts));
                 match all.ledger.admit(cx, &self.tenant, Some(had), demand) {
                     Ok(()) => {
                         let grows = demand.charge.bytes() > had.bytes();
@@ -295,7 +294,7 @@ impl Member {
             if self.has(&part) {
                 continue;
             }
-            self.reserve(all, &part);
+            self.reserve(all, net, &part);
             if let Some(change) = &part.change {
                 self.change(cx, all, net, (part.batch, change), send.is_some());
                 // A reader may have begun with the former receiver's copies.
@@ -369,8 +368,7 @@ impl Member {
         }
         if let Verdict::Failed(error) = &verdict {
             // What was saved can still be read, but nothing more moves.
-            self.recharge(cx, all, net);
-            net.close(self.ticket);
+            net.close_and_count(self.ticket);
             self.sources.close_all(cx, (net, &mut all.tokens));
             all.readers.refuse_all(cx, self.ticket, error);
         } else {
@@ -489,8 +487,8 @@ impl Member {
 
     /// Returns whether it is time to ask for a steward.
     pub fn on_timer(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) -> bool {
-        if self.room.retry_at.is_some_and(|at| at <= cx.now()) {
-            self.recharge(cx, all, net);
+        if self.room.deadline().is_some_and(|at| at <= cx.now()) {
+            self.check_room(cx, all, net);
         }
         self.sources.on_timer(cx, (net, &mut all.tokens));
         self.retry_if_due(cx, all);
@@ -518,7 +516,7 @@ impl Member {
             self.fetch_at,
             self.sources.deadline(),
             self.content.deadline(),
-            self.room.retry_at,
+            self.room.deadline(),
             self.tie.ask_at(),
             check_at,
         ];

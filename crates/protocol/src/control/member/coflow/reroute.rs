@@ -61,7 +61,7 @@ impl Member {
     pub(super) fn vet_reroutes(
         &mut self,
         cx: &Context,
-        all: &Resources,
+        (all, net): (&Resources, &Port),
         share: &Share,
     ) -> Option<Error> {
         if shares::routed(&share.parts) <= self.routed() {
@@ -71,13 +71,14 @@ impl Member {
         if matches!(self.outcome, Outcome::Blaming(_)) {
             (self.outcome, self.fetch_at) = (Outcome::Open, Some(cx.now()));
         }
-        let new = share.parts.iter().filter(|part| !self.has(part));
-        let (had, mut demand) = (self.room.charge, self.room.with(new));
+        let (had, mut demand) = (self.room.charge, self.demand(net, &share.parts));
         let charge = &mut demand.charge;
-        (charge.flows, charge.declared) = (
-            charge.flows.max(had.flows),
-            charge.declared.max(had.declared),
-        );
+        if charge.bytes() <= had.bytes() {
+            (charge.declared, charge.allowed) = (had.declared, had.allowed);
+        }
+        if charge.flows <= had.flows {
+            (charge.flows, charge.unsaved) = (had.flows, had.unsaved);
+        }
         charge.source_bytes = charge.source_bytes.max(had.source_bytes);
         all.ledger
             .admit(cx, &self.tenant, Some(had), demand)

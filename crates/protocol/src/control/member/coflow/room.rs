@@ -8,14 +8,14 @@
 use super::Member;
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
-use crate::control::member::ledger::Charge;
+use crate::control::member::ledger::{Charge, Demand};
 use crate::control::member::resources::Resources;
-use crate::control::member::room::{MOST_IN_FLIGHT, Reservation};
+use crate::control::member::room::{MOST_IN_FLIGHT, Reservation, SHORTFALL_GRACE};
 use crate::control::message::Share;
 use crate::control::shares::Part;
 use crate::request::Error;
 use crate::transport::Port;
-use crate::{MILLISECOND, Nanos, SECOND};
+use crate::{FlowId, MILLISECOND, Nanos, SECOND};
 
 /// How long offered flows wait for room before their coflow fails, and how often they ask.
 const LONGEST_WAIT: Nanos = 10 * SECOND;
@@ -25,10 +25,21 @@ const RETRY: Nanos = 100 * MILLISECOND;
 const LONGEST_DOUBT: Nanos = 5 * SECOND;
 
 impl Member {
-    /// Charges for a part that this host has taken on.
-    pub(super) fn reserve(&mut self, all: &mut Resources, part: &Part) {
-        self.set_charge(all, self.room.with([part].into_iter()).charge);
-        self.room.partly_undeclared |= part.reserve == 0 && !part.receives.is_empty();
+    /// What the coflow would need with the parts of this share that are new.
+    pub(super) fn demand(&self, net: &Port, parts: &[Part]) -> Demand {
+        let is_saved =
+            |flow: FlowId| self.copy_of(flow).is_some() || net.has_saved(self.key_of(flow));
+        (self.room).with(parts.iter().filter(|part| !self.has(part)), is_saved)
+    }
+
+    /// Charges for a part that this host takes on.
+    pub(super) fn reserve(&mut self, all: &mut Resources, net: &Port, part: &Part) {
+        let mut charge = self.demand(net, std::slice::from_ref(part)).charge;
+        match self.failure() {
+            Some(_) => (charge.declared, charge.unsaved) = (self.room.charge.declared, 0),
+            None => self.room.reserves.take_on(part),
+        }
+        self.set_charge(all, charge);
     }
 
     /// Vets a share that could not be refused, if it needs more than was `restored`. Returns why
@@ -36,22 +47,25 @@ impl Member {
     pub(super) fn vet(
         &mut self,
         cx: &Context,
-        all: &Resources,
+        (all, net): (&Resources, &Port),
         share: &Share,
         restored: Option<Charge>,
     ) -> Option<Error> {
-        let new = share.parts.iter().filter(|part| !self.has(part));
-        let (had, needs) = (self.room.charge.bytes(), self.room.with(new).charge.bytes());
+        let had = self.room.charge.bytes();
+        let needs = self.demand(net, &share.parts).charge.bytes();
         if needs <= had.max(restored.map_or(0, Charge::bytes)) {
             return None;
         }
         self.room.in_doubt = true;
-        all.ledger.check_room(cx, None, needs - had, None).err()
+        all.ledger
+            .check_room(cx, None, (needs - had, 0), None)
+            .err()
     }
 
     /// Charges for the flows that were found on disk, which have had their room before.
-    pub(super) fn keep_room(&mut self, all: &mut Resources, net: &Port) {
-        self.room.charge.allowed = net.offered(self.ticket).1;
+    pub(super) fn keep_room(&mut self, all: &mut Resources, net: &mut Port) {
+        self.note_offers(net);
+        self.room.charge.allowed = self.room.offered;
         self.room.charge.written = net.saved_bytes(self.ticket);
         let charge = Some(self.room.charge);
         let restored = self.room.restored.take().map(|restored| *restored);
@@ -60,28 +74,52 @@ impl Member {
         all.unowned.remove(&self.ticket);
     }
 
+    fn note_offers(&mut self, net: &mut Port) {
+        for offered in net.take_offered(self.ticket) {
+            let known = self.incoming.contains_key(&offered.flow);
+            self.room.reserves.note(offered, known);
+        }
+        self.room.offered = net.offered(self.ticket).1;
+    }
+
+    /// All that a failed coflow has received reaches the disk, and stays until it is released.
+    pub fn on_closed(&mut self, cx: &mut Context, all: &mut Resources, bytes: u64) {
+        if self.failure().is_some() {
+            self.room.reserves = Default::default();
+            let mut charge = self.room.charge;
+            (charge.declared, charge.forecast, charge.unsaved) = (0, 0, 0);
+            (charge.allowed, charge.written) = (bytes, bytes);
+            self.set_charge(all, charge);
+            self.store_promise(cx);
+        }
+    }
+
     /// Brings the charge up to date, and finds room for the flows that are offered past it.
     pub fn recharge(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
-        let mut charge = self.room.charge;
-        let (flows, offered) = net.offered(self.ticket);
         if self.failure().is_some() {
-            // Whatever it wrote stays until it is released, and nothing more will come.
-            (charge.declared, charge.allowed, charge.forecast) = (0, charge.written, 0);
             self.room.retry_at = None;
-            self.set_charge(all, charge);
-            return self.store_promise(cx);
+            return;
         }
-        charge.written = net.saved_bytes(self.ticket);
-        charge.allowed = charge.allowed.max(offered.min(charge.bytes()));
-        if self.has_given_up_flows() {
-            charge.allowed = charge.allowed.min(offered);
-        }
+        self.note_offers(net);
+        let (flows, offered) = net.offered(self.ticket);
         let doomed = self.is_doomed();
-        if doomed || !self.lacks_flows() {
-            // A declared size is only a bound.
-            (charge.declared, charge.forecast) = (self.room.saved, 0);
+        if doomed {
+            self.room.reserves.give_up();
         }
-        let wants_more = offered > charge.bytes();
+        let sums = self.room.reserves.sums();
+        let (mut charge, uncovered) = (self.room.charge_with(sums), self.room.uncovered(sums));
+        charge.written = net.saved_bytes(self.ticket);
+        charge.unsaved = match doomed {
+            true => 0,
+            false => self.incoming.len() as u64 - u64::from(self.saved.flows),
+        };
+        if self.has_given_up_flows() {
+            charge.allowed = charge.allowed.min(uncovered);
+        }
+        if doomed || !self.lacks_flows() {
+            charge.forecast = 0;
+        }
+        let wants_more = uncovered > charge.allowed;
         if wants_more && !doomed {
             let to_come = (self.incoming.len() as u64).saturating_sub(flows);
             charge.forecast =
@@ -92,8 +130,10 @@ impl Member {
         let unwritable = all.ledger.free() == 0 && offered > charge.written;
         if doomed || !(wants_more || unwritable) {
             self.room.retry_at = None;
-        } else if let Err(error) = self.find_room(cx, all, offered) {
-            self.wait_for_room(cx, all, error);
+        } else if let Err(error) = self.find_room(cx, all, uncovered) {
+            // Flows that the transport has yet to drop still count as offered.
+            let may_pass = error.retry_after_ms.is_some() || net.reopens();
+            self.wait_for_room(cx, all, error, may_pass);
         }
         self.store_promise(cx);
         if self.room.in_doubt {
@@ -109,30 +149,43 @@ impl Member {
         net.allow(self.ticket, allowance);
     }
 
-    fn find_room(&mut self, cx: &Context, all: &mut Resources, offered: u64) -> Result<(), Error> {
-        let charge = self.room.charge;
+    fn find_room(
+        &mut self,
+        cx: &Context,
+        all: &mut Resources,
+        uncovered: u64,
+    ) -> Result<(), Error> {
+        let more = uncovered.saturating_sub(self.room.charge.allowed);
+        let mut charge = self.room.charge;
+        charge.allowed += more;
         // A complete coflow that is fetched again has been within its quota already.
         let tenant = Some(&*self.tenant).filter(|_| !self.is_complete());
-        let more = offered.saturating_sub(charge.bytes());
-        all.ledger.check_size(cx, tenant, offered)?;
-        all.ledger.check_room(cx, tenant, more, Some(self.ticket))?;
+        all.ledger.check_size(cx, tenant, self.room.offered)?;
+        all.ledger
+            .check_room(cx, tenant, (more, 0), Some(self.ticket))?;
         if !all.rejoining.is_empty() && cx.now() < all.booted_at + cx.link().patience() {
             // The last reservations may not have been synced, and come back with their shares.
             return Err(all.ledger.no_space(cx, more));
         }
-        let allowed = charge.allowed.max(offered);
-        self.set_charge(all, Charge { allowed, ..charge });
+        self.set_charge(all, charge);
+        self.room.overran |= more > 0;
         self.room.in_doubt |= more > 0 && !all.unowned.is_empty();
         self.room.retry_at = None;
         Ok(())
     }
 
-    fn wait_for_room(&mut self, cx: &mut Context, all: &mut Resources, error: Error) {
+    fn wait_for_room(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        error: Error,
+        may_pass: bool,
+    ) {
         if self.room.retry_at.is_none() {
             self.room.waiting_since = cx.now();
         }
         let in_time = cx.now() < self.room.waiting_since + LONGEST_WAIT;
-        if in_time && error.retry_after_ms.is_some() {
+        if in_time && may_pass {
             self.room.retry_at = self.room.retry_at.filter(|&at| at > cx.now());
             self.room.retry_at.get_or_insert(cx.now() + RETRY);
         } else if self.is_complete() {
@@ -150,7 +203,12 @@ impl Member {
     pub fn check_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         self.recharge(cx, all, net);
         let (needed, free) = (self.room.charge.reserved(), all.ledger.free());
-        if free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT) {
+        let hopeless = free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT);
+        let grace = || cx.now() + SHORTFALL_GRACE;
+        self.room.give_up_at = (hopeless && self.lacks_flows() && !self.is_decided())
+            .then(|| self.room.give_up_at.unwrap_or_else(grace));
+        let is_due = |at: &mut Nanos| *at <= cx.now() || all.ledger.disk.fault.is_some();
+        if self.room.give_up_at.take_if(is_due).is_some() {
             self.give_up_room(cx, all, net);
         }
     }
@@ -170,13 +228,17 @@ impl Member {
         }
     }
 
-    /// Stores the reservation if it has new parts or has shrunk.
+    /// Stores the charge if it has new parts or has shrunk, or if the flows on disk would not show
+    /// that it has grown.
     fn store_promise(&mut self, cx: &mut Context) {
-        let charge = self.room.charge;
-        let holds = |old: Reservation| old.flows == charge.flows && old.declared <= charge.declared;
+        let (charge, sums) = (self.room.charge, self.room.reserves.sums());
+        let holds = |old: Reservation| {
+            let shown = old.declared < charge.bytes() && sums.used == sums.declared;
+            old.flows == charge.flows && (old.declared == charge.bytes() || shown)
+        };
         if !self.room.promise.is_some_and(holds) {
             let promise = Reservation {
-                declared: charge.declared,
+                declared: charge.bytes(),
                 flows: charge.flows,
                 source_bytes: charge.source_bytes,
             };

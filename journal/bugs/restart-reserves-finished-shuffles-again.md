@@ -1,0 +1,9 @@
+# A restart reserved finished shuffles again
+
+**Found by** the tester of the verdicts. A receiver that held 2.5 MB of a quota of 50 MB restarted, and failed its coflow as needing 75 MB.
+
+**Cause.** After a restart the member added up every batch's even share, saved or not.
+
+**Fix.** A batch whose flows are all on the disk reserves nothing. It is part of [the charge by batches](restart-charges-saved-batches-twice.md).
+
+**Test.** `restart_reserves_finished_shuffles_again.py`.
