@@ -34,6 +34,7 @@ class Outcome:
     error: str = ""
     digest: str = ""
     rows: int = 0
+    first: str = ""
     plan: str = ""
     seconds: float = 0.0
 

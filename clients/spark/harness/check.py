@@ -140,7 +140,7 @@ def groups(spark: install.Spark, short: bool) -> list[Group]:
         ("speculative", faults.SPECULATION, [faults.retry_and_speculation]),
         ("impatient", faults.IMPATIENCE, fallbacks),
         ("elastic", departed.SHUFFLE_SERVICE, [departed.one_bad_host]),
-        ("bereft", lost.DEFAULTS, [*lost.SCENARIOS]),
+        ("bereft", lost.GIVING_UP, [*lost.SCENARIOS]),
         ("orphan", {}, [faults.no_daemon_at_start]),
         ("doomed", {"spark.tagflow.lease": "3s"}, [faults.driver_dies]),
     ]

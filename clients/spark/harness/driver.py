@@ -24,6 +24,7 @@ def run(jobs: Jobs, name: str, arguments: list[object], answers: TextIO) -> None
         answer = {
             "seconds": time.monotonic() - start,
             "rows": len(rows),
+            "first": "".join(rows[:1])[:200],
             "plan": jobs.plan,
         }
         answer["digest"] = hashlib.sha256("\n".join(rows).encode()).hexdigest()

@@ -2,15 +2,22 @@
 """The Spark jobs. None of them knows of Tagflow."""
 
 import json
-from collections.abc import Iterator
+import random
+import time
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from pyspark.sql import DataFrame, Observation, SparkSession
+from pyspark.sql import Column, DataFrame, Observation, SparkSession
 from pyspark.sql import functions as f
 
 ROWS_PER_MEGABYTE = 10_000
+
+
+def with_noise(numbers: DataFrame) -> DataFrame:
+    columns = [f.xxhash64("id", f.lit(n)).alias(f"c{n}") for n in range(11)]
+    return numbers.select("id", *columns)
 
 
 class Jobs:
@@ -102,10 +109,8 @@ class Jobs:
 
     def bulk_sort(self, megabytes: int) -> list[str]:
         """Sorts rows that do not compress, and returns their count and a sum of their hashes."""
-        columns = [f.xxhash64("id", f.lit(n)).alias(f"c{n}") for n in range(11)]
-        rows = self.spark.range(0, megabytes * ROWS_PER_MEGABYTE, 1, 12).select(
-            *columns
-        )
+        numbers = self.spark.range(0, megabytes * ROWS_PER_MEGABYTE, 1, 12)
+        rows = with_noise(numbers).drop("id")
         return self._summary(rows.orderBy("c0"))
 
     def wide(self, maps: int, tasks: int, rows: int) -> list[str]:
@@ -120,6 +125,72 @@ class Jobs:
         observed = rows.observe(seen, f.count(f.lit(1)).alias("count"), total)
         observed.write.format("noop").mode("overwrite").save()
         return [json.dumps(seen.get, sort_keys=True)]
+
+    def _tally(self, rows: DataFrame, extra: Column | int = 0) -> list[str]:
+        """The count and the sum of the IDs, from a job that needs every column and `extra`."""
+        every = f.sum(f.hash(*rows.columns) + extra)
+        (sums,) = rows.agg(f.count("id"), f.sum("id"), every).collect()
+        return [str(tuple(sums)[:2])]
+
+    def lopsided(self, rows: int, gate: str) -> list[str]:
+        """Of 1,000 maps, one has nearly every row. So its pack comes as several flows."""
+        small = 5000
+        self.spark.udf.registerJavaFunction("gate", "Gate", "int")
+        numbers = self.spark.range(0, small, 1, 999)
+        numbers = numbers.union(self.spark.range(small, rows, 1, 1))
+        wait = f.expr(f"gate('{gate}', id >= {small}, pmod(hash(id), 200))")
+        return self._tally(with_noise(numbers).repartition("id"), wait)
+
+    def spread(self, rows: int) -> list[str]:
+        numbers = self.spark.range(0, rows, 1, 12)
+        return self._tally(with_noise(numbers).repartition(6, "id"))
+
+    def shuffled_twice(self, rows: int) -> list[str]:
+        """One stage reads a shuffle and writes another as large."""
+        once = with_noise(self.spark.range(0, rows, 1, 3)).repartition(3, "id")
+        once = once.withColumn("part", f.spark_partition_id())
+        return self._tally(once.repartition(201, "c0", "part"))
+
+    def swelling(self, rows: int) -> list[str]:
+        """One stage reads a shuffle, and for 20 s writes another of three times its size."""
+        once = with_noise(self.spark.range(0, rows, 1, 3)).repartition(3, "id")
+        once = once.withColumn("part", f.spark_partition_id())
+        nap = "java_method('java.lang.Thread', 'sleep', 40L)"
+        once = once.where(f"(id + part) % 1000 > 0 or {nap} != ''")
+        copies = once.withColumn("copy", f.explode(f.array(*map(f.lit, range(3)))))
+        number = f.col("id") * 3 + f.col("copy")
+        noise = [f.xxhash64(f"c{n}", "copy").alias(f"c{n}") for n in range(11)]
+        grown = copies.select(number.alias("id"), *noise)
+        return self._tally(grown.repartition(100, "c0"))
+
+    def coalesced(self, rows: int) -> list[str]:
+        """One task reads all of 800 maps' 20,000 partitions, a few at a time."""
+        with self._sql_settings({"shuffle.partitions": "20000"}):
+            numbers = self.spark.range(0, rows, 1, 800).repartition("id").coalesce(1)
+            return self._collect(numbers.agg(f.count("id"), f.sum("id")))
+
+    def salted(self, rows: int, marks: str) -> list[str]:
+        """Each row has a random key. A reducer takes a second, and leaves a file in `marks`."""
+
+        def reduce(index: int, pairs: Iterable[tuple[int, int]]) -> list[int]:
+            numbers = [number for _, number in pairs]
+            time.sleep(1)
+            Path(marks, str(index)).touch()
+            return numbers
+
+        numbers = self.spark.sparkContext.range(rows, numSlices=12)
+        salted = numbers.map(lambda n: (random.randrange(24), n)).partitionBy(24)
+        found = salted.mapPartitionsWithIndex(reduce).collect()
+        doubled = len(found) - len(set(found))
+        return [f"{doubled} rows twice" if doubled else str((len(found), sum(found)))]
+
+    def cleaned(self, rows: int) -> list[str]:
+        """Computes a wide shuffle again after its files have been cleaned up."""
+        numbers = self.spark.sparkContext.range(rows, numSlices=110)
+        pairs = numbers.map(lambda n: (n, n)).partitionBy(100)
+        count = pairs.count()
+        pairs.cleanShuffleDependencies(blocking=True)
+        return [str((count, pairs.values().sum()))]
 
     def python_rdd(self) -> list[str]:
         numbers = self.spark.sparkContext.parallelize(range(50_000), 6)

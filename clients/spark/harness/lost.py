@@ -9,9 +9,13 @@ from contextlib import contextmanager, suppress
 from harness.application import Job
 from harness.faults import REREAD, await_return, fell_back
 from harness.judge import Judge
-from harness.testbed import await_true, require
+from harness.testbed import Testbed, await_true, require
 
-DEFAULTS = {"spark.tagflow.patience": None, "spark.shuffle.io.maxRetries": None}
+GIVING_UP = {
+    "spark.tagflow.lostAfter": "8s",
+    "spark.tagflow.patience": None,
+    "spark.shuffle.io.maxRetries": None,
+}
 HOST = 2
 
 
@@ -27,9 +31,8 @@ def stopped(pids: list[int]) -> Iterator[None]:
                 os.kill(pid, signal.SIGCONT)
 
 
-def processes(judge: Judge) -> list[int]:
+def processes(bed: Testbed) -> list[int]:
     """The host's daemon, worker and executor."""
-    bed = judge.bed
     executors = map(int, bed.executors(HOST))
     return [bed.host_info(HOST)["pid"], bed.worker_pids[HOST], *executors]
 
@@ -37,7 +40,7 @@ def processes(judge: Judge) -> list[int]:
 def host_pauses(judge: Judge) -> None:
     """For longer than the patience. That costs only time."""
     judge.on_tagflow(judge.run(REREAD))
-    with stopped(processes(judge)):
+    with stopped(processes(judge.bed)):
         judge.app.start(REREAD)
         time.sleep(7)
     judge.undisturbed(judge.finish(REREAD))
@@ -47,7 +50,7 @@ def host_pauses(judge: Judge) -> None:
 def executor_pauses_with_no_daemon(judge: Judge) -> None:
     """The host has answered since its daemon died, so a long pause is not taken for its loss."""
     judge.on_tagflow(judge.run(REREAD))
-    _, *others = processes(judge)
+    _, *others = processes(judge.bed)
     judge.bed.daemon("kill", HOST)
     judge.app.start(REREAD)
     time.sleep(4)
@@ -62,7 +65,7 @@ def lose_host(judge: Judge, job: Job) -> None:
     """Spark by itself waits for a minute, until it misses the worker."""
     judge.on_tagflow(judge.run(job))
     (executor,) = judge.bed.executors(HOST)
-    with stopped(processes(judge)):
+    with stopped(processes(judge.bed)):
         outcome = judge.run(job)
     print(f" {outcome.seconds:.1f} s", end="")
     require(f"host {HOST} is lost" in outcome.log, "the driver did not say so")

@@ -285,11 +285,15 @@ def kill_group(process: subprocess.Popen[str]) -> None:
 
 @contextmanager
 def testbed(
-    spark: Spark, tagflow: Path, hosts: list[Host], kind: type[Testbed] = Testbed
+    spark: Spark,
+    tagflow: Path,
+    hosts: list[Host],
+    kind: type[Testbed] = Testbed,
+    name: str = "",
 ) -> Iterator[Testbed]:
     """Leaves no process and no data behind, only its logs in target/logs."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    kept = TARGET / "logs" / spark.version / kind.__name__.lower()
+    kept = TARGET / "logs" / spark.version / (name or kind.__name__.lower())
     with ExitStack() as cleanup:
         folder = Path(tempfile.mkdtemp(prefix="tagflow-spark-")).resolve()
         cleanup.callback(shutil.rmtree, folder, ignore_errors=True)

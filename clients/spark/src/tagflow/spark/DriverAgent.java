@@ -16,6 +16,7 @@ import org.apache.spark.rpc.RpcEndpointRef;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
+import tagflow.spark.Messages.Crowded;
 import tagflow.spark.Messages.Declined;
 import tagflow.spark.Messages.Failure;
 import tagflow.spark.Messages.FellBack;
@@ -64,7 +65,7 @@ final class DriverAgent implements DriverPlugin {
     patience = settings.patience();
     health = new Health(daemon, executors, patience);
     inquiries = new Inquiries(spark, executors, health, settings.lostAfter());
-    leases = new Leases(daemon, this::noteSilent, settings.lease());
+    leases = new Leases(daemon, new Lookout(daemon, patience, this::noteTrouble), settings.lease());
     priority = context.conf().get(Settings.PRIORITY, "");
     context.metricRegistry().register("coflows", coflowsOpened);
     context.metricRegistry().register("fallbacks", fallbacks);
@@ -82,9 +83,10 @@ final class DriverAgent implements DriverPlugin {
   }
 
   /** Executors hear of a doubt first, or they would turn to stock shuffle and hang there. */
-  private void noteSilent(Set<Integer> hosts) {
-    inquiries.noteSilent(hosts);
-    health.noteSilent(hosts);
+  private void noteTrouble(Set<Integer> silent, Map<String, String> stalled) {
+    inquiries.noteSilent(silent);
+    health.noteSilent(silent);
+    health.noteStalled(stalled);
   }
 
   private void probe() {
@@ -115,10 +117,25 @@ final class DriverAgent implements DriverPlugin {
       }
     } else if (message instanceof Testimony testimony) {
       inquiries.onTestimony(testimony);
+    } else if (message instanceof Crowded crowded) {
+      vacate(crowded.host());
     } else {
       log((FellBack) message);
     }
     return null;
+  }
+
+  /** Only a release frees a host's flows. Each stage goes on in a new coflow, without that host. */
+  private synchronized void vacate(int host) {
+    String reason = "host " + host + " is short of disk space";
+    for (Stage stage : stages.values()) {
+      if (stage.avoided.putIfAbsent(host, reason) == null && stage.coflow != null) {
+        LOG.info("Coflow {} takes no more flows: {}", stage.coflow, reason);
+        stage.failures++;
+        releaseAll(stage, false);
+        stage.coflow = null;
+      }
+    }
   }
 
   private synchronized Packed findPacks(FindPacks find) {
@@ -190,7 +207,7 @@ final class DriverAgent implements DriverPlugin {
 
   private void open(Join join, Stage stage) throws Unserved {
     health.requireService();
-    if (stage.failures == FAILURES_PER_STAGE_MAX) {
+    if (stage.failures >= FAILURES_PER_STAGE_MAX) {
       throw new Unserved(FAILURES_PER_STAGE_MAX + " coflows of this stage have failed");
     }
     Set<Integer> shuffles = new HashSet<>(listener.shufflesRead(join.stage()));
@@ -277,12 +294,16 @@ final class DriverAgent implements DriverPlugin {
 
   private synchronized void end(Stage stage, boolean succeeded) {
     if (stages.remove(stage.attempt, stage)) {
-      stage.retired.keySet().forEach(coflow -> leases.release(stage.attempt, coflow, succeeded));
-      stage.retired.clear();
-      if (stage.coflow != null) {
-        leases.release(stage.attempt, stage.coflow, succeeded);
-      }
+      releaseAll(stage, succeeded);
       stage.packings.values().forEach(packing -> leases.afterReleases(packing::discard));
+    }
+  }
+
+  private void releaseAll(Stage stage, boolean seal) {
+    stage.retired.keySet().forEach(coflow -> leases.release(stage.attempt, coflow, seal));
+    stage.retired.clear();
+    if (stage.coflow != null) {
+      leases.release(stage.attempt, stage.coflow, seal);
     }
   }
 

@@ -1,5 +1,6 @@
 package tagflow.spark;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -10,8 +11,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.Pattern;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
+import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.rpc.RpcEndpointRef;
@@ -20,6 +23,7 @@ import org.apache.spark.unsafe.Platform;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tagflow.spark.Messages.Coflow;
+import tagflow.spark.Messages.Crowded;
 import tagflow.spark.Messages.Declined;
 import tagflow.spark.Messages.Discard;
 import tagflow.spark.Messages.Failure;
@@ -42,6 +46,8 @@ final class ExecutorAgent implements ExecutorPlugin {
   private static final int STAGES_REMEMBERED = 1024;
   private static final long POLL_MS_MAX = 500;
   private static final long DOUBT_POLL_MS = 50;
+  private static final long ROOM_POLL_MS = 100;
+  private static final Pattern DISK_FULL = Pattern.compile("No space left|Disk quota exceeded");
 
   private static volatile ExecutorAgent current;
 
@@ -49,6 +55,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   private static final class Membership {
     Object answer;
     int reads;
+    long bytes;
     Failure failure;
     final Map<Pack, Set<String>> packed = new HashMap<>();
   }
@@ -63,6 +70,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   private final ScheduledExecutorService reassurer = Threads.named("progress");
   private final ScheduledExecutorService joiner = Threads.named("join");
   private final Packer packer = new Packer(this::reportPack);
+  private final Room room = new Room();
   private final Witness witness = new Witness(this::tell);
   private volatile long sitesSeen;
   private volatile Site own;
@@ -98,14 +106,42 @@ final class ExecutorAgent implements ExecutorPlugin {
 
   private void announce() {
     try {
-      Site site = surveyor.survey();
+      JsonNode host = daemon.probe();
+      room.note(host);
+      Site site = surveyor.survey(host);
       if (site != null && (own == null || !Objects.equals(own.host(), site.host()))) {
         context.ask(new Object[] {Wire.encode(site), mailbox});
         own = site;
       }
+      if (room.isCrowded()) {
+        makeRoom();
+      }
     } catch (Exception e) {
       LOG.warn("Could not tell the driver about this host's Tagflow daemon", e);
     }
+  }
+
+  /** Stock shuffle would have neither this host's saved flows nor this executor's packs. */
+  private void makeRoom() {
+    Site site = own;
+    if (site != null && site.host() != null) {
+      tell(new Crowded(site.host()));
+    }
+    packer.discardAll();
+  }
+
+  /** Spark hears of the failure once this returns, so the task's next attempt finds the room. */
+  @Override
+  public void onTaskFailed(TaskFailedReason reason) {
+    if (current != this || !DISK_FULL.matcher(reason.toErrorString()).find()) {
+      return;
+    }
+    makeRoom();
+    long end = System.nanoTime() + settings.patience().toNanos();
+    do {
+      Daemon.pause(ROOM_POLL_MS);
+      room.note(daemon.probe());
+    } while (room.holdsFlows() && System.nanoTime() - end < 0);
   }
 
   private synchronized void hear(Object message) {
@@ -170,6 +206,11 @@ final class ExecutorAgent implements ExecutorPlugin {
     return shunned.hosts().get(host);
   }
 
+  /** Null unless the driver has found that the coflow is getting nowhere. */
+  String whyStalled(Coflow coflow) {
+    return shunned.stalled().get(coflow.id());
+  }
+
   /** Why an executor's outputs are lost, or null. It waits while that is in doubt. */
   String whyLost(String executor) {
     while (shunned.doubted().contains(executor) && !shunned.lost().containsKey(executor)) {
@@ -178,7 +219,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     return shunned.lost().get(executor);
   }
 
-  Slot slot(Read read) throws Unserved {
+  Slot slot(Read read, long bytes) throws Unserved {
     // A read that could not use a coflow need not wait for one.
     usable(own, context.executorID(), Map.of());
     StageAttempt attempt = StageAttempt.of(read.task());
@@ -188,6 +229,13 @@ final class ExecutorAgent implements ExecutorPlugin {
         join(stage, read.task(), read.dependency().shuffleId());
       }
       if (stage.answer instanceof Joined joined) {
+        String stalled = whyStalled(joined.coflow());
+        if (stalled != null) {
+          throw new Unserved(stalled);
+        } else if (!room.admits(stage.bytes + bytes)) {
+          throw new Unserved("executor " + context.executorID() + ": it is short of disk space");
+        }
+        stage.bytes += bytes;
         int batch = Batch.firstNumber(joined.joiner(), stage.reads++);
         return new Slot(joined.coflow(), batch, joined.avoided());
       }
@@ -225,6 +273,7 @@ final class ExecutorAgent implements ExecutorPlugin {
     stage.answer = ask(new Join(attempt, task.numPartitions(), shuffle, stage.failure, sitesSeen));
     stage.failure = null;
     stage.reads = 0;
+    stage.bytes = 0;
     if (stage.answer instanceof Joined joined) {
       learn(joined);
     }

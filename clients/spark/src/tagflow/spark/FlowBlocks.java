@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import org.apache.spark.TaskContext;
 import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.unsafe.Platform;
 import org.apache.spark.util.TaskCompletionListener;
@@ -30,7 +31,32 @@ final class FlowBlocks implements Iterator<InputStream> {
 
   private record Part(Block block, long length) {}
 
+  /**
+   * The task keeps its listeners to its end, and may make any number of reads. So this lets go of
+   * the flows, which list every block, as soon as the read is done with them.
+   */
+  private static final class Closer implements TaskCompletionListener {
+    private Flows open;
+
+    Closer(Flows open) {
+      this.open = open;
+    }
+
+    synchronized void close() {
+      if (open != null) {
+        open.close();
+        open = null;
+      }
+    }
+
+    @Override
+    public void onTaskCompletion(TaskContext task) {
+      close();
+    }
+  }
+
   private final Flows bytes;
+  private final Closer closer;
   private final boolean remote;
   private final Read read;
   private final Rescue rescue;
@@ -61,7 +87,8 @@ final class FlowBlocks implements Iterator<InputStream> {
     this.rescue = rescue;
     joinsMaps = read.joinsMaps();
     joinsPartitions = joinsMaps && read.joinsPartitions();
-    read.task().addTaskCompletionListener((TaskCompletionListener) task -> bytes.close());
+    closer = new Closer(bytes);
+    read.task().addTaskCompletionListener(closer);
   }
 
   @Override
@@ -105,6 +132,7 @@ final class FlowBlocks implements Iterator<InputStream> {
     }
     if (parts.isEmpty() && runs.isEmpty()) {
       if (flowsStarted == flows.size()) {
+        closer.close();
         return false;
       }
       flow = flows.set(bytes.next(), null);
@@ -154,7 +182,7 @@ final class FlowBlocks implements Iterator<InputStream> {
   }
 
   private void fallBack(Unserved cause) {
-    bytes.close();
+    closer.close();
     List<Block> started = new ArrayList<>();
     parts.forEach(part -> started.add(part.block()));
     runs.forEach(started::addAll);

@@ -24,6 +24,7 @@ final class Health {
   private final Executors executors;
   private final Duration patience;
   private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
+  private Map<String, String> stalled = Map.of();
   private volatile Shunned shunned = Shunned.NONE;
 
   /** Why no coflow can be opened, or null. */
@@ -72,6 +73,14 @@ final class Health {
     }
   }
 
+  /** Takes the IDs of the coflows that are getting nowhere, each with the reason. */
+  synchronized void noteStalled(Map<String, String> coflows) {
+    if (!coflows.keySet().equals(stalled.keySet())) {
+      stalled = coflows;
+      publish(shunned.hosts(), shunned.doubted(), shunned.lost());
+    }
+  }
+
   synchronized void shun(int host, String reason) {
     var hosts = new HashMap<>(shunned.hosts());
     if (hosts.putIfAbsent(host, reason) == null) {
@@ -103,7 +112,7 @@ final class Health {
   }
 
   private void publish(Map<Integer, String> hosts, Set<String> doubted, Map<String, String> lost) {
-    shunned = new Shunned(shunned.version() + 1, hosts, doubted, lost);
+    shunned = new Shunned(shunned.version() + 1, hosts, doubted, lost, stalled);
     executors.tellAll(shunned);
   }
 

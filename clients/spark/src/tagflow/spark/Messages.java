@@ -69,11 +69,16 @@ final class Messages {
    * @param hosts that no stage should use for now, each with the reason
    * @param doubted executors whose host may be lost, which will soon be known
    * @param lost executors that went with their host, each with the reason
+   * @param stalled the IDs of coflows that no read should wait for, each with the reason
    */
   record Shunned(
-      long version, Map<Integer, String> hosts, Set<String> doubted, Map<String, String> lost)
+      long version,
+      Map<Integer, String> hosts,
+      Set<String> doubted,
+      Map<String, String> lost,
+      Map<String, String> stalled)
       implements Serializable {
-    static final Shunned NONE = new Shunned(0, Map.of(), Set.of(), Map.of());
+    static final Shunned NONE = new Shunned(0, Map.of(), Set.of(), Map.of(), Map.of());
   }
 
   /** The driver asks an executor to try some servers for so long. It answers with a testimony. */
@@ -143,6 +148,9 @@ final class Messages {
   record PackReport(Pack pack, String executor, PackState state) implements Serializable {}
 
   record Discard(Pack pack) implements Serializable {}
+
+  /** An executor needs the disk space that the running stages' flows take on its host. */
+  record Crowded(int host) implements Serializable {}
 
   /** A task has read some blocks by stock shuffle. */
   record FellBack(StageAttempt stage, String executor, String reason) implements Serializable {

@@ -83,6 +83,10 @@ final class Packer {
     }
   }
 
+  void discardAll() {
+    wanted.keySet().forEach(this::discard);
+  }
+
   private static void delete(Pack pack) {
     file(pack.name() + ".data").delete();
     file(pack.name() + ".index").delete();

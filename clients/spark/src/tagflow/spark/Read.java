@@ -91,9 +91,14 @@ record Read(
     return SparkEnv.get().serializerManager().wrapStream(id, stored);
   }
 
-  /** Reads blocks by stock shuffle, decoded and in any order. */
-  Iterator<InputStream> fetch(List<Block> blocks) {
-    return fetch(blocks, this::decode, joinsPartitions());
+  /**
+   * Reads blocks by stock shuffle, decoded and in any order.
+   *
+   * @param wholeMaps whether each map has all of its located blocks here. Only then may Spark's
+   *     fetcher join them, as it reads from a map's first to its last, and so any that are left out
+   */
+  Iterator<InputStream> fetch(List<Block> blocks, boolean wholeMaps) {
+    return fetch(blocks, this::decode, wholeMaps && joinsPartitions());
   }
 
   /** Reads one block by stock shuffle, as it is stored. */

@@ -28,6 +28,10 @@ final class Router {
   private final Pack pack;
   private boolean wantsPacks;
   private Set<String> packed = Set.of();
+
+  /** False once a rescue has begun. Flows come in any order, so what is left may have holes. */
+  private boolean wholeMaps = true;
+
   private int coflowsTried;
   private long waitedNanos;
 
@@ -58,23 +62,24 @@ final class Router {
       local.addAll(own);
     } else {
       var flow = Batch.Flow.of(null, pack, own);
-      Rescue rescue = (cause, left) -> byStock(left, cause);
+      Rescue rescue = rescueBy((cause, left) -> byStock(left, cause));
       var bytes = new Frames.Reader(new OwnPack(flow), List.of(flow));
       var blocks = new FlowBlocks(List.of(flow), bytes, false, read, rescue);
       coming = new Chain<>(blocks, coming);
     }
-    return new Chain<>(read.fetch(local), coming);
+    return new Chain<>(read.fetch(local, true), coming);
   }
 
   private Iterator<InputStream> fetchRemote(List<List<Block>> byExecutor) {
     if (byExecutor.isEmpty()) {
-      return read.fetch(List.of());
+      return read.fetch(List.of(), true);
     }
     long start = System.nanoTime();
     Slot slot = null;
     try {
       try {
-        slot = agent.slot(read);
+        long bytes = byExecutor.stream().flatMap(List::stream).mapToLong(Block::size).sum();
+        slot = agent.slot(read, bytes);
         if (wantsPacks) {
           packed = agent.findPacks(pack, read.task());
         }
@@ -102,16 +107,23 @@ final class Router {
       }
     }
     if (flows.isEmpty()) {
-      return read.fetch(stock);
+      return read.fetch(stock, wholeMaps);
     }
     // Each receiver starts with the next host, so that they do not all want the same one.
     flows.sort(Comparator.comparingInt(flow -> (flow.sender().host() - receiver) & 0xffff));
     var batches = Batch.cut(slot.coflow(), slot.firstBatch(), receiver, flows);
-    Rescue rescue = (cause, left) -> fetchAfter(slot.coflow(), cause, left);
+    Rescue rescue = rescueBy((cause, left) -> fetchAfter(slot.coflow(), cause, left));
     var saved = new SavedFlows(this, batches);
     var bytes = new Frames.Reader(saved, saved.flows);
     var blocks = new FlowBlocks(saved.flows, bytes, true, read, rescue);
-    return new Chain<>(read.fetch(stock), blocks);
+    return new Chain<>(read.fetch(stock, wholeMaps), blocks);
+  }
+
+  private Rescue rescueBy(Rescue way) {
+    return (cause, left) -> {
+      wholeMaps = false;
+      return way.fetch(cause, left);
+    };
   }
 
   /**
@@ -129,7 +141,7 @@ final class Router {
 
   private Iterator<InputStream> byStock(List<List<Block>> byExecutor, Unserved cause) {
     agent.reportFallback(read.task(), cause.getMessage());
-    return read.fetch(flatten(byExecutor));
+    return read.fetch(flatten(byExecutor), wholeMaps);
   }
 
   static List<Block> flatten(List<List<Block>> lists) {

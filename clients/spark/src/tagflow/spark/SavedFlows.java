@@ -46,6 +46,9 @@ final class SavedFlows implements Flows {
   private byte[] digest;
   private long position;
 
+  /** How long the current flow has given nothing. Checks are counted, so a pause costs just one. */
+  private long idleMs;
+
   SavedFlows(Router router, List<Batch> batches) {
     daemon = router.agent.daemon();
     this.router = router;
@@ -66,6 +69,10 @@ final class SavedFlows implements Flows {
       throw new Unserved("flow " + flow + " is longer than its index entries say");
     }
     if (!adds.isEmpty()) {
+      String stalled = router.agent.whyStalled(coflow);
+      if (stalled != null) {
+        throw new Unserved(stalled);
+      }
       awaitAdds();
     }
     return persist(this::readHeader);
@@ -92,7 +99,10 @@ final class SavedFlows implements Flows {
 
   /** Why no other flow can be expected, or null while one of their senders is in use. */
   private String hopeless() {
-    String reason = null;
+    String reason = router.agent.whyStalled(coflow);
+    if (reason != null) {
+      return reason;
+    }
     for (int i : unstarted.values()) {
       reason = router.agent.whyShunned(flows.get(i).sender().host());
       if (reason == null) {
@@ -102,9 +112,19 @@ final class SavedFlows implements Flows {
     return reason;
   }
 
+  /** The current flow is saved, so it waits behind no other stage. Null while it may yet come. */
+  private String overdue() {
+    var patience = router.agent.settings().patience();
+    return idleMs < patience.toMillis()
+        ? null
+        : "the daemon gave nothing of a saved flow for " + patience.toSeconds() + " s";
+  }
+
   private void stopIfHopeless() throws IOException {
-    if (position == length && hopeless() != null) {
-      throw new IOException(hopeless());
+    idleMs += UnixSocket.CHECK_INTERVAL_MS;
+    String reason = position == length ? hopeless() : overdue();
+    if (reason != null) {
+      throw new IOException(reason);
     }
   }
 
@@ -144,6 +164,7 @@ final class SavedFlows implements Flows {
     if (count > length - position) {
       throw new Unserved("flow " + flow + " is shorter than its index entries say");
     }
+    idleMs = 0;
     int read = persist(() -> readBody(into, offset, count));
     position += read;
     if (position == length && (!framed || unstarted.isEmpty())) {
@@ -159,9 +180,13 @@ final class SavedFlows implements Flows {
 
   private int readBody(byte[] into, int offset, int count) throws IOException, Unserved {
     if (response == null) {
+      String reason = overdue();
+      if (reason != null) {
+        throw new Unserved(reason);
+      }
       String version = HexFormat.of().formatHex(digest);
       String rest = "/flows/" + flow + "?offset=" + position + "&digest=" + version;
-      response = daemon.send("GET", coflow, rest, null, () -> {});
+      response = daemon.send("GET", coflow, rest, null, this::stopIfHopeless);
       framed = false;
     }
     int read = response.body.read(into, offset, count);

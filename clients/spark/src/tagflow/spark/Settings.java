@@ -26,6 +26,12 @@ record Settings(
   /** A job's local property of this name goes before the application's. */
   static final String PRIORITY = "spark.tagflow.priority";
 
+  /**
+   * At 8s, a job gets past a lost host in about 11 s, where Spark takes a minute or two. It is off
+   * because a host that only froze is given up too, and maps that run again can change a job's rows.
+   * Turn it on only where every map's output is deterministic. See
+   * journal/bugs/spark-rows-change-after-host-freezes.md.
+   */
   private static final String LOST_AFTER = "spark.tagflow.lostAfter";
 
   static Settings of(SparkConf conf) {
@@ -34,9 +40,9 @@ record Settings(
         local(conf, "spark.tagflow.token", "TAGFLOW_TOKEN", ""),
         mounts(local(conf, "spark.tagflow.mounts", "TAGFLOW_MOUNTS", "")),
         duration(conf, "spark.tagflow.patience", "5s"),
-        conf.getTimeAsSeconds(LOST_AFTER, "8s") == 0
+        conf.getTimeAsSeconds(LOST_AFTER, "0") == 0
             ? Duration.ZERO
-            : duration(conf, LOST_AFTER, "8s"),
+            : duration(conf, LOST_AFTER, "0"),
         duration(conf, "spark.tagflow.lease", "120s"),
         conf.getSizeAsBytes("spark.tagflow.manifestBytes", "32m"));
   }

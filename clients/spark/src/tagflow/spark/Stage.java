@@ -21,7 +21,7 @@ final class Stage {
   /** Coflows that take no more flows, each with the newest task that may be reading from it. */
   final Map<Coflow, Long> retired = new HashMap<>();
 
-  /** Null until the first is opened. */
+  /** Null until one is opened, and again if it is released to make room. */
   Coflow coflow;
 
   int failures;

@@ -33,9 +33,8 @@ final class Surveyor {
     this.settings = settings;
   }
 
-  /** This executor's site, or null while its daemon may be restarting. */
-  Site survey() {
-    JsonNode host = daemon.probe();
+  /** This executor's site, or null while its daemon may be restarting. It takes a fresh probe. */
+  Site survey(JsonNode host) {
     var blocks = SparkEnv.get().blockManager();
     Server server = Server.of(blocks.blockManagerId());
     Server service = Server.of(blocks.shuffleServerId());

@@ -1,7 +1,6 @@
 package tagflow.spark;
 
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
 import org.apache.spark.TaskContext;
@@ -10,6 +9,7 @@ import org.apache.spark.shuffle.ShuffleHandle;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
 import org.apache.spark.shuffle.ShuffleReader;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
+import org.sparkproject.guava.collect.MapMaker;
 
 /**
  * Spark's sort shuffle, with the fetches between hosts made by Tagflow.
@@ -17,8 +17,12 @@ import org.apache.spark.shuffle.sort.SortShuffleManager;
  * <p>The map side is Spark's own, so stock shuffle can take over any read at any point.
  */
 public final class TagflowShuffleManager extends SortShuffleManager {
-  /** On the driver, each live shuffle's number of partitions. */
-  private static final Map<Integer, Integer> PARTITIONS = new ConcurrentHashMap<>();
+  /**
+   * On the driver, each shuffle that can still be computed. One that has been cleaned is not
+   * registered again when it is, so it stays here for as long as Spark keeps its dependency.
+   */
+  private static final Map<Integer, ShuffleDependency<?, ?, ?>> SHUFFLES =
+      new MapMaker().weakValues().makeMap();
 
   public TagflowShuffleManager(SparkConf conf) {
     super(conf);
@@ -29,19 +33,14 @@ public final class TagflowShuffleManager extends SortShuffleManager {
   }
 
   static int partitionsOf(int shuffle) {
-    return PARTITIONS.getOrDefault(shuffle, 0);
+    var dependency = SHUFFLES.get(shuffle);
+    return dependency == null ? 0 : dependency.partitioner().numPartitions();
   }
 
   @Override
   public <K, V, C> ShuffleHandle registerShuffle(int shuffle, ShuffleDependency<K, V, C> source) {
-    PARTITIONS.put(shuffle, source.partitioner().numPartitions());
+    SHUFFLES.put(shuffle, source);
     return super.registerShuffle(shuffle, source);
-  }
-
-  @Override
-  public boolean unregisterShuffle(int shuffle) {
-    PARTITIONS.remove(shuffle);
-    return super.unregisterShuffle(shuffle);
   }
 
   @Override

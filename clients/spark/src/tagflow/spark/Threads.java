@@ -1,6 +1,7 @@
 package tagflow.spark;
 
 import java.time.Duration;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.util.ThreadUtils;
@@ -16,17 +17,18 @@ final class Threads {
 
   /** A job that throws is still run again. */
   static void every(ScheduledExecutorService thread, Duration interval, Runnable job) {
-    Runnable guarded =
-        () -> {
-          try {
-            job.run();
-          } catch (RuntimeException e) {
-            if (!thread.isShutdown()) {
-              LoggerFactory.getLogger(Threads.class).warn("A periodic job of Tagflow failed", e);
-            }
-          }
-        };
     long millis = interval.toMillis();
-    thread.scheduleWithFixedDelay(guarded, millis, millis, TimeUnit.MILLISECONDS);
+    thread.scheduleWithFixedDelay(() -> guard(thread, job), millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Runs one round of a periodic job of {@code thread}, and only logs what it throws. */
+  static void guard(ExecutorService thread, Runnable job) {
+    try {
+      job.run();
+    } catch (RuntimeException e) {
+      if (!thread.isShutdown()) {
+        LoggerFactory.getLogger(Threads.class).warn("A periodic job of Tagflow failed", e);
+      }
+    }
   }
 }

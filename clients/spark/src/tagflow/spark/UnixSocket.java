@@ -14,7 +14,7 @@ import java.nio.file.Path;
 
 /** A Unix socket in the shape that Spark's bundled HTTP library wants. */
 final class UnixSocket extends Socket {
-  private static final long CHECK_INTERVAL_MS = 100;
+  static final long CHECK_INTERVAL_MS = 100;
 
   /** Runs now and then while the socket is blocked, and ends the wait by throwing. */
   interface Watch {

@@ -1,0 +1,246 @@
+"""Scenarios that each need a cluster of their own, with the plugin's default settings.
+
+They run side by side. Each job counts and adds up numbers, so its right answer is known.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass
+from multiprocessing import Pool
+from pathlib import Path
+
+from harness import install, lost, network
+from harness.application import PLUGIN, Application, Job, Outcome, Settings
+from harness.testbed import Failure, Testbed, await_true, require, testbed
+
+GATED_ROUNDS = 3
+# Past the patience, the call timeout and the host timeout together.
+HANG_SECONDS = 100
+
+
+@dataclass
+class Ordeal:
+    bed: Testbed
+    tpch: Path
+    cleanup: ExitStack
+
+    def application(
+        self, cores: int, settings: Settings, gbps: float | None = 1
+    ) -> Application:
+        """With no `gbps`, the daemons are running already."""
+        if gbps:
+            self.bed.start_tagflow(gbps)
+        self.bed.start_spark()
+        return Application(self.bed, "app", self.tpch, cores, {**PLUGIN, **settings})
+
+
+def counted(outcome: Outcome, rows: int) -> Outcome:
+    """Requires the count and the sum of the numbers below `rows`."""
+    require(not outcome.error, f"the job failed: {outcome.error[:1000]}")
+    right = str((rows, rows * (rows - 1) // 2))
+    require(outcome.first == right, f"the job gave {outcome.first}, not {right}")
+    return outcome
+
+
+def out_of_order(ordeal: Ordeal, act: Callable[[Application, int], object]) -> None:
+    """Acts on the host of a task that is inside a flow which has overtaken an earlier one."""
+    bed, rows = ordeal.bed, 2_500_000
+    # As on 12 cores. Adaptive execution leaves about that many tasks.
+    app = ordeal.application(2, {"spark.default.parallelism": "12"})
+
+    def is_held(gate: Path) -> bool:
+        gate.mkdir()
+        app.start(("lopsided", rows, str(gate)))
+        await_true("the job", lambda: any(gate.iterdir()) or not app.running(), 600)
+        if marks := list(gate.iterdir()):
+            act(app, [host.address for host in bed.hosts].index(marks[0].name[3:]))
+            (gate / "open").touch()
+        counted(app.finish(), rows)
+        return bool(marks)
+
+    for number in range(GATED_ROUNDS):
+        if is_held(bed.folder / f"gate-{number}"):
+            return
+    print("no flow overtook another, so there was no fault")
+
+
+def daemon_dies_out_of_order(ordeal: Ordeal) -> None:
+    out_of_order(ordeal, lambda _, host: ordeal.bed.daemon("kill", host))
+
+
+def executor_dies_out_of_order(ordeal: Ordeal) -> None:
+    """The stage is retried, and the held task outlives its coflow."""
+    bed = ordeal.bed
+
+    def newest_large(host: int) -> float:
+        files = bed.scratch(host).glob("*/*/*/*/shuffle_*.data")
+        large = (each for each in map(os.stat, files) if each.st_size > 1e8)
+        return max((each.st_mtime for each in large), default=0)
+
+    def kill_bystander(app: Application, held: int) -> None:
+        spared = held, max(bed.workers, key=newest_large)
+        released = app.log().count("Released coflow")
+        bed.kill_executors(next(host for host in bed.workers if host not in spared))
+        await_true("the release", lambda: app.log().count("Released coflow") > released)
+        time.sleep(1)
+
+    out_of_order(ordeal, kill_bystander)
+
+
+def host_freezes(ordeal: Ordeal) -> None:
+    """For 15 s, after the first reducers of a job whose maps would not give the same again."""
+    bed, rows = ordeal.bed, 60_000
+    app = ordeal.application(1, {})
+    marks = bed.folder / "marks"
+    marks.mkdir()
+    app.start(("salted", rows, str(marks)))
+    await_true("the first reducers", lambda: len(list(marks.iterdir())) >= 6, 600)
+    with lost.stopped(lost.processes(bed)):
+        time.sleep(15)
+    counted(app.finish(), rows)
+
+
+def in_mid_transfer(ordeal: Ordeal, act: Callable[[], object]) -> None:
+    bed, rows = ordeal.bed, 1_000_000
+    # Over half of what a worker offers, so that none has room for a second executor.
+    app = ordeal.application(2, {"spark.executor.memory": "33g"}, 0.05)
+
+    def under_way() -> bool:
+        counters = [bed.host_info(host)["counters"] for host in bed.workers]
+        return bool(sum(each["bytes_received"] for each in counters) > 5_000_000)
+
+    app.start(("spread", rows))
+    await_true("the shuffle", under_way, 600)
+    act()
+    await_true("the job to end", lambda: not app.running(), HANG_SECONDS)
+    counted(app.finish(), rows)
+
+
+def quorum_is_lost(ordeal: Ordeal) -> None:
+    in_mid_transfer(ordeal, lambda: [ordeal.bed.daemon("kill", n) for n in (2, 3)])
+
+
+def quorum_is_lost_with_its_hosts(ordeal: Ordeal) -> None:
+    """The tasks that are left outlive their stage, and hold every core."""
+
+    def kill() -> None:
+        for host in 2, 3:
+            ordeal.bed.daemon("kill", host)
+            os.killpg(ordeal.bed.worker_pids[host], signal.SIGKILL)
+
+    in_mid_transfer(ordeal, kill)
+
+
+def many_reads_in_a_task(ordeal: Ordeal) -> None:
+    rows = 36_000_000
+    app = ordeal.application(2, {"spark.executor.memory": "512m"}, 2)
+
+    def has_died() -> bool:
+        # Spark's exit code for an OutOfMemoryError.
+        return "EXITED (Command exited with code 52)" in app.log()
+
+    app.start(("coalesced", rows))
+    while app.running() and not has_died():
+        time.sleep(0.5)
+    require(not has_died(), "an executor ran out of memory")
+    counted(app.finish(), rows)
+
+
+def shuffle_is_cleaned(ordeal: Ordeal) -> None:
+    rows = 50_000
+    outcome = counted(ordeal.application(1, {}).run(("cleaned", rows)), rows)
+    require(not outcome.fallbacks, f"it fell back: {outcome.fallbacks[-1:]}")
+
+
+def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> None:
+    """Each worker's daemon stores beside Spark, on 240 MB."""
+    bed = ordeal.bed
+    bed.start_tagflow(1)
+    for host in bed.workers:
+        scratch, config = bed.scratch(host), bed.config_file(host)
+        scratch.mkdir()
+        mount = ["mount", "-t", "tmpfs", "-o", "size=240m", "none", str(scratch)]
+        if subprocess.run(mount, capture_output=True, check=False).returncode:
+            print("skipped: shared disks need the right to mount")
+            return
+        ordeal.cleanup.callback(subprocess.call, ["umount", "--lazy", str(scratch)])
+        bed.daemon("kill", host)
+        shutil.copytree(bed.disk(host), scratch / "tagflow")
+        place = f'dir = "{scratch}/tagflow"'
+        text, count = re.subn(r"(?m)^dir = .*", place, config.read_text())
+        require(count == 1, f"{config} has {count} directories")
+        config.write_text(text)
+        bed.daemon("restart", host)
+    counted(ordeal.application(1, {}, None).run(job), rows)
+
+
+def disk_is_shared(ordeal: Ordeal) -> None:
+    """Spark by itself needs 200 MB of each."""
+    on_shared_disks(ordeal, ("shuffled_twice", 3_000_000), 3_000_000)
+
+
+def shared_disk_fills_later(ordeal: Ordeal) -> None:
+    """The flows fit with ease, and then their stage writes three times what it reads."""
+    on_shared_disks(ordeal, ("swelling", 1_700_000), 3 * 1_700_000)
+
+
+# Each with its number of hosts.
+ORDEALS: dict[Callable[[Ordeal], None], int] = {
+    many_reads_in_a_task: 5,
+    daemon_dies_out_of_order: 4,
+    executor_dies_out_of_order: 4,
+    host_freezes: 4,
+    quorum_is_lost: 4,
+    quorum_is_lost_with_its_hosts: 4,
+    disk_is_shared: 4,
+    shared_disk_fills_later: 4,
+    shuffle_is_cleaned: 4,
+}
+
+
+def passes(
+    scenario: Callable[[Ordeal], None], spark: install.Spark, tagflow: Path, tpch: Path
+) -> bool:
+    name, start = scenario.__name__, time.monotonic()
+    title = f"Spark {spark.version} {name}"
+    hosts = network.loopback(ORDEALS[scenario])
+    try:
+        with testbed(spark, tagflow, hosts, name=name) as bed, ExitStack() as cleanup:
+            scenario(Ordeal(bed, tpch, cleanup))
+    except Failure as failure:
+        print(f"{title} FAILED: {failure}", flush=True)
+        return False
+    print(f"{title} ok ({time.monotonic() - start:.0f} s)", flush=True)
+    return True
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="ordeals", description=__doc__)
+    install.add_tagflow_option(parser)
+    parser.add_argument("--spark", default=install.VERSIONS[0], help="a version")
+    parser.add_argument("--jobs", type=int, default=4, help="how many run at once")
+    parser.add_argument("only", nargs="*", metavar="SCENARIO", help="run only these")
+    args = parser.parse_args()
+    if unknown := set(args.only) - {each.__name__ for each in ORDEALS}:
+        parser.error(f"there is no scenario {unknown.pop()}")
+    needs = install.spark(args.spark), install.tagflow(args.tagflow), install.tpch(0.05)
+    wanted = [each for each in ORDEALS if not args.only or each.__name__ in args.only]
+    # A test bed's addresses and name come from its process's ID.
+    with Pool(args.jobs, maxtasksperchild=1) as pool:
+        passed = pool.starmap(passes, [(each, *needs) for each in wanted], chunksize=1)
+        pool.close()
+        pool.join()
+    if not all(passed):
+        sys.exit(f"Logs are in {install.TARGET / 'logs' / args.spark}")
+
+
+if __name__ == "__main__":
+    main()

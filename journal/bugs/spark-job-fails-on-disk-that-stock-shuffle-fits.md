@@ -1,0 +1,17 @@
+# A Spark job that fitted its disks on stock shuffle ran out of space
+
+**Found by** the tester of the Spark connector.
+
+**How it showed.** Daemons shared disks of 240 MB with Spark. A stage that read 100 MB a host and wrote as much failed four times with "No space left on device".
+
+**Cause.** Saved flows stay until the stage's coflow is released, and the daemon's reserve is smaller than what the stage goes on to write.
+
+**What failed.** The first fix only released the stage's coflows when a task found the disk full, and sent that host's blocks by stock shuffle. The job still failed four times, with the later attempts on stock shuffle. The likely reason is that a failed attempt leaves spill files, or moves its task to a host that has another's output; that was not traced. So the failure itself must be avoided.
+
+**Fix.** `Room` on each executor has three steps. A read uses Tagflow only if Spark's directories keep twice the host's saved bytes free. If less is free than is saved, which is checked every second, the driver releases the running stages' coflows, they go on without that host, and its packs are deleted. A task that still finds the disk full does the same before Spark hears of its failure. None of this applies while the daemon has always had more free space than Spark, since it then stores elsewhere.
+
+**What is left.** A stage's output cannot be known beforehand. One that writes all that is free, which is at least as much as the host has saved, within a second can still lose a task.
+
+**Cost.** On a shared disk, a host takes by Tagflow at most a third of the space that is free when a stage starts. The rest goes by stock shuffle.
+
+**Tests.** `clients/spark/ordeals disk_is_shared shared_disk_fills_later`.
