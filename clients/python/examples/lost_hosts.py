@@ -11,7 +11,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from tagflow import Client, Move, Receiver, Sender, Shuffle, Source
+from tagflow import Client, Move, Receiver, RefusedError, Sender, Shuffle, Source
 from word_count import map_file
 
 
@@ -39,7 +39,13 @@ def count_words(clients: list[Client], files: list[Path], spool: Path) -> Counte
             for number in [n for n, host in enumerate(mappers) if host == lost]:
                 mappers[number], flow = spare, number * len(reducers)
                 reruns.append(Move(lost, spare, flow=flow, source=run_map(number)))
-            driver.reroute(coflow, senders=reruns, receivers=[Move(lost, spare)])
+            try:
+                driver.reroute(coflow, senders=reruns, receivers=[Move(lost, spare)])
+            except RefusedError as error:
+                if error.problem.code != "decided":
+                    raise
+                # The host came back and finished its part, so nothing has moved.
+                break
             reducers = [spare if host == lost else host for host in reducers]
 
         total = Counter[str]()

@@ -6,7 +6,9 @@ import struct
 import subprocess
 import sys
 import threading
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -194,3 +196,20 @@ def test_a_wait_times_out_on_a_daemon_that_does_not_answer(tmp_path: Path) -> No
         server.listen()
         with pytest.raises(TimeoutError):
             Client(tmp_path / "s").wait(new_id(), timeout=0.05)
+
+
+def test_patience_starts_afresh_after_a_wait_at_a_working_daemon(
+    tmp_path: Path,
+) -> None:
+    with socket.socket(socket.AF_UNIX) as server, ThreadPoolExecutor(1) as thread:
+        server.bind(str(tmp_path / "s"))
+        server.listen()
+        server.settimeout(10)
+        call = thread.submit(Client(tmp_path / "s", patience=1).host)
+        answer = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}"
+        for seconds, sent in [(0, b""), (1.5, b""), (0, answer)]:
+            with server.accept()[0] as connection:
+                connection.recv(4096)
+                time.sleep(seconds)
+                connection.sendall(sent)
+        assert call.result() == {}

@@ -5,10 +5,15 @@ use bytes::Bytes;
 use crate::frame::Header;
 use crate::{CRC32C_HEADER, DIGEST_HEADER, Digest, Endpoint, Error, FlowId, Problem};
 
+/// A flow's CRC-32C and digest.
+const SUMS_BYTES: usize = 20;
+
 /// A response body, cut at chosen places.
 pub(crate) struct Body {
     response: reqwest::Response,
     endpoint: Endpoint,
+    /// What an unfinished [`exactly`](Self::exactly) has so far. It goes before `pending`.
+    gathered: Vec<u8>,
     pending: Bytes,
 }
 
@@ -17,6 +22,7 @@ impl Body {
         Self {
             response,
             endpoint,
+            gathered: Vec::new(),
             pending: Bytes::new(),
         }
     }
@@ -26,14 +32,23 @@ impl Body {
         if *left == 0 {
             return Ok(None);
         }
+        let chunk = match self.gathered.is_empty() {
+            true => self.next(*left).await?,
+            false => std::mem::take(&mut self.gathered).into(),
+        };
+        *left -= chunk.len() as u64;
+        Ok(Some(chunk))
+    }
+
+    /// From one byte up to `most`.
+    async fn next(&mut self, most: u64) -> Result<Bytes, Error> {
         if !self.fill().await? {
             return Err(self
                 .endpoint
                 .unreachable(&std::io::Error::other("the read was cut short")));
         }
-        let length = (*left).min(self.pending.len() as u64);
-        *left -= length;
-        Ok(Some(self.pending.split_to(length as usize)))
+        let length = most.min(self.pending.len() as u64);
+        Ok(self.pending.split_to(length as usize))
     }
 
     /// Returns false at the end of the body.
@@ -48,12 +63,13 @@ impl Body {
         Ok(true)
     }
 
-    async fn exactly(&mut self, left: &mut u64) -> Result<Vec<u8>, Error> {
-        let mut bytes = Vec::new();
-        while let Some(chunk) = self.take(left).await? {
-            bytes.extend_from_slice(&chunk);
+    /// Takes nothing unless all have come, so a call that fails or is dropped loses no byte.
+    async fn exactly(&mut self, count: u64) -> Result<Vec<u8>, Error> {
+        while (self.gathered.len() as u64) < count {
+            let chunk = self.next(count - self.gathered.len() as u64).await?;
+            self.gathered.extend_from_slice(&chunk);
         }
-        Ok(bytes)
+        Ok(std::mem::take(&mut self.gathered))
     }
 
     async fn rest(&mut self) -> Result<Vec<u8>, Error> {
@@ -124,7 +140,7 @@ impl FlowReader {
     }
 
     pub async fn bytes(mut self) -> Result<Vec<u8>, Error> {
-        self.body.exactly(&mut self.left).await
+        self.body.exactly(self.left).await
     }
 }
 
@@ -153,7 +169,7 @@ impl FlowsReader {
         }
     }
 
-    /// In the current flow.
+    /// Of the bytes that have been returned of the current flow.
     pub fn position(&self) -> Position {
         Position {
             offset: self.length - self.left,
@@ -170,12 +186,11 @@ impl FlowsReader {
             self.body.rest().await?;
             return Ok(None);
         }
-        let header = self.body.exactly(&mut (Header::BYTES as u64)).await?;
-        let header = Header::decode(header.try_into().expect("read exactly"));
-        let sums = match self.checksums {
-            true => self.body.exactly(&mut 20).await?,
-            false => vec![0; 20],
-        };
+        let length = Header::BYTES + if self.checksums { SUMS_BYTES } else { 0 };
+        let mut head = self.body.exactly(length as u64).await?;
+        head.resize(Header::BYTES + SUMS_BYTES, 0);
+        let (header, sums) = head.split_first_chunk().expect("read exactly");
+        let header = Header::decode(*header);
         if header.length == Header::FAILED {
             return Err(
                 match serde_json::from_slice::<Problem>(&self.body.rest().await?) {
@@ -197,8 +212,10 @@ impl FlowsReader {
         self.body.take(&mut self.left).await
     }
 
-    /// The rest of the current flow.
+    /// The rest of the current flow. If this fails or is dropped, the position stays where it was.
     pub async fn bytes(&mut self) -> Result<Vec<u8>, Error> {
-        self.body.exactly(&mut self.left).await
+        let bytes = self.body.exactly(self.left).await?;
+        self.left = 0;
+        Ok(bytes)
     }
 }

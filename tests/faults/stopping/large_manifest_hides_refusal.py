@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A refusal is a `RefusedError` whose `problem` has the code and the cause. Errors are JSON.
 
 A Python client whose token has been replaced adds a batch of 10,000 flows. The daemon refuses it without reading the body, and closes.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`examples/lost_hosts.py` survives the death of a mapper's host or a reducer's. The recipes of docs/lost-hosts.md work as written.
 
 Host 2 is killed. The example hears of that and runs its map again, and meanwhile the daemon is restarted, as the unit does after a second.

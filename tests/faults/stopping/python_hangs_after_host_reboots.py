@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Calls and reads "resume by themselves for 30 s (`patience`) across a daemon's restart, and then raise".
 
 A Python client waits over TCP in `read` and in `wait` when the daemon's machine loses power, so no FIN leaves it. The

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The Python client's calls and reads resume by themselves when a connection breaks, and raise only the package's errors.
 
 A proxy breaks the first connection of each call after the answer's first line. `--control` breaks it before the answer's last byte."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`tagflow submit` with `--id` is safe to repeat. At the same host or another.
 
 Hosts have addresses of their own, as on real machines (in a network namespace, so it needs root). A script submits at host 0,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The Python client's calls and reads resume by themselves for `patience` across a daemon's restart.
 Once a daemon has answered, a command waits up to 60 s for it to return from a restart.
 

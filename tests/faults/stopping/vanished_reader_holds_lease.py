@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A coflow that is not complete is released once its owner has made no call for `lease_ms`.
 
 The owner's machine loses power (its link goes down, then its process dies) while it reads over TCP a flow whose source is

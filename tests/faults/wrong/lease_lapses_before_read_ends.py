@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "a wait or a read renews [the lease] for as long as it lasts". No fault. A reader takes a flow of 2 MiB at a steady 300 kB/s,
 under a lease of 2 s. The renewal ends when the last bytes go into the buffers, seconds before the reader has them, so the coflow
 is released in mid-read and its next flow is gone. With --control the reader takes the flow at full speed."""

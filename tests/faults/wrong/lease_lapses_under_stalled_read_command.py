@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read renews the lease for as long as it lasts. A reader may stall for as long as it likes, and still gets the right bytes.
 
 `tagflow read ID 0-99 | consumer`, on a complete coflow with a lease of 3 s. The consumer is busy for 8 s before it takes the bytes.

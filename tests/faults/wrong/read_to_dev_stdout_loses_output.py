@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`tagflow read` gives the flow's bytes, or an error.
 
 A program runs `tagflow read -o /dev/stdout`, and captures its output in a temporary file that has no name. A link of its own to

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read never gives short data, also across a resume. `Client::resume` goes on from a reader's `Position`.
 
 A program on `tagflow-api` reads a flow with `FlowsReader::bytes`, and if that breaks, resumes from `position()`. Its daemon is restarted

@@ -41,6 +41,8 @@ _POLL_SECONDS = 5.0
 _LONGEST_WAIT_SECONDS = 600.0
 # How long after a wait's timeout its last answer may come.
 _GRACE_SECONDS = 1.0
+# An attempt that lasted this long had reached a working daemon, and was waiting there.
+_WORKING_SECONDS = 1.0
 
 
 def new_id() -> str:
@@ -296,6 +298,8 @@ class _Retry:
     def __init__(self, patience: float) -> None:
         self._patience = patience
         self._first_failure: float | None = None
+        self._attempt_began = time.monotonic()
+        self._was_held_in_vain = False
 
     def reset(self) -> None:
         self._first_failure = None
@@ -304,11 +308,19 @@ class _Retry:
         unknown = isinstance(error, UnreachableError) or (
             isinstance(error, RefusedError) and error.problem.code == "unavailable"
         )
+        connected = not isinstance(error, _http.NotConnectedError)
+        held = connected and time.monotonic() - self._attempt_began > _WORKING_SECONDS
+        # This is a new outage, unless the daemon has twice held the call only to refuse it.
+        in_vain = held and isinstance(error, RefusedError)
+        if held and not (in_vain and self._was_held_in_vain):
+            self.reset()
+        self._was_held_in_vain = in_vain
         self._first_failure = self._first_failure or time.monotonic()
         waited = time.monotonic() - self._first_failure
         if not unknown or waited >= self._patience:
             raise error
         time.sleep(min(max(waited, 0.005), 0.2))
+        self._attempt_began = time.monotonic()
 
 
 def _path(coflow: str, rest: str) -> str:

@@ -4,25 +4,46 @@ import http.client
 import json
 import socket
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 
 from ._errors import RefusedError, TagflowError, UnreachableError
 from ._types import Problem, from_json
 
 # A socket refuses a timeout of centuries.
 _LONGEST_TIMEOUT_SECONDS = 1e6
+_CONNECT_SECONDS = 10.0
+# A call that waits sends nothing, so only probes find that the daemon's machine has died.
+_TCP_OPTIONS = {
+    "TCP_KEEPIDLE": 10,
+    "TCP_KEEPINTVL": 5,
+    "TCP_KEEPCNT": 4,
+    "TCP_USER_TIMEOUT": 30_000,
+}
+
+
+class NotConnectedError(UnreachableError):
+    """The call reached no daemon."""
 
 
 class _Connection(http.client.HTTPConnection):
     def __init__(self, endpoint: str, timeout: float | None) -> None:
         self.endpoint = endpoint
+        self._limit = timeout
         self._is_tcp = endpoint.startswith("http://")
         address = endpoint.removeprefix("http://").rstrip("/")
         super().__init__(address if self._is_tcp else "localhost", timeout=timeout)
 
     def connect(self) -> None:
         if self._is_tcp:
-            super().connect()
+            timeout = min(self._limit or _CONNECT_SECONDS, _CONNECT_SECONDS)
+            self.sock = socket.create_connection((self.host, self.port), timeout)
+            self.sock.settimeout(self._limit)
+            self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # Not every system has them all.
+            for name in _TCP_OPTIONS.keys() & vars(socket):
+                option = getattr(socket, name)
+                self.sock.setsockopt(socket.IPPROTO_TCP, option, _TCP_OPTIONS[name])
         else:
             self.sock = socket.socket(socket.AF_UNIX)
             self.sock.settimeout(self.timeout)
@@ -44,16 +65,24 @@ def exchange(
     body: bytes | None,
 ) -> Iterator[http.client.HTTPResponse]:
     """Makes one call, gives the successful response, and closes the connection."""
+    kind: type[UnreachableError] = NotConnectedError
     try:
         with closing(connection):
-            connection.request(method, path, body, headers)
+            connection.connect()
+            kind = UnreachableError
+            # The daemon may refuse a call, and close, before it has read the body.
+            with suppress(ConnectionError):
+                connection.request(method, path, body, headers)
             response = connection.getresponse()
+            # The library takes headers that are cut short for whole ones.
+            if response.length is None and not response.chunked:
+                raise http.client.IncompleteRead(b"")
             if response.status >= http.client.MULTIPLE_CHOICES:
                 raise refusal(response.read())
             yield response
     except (OSError, http.client.HTTPException) as error:
         message = f"no answer from the daemon at {connection.endpoint}: {error}"
-        raise UnreachableError(message) from error
+        raise kind(message) from error
 
 
 def refusal(body: bytes) -> TagflowError:

@@ -3,15 +3,17 @@
 //! `journal/sharing-the-api.md` has the measurements behind its numbers.
 
 use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use tokio::sync::oneshot;
 
 use super::Refusal;
+use super::lease::Renewal;
 use super::origin::Origin;
 use super::shares::{Client, Holdings};
 
@@ -57,6 +59,9 @@ struct Place {
     id: u64,
     origin: Origin,
     client: Mutex<Client>,
+    socket: OnceLock<Weak<OwnedFd>>,
+    /// Of the lease, if the latest call is a read.
+    renewal: Mutex<Option<Renewal>>,
     bulk_calls: AtomicUsize,
     long_calls: AtomicUsize,
     calls_apart: AtomicUsize,
@@ -98,6 +103,8 @@ impl Connections {
             id,
             origin,
             client: Mutex::new(client),
+            socket: OnceLock::new(),
+            renewal: Mutex::default(),
             bulk_calls: AtomicUsize::new(0),
             long_calls: AtomicUsize::new(0),
             calls_apart: AtomicUsize::new(0),
@@ -153,8 +160,26 @@ impl Connection {
         }
     }
 
+    pub fn set_socket(&self, socket: &Arc<OwnedFd>) {
+        self.0.socket.get_or_init(|| Arc::downgrade(socket));
+    }
+
+    pub fn socket(&self) -> Weak<OwnedFd> {
+        self.0.socket.get().cloned().unwrap_or_default()
+    }
+
+    /// Keeps it until the next call, which shows that the client has had this one's answer.
+    pub fn keep(&self, renewal: Renewal) {
+        *self.0.renewal.lock().unwrap() = Some(renewal);
+    }
+
+    pub fn last_call_was_read(&self) -> bool {
+        self.0.renewal.lock().unwrap().is_some()
+    }
+
     /// Marks a call as under way, until the result is dropped.
     pub fn begin_call(&self) -> Undo {
+        self.0.renewal.lock().unwrap().take();
         self.set_in_call(true);
         Undo(self.clone(), |connection| connection.set_in_call(false))
     }

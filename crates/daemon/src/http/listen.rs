@@ -16,8 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use nix::sys::socket::getsockopt;
 use nix::sys::socket::sockopt::PeerCredentials;
-use rustix::net::sockopt::set_tcp_nodelay;
-use rustix::net::{SocketAddrAny, SocketFlags, acceptfrom_with};
+use rustix::net::{SocketAddrAny, SocketFlags, acceptfrom_with, sockopt};
 use rustix::process::{Resource, geteuid, getrlimit};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -35,6 +34,10 @@ const SOCKET_CONNECTIONS: u64 = 8_192;
 const TCP_CONNECTIONS: u64 = 1_024;
 /// How long a TCP connection may sit without sending a request.
 const TCP_IDLE: Duration = Duration::from_secs(30);
+/// A call that waits sends nothing, so only probes find that its client's machine has died. They
+/// start after this long, repeat as often, and give up after so many.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+const KEEPALIVE_PROBES: u32 = 5;
 const ACCEPTS_AT_ONCE: u64 = 16;
 /// A request's first line and headers.
 const HEAD_BYTES: usize = 32 << 10;
@@ -135,7 +138,11 @@ async fn accept(listener: &AsyncFd<Arc<OwnedFd>>) -> io::Result<(OwnedFd, Origin
     let address = from.and_then(|from: SocketAddrAny| std::net::SocketAddr::try_from(from).ok());
     let origin = match address {
         Some(address) => {
-            set_tcp_nodelay(&socket, true)?;
+            sockopt::set_tcp_nodelay(&socket, true)?;
+            sockopt::set_socket_keepalive(&socket, true)?;
+            sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
+            sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
+            sockopt::set_tcp_keepcnt(&socket, KEEPALIVE_PROBES)?;
             Origin::Tcp(address.ip())
         }
         None => {
@@ -184,7 +191,8 @@ async fn serve(
             turn_away(socket);
             continue;
         };
-        let stream = TokioIo::new(Stream::new(socket, connection.clone()));
+        let stream = Stream::new(socket, connection.clone());
+        let (ending, stream) = (stream.ending(), TokioIo::new(stream));
         let (router, served) = (TowerToHyperService::new(router.clone()), connection.clone());
         let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             let call = connection.begin_call();
@@ -195,6 +203,11 @@ async fn serve(
         });
         // When the client goes, its call's future is dropped, and that abandons the call.
         let serving = http.serve_connection(stream, service);
+        let serving = async move {
+            let result = serving.await;
+            ending.close(result.is_ok()).await;
+            result
+        };
         let serving = Box::pin(async move {
             tokio::select! {
                 _ = closed => tracing::debug!(?origin, "closed a connection to make room"),

@@ -32,7 +32,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Router;
-use axum::http::{Method, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use tagflow_api::{Code, CoflowId};
 use tagflow_protocol::request::{Call, Caller, Request, Response};
 use utoipa_axum::router::OpenApiRouter;
@@ -105,6 +105,7 @@ fn routes() -> OpenApiRouter<App> {
         .routes(routes!(coflows::ready))
         .routes(routes!(read::read_flow))
         .routes(routes!(read::read_flows))
+        .routes(routes!(lease::hold))
         .routes(routes!(fleet::fleet))
         .routes(routes!(fleet::search))
         .routes(routes!(host::host))
@@ -124,11 +125,16 @@ fn router(app: App) -> Router {
         );
         Refusal::new(Code::NotFound, message)
     };
+    let wrong_method = async move |method, uri| {
+        let refusal = unknown(method, uri).await;
+        (StatusCode::METHOD_NOT_ALLOWED, refusal)
+    };
     Router::from(routes())
         .route(
             "/openapi.json",
             axum::routing::get(async || axum::Json(description())),
         )
         .fallback(unknown)
+        .method_not_allowed_fallback(wrong_method)
         .with_state(app)
 }

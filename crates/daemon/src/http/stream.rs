@@ -2,16 +2,19 @@
 //! and has small buffers unless a read of saved bytes has earned large ones.
 
 use std::io::{IoSlice, Result};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use rustix::net::{Shutdown, shutdown};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::connections::Connection;
 use super::threads::is_raised_thread;
@@ -21,6 +24,12 @@ const READ_BYTES: usize = 16 << 10;
 /// The kernel doubles these, and a client that stops reading keeps them full.
 const SEND_BUFFER_BYTES: usize = 64 << 10;
 const BULK_SEND_BUFFER_BYTES: usize = 1 << 20;
+/// No event tells that a send buffer is empty.
+const DRAIN_POLL: Duration = Duration::from_millis(100);
+/// How long a closing connection takes what its client still sends: in all, and with nothing coming.
+const DISCARD_TIME: Duration = Duration::from_secs(30);
+const DISCARD_SILENCE: Duration = Duration::from_secs(1);
+const DISCARD_POLL: Duration = Duration::from_millis(5);
 
 pub struct Stream {
     /// It must not block.
@@ -39,12 +48,19 @@ struct Watch {
 
 impl Stream {
     pub fn new(socket: OwnedFd, connection: Connection) -> Self {
+        let socket = Arc::new(socket);
+        connection.set_socket(&socket);
         Self {
-            socket: Arc::new(socket),
+            socket,
             watch: None,
             connection,
             send_buffer_bytes: 0,
         }
+    }
+
+    /// It keeps the socket open once the stream is dropped.
+    pub fn ending(&self) -> Ending {
+        Ending(self.socket.clone(), self.connection.clone())
     }
 
     fn watched(&mut self, cx: &Context, for_writing: bool) -> Result<&AsyncFd<Arc<OwnedFd>>> {
@@ -72,6 +88,57 @@ impl Stream {
         };
         Ok(&self.watch.insert(watch).socket)
     }
+}
+
+pub struct Ending(Arc<OwnedFd>, Connection);
+
+impl Ending {
+    /// Ends the answers, and closes the socket once that can cost the client nothing.
+    pub async fn close(self, in_good_order: bool) {
+        if shutdown(&self.0, Shutdown::Write).is_err() {
+            return;
+        }
+        if self.1.last_call_was_read() {
+            // Closing would hide whether the client has taken its bytes.
+            drained(Arc::downgrade(&self.0)).await;
+        }
+        if in_good_order {
+            let _ = timeout(DISCARD_TIME, self.discard_input()).await;
+        }
+    }
+
+    /// A client that is still sending a refused call's body would see a broken pipe, and not why.
+    async fn discard_input(&self) {
+        let mut heard = Instant::now();
+        while heard.elapsed() < DISCARD_SILENCE {
+            match rustix::io::read(&self.0, &mut [0; READ_BYTES]) {
+                Ok(1..) => heard = Instant::now(),
+                Err(Errno::AGAIN) => sleep(DISCARD_POLL).await,
+                Ok(0) | Err(_) => return,
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+}
+
+/// Returns once the client has taken all that was written, or never will. Over TCP, it is the
+/// client's kernel that takes it.
+pub async fn drained(socket: Weak<OwnedFd>) {
+    while socket
+        .upgrade()
+        .is_some_and(|socket| awaits_client(&socket))
+    {
+        sleep(DRAIN_POLL).await;
+    }
+}
+
+fn awaits_client(socket: &OwnedFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one integer, which outlives the call.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    // A TCP socket that was reset still counts its bytes. Its hang-up is told unasked.
+    let mut broken = [PollFd::new(socket, PollFlags::empty())];
+    bytes > 0 && !matches!(poll(&mut broken, Some(&Timespec::default())), Ok(1))
 }
 
 /// Has the calling thread's runtime watch a descriptor.
@@ -157,7 +224,6 @@ mod tests {
     use std::future::poll_fn;
     use std::io::Write;
     use std::os::unix::net::UnixStream;
-    use std::time::Duration;
 
     use super::*;
     use crate::http::connections::Connections;

@@ -117,6 +117,11 @@ impl Connect {
 }
 
 impl Session {
+    /// A client of the same daemon as `like`, with connections of its own and no patience.
+    pub fn twin(&self, like: &Client) -> Client {
+        self.connect.client(like.endpoint().clone())
+    }
+
     /// A client of another host, if that is in the same local cluster.
     pub fn neighbour(&self, host: HostId) -> Option<Client> {
         let cluster = self.cluster.as_ref()?;

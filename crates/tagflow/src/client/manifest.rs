@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tagflow_api::{Flow, Submission, limits};
+use tagflow_api::{FILLER_PATH, Flow, Submission, limits};
 
 #[derive(clap::Args)]
 pub struct ManifestArgs {
@@ -46,7 +46,8 @@ impl ManifestArgs {
                     .with_context(|| path.display().to_string())?
             }
         };
-        for path in paths(&mut manifest).filter(|path| !path.starts_with('/')) {
+        let is_relative = |path: &&mut String| !path.starts_with('/') && *path != FILLER_PATH;
+        for path in paths(&mut manifest).filter(is_relative) {
             let joined = without_parents(&base.join(&*path))
                 .into_os_string()
                 .into_string();
@@ -120,6 +121,12 @@ mod tests {
         );
         let expected = Flow::file(0, 1, dir.join("a:b").to_str().unwrap());
         assert_eq!(manifest.unwrap().flows, [expected]);
+    }
+
+    #[test]
+    fn the_filler_is_no_relative_path() {
+        let (_, manifest) = load(r#"{"flows": [{"from": 0, "to": 1, "path": "tagflow:filler"}]}"#);
+        assert_eq!(manifest.unwrap().flows, [Flow::file(0, 1, FILLER_PATH)]);
     }
 
     #[test]

@@ -3,7 +3,9 @@
 pub mod add;
 pub mod connect;
 mod describe;
+mod destination;
 pub mod flows;
+mod holder;
 mod manifest;
 pub mod new_id;
 pub mod read;

@@ -1,15 +1,16 @@
 //! `tagflow read`: copies saved flows to files or standard output.
 
-use std::fs::{self, File, Permissions};
+use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tagflow_api::{CoflowId, FlowId};
 
 use super::connect::Connect;
+use super::destination::{Destination, create_directory, sync_directory};
 use super::saved::Source;
 
 #[derive(clap::Args)]
@@ -58,22 +59,20 @@ pub fn run(args: Args) -> Result<()> {
         .iter()
         .flat_map(|&span| (span.first..=span.last).map(move |first| Span { first, ..span }));
     args.connect.run(async |session| {
-        let mut source = Source::new(session, args.id);
+        let mut source = Source::new(session, args.id)?;
         match (&args.into, &args.output) {
             (Some(dir), _) => {
-                fs::create_dir_all(dir)
-                    .with_context(|| format!("cannot create {}", dir.display()))?;
+                create_directory(dir)?;
+                let mut changed = BTreeSet::new();
                 for span in wanted {
                     let path = dir.join(format!("{}-{}", span.batch, span.first));
-                    save(&mut source, [span], &path).await?;
+                    changed.extend(save(&mut source, [span], &path).await?);
                 }
-                sync_directory(dir)
+                changed.iter().try_for_each(|dir| sync_directory(dir))
             }
-            (None, Some(path)) if is_device(path) => save(&mut source, wanted, path).await,
             (None, Some(path)) => {
-                save(&mut source, wanted, path).await?;
-                let path = path.canonicalize()?;
-                sync_directory(path.parent().unwrap_or(&path))
+                let changed = save(&mut source, wanted, path).await?;
+                changed.map_or(Ok(()), |dir| sync_directory(&dir))
             }
             (None, None) => {
                 // Standard output itself would search every chunk for line ends.
@@ -84,39 +83,16 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-fn is_device(path: &Path) -> bool {
-    path.metadata().is_ok_and(|found| !found.is_file())
-}
-
-/// A script releases the coflow next, so the new names must outlast a power cut.
-fn sync_directory(dir: &Path) -> Result<()> {
-    match File::open(dir).and_then(|dir| dir.sync_all()) {
-        // A directory may take files and not be readable.
-        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
-        synced => synced.with_context(|| format!("cannot sync {}", dir.display())),
-    }
-}
-
-/// The file appears only once it is whole and synced.
+/// Returns the directory that must still be synced, if any.
 async fn save(
     source: &mut Source,
     wanted: impl IntoIterator<Item = Span>,
     path: &Path,
-) -> Result<()> {
+) -> Result<Option<PathBuf>> {
     let cannot_write = || format!("cannot write {}", path.display());
-    if is_device(path) {
-        let device = File::create(path).with_context(cannot_write)?;
-        return copy(source, wanted, &device).await;
-    }
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let staged = tempfile::Builder::new()
-        .suffix(".partial")
-        .permissions(Permissions::from_mode(0o666))
-        .tempfile_in(path.parent().unwrap_or(&path))
-        .with_context(cannot_write)?;
-    copy(source, wanted, staged.as_file()).await?;
-    staged.as_file().sync_all().with_context(cannot_write)?;
-    staged.persist(&path).map(drop).with_context(cannot_write)
+    let destination = Destination::open(path).with_context(cannot_write)?;
+    copy(source, wanted, destination.file()).await?;
+    destination.finish().with_context(cannot_write)
 }
 
 /// Copies the first flow of each span.

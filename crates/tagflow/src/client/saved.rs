@@ -8,6 +8,7 @@ use tagflow_api::{
 };
 
 use super::connect::Session;
+use super::holder::Holder;
 
 /// How often in a row a read may break with no new bytes before it fails.
 const STALLED_ATTEMPTS: u32 = 3;
@@ -23,17 +24,19 @@ pub struct Source {
     streak: u32,
     /// A call in progress for the next flows.
     ahead: Option<FlowsReader>,
+    holder: Holder,
 }
 
 impl Source {
-    pub fn new(session: Session, id: CoflowId) -> Self {
-        Self {
+    pub fn new(session: Session, id: CoflowId) -> Result<Self> {
+        Ok(Self {
+            holder: Holder::start(session.twin(&session.client), id)?,
             client: session.client.clone(),
             session,
             id,
             streak: 0,
             ahead: None,
-        }
+        })
     }
 
     /// Writes one flow. The caller must then ask for the batch's flows up to `last`, in order.
@@ -99,6 +102,7 @@ impl Source {
         })) = answer
             && let Some(receiver) = self.session.neighbour(host)
         {
+            self.holder.move_to(self.session.twin(&receiver));
             (self.client, self.streak) = (receiver, 0);
             return read(&self.client).await;
         }

@@ -1,22 +1,67 @@
-//! Declares the sizes that a manifest leaves out, where its files are on this machine. A coflow
+//! Measures the sources whose sizes a manifest leaves out, where they are on this machine. A coflow
 //! of known size is ranked by it from the start.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 
 use anyhow::Result;
-use tagflow_api::{Client, Endpoint, Extent, HostId, Sender, Shuffle, Submission};
+use tagflow_api::{Client, Endpoint, Estimate, Extent, HostId, Sender, Shuffle, Submission};
 
+/// A command that is repeated at another host must send the same flows, with the same sizes. So
+/// they are declared only if the whole cluster is on this machine, and else make an estimate.
 pub async fn declare(client: &Client, manifest: &mut Submission) -> Result<()> {
-    if matches!(client.endpoint(), Endpoint::Unix(_)) {
-        declare_for(&hosts_here(client).await?, manifest);
+    if !is_local(client.endpoint()) {
+        return Ok(());
+    }
+    let (here, hosts) = hosts_here(client).await?;
+    if here.len() == hosts {
+        declare_for(&here, manifest);
+    } else if manifest.estimate.is_none() && !manifest.open {
+        let mut measured = manifest.clone();
+        declare_for(&here, &mut measured);
+        manifest.estimate = estimate(&measured);
     }
     Ok(())
 }
 
-/// On any other host, the same path may be another file.
-async fn hosts_here(client: &Client) -> Result<BTreeSet<HostId>> {
+fn is_local(endpoint: &Endpoint) -> bool {
+    match endpoint {
+        Endpoint::Unix(_) => true,
+        Endpoint::Tcp(address) => address
+            .to_socket_addrs()
+            .is_ok_and(|mut found| found.all(|address| address.ip().is_loopback())),
+    }
+}
+
+/// `None` unless every size is known.
+fn estimate(manifest: &Submission) -> Option<Estimate> {
+    let (mut sent, mut received) = (BTreeMap::new(), BTreeMap::new());
+    let add = |totals: &mut BTreeMap<HostId, u64>, host, bytes: Option<u64>| {
+        let total = totals.entry(host).or_default();
+        *total = total.checked_add(bytes?)?;
+        Some(())
+    };
+    for flow in &manifest.flows {
+        add(&mut sent, flow.from, flow.bytes)?;
+        add(&mut received, flow.to, flow.bytes)?;
+    }
+    for Shuffle { senders, receivers } in &manifest.shuffles {
+        for sender in senders {
+            add(&mut sent, sender.host, sender.bytes)?;
+        }
+        for receiver in receivers {
+            add(&mut received, receiver.host, receiver.bytes)?;
+        }
+    }
+    Some(Estimate {
+        total_bytes: sent.values().copied().try_fold(0, u64::checked_add)?,
+        bottleneck_bytes: *sent.values().chain(received.values()).max()?,
+    })
+}
+
+/// On any other host, the same path may be another file. Also gives how many there are in all.
+async fn hosts_here(client: &Client) -> Result<(BTreeSet<HostId>, usize)> {
     let (own, peers) = (client.host().await?.host, client.hosts().await?);
     let ip = |address: &str| {
         address
@@ -31,7 +76,7 @@ async fn hosts_here(client: &Client) -> Result<BTreeSet<HostId>> {
     let here = peers
         .iter()
         .filter(|peer| ip(&peer.address).is_some_and(|ip| ip.is_loopback() || Some(ip) == own_ip));
-    Ok(here.map(|peer| peer.host).collect())
+    Ok((here.map(|peer| peer.host).collect(), peers.len()))
 }
 
 fn declare_for(here: &BTreeSet<HostId>, manifest: &mut Submission) {
@@ -139,5 +184,9 @@ mod tests {
             [senders[1].bytes, receivers[0].bytes, receivers[1].bytes],
             [Some(10), Some(6), Some(14)]
         );
+        assert_eq!(estimate(&manifest), None);
+        manifest.flows[1].bytes = Some(1);
+        let found = estimate(&manifest).unwrap();
+        assert_eq!([found.total_bytes, found.bottleneck_bytes], [27, 26]);
     }
 }

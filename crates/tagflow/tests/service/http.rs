@@ -121,6 +121,8 @@ fn bad_and_oversized_requests_are_refused_by_name() {
             "version 7",
         ),
         ("GET /v2/coflows", Vec::new(), "openapi.json"),
+        ("DELETE /v1/ids", Vec::new(), "no call DELETE"),
+        ("PUT /v2/unread", vec![b' '; 8 << 20], "no call PUT"),
     ] {
         let response = raw(&site, call, &body);
         assert!(

@@ -13,6 +13,7 @@ mod logging;
 mod maintenance;
 mod order;
 mod racks;
+mod reading;
 mod reroutes;
 mod rolling;
 mod site;

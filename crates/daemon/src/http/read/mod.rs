@@ -68,7 +68,7 @@ pub async fn read_flow(
         .filter(|text| text != "any")
         .map(|text| text.parse::<Digest>());
     let digest = (digest.transpose()).map_err(|cause| Refusal::new(Code::BadRequest, cause))?;
-    let reading = Reading::start(app, id, caller, framing);
+    let reading = Reading::start(app, id, caller, framing, &connection);
     let mut part = reading.locate(flow).await?;
     part.joins_blindly = offset > 0 && !named;
     part.check_place(&part)?;
@@ -118,7 +118,7 @@ pub async fn read_flows(
         checksums: request.checksums,
         digests: request.digests,
     };
-    let reading = Reading::start(app, id, caller, framing);
+    let reading = Reading::start(app, id, caller, framing, &connection);
     let locator = reading.clone();
     let flows = request
         .flows

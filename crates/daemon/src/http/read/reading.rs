@@ -20,7 +20,7 @@ use super::part::{Failure, Framing, Part, framed, replaced};
 use crate::http::connections::Connection;
 use crate::http::lease::Hold;
 use crate::http::loads::{Allowance, LoadMemory};
-use crate::http::shares::Client;
+use crate::http::shares::{Client, holding};
 use crate::http::{App, Refusal};
 
 const LOADS_AHEAD: usize = 4;
@@ -71,9 +71,15 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub fn start(app: App, id: CoflowId, caller: Caller, framing: Framing) -> Arc<Self> {
+    pub fn start(
+        app: App,
+        id: CoflowId,
+        caller: Caller,
+        framing: Framing,
+        connection: &Connection,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            _hold: Hold::start(&app, id, &caller),
+            _hold: Hold::start(&app, id, &caller, connection),
             app,
             id,
             caller,
@@ -208,8 +214,12 @@ impl Reading {
                     found
                         .try_for_each(|(part, is)| part.check(is))
                         .map_err(fail)?;
+                    let mut chunks = room.fill(chunks);
+                    // The lease is held while they wait for the socket.
+                    let last = chunks.pop().map(|bytes| holding(bytes, self.clone()));
+                    chunks.extend(last);
                     return Ok(Loaded {
-                        chunks: room.fill(chunks),
+                        chunks,
                         continues: within_flow.then_some((flow, contents[0])),
                         content: contents[contents.len() - 1],
                     });

@@ -1,0 +1,115 @@
+//! Where `tagflow read` puts bytes. A script releases the coflow next, so they and their names must
+//! outlast a power cut.
+
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rustix::fs::{PROC_SUPER_MAGIC, statfs};
+use tempfile::NamedTempFile;
+
+/// As many as the kernel follows.
+const LINKS_MAX: usize = 40;
+
+pub enum Destination {
+    /// A device, a pipe, or a file that some process has open, as /dev/stdout names one.
+    InPlace(File),
+    /// It takes the name only once it is whole and synced.
+    Staged(NamedTempFile, PathBuf),
+}
+
+impl Destination {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let found = path.metadata().ok();
+        let special = found.as_ref().is_some_and(|found| !found.is_file());
+        let Some(name) = own_name(path)?.filter(|_| !special) else {
+            return in_place(path, found).map(Self::InPlace);
+        };
+        // It is private until it has the old file's owners.
+        let mode = if found.is_some() { 0o600 } else { 0o666 };
+        let staged = tempfile::Builder::new()
+            .suffix(".partial")
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(parent(&name))?;
+        if let Some(old) = found {
+            take_rights(staged.as_file(), &old);
+        }
+        Ok(Self::Staged(staged, name))
+    }
+
+    pub fn file(&self) -> &File {
+        match self {
+            Self::InPlace(file) => file,
+            Self::Staged(staged, _) => staged.as_file(),
+        }
+    }
+
+    /// Returns the directory that must still be synced, if any.
+    pub fn finish(self) -> io::Result<Option<PathBuf>> {
+        if self.file().metadata()?.is_file() {
+            self.file().sync_all()?;
+        }
+        let Self::Staged(staged, name) = self else {
+            return Ok(None);
+        };
+        staged.persist(&name)?;
+        Ok(Some(parent(&name).into()))
+    }
+}
+
+/// Where the links from `path` end, even if nothing is there yet. A link in /proc leads to an open
+/// file, and not to a name.
+fn own_name(path: &Path) -> io::Result<Option<PathBuf>> {
+    let mut name = std::path::absolute(path)?;
+    for _ in 0..LINKS_MAX {
+        let Ok(target) = name.read_link() else {
+            return Ok(Some(name));
+        };
+        if statfs(parent(&name))?.f_type == PROC_SUPER_MAGIC {
+            return Ok(None);
+        }
+        name = parent(&name).join(target);
+    }
+    Err(rustix::io::Errno::LOOP.into())
+}
+
+/// Standard output is not opened again, which would lose what it holds and its place in that.
+fn in_place(path: &Path, found: Option<Metadata>) -> io::Result<File> {
+    let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let identity = |file: Metadata| (file.dev(), file.ino());
+    match found.map(identity) == Some(identity(output.metadata()?)) {
+        true => Ok(output),
+        false => File::create(path),
+    }
+}
+
+/// Gives a file the owners and mode of the one that it replaces, and never opens it to more users.
+fn take_rights(file: &File, old: &Metadata) {
+    let same_group = fchown(file, None, Some(old.gid())).is_ok();
+    let mode = old.mode() & if same_group { 0o777 } else { 0o707 };
+    // Only root may give a file away, and some file systems have no modes.
+    let _ = file.set_permissions(Permissions::from_mode(mode));
+    let _ = fchown(file, Some(old.uid()), None);
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+pub fn create_directory(dir: &Path) -> Result<()> {
+    let dir = std::path::absolute(dir)?;
+    let new: Vec<_> = dir.ancestors().take_while(|dir| !dir.exists()).collect();
+    fs::create_dir_all(&dir).with_context(|| format!("cannot create {}", dir.display()))?;
+    new.into_iter().map(parent).try_for_each(sync_directory)
+}
+
+pub fn sync_directory(dir: &Path) -> Result<()> {
+    match File::open(dir).and_then(|dir| dir.sync_all()) {
+        // A directory may take files and not be readable.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        synced => synced.with_context(|| format!("cannot sync {}", dir.display())),
+    }
+}

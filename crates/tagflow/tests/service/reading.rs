@@ -1,0 +1,113 @@
+//! Readers that stall, break or write to odd places lose nothing.
+
+use std::fs::{self, File, Permissions};
+use std::io::{Read, Write};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::process::Stdio;
+use std::thread;
+use std::time::Duration;
+
+use tagflow_api::frame::Header;
+use tagflow_api::{Client, CoflowId, Flow, FlowId, FlowRange, Submission, new_id};
+
+use crate::site::{Site, block_on, until};
+
+const LEASE: Duration = Duration::from_secs(2);
+const FIRST: FlowId = FlowId { batch: 0, index: 0 };
+
+/// A complete coflow of equal flows to host 1, and the bytes of each.
+fn saved(site: &Site, flows: usize, size: usize, lease: Option<Duration>) -> (CoflowId, Vec<u8>) {
+    let ((path, bytes), id) = (site.source("a", size), new_id());
+    let submission = Submission {
+        flows: vec![Flow::file(0, 1, path); flows],
+        lease_ms: lease.map(|lease| lease.as_millis() as u64),
+        ..Submission::default()
+    };
+    block_on(site.client(1).submit_and_wait(id, &submission)).unwrap();
+    (id, bytes)
+}
+
+#[test]
+fn bytes_that_wait_in_the_socket_hold_the_lease() {
+    let site = Site::running(3, 10.0);
+    let held = || site.run(1, "list --ids").unwrap();
+    let readers = ["keep-alive", "close"].map(|connection| {
+        let (id, bytes) = saved(&site, 1, 20_000, Some(LEASE));
+        let mut stream = UnixStream::connect(site.socket(1)).unwrap();
+        let call = format!("GET /v1/coflows/{id}/flows/0/0 HTTP/1.1");
+        write!(stream, "{call}\r\nConnection: {connection}\r\n\r\n").unwrap();
+        (stream, bytes)
+    });
+    thread::sleep(2 * LEASE);
+    assert_eq!(held().lines().count(), 2);
+    for (stream, bytes) in &readers {
+        let mut answer = vec![0; 2 * bytes.len()];
+        let length = { stream }.read(&mut answer).unwrap();
+        assert!(answer[..length].ends_with(bytes));
+    }
+    until("the leases end, with the sockets open", || {
+        held().is_empty()
+    });
+}
+
+#[test]
+fn the_read_command_holds_the_lease_while_its_output_blocks() {
+    let site = Site::running(3, 10.0);
+    let (id, bytes) = saved(&site, 100, 20_000, Some(LEASE));
+    let mut command = site.command(1, &format!("read {id} 0-99"));
+    let reader = command.stdout(Stdio::piped()).spawn().unwrap();
+    thread::sleep(2 * LEASE);
+    assert!(reader.wait_with_output().unwrap().stdout == bytes.repeat(100));
+}
+
+#[test]
+fn read_writes_through_links_and_keeps_a_files_mode() {
+    let site = Site::running(2, 1.0);
+    let (id, bytes) = saved(&site, 1, 1_000, None);
+    let read = |to: &str| site.command(1, &format!("read {id} 0 -o {to}"));
+    for (link, target) in [("stdout", "/proc/self/fd/1"), ("link", "new")] {
+        symlink(target, site.path(link)).unwrap();
+    }
+
+    fs::write(site.path("log"), "before").unwrap();
+    let log = File::options().append(true).open(site.path("log")).unwrap();
+    assert!(read("stdout").stdout(log).status().unwrap().success());
+    assert!(fs::read(site.path("log")).unwrap() == [b"before", &bytes[..]].concat());
+
+    assert!(read("link").status().unwrap().success());
+    assert!(fs::read(site.path("new")).unwrap() == bytes);
+    fs::set_permissions(site.path("new"), Permissions::from_mode(0o640)).unwrap();
+    assert!(read("link").status().unwrap().success());
+    let mode = site.path("new").metadata().unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o640);
+    assert!(site.path("stdout").is_symlink() && site.path("link").is_symlink());
+}
+
+#[test]
+fn a_reader_that_fails_or_is_dropped_loses_no_byte() {
+    let dir = tempfile::tempdir().unwrap();
+    let socket = dir.path().join("api.sock");
+    let listener = UnixListener::bind(&socket).unwrap();
+    let daemon = thread::spawn(move || {
+        let mut stream = listener.accept().unwrap().0;
+        assert!(stream.read(&mut [0; 4_096]).unwrap() > 0);
+        let (flow, length) = (FIRST, 10);
+        let head = b"HTTP/1.1 200 OK\r\nContent-Length: 46\r\n\r\n";
+        let header = Header { flow, length }.encode();
+        let answer = [&head[..], &header, &[0; 20], b"half"].concat();
+        stream.write_all(&answer).unwrap();
+        stream
+    });
+    block_on(async {
+        let (client, flows) = (Client::unix(socket), [FlowRange::single(FIRST)]);
+        let mut reader = client.read_many(new_id(), &flows).await.unwrap();
+        reader.next_flow().await.unwrap();
+        let waited = tokio::time::timeout(Duration::from_millis(100), reader.bytes()).await;
+        assert!(waited.is_err() && reader.position().offset == 0);
+        drop(daemon.join());
+        assert!(reader.bytes().await.is_err() && reader.position().offset == 0);
+        assert_eq!(reader.chunk().await.unwrap().unwrap(), b"half"[..]);
+        assert_eq!(reader.position().offset, 4);
+    });
+}

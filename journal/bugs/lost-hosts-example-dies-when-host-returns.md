@@ -1,0 +1,11 @@
+# The example for lost hosts died when the host returned
+
+**Found by** the tester of the clients.
+
+**How it showed.** A daemon restarted while `lost_hosts.py` ran its map again. The coflow completed, the reroute raised `decided`, and the job released a complete shuffle.
+
+**Cause.** Neither the example nor the Python recipe in docs/lost-hosts.md expected `decided`.
+
+**Fix.** Both go on to read, from the receivers as they were.
+
+**Test.** The script `lost_hosts_example_dies_when_host_returns.py`.

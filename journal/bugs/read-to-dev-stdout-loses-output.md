@@ -1,0 +1,11 @@
+# `tagflow read -o /dev/stdout` wrote nothing, and replaced the link
+
+**Found by** the tester of the clients, who also saw `-o` turn a file of mode 600 into 644, and read that `--into` did not sync a new directory's parent.
+
+**How it showed.** With standard output in a file that had no name, the command exited with 0, wrote nothing there, and renamed its staged file over the link.
+
+**Cause.** The command staged whatever was a regular file, and where it could not resolve the path, took the link's own name. A link to a file that did not exist yet was replaced too.
+
+**Fix.** `Destination` follows links by itself. One in `/proc` names an open file, which is written in place, through the command's own descriptor if it is standard output, so `>>` keeps what was there. Any other leads to the name that is staged. A file that is replaced passes on its mode and owners. Every directory that gains a name is synced.
+
+**Tests.** The script `read_to_dev_stdout_loses_output.py`, and `read_writes_through_links_and_keeps_a_files_mode`. The syncs have no test.

@@ -1,0 +1,11 @@
+# A waiting call gave up at once at a daemon's second restart
+
+**Found by** the tester of the clients.
+
+**How it showed.** `tagflow read`, and Python's `read`, `read_many` and `status(wait=)`, rode out one restart while they waited. A second restart of one second, over a minute later, ended them all.
+
+**Cause.** Both clients counted their patience from a call's first failure, however long it had since waited at a working daemon.
+
+**Fix.** An attempt that connected and lasted over a second starts the patience afresh. Two cases must not: a slow failure to connect, and a daemon with no quorum, which holds each attempt and then answers `unavailable`. So the second such answer in a row does not. The first must, because a daemon that is stopping gives the same code.
+
+**Tests.** The script `second_restart_ends_waiting_read.py`, and `test_patience_starts_afresh_after_a_wait_at_a_working_daemon`.

@@ -1,0 +1,13 @@
+# A reader whose machine died held its lease for ever
+
+**Found by** the tester of kernel assumptions.
+
+**How it showed.** An owner waited over TCP in a read, and its machine lost power. A lease of 3 s was still held 90 s later, and the tenant's next coflow got `over_quota`.
+
+**Cause.** A call that waits sends nothing, and accepted sockets had no keepalive, so the connection stayed half open.
+
+**Fix.** The daemon probes an idle TCP connection every 10 s, and closes it after five probes with no answer. One with bytes in flight is left to the kernel's retransmission limit, about 15 minutes: `TCP_USER_TIMEOUT` would also cut off a live reader that stalls.
+
+**Cost.** A TCP call that waits through a cut of over a minute breaks, and must be repeated.
+
+**Test.** The script `vanished_reader_holds_lease.py`.
