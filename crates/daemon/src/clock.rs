@@ -4,12 +4,28 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
-use tagflow_protocol::{MILLISECOND, Nanos};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 /// Time since the first call.
 pub fn now() -> Nanos {
     static START: LazyLock<Instant> = LazyLock::new(Instant::now);
     START.elapsed().as_nanos() as Nanos
+}
+
+/// A clock for deadlines, which a pause of the process does not use up. It moves by a second at most
+/// between two readings, so read it more often than that.
+#[derive(Default)]
+pub struct Awake {
+    time: Nanos,
+    read_at: Nanos,
+}
+
+impl Awake {
+    pub fn now(&mut self) -> Nanos {
+        let before = std::mem::replace(&mut self.read_at, now());
+        self.time += (self.read_at - before).min(SECOND);
+        self.time
+    }
 }
 
 /// The wall clock. With fault switches, it is shifted by the milliseconds in `faults/clock-offset`.

@@ -38,6 +38,8 @@ pub enum Output {
         late: bool,
         /// Give its digests, of a state that it really had, because some of it may have been sent.
         check: bool,
+        /// Wait until its files have no writer, who may be half-way through another version.
+        closed: bool,
     },
     CloseSource {
         token: u64,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A source that hangs "stops no other (up to 16 stuck on a device, 64 in all)".
 
 Two FUSE mounts of a sender stop answering, and eight coflows name a file on each. All sixteen are released. The next coflow

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "An unchanged source is enough" to repair a flow, "whatever became of the other sources", and a source that hangs "stops no
 other". After the verdict one of a sender's two sources is on a mount that no longer answers (with `--control`, it is deleted), and the
 receiver gets an empty disk. The other source is unchanged, on a sound disk, so its flow must be read."""

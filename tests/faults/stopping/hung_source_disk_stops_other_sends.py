@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "A source whose read hangs is set aside after 250 ms, and stops no other."
 
 A sender's local ext4 disk stops answering while another program reads it, so its queue fills. A coflow then names fourteen

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Every admitted coflow makes progress within a bounded wait, or is reported failed. A source lies on a FUSE mount
 whose server stops answering (with `--control`, on a sound disk). The host timeout and the lease are 5 s. The owner waits 45 s."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "pausing ... a host may cost time, never a right answer", and a source that exists is not `source_missing`.
 
 A source is on a FUSE file system that takes 0.3 s to open a file, and honours the kernel's interrupts with EINTR, as the

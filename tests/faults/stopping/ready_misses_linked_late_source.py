@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A late source's flows "start within 0.5 s of its rename into place, or at once on `POST /ready`". Nine late sources (with
 `--control`, eight) are links in one directory, to files that tasks then rename into place in another. `/ready` follows."""
 

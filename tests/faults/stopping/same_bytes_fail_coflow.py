@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "a rewrite with the same bytes" fails no coflow. A flow joins 64 files. While it is sent, each is replaced once, by an
 atomic rename, with a copy of itself, 5 ms apart, as a sync tool or a repeated task commit would. At no moment has any name
 other bytes. With `--control` only the last file is replaced. With `--copy` there is one file, which `cp` overwrites."""

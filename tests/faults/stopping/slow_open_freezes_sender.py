@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A source that hangs is set aside after 250 ms and stops no other, and a live host is not taken for dead.
 
 An on-access scanner (fanotify, as ClamAV and Defender use it) holds the opening of one source on a local disk for 20 s. The

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read gives "one whole version of the source, or an error: never short, empty or mixed data", and a source that
 changes fails the coflow, or else "the new version goes whole".
 

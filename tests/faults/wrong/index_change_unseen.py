@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read gives one whole version of the source, and a source that is replaced while receivers have old bytes fails the
 coflow. A map's output is committed again, data and then index, each by a rename. The submission falls between the two, and the index
 is replaced while the bytes are on their way. The coflow must fail, or give one run's partitions. With `--control` the index

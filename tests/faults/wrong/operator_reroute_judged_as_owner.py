@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """docs/security.md: root may send any regular file under the roots, and use any coflow. A token may send only what is in its
 own roots. In a reroute it is the caller who must be allowed to send the stand-in's files.
 

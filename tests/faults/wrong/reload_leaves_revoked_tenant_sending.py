@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A reload applies `[[tenants]]`, no client can send a file outside its roots, and a tenant that the sending host
 does not list may send nothing.
 

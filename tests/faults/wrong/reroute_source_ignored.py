@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A reroute that is answered with a status is chosen, and "a complete coflow has the stand-in's bytes". Host 3 is dead, and
 all its entries move to host 5 (not with `--control`), which has an earlier attempt's file of that name. A second reroute, under its own number, names the
 files that the entry has on host 5. It must be refused, or else those files must be sent."""

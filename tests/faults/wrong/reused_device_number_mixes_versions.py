@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read gives one whole version of the source, and a source that changes fails the coflow or is sent whole.
 
 A host sends one file from a tmpfs, which is then unmounted, as when a container ends. The kernel gives that device number

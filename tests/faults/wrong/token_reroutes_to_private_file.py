@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """In a reroute the caller must be allowed to send the stand-in's files. Over TCP, a token with no `roots` may send only
 what every user may read.
 

@@ -6,8 +6,8 @@
 pub mod intake;
 
 use std::net::SocketAddr;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 
@@ -53,6 +53,8 @@ pub struct Hub {
     /// Until this time workers take no bursts: those would only queue for the waiters.
     pub full_until: AtomicU64,
     pub workers: OnceLock<Vec<Thread>>,
+    /// How many of them are sending a burst, or about to hand it on.
+    pub shipping: AtomicUsize,
     pub outside: Outside,
 }
 
@@ -117,6 +119,7 @@ impl Hub {
             store,
             full_until: 0.into(),
             workers: OnceLock::new(),
+            shipping: AtomicUsize::new(0),
             outside,
         }
     }

@@ -84,7 +84,7 @@ impl Node {
         tracing::info!(hosts = hosts.entries().len(), "reloaded");
         // A new tenant is confined before its token is accepted.
         let environment = &self.environment;
-        *environment.confined.write().unwrap() = confined;
+        environment.confined.write().unwrap().replace(confined);
         *environment.settings.write().unwrap() = (config, hosts);
         Ok(())
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tagflow_protocol::transport::PATIENCE;
-use tagflow_protocol::{MILLISECOND, Nanos};
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use crate::source::Obstacle;
 
@@ -50,6 +50,9 @@ pub struct Lines<J> {
     /// A line that serves a burst in this time keeps the link at least half full.
     quick: Nanos,
     serial: u64,
+    /// When it last looked for sources to give up, and since when it has done so without a gap.
+    judged_at: Nanos,
+    awake_since: Nanos,
     /// Sources to pause (true) or resume, by token, in this order.
     pub orders: Vec<(u64, bool)>,
 }
@@ -104,6 +107,8 @@ impl<J> Lines<J> {
             depth,
             quick: 2 * depth as Nanos * burst,
             serial: 0,
+            judged_at: 0,
+            awake_since: 0,
             orders: Vec::new(),
         }
     }
@@ -166,6 +171,27 @@ impl<J> Lines<J> {
         self.resume(now);
     }
 
+    /// The sources that have waited for `timeout`: in a read, or in a line that has not moved. A pause
+    /// of the process starts the time afresh.
+    pub fn give_up(&mut self, now: Nanos, timeout: Nanos) -> Vec<u64> {
+        let mut tokens = Vec::new();
+        if now < self.judged_at + SECOND / 2 {
+            return tokens;
+        } else if now > std::mem::replace(&mut self.judged_at, now) + 3 * SECOND {
+            self.awake_since = now;
+        }
+        let is_over = |since: Nanos| since.max(self.awake_since) + timeout <= now;
+        for line in self.lines.values_mut() {
+            let hung = line.tasks.iter().filter(|task| is_over(task.since));
+            tokens.extend(hung.map(|task| task.token));
+            if !line.jobs.is_empty() && is_over(line.moved_at) {
+                tokens.extend(std::mem::take(&mut line.jobs).into_values().map(|it| it.0));
+                tokens.extend(line.paused.iter().map(|it| it.1));
+            }
+        }
+        tokens
+    }
+
     /// Pauses the sources whose reads hang. Returns when to look again.
     pub fn look(&mut self, now: Nanos) -> Option<Nanos> {
         for line in self.lines.values_mut() {
@@ -180,7 +206,8 @@ impl<J> Lines<J> {
             true => Some(line.resume_at),
             false => {
                 let moving = line.tasks.len() > line.stuck(now).count() || !line.jobs.is_empty();
-                moving.then_some(now + PATIENCE / 2)
+                let pause = if moving { PATIENCE / 2 } else { SECOND };
+                (moving || !line.tasks.is_empty()).then_some(now + pause)
             }
         };
         self.lines.values().filter_map(next).min()
@@ -329,6 +356,21 @@ mod tests {
         lines.finish(BURST, task);
         (0..3).for_each(|_| lines.push(later, Obstacle::Disk(0), (1, 1), ()));
         assert!(lines.full_until() > later && lines.orders.is_empty());
+    }
+
+    #[test]
+    fn sources_behind_a_read_that_hangs_are_given_up_but_not_for_a_pause() {
+        let mut lines = Lines::new(2, BURST);
+        (1..=2).for_each(|token| lines.push(0, Obstacle::Shreds, (1, token), ()));
+        lines.take(0).unwrap();
+        let mut look = |seconds| lines.give_up(seconds * SECOND, 5 * SECOND);
+        assert!(
+            [1, 2, 3, 60, 61, 62, 63, 64]
+                .map(&mut look)
+                .concat()
+                .is_empty()
+        );
+        assert_eq!(look(65), [1, 2]);
     }
 
     #[test]

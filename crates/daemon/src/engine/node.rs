@@ -99,7 +99,7 @@ impl Node {
             self.peers.next_deadline(),
             self.disk.deadline(),
             self.trimmer.pass(now),
-            self.waiters.look(now, hub),
+            self.waiters.look(now, hub, self.host_timeout()),
         ];
         let (mut state, now) = (hub.lock(), clock::now());
         (self.unpaid.drain(..)).for_each(|bytes| state.transport.charge(now, bytes));
@@ -222,6 +222,7 @@ impl Node {
                 None => {}
             }
         }
+        self.sources.flush();
         let mut is_first = true;
         let hold = |port: &mut Port| {
             let mut state = match std::mem::take(&mut is_first) {
@@ -234,9 +235,7 @@ impl Node {
             is_done
         };
         intake::hand_over(&hub.store, &mut self.plane.port, after_commands, hold);
-        // A source that was opened at once has its member report, which can follow its offers.
         self.speak(hub);
-        self.sources.flush();
         hub.store.commit();
     }
 
@@ -250,26 +249,26 @@ impl Node {
                 parts,
                 late,
                 check,
+                closed,
             } => {
                 // With no tenant, the coflow has been released since it asked.
-                let tenant = self.plane.tenant_of(ticket)?;
+                let tenant = self.plane.tenant_of(ticket)?.to_owned();
                 let (user, source) = match source {
                     Source::AsUser { user, source } => (Some(user), *source),
                     source => (None, source),
                 };
-                let confined = self.environment.confined.read().unwrap();
+                let confined = self.environment.confined.clone();
                 let wanted = Wanted {
-                    roots: confined.get(tenant, user),
+                    roots: Box::new(move || confined.read().unwrap().get(&tenant, user)),
+                    patience: self.host_timeout(),
                     check,
+                    closed,
                     token,
                     source,
                     parts,
                     late,
                 };
-                drop(confined);
-                if let Some(info) = self.sources.open(hub, ticket, wanted) {
-                    self.plane.handle_source(clock::now(), token, Ok(info));
-                }
+                self.sources.open(ticket, wanted);
             }
             Output::Reread(key) => self.rereads.start(key),
             Output::CloseSource { token } => self.sources.close(hub, token),

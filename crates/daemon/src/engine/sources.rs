@@ -29,15 +29,10 @@ impl Sources {
         }
     }
 
-    /// Gives the answer, unless the opener is to report it.
-    pub fn open(&mut self, hub: &Hub, ticket: Ticket, wanted: Wanted) -> Option<SourceInfo> {
-        if let Some(opened) = self.opener.open_at_once(&wanted) {
-            return Some(publish(hub, wanted.token, opened));
-        }
+    pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
         self.opening.insert(wanted.token, ticket);
         *self.awaited.entry(ticket).or_default() += 1;
         self.opener.open(ticket, wanted);
-        None
     }
 
     pub fn close(&mut self, hub: &Hub, token: u64) {

@@ -13,11 +13,11 @@ use tagflow_protocol::Nanos;
 
 use super::hub::Hub;
 use super::lines::Lines;
-use super::{clock, tuning};
+use super::{Mail, clock, tuning};
 use crate::latch::Latch;
 use crate::net::{Job, Progress, Shipper, Sockets};
 use crate::priority;
-use crate::source::{Obstacle, Roots, Wait};
+use crate::source::{Obstacle, Roots, Wait, unanswered};
 
 /// The most threads, those stuck in a read included.
 const MOST_THREADS: usize = 64;
@@ -81,9 +81,14 @@ impl Waiters {
         spawned.inspect_err(|_| self.shared.desk.lock().threads -= 1)
     }
 
-    pub fn push(&self, hub: &Hub, job: Job) {
+    /// With `untried`, no worker has found out whether its disk is ready.
+    pub fn push(&self, hub: &Hub, job: Job, untried: bool) {
         let (burst, now) = (job.burst, clock::now());
-        let obstacle = (job.source).obstacle(burst.source.part, burst.offset, burst.length);
+        let part = burst.source.part;
+        let obstacle = match job.source.obstacle(part, burst.offset, burst.length) {
+            Obstacle::Other if untried => job.source.disk(part, burst.offset),
+            obstacle => obstacle,
+        };
         let mut desk = self.shared.desk.lock();
         (desk.lines).push(now, obstacle, (burst.rank, burst.source.token), job);
         self.shared.publish(hub, &mut desk);
@@ -93,9 +98,11 @@ impl Waiters {
     }
 
     /// Adds threads where too few are at work, and pauses the sources of those that are stuck in a
-    /// read, so that a dead disk or mount stops only its own flows. Returns when to look again.
-    pub fn look(&self, now: Nanos, hub: &Hub) -> Option<Nanos> {
+    /// read, so that a dead disk or mount stops only its own flows. After `timeout` they
+    /// fail. Returns when to look again.
+    pub fn look(&self, now: Nanos, hub: &Hub, timeout: Nanos) -> Option<Nanos> {
         let mut desk = self.shared.desk.lock();
+        let hung = desk.lines.give_up(now, timeout);
         let next = desk.lines.look(now);
         self.shared.publish(hub, &mut desk);
         let openings = desk.lines.openings(now);
@@ -106,6 +113,15 @@ impl Waiters {
         let woken = desk.idle.split_off(still_idle);
         drop(desk);
         woken.iter().for_each(Thread::unpark);
+        for token in hung {
+            if let Some(source) = hub.sources.lock().get(&token) {
+                hub.outside.mailer.send(Mail::Unreadable {
+                    error: unanswered(source.name(), timeout),
+                    source: Arc::downgrade(source),
+                    token,
+                });
+            }
+        }
         if let Err(error) = (0..short).try_for_each(|_| self.start()) {
             tracing::warn!(%error, "cannot start a thread to send");
         }

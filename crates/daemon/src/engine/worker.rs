@@ -15,7 +15,7 @@ use super::hub::{Hub, State};
 use super::node::Berth;
 use super::rota::Sleep;
 use super::waiters::Waiters;
-use crate::net::{Job, Reader, Shipper};
+use crate::net::{Job, Reader, Shipped, Shipper};
 
 /// A turn that moves this much is a sign of bulk data.
 const BULK_BYTES: usize = 96 << 10;
@@ -143,11 +143,19 @@ impl Worker {
         let Some(job) = self.hub.job_for(now, errand.burst) else {
             return;
         };
-        let shipped = self.shipper.ship(&job, &errand.progress);
+        // Even a call that is told not to wait can hang, on a disk's full queue or on a virus scanner.
+        // So one worker always stays out of the sources, and the host goes on answering.
+        let others = self.hub.shipping.fetch_add(1, Relaxed);
+        let is_last = (self.hub.workers.get()).is_some_and(|all| others + 1 >= all.len());
+        let shipped = match is_last {
+            true => Shipped::NotReady,
+            false => self.shipper.ship(&job, &errand.progress),
+        };
+        self.hub.shipping.fetch_sub(1, Relaxed);
         if !self.hub.settle(&job, shipped, &self.shipper)
             && let Some(burst) = errand.progress.take_over(job.burst)
         {
-            self.waiters.push(&self.hub, Job { burst, ..job });
+            self.waiters.push(&self.hub, Job { burst, ..job }, is_last);
             let mut state = self.hub.lock();
             state.node_due = 0;
             self.hub.release(clock::now(), state);

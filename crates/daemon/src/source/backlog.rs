@@ -2,19 +2,20 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::Nanos;
 use tagflow_protocol::manifest::Source;
-use tagflow_protocol::request::Error;
+use tagflow_protocol::request::{Code, Error};
+use tagflow_protocol::transport::PATIENCE;
+use tagflow_protocol::{Nanos, SECOND};
 
-use super::late::Late;
+use super::late::{Late, Look};
 use super::measure::{Measure, Pins, STINT};
-use super::{Fault, Opened, Roots, Wait};
-use crate::clock;
+use super::{Fault, Opened, Roots, error};
+use crate::clock::{self, Awake};
 
 pub struct Wanted {
     pub token: u64,
@@ -23,14 +24,19 @@ pub struct Wanted {
     pub late: bool,
     /// Some of it may have been sent before.
     pub check: bool,
-    /// What the caller who named the source may send.
-    pub roots: Arc<Roots>,
+    /// It is to be taken only once its files have no writer.
+    pub closed: bool,
+    /// Gives what the caller who named the source may send now.
+    pub roots: Box<dyn Fn() -> Arc<Roots> + Send + Sync>,
+    /// For how long it may hang, or keep changing.
+    pub patience: Nanos,
 }
 
 pub(super) type OnOpened = dyn Fn(u64, Result<Opened, Error>) + Send + Sync;
 
-/// Ends with the outcome, and the path that a fault is about.
-type Attempt = Pin<Box<dyn Future<Output = (Result<Opened, Fault>, String)> + Send>>;
+/// With the path that a fault is about.
+type Outcome = (Result<Opened, Fault>, String);
+type Attempt = Pin<Box<dyn Future<Output = Outcome> + Send>>;
 
 #[derive(Default)]
 pub(super) struct Orders {
@@ -55,16 +61,29 @@ struct Job {
     wanted: Arc<Wanted>,
     asked_at: Nanos,
     attempt: Option<Attempt>,
+    /// Since when its tries have met faults that may pass, on the [`Awake`] clock.
+    troubled_at: Option<Nanos>,
+}
+
+/// Work that may wait for a disk, and so is done with no lock held.
+enum Step {
+    Look(Look),
+    Advance(u64, Arc<Pins>, Attempt),
 }
 
 #[derive(Default)]
 pub(super) struct Openings {
     jobs: FxHashMap<u64, Job>,
     /// The jobs to work on, round robin. The others are late.
-    queue: VecDeque<(u64, Pins)>,
+    queue: VecDeque<(u64, Arc<Pins>)>,
+    /// The jobs that threads have in hand, and since when. All but one hang.
+    in_hand: FxHashMap<u64, Nanos>,
+    awake: Awake,
     late: Late,
     /// A round was asked for, and follows the work in hand.
     look: bool,
+    /// The last step was offered to the round.
+    looked: bool,
 }
 
 impl Openings {
@@ -72,16 +91,13 @@ impl Openings {
         let (asked_at, tokens) = (clock::now(), orders.open.iter().map(|wanted| wanted.token));
         let tokens: Vec<_> = tokens.collect();
         for wanted in orders.open {
-            self.late.charge_to(&wanted.roots.looks);
-            let (wanted, attempt) = (Arc::new(wanted), None);
-            self.jobs.insert(
-                wanted.token,
-                Job {
-                    wanted,
-                    asked_at,
-                    attempt,
-                },
-            );
+            let job = Job {
+                wanted: Arc::new(wanted),
+                asked_at,
+                attempt: None,
+                troubled_at: None,
+            };
+            self.jobs.insert(job.wanted.token, job);
         }
         for token in orders.forget {
             self.jobs.remove(&token);
@@ -91,15 +107,15 @@ impl Openings {
     }
 
     fn enqueue(&mut self, tokens: Vec<u64>) {
-        let mut last: Option<(&Arc<Roots>, Pins)> = None;
+        let mut last: Option<Arc<Pins>> = None;
         for token in tokens {
             let Some(job) = self.jobs.get(&token) else {
                 continue;
             };
-            // A file pinned for one caller may be closed to the next.
-            let roots = &job.wanted.roots;
-            last.take_if(|last| !Arc::ptr_eq(last.0, roots));
-            let (_, pins) = last.get_or_insert_with(|| (roots, Pins::default()));
+            let roots = (job.wanted.roots)();
+            self.late.charge_to(&roots.looks);
+            last.take_if(|last| !Arc::ptr_eq(&last.roots, &roots));
+            let pins = last.get_or_insert_with(|| Pins::new(roots));
             self.queue.push_back((token, pins.clone()));
         }
     }
@@ -107,7 +123,11 @@ impl Openings {
     /// When there is more to do, unless everything is done.
     pub fn due(&self) -> Option<Nanos> {
         let busy = !self.queue.is_empty() || self.late.is_in_round() || self.look;
-        (!self.jobs.is_empty()).then(|| if busy { 0 } else { self.late.next_round() })
+        (!self.jobs.is_empty()).then(|| match (busy, self.in_hand.is_empty()) {
+            (true, _) => 0,
+            (_, true) => self.late.next_round(),
+            _ => self.late.next_round().min(clock::now() + PATIENCE),
+        })
     }
 
     /// Whether the next stint starts on a source, as opposed to going on with a long one or looking
@@ -117,25 +137,56 @@ impl Openings {
             && !self.late.is_in_round()
     }
 
-    pub fn run_stint(&mut self, report: &OnOpened) {
-        let started = Instant::now();
-        while !self.jobs.is_empty() && started.elapsed() < STINT {
-            // A round waits for the tries of the one before, but not for a long checksum.
-            let idle = self.queue.is_empty();
-            let tried = self
-                .queue
-                .back()
-                .is_none_or(|(token, _)| self.is_under_way(*token));
-            if let Some(tokens) = self.late.step() {
-                self.enqueue(tokens);
-            } else if tried && (self.look || self.late.next_round() <= clock::now()) {
-                self.look = false;
-                self.late.start_round(clock::now());
-            } else if idle {
-                return;
+    /// Another stint may run beside this one, once it hangs.
+    pub fn run_stint(shared: &Mutex<Self>, report: &OnOpened) {
+        let (started, mut this) = (Instant::now(), shared.lock().unwrap());
+        this.give_up_on_hung(report);
+        while !this.jobs.is_empty() && started.elapsed() < STINT {
+            let Some(step) = this.next_step() else { return };
+            drop(this);
+            match step {
+                Step::Look(look) => {
+                    let found = look.take();
+                    this = shared.lock().unwrap();
+                    let tokens = this.late.end_look(&look, found);
+                    this.enqueue(tokens);
+                }
+                Step::Advance(token, pins, mut attempt) => {
+                    let polled = (attempt.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
+                    this = shared.lock().unwrap();
+                    this.in_hand.remove(&token);
+                    match (polled, this.jobs.get_mut(&token)) {
+                        (Poll::Ready(end), _) => this.conclude(token, end, report),
+                        (Poll::Pending, Some(job)) => {
+                            job.attempt = Some(attempt);
+                            this.queue.push_back((token, pins));
+                        }
+                        (Poll::Pending, None) => {}
+                    }
+                }
             }
-            if let Some((token, pins)) = self.queue.pop_front() {
-                self.advance(token, pins, report);
+        }
+    }
+
+    fn next_step(&mut self) -> Option<Step> {
+        loop {
+            // A round waits for the tries of the one before, but not for a long checksum.
+            let tried = (self.queue.back()).is_none_or(|(token, _)| self.is_under_way(*token));
+            let is_due = self.look || self.late.next_round() <= clock::now();
+            if tried && is_due && !self.late.is_in_round() {
+                (self.late).start_round(clock::now(), std::mem::take(&mut self.look));
+            }
+            // Looks and tries take turns.
+            self.looked = !self.looked || self.queue.is_empty();
+            if let Some(look) = self.looked.then(|| self.late.next_look()).flatten() {
+                return Some(Step::Look(look));
+            }
+            let (token, pins) = self.queue.pop_front()?;
+            if let Some(job) = self.jobs.get_mut(&token) {
+                let start = || attempt(job.wanted.clone(), pins.clone());
+                let attempt = job.attempt.take().unwrap_or_else(start);
+                self.in_hand.insert(token, self.awake.now());
+                return Some(Step::Advance(token, pins, attempt));
             }
         }
     }
@@ -146,23 +197,41 @@ impl Openings {
             .is_some_and(|job| job.attempt.is_some())
     }
 
-    fn advance(&mut self, token: u64, pins: Pins, report: &OnOpened) {
-        let Some(job) = self.jobs.get_mut(&token) else {
+    fn give_up_on_hung(&mut self, report: &OnOpened) {
+        let now = self.awake.now();
+        self.in_hand.retain(|token, since| {
+            let Some(Job { wanted, .. }) = self.jobs.get(token) else {
+                return false;
+            };
+            let is_over = now - *since >= wanted.patience;
+            if is_over {
+                report(
+                    *token,
+                    Err(unanswered(&wanted.source.name(), wanted.patience)),
+                );
+                self.jobs.remove(token);
+            }
+            !is_over
+        });
+    }
+
+    fn conclude(&mut self, token: u64, (outcome, path): Outcome, report: &OnOpened) {
+        let (now, Some(job)) = (self.awake.now(), self.jobs.get_mut(&token)) else {
             return;
         };
-        let start = || attempt(job.wanted.clone(), pins.clone());
-        let attempt = job.attempt.get_or_insert_with(start).as_mut();
-        let Poll::Ready((outcome, path)) = attempt.poll(&mut Context::from_waker(Waker::noop()))
-        else {
-            return self.queue.push_back((token, pins));
-        };
-        job.attempt = None;
         let result = match outcome {
             Ok(opened) => Ok(opened),
             Err(Fault::Absent(_)) if job.wanted.late => {
+                job.troubled_at = None;
                 return self.late.park(token, &path, job.asked_at);
             }
             Err(Fault::Busy) => return self.late.retry(token, job.asked_at),
+            Err(Fault::Passing(error)) => {
+                if now - *job.troubled_at.get_or_insert(now) < job.wanted.patience {
+                    return self.late.retry(token, job.asked_at);
+                }
+                Err(error)
+            }
             Err(Fault::Absent(error) | Fault::Unusable(error)) => Err(error),
         };
         self.jobs.remove(&token);
@@ -170,12 +239,16 @@ impl Openings {
     }
 }
 
-fn attempt(wanted: Arc<Wanted>, pins: Pins) -> Attempt {
+fn attempt(wanted: Arc<Wanted>, pins: Arc<Pins>) -> Attempt {
     Box::pin(async move {
-        let mut measure = Measure::new(wanted.roots.clone(), pins, Wait::AsNeeded);
-        let outcome = measure
-            .open(&wanted.source, wanted.parts, wanted.check)
-            .await;
+        let mut measure = Measure::new(pins, wanted.check, wanted.closed);
+        let outcome = measure.open(&wanted.source, wanted.parts).await;
         (outcome, measure.path)
     })
+}
+
+/// For a source that has hung for so long. Like a silent host, it may yet come back.
+pub fn unanswered(path: &str, waited: Nanos) -> Error {
+    let cause = format_args!("has not answered for {} s", waited / SECOND);
+    error(Code::HostLost, path, cause)
 }

@@ -1,5 +1,6 @@
 //! Which files each tenant and user may send from this host.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
@@ -52,6 +53,17 @@ impl Confined {
             tenants: all,
             nothing: Arc::default(),
         })
+    }
+
+    /// Puts `new` in force, also for the sources that are open.
+    pub fn replace(&mut self, mut new: Self) {
+        for (tenant, Confinement { roots: old, .. }) in &self.tenants {
+            match new.tenants.get_mut(tenant).filter(|it| it.roots.cover(old)) {
+                Some(it) => Arc::make_mut(&mut it.roots).revoked = old.revoked.clone(),
+                None => old.revoked.store(true, Relaxed),
+            }
+        }
+        *self = new;
     }
 
     /// What to open a source with. `user` is who named it, if the caller was known by its user ID.

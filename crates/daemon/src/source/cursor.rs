@@ -42,19 +42,23 @@ impl Cursor {
         offset: u64,
         buffers: &mut [IoSliceMut],
     ) -> Result<bool, Error> {
-        let part = source.part(part);
-        if offset.saturating_add(length_of(buffers)) > part.end - part.start {
+        let (whole, length) = (source.part(part), length_of(buffers));
+        if offset.saturating_add(length) > whole.end - whole.start {
             return Ok(false);
         }
-        match self.read_runs(
-            source,
-            part.start + offset,
-            buffers,
-            source.digests.is_empty(),
-        ) {
+        let at = whole.start + offset;
+        let mut read = || {
+            source.roots.check_in_force(source.name())?;
+            self.read_runs(source, at, buffers, source.digests.is_empty())?;
+            let cut = source.cut_ended_by(part, &(at..at + length));
+            cut.map_or(Ok(()), |cut| cut.check(&self.roots, self.wait))
+        };
+        match read() {
             Ok(()) => Ok(true),
             Err(Fault::Busy) => Ok(false),
-            Err(Fault::Absent(error) | Fault::Unusable(error)) => Err(error),
+            Err(Fault::Absent(error) | Fault::Passing(error) | Fault::Unusable(error)) => {
+                Err(error)
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use tagflow_protocol::{MILLISECOND, Nanos, SECOND};
 
 use super::quiet::{changed_ns, is_old};
+use super::visits::Visit;
 
 /// A round comes after a quarter of the time that the newest source has waited, within these.
 const MIN_PAUSE: Nanos = 20 * MILLISECOND;
@@ -25,7 +26,7 @@ const ROUNDS_PER_FULL: u32 = 256;
 static TENANTS: AtomicU64 = AtomicU64::new(0);
 
 /// The looks that one tenant's coflows make in a round in which nothing has changed.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Looks(AtomicU64);
 
 impl Looks {
@@ -43,10 +44,30 @@ impl Looks {
     }
 }
 
+/// A directory's inode and time.
+type Seen = (u64, u64);
+
+/// One directory's turn in a round.
+pub(super) struct Look {
+    name: PathBuf,
+    is_crowded: bool,
+}
+
+impl Look {
+    /// `None` unless a change will show. It may wait for a disk.
+    pub fn take(&self) -> Option<Seen> {
+        let _visit = self.is_crowded.then(|| Visit::along(&self.name))??;
+        match self.name.metadata() {
+            Ok(meta) => is_old(&meta).then(|| (meta.ino(), changed_ns(&meta))),
+            Err(_) => Some((0, 0)),
+        }
+    }
+}
+
 #[derive(Default)]
 struct Directory {
-    /// Its inode and time just before its sources were last looked for, if a change will show.
-    seen: Option<(u64, u64)>,
+    /// As it was just before its sources were last looked for.
+    seen: Option<Seen>,
     tokens: Vec<u64>,
 }
 
@@ -90,10 +111,11 @@ impl Late {
         (last + pause.max(least)).next_multiple_of(MIN_PAUSE)
     }
 
-    pub fn start_round(&mut self, now: Nanos) {
+    /// With `full`, it tries every source.
+    pub fn start_round(&mut self, now: Nanos, full: bool) {
         self.directories.retain(|_, dir| !dir.tokens.is_empty());
         self.rounds = self.rounds.wrapping_add(1);
-        if self.rounds.is_multiple_of(ROUNDS_PER_FULL) {
+        if full || self.rounds.is_multiple_of(ROUNDS_PER_FULL) {
             self.directories
                 .values_mut()
                 .for_each(|dir| dir.seen = None);
@@ -108,19 +130,22 @@ impl Late {
         !self.round.is_empty()
     }
 
-    /// Takes the sources of the round's next directory that are worth another try.
-    pub fn step(&mut self) -> Option<Vec<u64>> {
+    pub fn next_look(&mut self) -> Option<Look> {
         let name = self.round.pop()?;
-        let directory = self.directories.get_mut(&name)?;
-        let now = (directory.tokens.len() > FEW).then(|| match name.metadata() {
-            Ok(meta) => is_old(&meta).then(|| (meta.ino(), changed_ns(&meta))),
-            Err(_) => Some((0, 0)),
-        });
-        let before = std::mem::replace(&mut directory.seen, now.flatten());
-        Some(match before.is_some() && before == directory.seen {
+        let is_crowded = self.directories.get(&name)?.tokens.len() > FEW;
+        Some(Look { name, is_crowded })
+    }
+
+    /// Takes the directory's sources, if what the look `found` makes them worth another try.
+    pub fn end_look(&mut self, look: &Look, found: Option<Seen>) -> Vec<u64> {
+        let Some(directory) = self.directories.get_mut(&look.name) else {
+            return Vec::new();
+        };
+        let before = std::mem::replace(&mut directory.seen, found);
+        match before.is_some() && before == found {
             true => Vec::new(),
             false => std::mem::take(&mut directory.tokens),
-        })
+        }
     }
 
     fn set_looks(&mut self, looks: u64) {

@@ -7,6 +7,7 @@ use std::fs::File;
 use std::future::poll_fn;
 use std::io::IoSliceMut;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -18,57 +19,63 @@ use tagflow_protocol::request::Code;
 use tagflow_store::crc;
 use tagflow_store::digest::Partial;
 
+use super::cuts::{ENTRY_BYTES, Index};
 use super::format_2::Stamper;
 use super::opened::Run;
 use super::pinned::Pinned;
-use super::{Cursor, Fault, Opened, Roots, Wait, unusable};
+use super::visits::Visit;
+use super::{Cursor, Fault, Opened, Roots, Wait, error, unusable};
 
 /// How long one source, and one coflow, keeps a thread while others may be waiting.
 pub(super) const STINT: Duration = Duration::from_millis(1);
 /// One read. It fits a core's own cache.
 const STEP_BYTES: u64 = 256 << 10;
-/// The size of an index file's entries.
-const ENTRY_BYTES: u64 = 8;
-const MOST_PROMPT_INDEX_BYTES: u64 = 32 << 10;
 const MAX_ENTRIES: u32 = 1 << 24;
 const MAX_PINS: usize = 4_096;
 
 /// The files of sources that were asked for together, so that each is pinned once. A later request
 /// must not reuse these, because the client may have rewritten a file in between.
-pub(super) type Pins = Arc<Mutex<FxHashMap<Box<str>, Arc<Pinned>>>>;
+pub(super) struct Pins {
+    /// A file that is pinned for one caller may be closed to the next.
+    pub roots: Arc<Roots>,
+    files: Mutex<FxHashMap<Box<str>, Arc<Pinned>>>,
+}
+
+impl Pins {
+    pub fn new(roots: Arc<Roots>) -> Arc<Self> {
+        let files = Mutex::default();
+        Arc::new(Self { roots, files })
+    }
+}
 
 pub(super) struct Measure {
-    roots: Arc<Roots>,
-    pins: Pins,
+    pins: Arc<Pins>,
+    /// An earlier opening may have sent some of the source.
+    check: bool,
+    /// Its files must have no writer.
+    closed: bool,
     opened: Opened,
     stamper: Stamper,
     /// The path that was tried last, and so the one that a fault is about.
     pub path: String,
     resumed: Instant,
-    wait: Wait,
 }
 
 impl Measure {
-    pub fn new(roots: Arc<Roots>, pins: Pins, wait: Wait) -> Self {
+    pub fn new(pins: Arc<Pins>, check: bool, closed: bool) -> Self {
         Self {
-            roots,
             pins,
+            check,
+            closed,
             opened: Opened::default(),
             stamper: Stamper::new(),
             path: String::new(),
             resumed: Instant::now(),
-            wait,
         }
     }
 
-    /// With `check`, an earlier opening may have sent some of the source.
-    pub async fn open(
-        &mut self,
-        source: &Source,
-        parts: u32,
-        check: bool,
-    ) -> Result<Opened, Fault> {
-        self.opened.parts = parts;
+    pub async fn open(&mut self, source: &Source, parts: u32) -> Result<Opened, Fault> {
+        (self.opened.parts, self.opened.roots) = (parts, self.pins.roots.clone());
         let source = source.unwrapped();
         self.lay_out(source).await?;
         let declared = match source {
@@ -76,39 +83,41 @@ impl Measure {
             _ => None,
         };
         let quiet = self.opened.runs.iter().all(|run| run.file.is_quiet());
-        if check || declared.is_some() || !quiet {
-            self.may_wait()?;
-            self.opened.digests = self.digest(declared, check, quiet).await?;
+        if self.check || declared.is_some() || !quiet {
+            self.opened.digests = self.digest(declared, quiet).await?;
         } else {
             let first_bound = self.opened.bounds.first().copied().unwrap_or(0);
             self.opened.format_2_stamp = self.stamper.finish(first_bound);
         }
+        self.pins.roots.check_in_force(&self.path)?;
         Ok(std::mem::take(&mut self.opened))
     }
 
-    fn may_wait(&self) -> Result<(), Fault> {
-        (self.wait == Wait::AsNeeded)
-            .then_some(())
-            .ok_or(Fault::Busy)
-    }
-
     /// A writer can overtake a pass, which then sees a mixture. Bytes that are sent after the pass
-    /// will not match it, but those sent before might. So with `check`, a pass counts only if no
-    /// writer came, or if the next agrees.
-    async fn digest(
-        &mut self,
-        declared: Option<u32>,
-        check: bool,
-        quiet: bool,
-    ) -> Result<Vec<Digest>, Fault> {
-        if check && quiet {
+    /// will not match it, but those sent before might. So in a check, a pass counts only if no
+    /// writer came, or if the next agrees. They may agree on what a writer has left half done, so
+    /// a file that should have none must have none between them.
+    async fn digest(&mut self, declared: Option<u32>, quiet: bool) -> Result<Vec<Digest>, Fault> {
+        if quiet {
             match self.pass(declared, true).await {
-                Err(Fault::Unusable(error)) if error.code == Code::SourceChanged => {}
+                Err(Fault::Passing(_)) => {}
                 outcome => return outcome,
             }
         }
-        let digests = self.pass(declared, false).await?;
-        if check && self.pass(declared, false).await? != digests {
+        let digests = self.pass(declared, false).await;
+        if !self.check && !quiet {
+            return digests;
+        }
+        for at in 0..self.opened.runs.len() {
+            let file = self.opened.runs[at].file.clone();
+            if self.closed || file.is_quiet() {
+                let _visit = visit(&file)?;
+                file.is_at_rest(&self.pins.roots)?;
+            }
+            self.pause_if_due().await;
+        }
+        let digests = digests?;
+        if self.pass(declared, false).await? != digests {
             return Err(self.opened.runs[0].file.changed());
         }
         Ok(digests)
@@ -116,17 +125,24 @@ impl Measure {
 
     /// Reads the whole source, and gives the digest of each distinct part.
     async fn pass(&mut self, declared: Option<u32>, guarded: bool) -> Result<Vec<Digest>, Fault> {
-        let (mut cursor, mut buffer) =
-            (Cursor::new(self.roots.clone(), Wait::AsNeeded), Vec::new());
+        let (mut cursor, mut buffer) = (
+            Cursor::new(self.pins.roots.clone(), Wait::AsNeeded),
+            Vec::new(),
+        );
         let (mut digests, mut crc32c) = (Vec::new(), 0);
         for part in 0..self.opened.bounds.len().max(2) as u32 - 1 {
             let Range { start, end } = self.opened.part(part);
             let (mut partial, mut at) = (Partial::default(), start);
             while at < end {
-                let bytes = STEP_BYTES.min(self.opened.runs_from(at)[0].end.min(end) - at) as usize;
+                let run = &self.opened.runs_from(at)[0];
+                let (visit, bytes) = (
+                    visit(&run.file)?,
+                    STEP_BYTES.min(run.end.min(end) - at) as usize,
+                );
                 buffer.resize(buffer.len().max(bytes), 0);
                 let step = &mut buffer[..bytes];
                 cursor.read_runs(&self.opened, at, &mut [IoSliceMut::new(step)], guarded)?;
+                drop(visit);
                 partial.add(end - start, at - start, step);
                 if declared.is_some() {
                     crc32c = crc::join(crc32c, crc_fast::crc32_iscsi(step), bytes as u32);
@@ -152,6 +168,7 @@ impl Measure {
     async fn lay_out(&mut self, source: &Source) -> Result<(), Fault> {
         match source {
             Source::Extents { extents, .. } => {
+                let mut spent = Vec::new();
                 for Extent {
                     path,
                     offset,
@@ -161,25 +178,31 @@ impl Measure {
                     let file = self.pin("", path)?.1;
                     let end = length.map(|length| offset.saturating_add(length));
                     let end = end.unwrap_or(file.length.max(*offset));
-                    self.push(file, *offset..end)?;
+                    if length.is_none() && end == *offset && extents.len() > 1 {
+                        spent.push(file.clone());
+                    }
+                    self.push(file, *offset..end, false)?;
+                    self.pause_if_due().await;
+                }
+                for file in spent {
+                    self.check_unread(&file)?;
                     self.pause_if_due().await;
                 }
             }
             Source::Partitioned { path, index } => {
                 let (parts, mut bounds) = (self.opened.parts, Vec::new());
-                self.name("", index)?;
-                let (file, index) = Pinned::open(&self.roots, &self.path, false, self.wait)?;
+                let (file, index) = self.pin_with("", index, self.closed)?;
                 if index.length != (u64::from(parts) + 1) * ENTRY_BYTES {
                     let cause = format!("is not an index of exactly {parts} partitions");
                     return Err(unusable(Code::BadManifest, &index.path, cause));
                 }
                 let keep = |bound| bounds.push(bound);
-                self.read_index(Some(file), &index, (0, parts), keep)
-                    .await?;
+                self.read_index(file, &index, (0, parts), keep).await?;
                 index.stamp(&mut self.stamper, &(0..0));
                 let data = self.pin("", path)?.1;
-                self.push(data, 0..bounds[parts as usize])?;
-                self.opened.bounds = bounds;
+                self.check_unread(&index)?;
+                self.push(data, 0..bounds[parts as usize], false)?;
+                (self.opened.bounds, self.opened.index) = (bounds, Some(Index::new(index)));
             }
             &Source::Slices {
                 ref prefix,
@@ -192,9 +215,9 @@ impl Measure {
                     let (mut from, mut to) = (None, 0);
                     let keep = |bound| (from, to) = (from.or(Some(bound)), bound);
                     self.read_index(file, &index, (first, end), keep).await?;
-                    self.push(index, entries(first, end))?;
+                    self.push(index, entries(first, end), false)?;
                     let data = self.pin(prefix, data)?.1;
-                    self.push(data, from.unwrap_or(to)..to)?;
+                    self.push(data, from.unwrap_or(to)..to, true)?;
                 }
             }
             Source::AsUser { .. } => unreachable!("the source is unwrapped"),
@@ -214,19 +237,44 @@ impl Measure {
 
     /// Also gives the file, if it had to be opened.
     fn pin(&mut self, prefix: &str, name: &str) -> Result<(Option<File>, Arc<Pinned>), Fault> {
-        self.name(prefix, name)?;
-        let mut pins = self.pins.lock().unwrap();
-        if let Some(pinned) = pins.get(self.path.as_str()) {
-            return Ok((None, pinned.clone()));
-        }
-        let (file, pinned) = Pinned::open(&self.roots, &self.path, true, self.wait)?;
-        if pins.len() < MAX_PINS {
-            pins.insert(pinned.path.clone(), pinned.clone());
-        }
-        Ok((Some(file), pinned))
+        self.pin_with(prefix, name, true)
     }
 
-    fn push(&mut self, file: Arc<Pinned>, range: Range<u64>) -> Result<(), Fault> {
+    fn pin_with(
+        &mut self,
+        prefix: &str,
+        name: &str,
+        guarded: bool,
+    ) -> Result<(Option<File>, Arc<Pinned>), Fault> {
+        self.name(prefix, name)?;
+        let known = self.pins.files.lock().unwrap().get(&*self.path).cloned();
+        let (file, pinned) = match known {
+            Some(pinned) => (None, pinned),
+            None => {
+                let _visit = Visit::along(Path::new(&self.path)).ok_or_else(|| hung(&self.path))?;
+                let (file, pinned) = Pinned::open(&self.pins.roots, &self.path, guarded)?;
+                let mut files = self.pins.files.lock().unwrap();
+                if guarded && files.len() < MAX_PINS {
+                    files.insert(pinned.path.clone(), pinned.clone());
+                }
+                (Some(file), pinned)
+            }
+        };
+        match self.closed && pinned.had_writer() {
+            true => Err(pinned.unfinished()),
+            false => Ok((file, pinned)),
+        }
+    }
+
+    /// The files must have stood together. Reads show that of those whose bytes are sent, and this
+    /// of another, once all are pinned.
+    fn check_unread(&self, pinned: &Pinned) -> Result<(), Fault> {
+        let _visit = visit(pinned)?;
+        let file = pinned.reopen(&self.pins.roots, Wait::AsNeeded)?;
+        pinned.has_its_length(&file).map(drop)
+    }
+
+    fn push(&mut self, file: Arc<Pinned>, range: Range<u64>, is_slice: bool) -> Result<(), Fault> {
         let (length, needed) = (file.length, range.end);
         if length < needed {
             let cause = format!("has {length} bytes, and the flow needs it to have {needed}");
@@ -241,7 +289,12 @@ impl Measure {
         let runs = &mut self.opened.runs;
         if !range.is_empty() {
             runs.reserve_exact(usize::from(runs.is_empty()));
-            runs.push(Run { file, range, end });
+            runs.push(Run {
+                file,
+                range,
+                end,
+                is_slice,
+            });
         }
         Ok(())
     }
@@ -259,22 +312,20 @@ impl Measure {
             let cause = format!("is not an index with entries {first} to {last}");
             return Err(unusable(Code::BadManifest, &index.path, cause));
         }
-        if range.end - range.start > MOST_PROMPT_INDEX_BYTES {
-            self.may_wait()?;
-        }
         let mut previous = 0;
         for at in range.clone().step_by(STEP_BYTES as usize) {
+            let visit = visit(index)?;
             let file = match open.take() {
                 Some(file) => file,
-                None => index.reopen(&self.roots, self.wait)?,
+                None => index.reopen(&self.pins.roots, Wait::AsNeeded)?,
             };
             let mut bytes = vec![0; STEP_BYTES.min(range.end - at) as usize];
             index.read(
                 &file,
                 at,
                 &mut [IoSliceMut::new(&mut bytes)],
-                self.wait,
-                false,
+                Wait::AsNeeded,
+                self.closed && index.is_quiet(),
             )?;
             for bound in bytes.as_chunks().0.iter().copied().map(u64::from_be_bytes) {
                 if bound < std::mem::replace(&mut previous, bound) {
@@ -283,7 +334,7 @@ impl Measure {
                 }
                 each(bound);
             }
-            drop((file, bytes));
+            drop((file, bytes, visit));
             self.pause_if_due().await;
         }
         Ok(())
@@ -308,6 +359,15 @@ impl Measure {
         .await;
         self.resumed = Instant::now();
     }
+}
+
+fn visit(file: &Pinned) -> Result<Visit, Fault> {
+    Visit::to(file.device()).ok_or_else(|| hung(&file.path))
+}
+
+fn hung(path: &str) -> Fault {
+    let cause = "is on a disk or a mount that does not answer";
+    Fault::Passing(error(Code::HostLost, path, cause))
 }
 
 /// The bytes of an index file's entries `first` to `last`.

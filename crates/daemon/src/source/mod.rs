@@ -3,6 +3,7 @@
 mod backlog;
 mod confined;
 mod cursor;
+mod cuts;
 mod filler;
 mod format_2;
 mod late;
@@ -16,10 +17,11 @@ mod rights;
 mod roots;
 #[cfg(test)]
 mod tests;
+mod visits;
 
 use tagflow_protocol::request::{Code, Error};
 
-pub use backlog::Wanted;
+pub use backlog::{Wanted, unanswered};
 pub use confined::Confined;
 pub use cursor::Cursor;
 pub use opened::{Obstacle, Opened};
@@ -40,6 +42,8 @@ enum Fault {
     Absent(Error),
     /// The process is short of descriptors or memory, or may not wait. The source may be sound.
     Busy,
+    /// A later try may succeed. This is the error if none does.
+    Passing(Error),
     Unusable(Error),
 }
 

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use tagflow_protocol::Digest;
 use tagflow_protocol::io::SourceInfo;
 
+use super::Roots;
+use super::cuts::Index;
 use super::pinned::Pinned;
 
 /// The work that a thread which may not wait does for one burst, and the most that is not
@@ -35,6 +37,10 @@ pub struct Opened {
     pub(super) runs: Vec<Run>,
     /// Where each receiver's bytes start, and the last one's end. Empty if each gets them all.
     pub(super) bounds: Vec<u64>,
+    /// The file that those are from.
+    pub(super) index: Option<Index>,
+    /// What its caller was allowed when it was opened.
+    pub(super) roots: Arc<Roots>,
     pub(super) parts: u32,
     /// One for each distinct part, if the source was read when it was opened. Receivers then check
     /// its bytes. Otherwise its files' guards vouch for each read.
@@ -49,6 +55,8 @@ pub(super) struct Run {
     pub range: Range<u64>,
     /// Where its bytes end among the source's.
     pub end: u64,
+    /// The run before has the index's entries that gave this one its range.
+    pub is_slice: bool,
 }
 
 impl Opened {
@@ -72,7 +80,21 @@ impl Opened {
 
     pub fn obstacle(&self, part: u32, offset: u64, length: u32) -> Obstacle {
         let at = self.part(part).start.saturating_add(offset);
-        self.obstacle_in(at..at.saturating_add(length.into()))
+        let bytes = at..at.saturating_add(length.into());
+        let cold = self.cut_ended_by(part, &bytes).map(|cut| cut.index);
+        match (
+            self.obstacle_in(bytes),
+            cold.filter(|it| !it.seems_cached()),
+        ) {
+            (Obstacle::Other, Some(index)) => Obstacle::Disk(index.device()),
+            (obstacle, _) => obstacle,
+        }
+    }
+
+    /// The device that has this byte.
+    pub fn disk(&self, part: u32, offset: u64) -> Obstacle {
+        let runs = self.runs_from(self.part(part).start.saturating_add(offset));
+        (runs.first()).map_or(Obstacle::Other, |run| Obstacle::Disk(run.file.device()))
     }
 
     pub(super) fn obstacle_in(&self, bytes: Range<u64>) -> Obstacle {
@@ -90,6 +112,11 @@ impl Opened {
             None if work > PROMPT_WORK => Obstacle::Fragments,
             None => Obstacle::Other,
         }
+    }
+
+    /// Its first file that has any of its bytes, to name it in a message.
+    pub fn name(&self) -> &str {
+        self.runs.first().map_or("", |run| &run.file.path)
     }
 
     pub fn info(&self) -> SourceInfo {

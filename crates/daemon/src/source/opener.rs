@@ -1,34 +1,28 @@
-//! The threads that open sources. Coflows get short stints, each on one thread at most, so neither
-//! a long checksum nor a stalled file system holds up the others.
+//! The threads that open sources. Coflows get short stints, each on one thread at a time, so a long
+//! checksum holds up no other. A stint that hangs is left behind, and its coflow goes on without it.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::mem::take;
-use std::pin::pin;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
-use std::task::{Context, Poll, Waker};
 use std::thread;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tagflow_protocol::request::Error;
-use tagflow_protocol::{MICROSECOND, MILLISECOND, Nanos, SECOND, Ticket};
+use tagflow_protocol::transport::PATIENCE;
+use tagflow_protocol::{MILLISECOND, Nanos, SECOND, Ticket};
 
 use super::backlog::{OnOpened, Openings, Orders, Wanted};
-use super::measure::{Measure, Pins};
-use super::{Opened, Wait, quiet};
+use super::visits::MOST_VISITS;
+use super::{Opened, quiet};
 use crate::clock;
 use crate::priority::{Raised, Ration};
 
-const MAX_THREADS: usize = 16;
+/// Those that hang included.
+const MAX_THREADS: usize = 16 * MOST_VISITS;
 /// How often spare threads end, and watches on files that are no longer sources are removed.
 const TIDY_PERIOD: Nanos = SECOND;
-/// How long the caller's own thread opens sources between two flushes, and how many files one of
-/// those may have. Handing one to another thread and back takes longer (journal/content.md).
-const AT_ONCE: Nanos = 300 * MICROSECOND;
-const MOST_FILES_AT_ONCE: usize = 8;
 /// The threads' share of a core at a raised priority, in percent, and how much of it at once.
 const RATION: (u64, Nanos) = (20, 50 * MILLISECOND);
 
@@ -36,8 +30,6 @@ const RATION: (u64, Nanos) = (20, 50 * MILLISECOND);
 pub struct Opener {
     pool: Arc<Pool>,
     staged: FxHashMap<Ticket, Orders>,
-    /// The time that `open_at_once` has taken since the last flush.
-    spent: Nanos,
 }
 
 impl Opener {
@@ -51,35 +43,12 @@ impl Opener {
             state: Mutex::default(),
             wake: Condvar::new(),
             report: Box::new(report),
-            tidying: AtomicBool::new(false),
             realtime,
             ration: Ration::new(RATION.0, RATION.1),
         });
         pool.spawn(pool.state.lock().unwrap())?;
-        let (staged, spent) = Default::default();
-        Ok(Self {
-            pool,
-            staged,
-            spent,
-        })
-    }
-
-    /// Opens a source on this thread, if that is quick and waits for nothing. If not, and for any
-    /// error, call [`Opener::open`].
-    pub fn open_at_once(&mut self, wanted: &Wanted) -> Option<Opened> {
-        let mut files = 0;
-        (self.spent < AT_ONCE && !wanted.check)
-            .then(|| wanted.source.path_lengths(|_| files += 1))?;
-        (files <= MOST_FILES_AT_ONCE).then_some(())?;
-        let started = clock::now();
-        let mut measure = Measure::new(wanted.roots.clone(), Pins::default(), Wait::Never);
-        let opening = pin!(measure.open(&wanted.source, wanted.parts, false));
-        let outcome = opening.poll(&mut Context::from_waker(Waker::noop()));
-        self.spent += clock::now() - started;
-        match outcome {
-            Poll::Ready(opened) => opened.ok(),
-            Poll::Pending => None,
-        }
+        let staged = FxHashMap::default();
+        Ok(Self { pool, staged })
     }
 
     pub fn open(&mut self, ticket: Ticket, wanted: Wanted) {
@@ -97,14 +66,10 @@ impl Opener {
 
     /// Hands over the calls made since the last flush.
     pub fn flush(&mut self) {
-        // The watches that were made here must be removed in the end.
-        let untidy = take(&mut self.spent) > 0 && !self.pool.tidying.load(SeqCst);
-        if self.staged.is_empty() && !untidy {
+        if self.staged.is_empty() {
             return;
         }
         let mut state = self.pool.state.lock().unwrap();
-        state.tidy_at.get_or_insert(clock::now() + TIDY_PERIOD);
-        self.pool.tidying.store(true, SeqCst);
         for (ticket, orders) in take(&mut self.staged) {
             state
                 .coflows
@@ -130,10 +95,10 @@ impl Drop for Opener {
 #[derive(Default)]
 struct Coflow {
     orders: Orders,
-    backlog: Openings,
+    backlog: Arc<Mutex<Openings>>,
     /// Its place in the schedule.
     due: Option<Nanos>,
-    /// A thread has taken the backlog.
+    /// It is in a stint that does not hang.
     served: bool,
 }
 
@@ -144,6 +109,10 @@ struct State {
     threads: usize,
     /// Threads that are in a stint.
     busy: usize,
+    /// The stints that do not hang, by their starts.
+    stints: BTreeSet<(Nanos, Ticket)>,
+    /// Idle threads that will wake in time to see one hang.
+    watching: usize,
     tidy_at: Option<Nanos>,
     stopped: bool,
 }
@@ -159,22 +128,40 @@ impl State {
         }
     }
 
-    fn begin_stint(&mut self, now: Nanos) -> Option<(Ticket, Openings, Orders)> {
-        self.schedule.first().filter(|first| first.0 <= now)?;
+    /// When the next stint can start.
+    fn next_stint(&self) -> Option<Nanos> {
+        let first = self.schedule.first()?;
+        (self.stints.len() < MOST_VISITS).then_some(first.0)
+    }
+
+    fn begin_stint(&mut self, now: Nanos) -> Option<(Ticket, Arc<Mutex<Openings>>, Orders)> {
+        while let Some(&(began, ticket)) = self.stints.first()
+            && began + PATIENCE <= now
+        {
+            self.stints.pop_first();
+            self.coflows.entry(ticket).or_default().served = false;
+            self.schedule(ticket, now);
+        }
+        self.next_stint().filter(|&at| at <= now)?;
         let ticket = self.schedule.pop_first()?.1;
         let coflow = self.coflows.get_mut(&ticket)?;
         (coflow.due, coflow.served) = (None, true);
         self.busy += 1;
-        Some((ticket, take(&mut coflow.backlog), take(&mut coflow.orders)))
+        self.stints.insert((now, ticket));
+        Some((ticket, coflow.backlog.clone(), take(&mut coflow.orders)))
     }
 
-    fn end_stint(&mut self, now: Nanos, ticket: Ticket, backlog: Openings) {
-        let coflow = self.coflows.entry(ticket).or_default();
-        let due = (!coflow.orders.is_empty()).then_some(now).or(backlog.due());
-        (coflow.backlog, coflow.served) = (backlog, false);
-        match due {
-            Some(due) => self.schedule(ticket, due.max(now)),
-            None => drop(self.coflows.remove(&ticket)),
+    /// `due` is when the backlog has more to do.
+    fn end_stint(&mut self, now: Nanos, (began, ticket): (Nanos, Ticket), due: Option<Nanos>) {
+        if self.stints.remove(&(began, ticket)) {
+            let coflow = self.coflows.entry(ticket).or_default();
+            coflow.served = false;
+            match (!coflow.orders.is_empty()).then_some(now).or(due) {
+                Some(due) => self.schedule(ticket, due.max(now)),
+                None => drop(self.coflows.remove(&ticket)),
+            }
+        } else if self.coflows.contains_key(&ticket) {
+            self.schedule(ticket, now);
         }
         self.busy -= 1;
         self.tidy_at.get_or_insert(now + TIDY_PERIOD);
@@ -185,8 +172,6 @@ struct Pool {
     state: Mutex<State>,
     wake: Condvar,
     report: Box<OnOpened>,
-    /// A tidying is to come, which saves waking a thread to set the time of one.
-    tidying: AtomicBool,
     realtime: bool,
     ration: Ration,
 }
@@ -206,7 +191,6 @@ impl Pool {
         while !state.stopped {
             let now = clock::now();
             if state.tidy_at.take_if(|at| *at <= now).is_some() {
-                self.tidying.store(false, SeqCst);
                 drop(state);
                 let watching = raised.lowered(quiet::sweep);
                 state = self.state.lock().unwrap();
@@ -220,19 +204,22 @@ impl Pool {
                 }
             } else if let Some((ticket, backlog, orders)) = state.begin_stint(now) {
                 self.keep_a_thread_free(state);
-                let backlog = self.run_stint(&mut raised, backlog, orders);
+                let due = self.run_stint(&mut raised, &backlog, orders);
                 state = self.state.lock().unwrap();
-                state.end_stint(clock::now(), ticket, backlog);
+                state.end_stint(clock::now(), (now, ticket), due);
             } else {
-                let next = state.schedule.first().map(|first| first.0);
-                let pause = [next, state.tidy_at, raised.check(now)]
+                let began = state.stints.first().map_or(now, |first| first.0);
+                let watch = (!state.coflows.is_empty()).then_some(began + PATIENCE);
+                let pause = [state.next_stint(), watch, state.tidy_at, raised.check(now)]
                     .into_iter()
                     .flatten()
                     .min();
                 let pause = pause.map_or(Duration::MAX, |at| {
                     Duration::from_nanos(at.saturating_sub(now))
                 });
+                state.watching += usize::from(watch.is_some());
                 state = self.wake.wait_timeout(state, pause).unwrap().0;
+                state.watching -= usize::from(watch.is_some());
             }
         }
         state.threads -= 1;
@@ -243,19 +230,34 @@ impl Pool {
         if state.busy == state.threads && state.threads < MAX_THREADS {
             // Without it, coflows only wait longer for their stints.
             let _ = self.spawn(state);
-        } else if !state.schedule.is_empty() {
+        } else if !state.schedule.is_empty() || state.watching == 0 {
             self.wake.notify_one();
         }
     }
 
-    fn run_stint(&self, raised: &mut Raised, mut backlog: Openings, orders: Orders) -> Openings {
+    /// Returns when the backlog has more to do.
+    fn run_stint(
+        &self,
+        raised: &mut Raised,
+        shared: &Mutex<Openings>,
+        orders: Orders,
+    ) -> Option<Nanos> {
+        let mut backlog = shared.lock().unwrap();
         backlog.obey(orders);
-        match backlog.has_fresh_work() {
-            true => backlog.run_stint(&*self.report),
-            false => raised.lowered(|| backlog.run_stint(&*self.report)),
+        let is_fresh = backlog.has_fresh_work();
+        drop(backlog);
+        let run = || Openings::run_stint(shared, &*self.report);
+        match is_fresh {
+            true => run(),
+            false => raised.lowered(run),
         }
         raised.check(clock::now());
-        // A large one is freed here, and not under the lock that the engine takes.
-        backlog.due().map(|_| backlog).unwrap_or_default()
+        let mut backlog = shared.lock().unwrap();
+        let due = backlog.due();
+        if due.is_none() {
+            // A large one is freed here, and not under the lock that the engine takes.
+            *backlog = Openings::default();
+        }
+        due
     }
 }

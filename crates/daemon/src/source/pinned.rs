@@ -1,31 +1,26 @@
 //! A file as it was when its source was opened.
 
-use std::collections::BTreeMap;
 use std::fs::{File, Metadata};
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, RwLock};
 use std::time::SystemTime;
 
-use rustix::fs::OFlags;
 use rustix::io::{ReadWriteFlags, preadv, preadv2, retry_on_intr};
 use tagflow_protocol::request::Code;
 
 use super::format_2::{Stamper, Times};
-use super::quiet::Guard;
+use super::quiet::{Guard, Unrest, changed_ns, lacks_writer};
 use super::roots::{Roots, io_fault};
-use super::{Fault, Wait, unusable};
+use super::{Fault, Wait, error};
 
 /// File system types, from `statfs(2)`: ext4, XFS and Btrfs, and then others.
 const DISKS: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
 const OVERLAY: u32 = 0x794c_7630;
 const TMPFS: u32 = 0x0102_1994;
-
-/// The devices that sources have been found on and that ask no server, with their file systems' types.
-static LOCAL: RwLock<BTreeMap<u64, u32>> = RwLock::new(BTreeMap::new());
 
 /// Where a file's bytes are, which decides whether they can be read without waiting.
 #[derive(Debug, PartialEq, Eq)]
@@ -48,13 +43,15 @@ fn identity(meta: &Metadata) -> Identity {
 #[derive(Debug)]
 pub(super) struct Pinned {
     pub path: Box<str>,
-    flags: OFlags,
     pub length: u64,
     identity: Identity,
     times: Times,
+    changed_ns: u64,
     medium: Medium,
     /// Without one, only a digest can show that the file's bytes are the same.
-    guard: Option<Guard>,
+    guard: Result<Guard, Unrest>,
+    /// A lease is refused only for a writer. A network file system has other reasons.
+    shows_writers: bool,
     /// A read has missed the cache. Even one that does not wait for its bytes starts the disk on
     /// them, which can block, so no other is tried.
     cold: AtomicBool,
@@ -62,29 +59,12 @@ pub(super) struct Pinned {
 
 impl Pinned {
     /// With `guarded`, also tries to show that the file has no writer.
-    pub fn open(
-        roots: &Roots,
-        path: &str,
-        guarded: bool,
-        wait: Wait,
-    ) -> Result<(File, Arc<Self>), Fault> {
-        let local = || LOCAL.try_read().ok()?.get(&roots.device_of(path)?).copied();
-        let known = match wait {
-            Wait::Never => Some(local().ok_or(Fault::Busy)?),
-            Wait::AsNeeded => None,
-        };
-        // Only the owner may ask for this. Anyone else's first read must be able to wait.
-        let flags = match known {
-            Some(TMPFS) | None => OFlags::empty(),
-            Some(_) => OFlags::NOATIME,
-        };
-        let file = roots.open_with(path, flags, wait)?;
-        let ask = || rustix::fs::fstatfs(&file).map_or(0, |stats| stats.f_type as u32);
-        let kind = known.unwrap_or_else(ask);
+    pub fn open(roots: &Roots, path: &str, guarded: bool) -> Result<(File, Arc<Self>), Fault> {
+        let file = roots.open(path, Wait::AsNeeded)?;
+        let kind = retry_on_intr(|| rustix::fs::fstatfs(&file)).map_or(0, |it| it.f_type as u32);
         let disk = DISKS.contains(&kind);
         let medium = match kind {
             TMPFS => Medium::Memory,
-            _ if known.is_some() => Medium::Disk,
             // The first read may also write the access time, which must not fall to the engine.
             _ if (disk || kind == OVERLAY)
                 && read_cached(&file, 0, &mut [IoSliceMut::new(&mut [0])]).is_ok() =>
@@ -95,17 +75,17 @@ impl Pinned {
         };
         // Elsewhere a lease misses writers: those on other hosts, or that map an overlay's file.
         let is_local = disk || kind == TMPFS;
+        let shows_writers = is_local || kind == OVERLAY;
         let found = match guarded && is_local {
-            true => Guard::new(&file, disk, wait),
-            false => file.metadata().map(|meta| (None, meta)),
+            true => Guard::new(&file, disk),
+            false => file.metadata().map(|meta| {
+                let seen = (guarded && shows_writers).then(|| lacks_writer(&file).err());
+                (Err(seen.flatten().unwrap_or(Unrest::Unknown)), meta)
+            }),
         };
         let (guard, meta) = found.map_err(|cause| io_fault(path, cause))?;
-        if is_local && known.is_none() && LOCAL.read().unwrap().get(&meta.dev()) != Some(&kind) {
-            LOCAL.write().unwrap().insert(meta.dev(), kind);
-        }
         let pinned = Self {
             path: path.into(),
-            flags,
             length: meta.len(),
             identity: identity(&meta),
             times: if disk {
@@ -113,8 +93,10 @@ impl Pinned {
             } else {
                 Times::UNSOUND
             },
+            changed_ns: changed_ns(&meta),
             medium,
             guard,
+            shows_writers,
             cold: AtomicBool::new(false),
         };
         Ok((file, Arc::new(pinned)))
@@ -122,13 +104,25 @@ impl Pinned {
 
     /// Opens whatever has the file's name now.
     pub fn reopen(&self, roots: &Roots, wait: Wait) -> Result<File, Fault> {
-        match roots.open_with(&self.path, self.flags, wait) {
-            // The file may have a new owner.
-            Err(Fault::Unusable(_)) if !self.flags.is_empty() => match wait {
-                Wait::AsNeeded => roots.open(&self.path, wait),
-                Wait::Never => Err(Fault::Busy),
-            },
-            opened => opened,
+        roots.open(&self.path, wait)
+    }
+
+    /// Succeeds if the name still has this file, at its old length, and no writer is to be seen.
+    pub fn is_at_rest(&self, roots: &Roots) -> Result<(), Fault> {
+        let file = self.reopen(roots, Wait::AsNeeded)?;
+        if self.shows_writers && lacks_writer(&file) == Err(Unrest::Writer) {
+            return Err(self.unfinished());
+        }
+        self.has_its_length(&file).map(drop)
+    }
+
+    /// Succeeds if `file` is this one, at its old length. Says whether its times are the same too.
+    pub fn has_its_length(&self, file: &File) -> Result<bool, Fault> {
+        let meta = file.metadata();
+        let meta = meta.map_err(|cause| io_fault(&self.path, cause))?;
+        match identity(&meta) == self.identity && meta.len() == self.length {
+            true => Ok(changed_ns(&meta) == self.changed_ns),
+            false => Err(self.changed()),
         }
     }
 
@@ -141,7 +135,11 @@ impl Pinned {
     }
 
     pub fn is_quiet(&self) -> bool {
-        self.guard.is_some()
+        self.guard.is_ok()
+    }
+
+    pub fn had_writer(&self) -> bool {
+        matches!(self.guard, Err(Unrest::Writer))
     }
 
     /// Whether a descriptor opened for `other` serves for this too.
@@ -177,8 +175,8 @@ impl Pinned {
         let fault = |cause| io_fault(&self.path, cause);
         let meta = file.metadata().map_err(fault)?;
         let holds = || match &self.guard {
-            Some(guard) => guard.holds(file, &meta, wait).ok_or(Fault::Busy),
-            None => Ok(false),
+            Ok(guard) => guard.holds(file, &meta, wait).ok_or(Fault::Busy),
+            Err(_) => Ok(false),
         };
         let same = identity(&meta) == self.identity
             && meta.len() >= at + length
@@ -191,7 +189,12 @@ impl Pinned {
 
     pub fn changed(&self) -> Fault {
         let cause = "changed while it was being read";
-        unusable(Code::SourceChanged, &self.path, cause)
+        Fault::Passing(error(Code::SourceChanged, &self.path, cause))
+    }
+
+    pub fn unfinished(&self) -> Fault {
+        let cause = "may have changed since it was submitted, and is still open for writing";
+        Fault::Passing(error(Code::SourceChanged, &self.path, cause))
     }
 }
 

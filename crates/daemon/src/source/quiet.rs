@@ -35,6 +35,14 @@ pub(super) fn start() {
     LazyLock::force(&WATCHER);
 }
 
+/// Why a file cannot be shown to be quiet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Unrest {
+    /// It has a writer, or had one a moment ago.
+    Writer,
+    Unknown,
+}
+
 /// Keeps track of a file that had no writer when it was opened.
 #[derive(Debug)]
 pub(super) struct Guard {
@@ -47,27 +55,22 @@ pub(super) struct Guard {
 
 impl Guard {
     /// Also gives the state of the file that the guard, if there can be one, vouches for.
-    pub fn new(file: &File, timed: bool, wait: Wait) -> std::io::Result<(Option<Self>, Metadata)> {
-        let watch = WATCHER
-            .as_ref()
-            .and_then(|watcher| watcher.watch(file, wait));
-        if watch.is_none() && wait == Wait::Never {
-            return Err(std::io::ErrorKind::WouldBlock.into());
-        }
+    pub fn new(file: &File, timed: bool) -> std::io::Result<(Result<Self, Unrest>, Metadata)> {
+        let watch = WATCHER.as_ref().and_then(|watcher| watcher.watch(file));
         let meta = file.metadata()?;
         let settles = timed && is_old(&meta);
-        let quiet = has_no_writer(file)
-            && match &watch {
-                Some(watch) => watch.is_untouched(wait) == Some(true),
-                None => settles,
-            };
+        let quiet = lacks_writer(file).and_then(|()| match &watch {
+            Some(watch) if watch.is_untouched(Wait::AsNeeded) == Some(true) => Ok(()),
+            Some(_) => Err(Unrest::Writer),
+            None => settles.then_some(()).ok_or(Unrest::Unknown),
+        });
         let settled_ns = AtomicU64::new(if settles { changed_ns(&meta) } else { 0 });
         let guard = Self {
             watch,
             timed,
             settled_ns,
         };
-        Ok((quiet.then_some(guard), meta))
+        Ok((quiet.map(|()| guard), meta))
     }
 
     /// Whether the file still has the same bytes. `meta` must be taken after the read that this is
@@ -82,7 +85,7 @@ impl Guard {
         };
         let settles = self.timed && is_old(meta);
         // In this order, because a writer's close is queued before it stops counting as a writer.
-        let holds = has_no_writer(file) && watch.is_untouched(wait)?;
+        let holds = lacks_writer(file).is_ok() && watch.is_untouched(wait)?;
         if holds && settles {
             self.settled_ns.store(changed_ns(meta), Relaxed);
         }
@@ -104,20 +107,22 @@ pub(super) fn is_old(meta: &Metadata) -> bool {
     SystemTime::UNIX_EPOCH + Duration::from_nanos(changed_ns(meta)) + tick < SystemTime::now()
 }
 
-fn has_no_writer(file: &File) -> bool {
+pub(super) fn lacks_writer(file: &File) -> Result<(), Unrest> {
     static WARN: Once = Once::new();
     // SAFETY: the descriptor is open, and this command takes an integer.
     let lease =
         |kind: libc::c_int| unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETLEASE, kind) } == 0;
     if lease(libc::F_RDLCK) {
-        return lease(libc::F_UNLCK);
+        return lease(libc::F_UNLCK).then_some(()).ok_or(Unrest::Writer);
     }
-    if std::io::Error::last_os_error().raw_os_error() == Some(libc::EACCES) {
-        WARN.call_once(|| {
+    match std::io::Error::last_os_error().raw_os_error() {
+        Some(libc::EAGAIN) => return Err(Unrest::Writer),
+        Some(libc::EACCES) => WARN.call_once(|| {
             tracing::warn!("without CAP_LEASE, sources that other users own are read twice")
-        });
+        }),
+        _ => {}
     }
-    false
+    Err(Unrest::Unknown)
 }
 
 #[derive(Debug)]
@@ -181,9 +186,9 @@ impl Watcher {
         }
     }
 
-    fn watch(&self, file: &File, wait: Wait) -> Option<Watch> {
+    fn watch(&self, file: &File) -> Option<Watch> {
         let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-        let mut files = self.files(wait)?;
+        let mut files = self.files(Wait::AsNeeded)?;
         // One event is enough, and more would let a busy writer fill the queue that all files share.
         let writes = WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE | WatchFlags::ONESHOT;
         let id = inotify::add_watch(&self.inotify, path, writes).ok()?;

@@ -5,10 +5,11 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, makedev, openat2, statx};
-use rustix::io::Errno;
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::io::{Errno, retry_on_intr};
 use tagflow_protocol::request::Code;
 
 use super::late::Looks;
@@ -20,7 +21,7 @@ const DIRECTORY: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CL
 /// Without NONBLOCK, opening a pipe would wait for a writer.
 const READING: OFlags = OFlags::RDONLY.union(OFlags::NONBLOCK).union(OFlags::NOCTTY);
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 struct Root {
     /// The directory as configured, and with the operator's links resolved. A client may use
     /// either. Any other link in `real` makes the root unusable, for as long as it is there.
@@ -44,13 +45,13 @@ impl Root {
         let below = Some(below).filter(|path| !path.as_os_str().is_empty());
         let (below, flags) = (below.unwrap_or(Path::new(".")), flags | OFlags::CLOEXEC);
         let direct = cached | ResolveFlags::NO_SYMLINKS;
-        let root = openat2(CWD, &self.real, DIRECTORY, Mode::empty(), direct)?;
-        openat2(root, below, flags, Mode::empty(), beneath)
+        let root = retry_on_intr(|| openat2(CWD, &self.real, DIRECTORY, Mode::empty(), direct))?;
+        retry_on_intr(|| openat2(&root, below, flags, Mode::empty(), beneath))
     }
 }
 
 /// The files that one caller may send. The default allows none.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Roots {
     roots: Vec<Root>,
     /// The daemon's own files that lie under a root.
@@ -58,6 +59,8 @@ pub struct Roots {
     rights: Rights,
     /// The tenant's part in the watch for late sources.
     pub(super) looks: Arc<Looks>,
+    /// Set by a reload that takes anything from the tenant.
+    pub(super) revoked: Arc<AtomicBool>,
 }
 
 impl Roots {
@@ -82,6 +85,7 @@ impl Roots {
             roots,
             rights: Rights::Daemon,
             looks: Arc::default(),
+            revoked: Arc::default(),
         })
     }
 
@@ -115,8 +119,27 @@ impl Roots {
 
     /// The same roots, for a tenant of their own.
     pub(super) fn apart(self) -> Self {
-        let looks = Arc::default();
-        Self { looks, ..self }
+        let (looks, revoked) = Default::default();
+        Self {
+            looks,
+            revoked,
+            ..self
+        }
+    }
+
+    /// Whether these allow all that `others` do.
+    pub(super) fn cover(&self, others: &Self) -> bool {
+        let has = |other: &Root| self.roots.iter().any(|it| other.real.starts_with(&it.real));
+        [others.rights, Rights::Daemon].contains(&self.rights) && others.roots.iter().all(has)
+    }
+
+    /// Fails once they are out of force. What was opened with them must then be opened again.
+    pub(super) fn check_in_force(&self, path: &str) -> Result<(), Fault> {
+        let cause = "was opened before its tenant's roots changed";
+        match self.revoked.load(Relaxed) {
+            true => Err(Fault::Passing(error(Code::SourceChanged, path, cause))),
+            false => Ok(()),
+        }
     }
 
     /// The roots that cannot be entered just now, and why.
@@ -135,21 +158,8 @@ impl Roots {
         roots.find_map(|root| Some((root, root.below(path)?)))
     }
 
-    /// The device that a file is on, if that can be told without asking a disk or a server.
-    pub(super) fn device_of(&self, path: &str) -> Option<u64> {
-        let (root, below) = self.find(Path::new(path))?;
-        let file = root.open(below, OFlags::PATH, Wait::Never).ok()?;
-        let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let found = statx(file, "", cached, StatxFlags::empty()).ok()?;
-        Some(makedev(found.stx_dev_major, found.stx_dev_minor))
-    }
-
     /// Opens a regular file.
     pub(super) fn open(&self, path: &str, wait: Wait) -> Result<File, Fault> {
-        self.open_with(path, OFlags::empty(), wait)
-    }
-
-    pub(super) fn open_with(&self, path: &str, flags: OFlags, wait: Wait) -> Result<File, Fault> {
         let forbidden = |cause| unusable(Code::SourceForbidden, path, cause);
         let denied = || match self.rights {
             Rights::User(uid) => {
@@ -178,7 +188,7 @@ impl Roots {
         let inside = self.find(Path::new(path));
         let (mut root, mut below) =
             inside.ok_or_else(|| forbidden("is not under a configured root"))?;
-        let mut opened = root.open(below, READING | flags, wait);
+        let mut opened = root.open(below, READING, wait);
         let resolved;
         // The kernel refuses every absolute link, even one that stays inside.
         if matches!(opened, Err(Errno::XDEV)) && wait == Wait::AsNeeded {
@@ -186,7 +196,7 @@ impl Roots {
             resolved = resolve(&root.real.join(below), follow);
             if let Some(inside) = self.find(&resolved) {
                 (root, below) = inside;
-                opened = root.open(below, READING | flags, wait);
+                opened = root.open(below, READING, wait);
             }
         }
         let allows = |file: &OwnedFd| {
@@ -224,7 +234,14 @@ impl Roots {
 
 pub(super) fn io_fault(path: &str, cause: io::Error) -> Fault {
     let code = match Errno::from_io_error(&cause) {
-        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN) => return Fault::Busy,
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN | Errno::INTR) => {
+            return Fault::Busy;
+        }
+        // Another host has given the name to a new file.
+        Some(Errno::STALE) => {
+            let cause = format_args!("cannot be read: {cause}");
+            return Fault::Passing(error(Code::SourceChanged, path, cause));
+        }
         Some(Errno::ACCESS | Errno::PERM | Errno::LOOP) => Code::SourceForbidden,
         _ => Code::SourceMissing,
     };

@@ -455,6 +455,7 @@ impl World {
                 parts,
                 late,
                 check,
+                ..
             } => {
                 process
                     .sources

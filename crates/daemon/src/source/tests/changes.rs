@@ -134,8 +134,8 @@ fn a_check_that_a_writer_overtakes_does_not_count() {
         open().set_len(LENGTH).unwrap();
         let early = (!opens_late).then(open);
         let source = disk.whole("in/a");
-        let mut measure = Measure::new(disk.roots.clone(), Pins::default(), Wait::AsNeeded);
-        let mut opening = std::pin::pin!(measure.open(&source, 1, true));
+        let mut measure = Measure::new(Pins::new(disk.roots.clone()), true, false);
+        let mut opening = std::pin::pin!(measure.open(&source, 1));
         let mut poll = || {
             opening
                 .as_mut()

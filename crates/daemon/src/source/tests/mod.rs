@@ -1,5 +1,6 @@
 mod changes;
 mod sharing;
+mod together;
 
 use std::fs;
 use std::io::IoSliceMut;
@@ -14,6 +15,8 @@ use tempfile::TempDir;
 
 use super::*;
 
+const PATIENCE: u64 = 2 * tagflow_protocol::SECOND;
+
 /// A directory with the root `in`, which holds the daemon's private file `in/key`.
 struct Disk {
     dir: TempDir,
@@ -21,6 +24,7 @@ struct Disk {
     opener: Opener,
     reports: mpsc::Receiver<(u64, Result<Opened, Error>)>,
     check: bool,
+    closed: bool,
 }
 
 /// Each token has a coflow of its own.
@@ -57,6 +61,7 @@ impl Disk {
             opener,
             reports,
             check: false,
+            closed: false,
         }
     }
 
@@ -93,13 +98,16 @@ impl Disk {
     }
 
     fn wanted(&self, token: u64, source: Source, parts: u32, late: bool) -> Wanted {
+        let roots = self.roots.clone();
         Wanted {
             token,
             source,
             parts,
             late,
             check: self.check,
-            roots: self.roots.clone(),
+            closed: self.closed,
+            roots: Box::new(move || roots.clone()),
+            patience: PATIENCE,
         }
     }
 

@@ -48,9 +48,10 @@ fn a_recorded_path_of_any_length_gives_a_short_error() {
 fn many_late_sources_are_tried_only_when_their_directory_changes() {
     let disk = Disk::new();
     let mut late = late::Late::default();
-    let round = |late: &mut late::Late| {
-        late.start_round(0);
-        let tokens: Vec<_> = std::iter::from_fn(|| late.step()).flatten().collect();
+    let round = |late: &mut late::Late, full| {
+        late.start_round(0, full);
+        let look = late.next_look().unwrap();
+        let tokens = late.end_look(&look, look.take());
         tokens
             .iter()
             .for_each(|&token| late.park(token, &disk.path("in/late"), 0));
@@ -60,9 +61,12 @@ fn many_late_sources_are_tried_only_when_their_directory_changes() {
     while !quiet::is_old(&fs::metadata(disk.path("in")).unwrap()) {
         std::thread::sleep(Duration::from_millis(5));
     }
-    assert_eq!([round(&mut late), round(&mut late)], [100, 0]);
+    assert_eq!(
+        [false, false, true].map(|full| round(&mut late, full)),
+        [100, 0, 100]
+    );
     disk.write("in/other", "");
-    assert_eq!(round(&mut late), 100);
+    assert_eq!(round(&mut late, false), 100);
 }
 
 #[test]
@@ -76,7 +80,7 @@ fn one_tenants_late_sources_do_not_slow_the_looks_for_anothers() {
         let mut late = late::Late::default();
         late.charge_to(&confined.get(tenant, None).looks);
         (0..directories).for_each(|token| late.park(token, &format!("/{token}/late"), 0));
-        late.start_round(0);
+        late.start_round(0, false);
         late
     };
     let (greedy, modest) = (pause_with("a", 50_000), pause_with(DEFAULT_TENANT, 1));
@@ -106,32 +110,4 @@ fn a_thread_that_may_not_wait_leaves_a_burst_of_many_extents_to_another() {
     );
     assert!(!read(Wait::Never, 100).unwrap());
     assert!(read(Wait::AsNeeded, 100).unwrap());
-}
-
-#[test]
-fn only_a_source_that_needs_no_reading_is_opened_on_the_callers_thread() {
-    let mut disk = Disk::under("/dev/shm".as_ref());
-    let path = disk.write("in/a", "abc");
-    disk.open(disk.whole("in/a"), 1).unwrap();
-    let at_once = |disk: &mut Disk, source: Source| {
-        // Another test's thread can have a lock for a moment.
-        (0..1_000).find_map(|_| {
-            disk.opener.flush();
-            std::thread::yield_now();
-            disk.opener
-                .open_at_once(&disk.wanted(1, source.clone(), 1, false))
-        })
-    };
-    let (whole, declared) = (
-        disk.whole("in/a"),
-        disk.extents(&[("in/a", 0, None)], Some(0x364b_3fb7)),
-    );
-    let opened = at_once(&mut disk, whole.clone()).unwrap();
-    assert_eq!(disk.read(&opened, 0).unwrap(), b"abc");
-    for source in [declared, disk.whole("in/key"), disk.whole("in/none")] {
-        assert!(at_once(&mut disk, source).is_none());
-    }
-    let _writer = fs::File::options().write(true).open(path).unwrap();
-    assert!(at_once(&mut disk, whole).is_none());
-    assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
 }

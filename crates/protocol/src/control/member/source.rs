@@ -35,7 +35,7 @@ impl Tokens {
 }
 
 /// What a source was when it was last opened before the verdict. It is stored once all its flows
-/// are delivered.
+/// are delivered, and at once if its first opening has digests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint {
     /// Of its flows' stamps.
@@ -109,6 +109,8 @@ pub struct Source {
     pub recorded: Option<Digest>,
     /// The driver was last asked for its digests too.
     checked: bool,
+    /// And to wait until it has no writer.
+    closed: bool,
     /// A receiver asked for it again, and must hear if it cannot have it.
     asked: bool,
     /// An earlier opening may have sent some of it.
@@ -131,6 +133,7 @@ impl Source {
             fingerprint: None,
             recorded: None,
             checked: false,
+            closed: false,
             asked: false,
             again: false,
         }
@@ -246,6 +249,22 @@ impl Source {
         if self.is_opening() && !self.lacks_check() {
             return;
         }
+        // With no digest to compare, only a writer's leaving shows that a version is whole.
+        self.closed = phase == Phase::Undecided && self.again && self.content().is_none();
+        self.ask_driver(cx, tokens, net, phase);
+    }
+
+    /// For a check that has failed. A writer may be putting the same bytes back, so the last word is
+    /// that of one which waits for it. Returns false if this was that one.
+    pub fn check_closed(&mut self, cx: &mut Context, tokens: &mut Tokens, net: &mut Port) -> bool {
+        let is_due = self.checked && !std::mem::replace(&mut self.closed, true);
+        if is_due {
+            self.ask_driver(cx, tokens, net, Phase::Undecided);
+        }
+        is_due
+    }
+
+    fn ask_driver(&mut self, cx: &mut Context, tokens: &mut Tokens, net: &mut Port, phase: Phase) {
         self.withdraw(cx, tokens, net);
         self.checked = match phase {
             Phase::Undecided => {
@@ -264,6 +283,7 @@ impl Source {
             parts: self.parts() as u32,
             late: self.late && phase == Phase::Undecided && self.fingerprint.is_none(),
             check: self.checked,
+            closed: self.closed,
         });
     }
 
@@ -272,7 +292,13 @@ impl Source {
     }
 
     /// Takes what the driver found, unless that is known to be wrong.
-    pub fn accept(&mut self, host: HostId, info: SourceInfo, phase: Phase) -> Result<(), Error> {
+    pub fn accept(
+        &mut self,
+        cx: &mut Context,
+        info: SourceInfo,
+        phase: Phase,
+    ) -> Result<(), Error> {
+        let host = cx.host();
         let changed = || source_changed(self.first.flow, Some(host));
         if info.lengths.len() != self.parts() {
             return Err(changed());
@@ -300,7 +326,12 @@ impl Source {
             self.check_declared(&opening.info)?;
             let of = |part| Tally::of(self.key(part).flow, opening.meta(part));
             let tally = (0..self.parts()).map(of).sum();
-            (self.fingerprint, self.again) = (Some(Fingerprint { tally, content }), true);
+            let fingerprint = Fingerprint { tally, content };
+            if kind == Kind::First && content.is_some() {
+                // It may have a writer for good, whom a restart must not wait for.
+                cx.store(Key::Stamp(self.first.ticket, self.first.flow), &fingerprint);
+            }
+            (self.fingerprint, self.again) = (Some(fingerprint), true);
         }
         self.opening = Some(Box::new(opening));
         Ok(())

@@ -268,18 +268,33 @@ impl Sources {
             self.own.shaken.get_or_insert_with(later).0.push(first);
             return Ok(());
         }
+        let accept = |source: &mut Source| {
+            let Err(mut error) = result.and_then(|info| source.accept(cx, info, phase)) else {
+                return Some(Ok(()));
+            };
+            if phase == Phase::Undecided {
+                match error.code {
+                    Code::SourceChanged | Code::BadManifest
+                        if source.check_closed(cx, tokens, net) =>
+                    {
+                        return None;
+                    }
+                    // The source hangs, and its host is sound.
+                    Code::HostLost => error.code = Code::SourceMissing,
+                    _ => {}
+                }
+            }
+            let error = error.at(cx.host());
+            source.refuse(cx, &error);
+            source.close(cx, tokens, net);
+            Some(Err(error))
+        };
+        let Some(accepted) = self.with(first, accept).flatten() else {
+            return Ok(());
+        };
         self.own.checking.edit(|all| all.remove(&(before, first)));
         self.own.absent.edit(|all| all.remove(&first));
-        let accept = |source: &mut Source| {
-            let accepted = result.and_then(|info| source.accept(cx.host(), info, phase));
-            accepted
-                .map_err(|error| error.at(cx.host()))
-                .inspect_err(|error| {
-                    source.refuse(cx, error);
-                    source.close(cx, tokens, net);
-                })
-        };
-        self.with(first, accept).expect("it was just found")?;
+        accepted?;
         self.own.intake.push(first, parts);
         self.offer_opened(cx, net);
         Ok(())

@@ -1,0 +1,97 @@
+//! An index says where its data is cut, so it is part of the source. A map's output is committed by
+//! two renames, and a source that is opened between them has one run's data and another's index.
+//! So the index is looked at again before the last bytes of each cut leave.
+
+use std::io::IoSliceMut;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tagflow_protocol::{MILLISECOND, Nanos};
+
+use super::pinned::Pinned;
+use super::{Fault, Opened, Roots, Wait};
+use crate::clock;
+
+/// The size of an index file's entries.
+pub(super) const ENTRY_BYTES: u64 = 8;
+/// One look that finds an index untouched serves all the flows that end within this time.
+const FRESH: Nanos = MILLISECOND;
+
+/// The index of a source that has a part for each receiver.
+#[derive(Debug)]
+pub(super) struct Index {
+    file: Arc<Pinned>,
+    fresh_until: AtomicU64,
+}
+
+impl Index {
+    pub fn new(file: Arc<Pinned>) -> Self {
+        let fresh_until = AtomicU64::new(0);
+        Self { file, fresh_until }
+    }
+}
+
+/// A range of a data file, and where its index says so.
+pub(super) struct Cut<'a> {
+    pub index: &'a Pinned,
+    /// The places of its two entries, and their values.
+    entries: [(u64, u64); 2],
+    guarded: bool,
+    fresh_until: Option<&'a AtomicU64>,
+}
+
+impl Opened {
+    /// The cut to look at before `bytes`, of this part, are sent. Any further slice that they end
+    /// has its entries among them, and so its index is read anyway.
+    pub(super) fn cut_ended_by(&self, part: u32, bytes: &Range<u64>) -> Option<Cut<'_>> {
+        if let Some(Index { file, fresh_until }) = &self.index {
+            let (cut, at) = (self.part(part), u64::from(part) * ENTRY_BYTES);
+            let is_due = bytes.end == cut.end && fresh_until.load(Relaxed) <= clock::now();
+            return is_due.then(|| Cut {
+                index: file,
+                entries: [(at, cut.start), (at + ENTRY_BYTES, cut.end)],
+                guarded: false,
+                fresh_until: Some(fresh_until),
+            });
+        }
+        let at = self.runs.len() - self.runs_from(bytes.start).len();
+        let data = self.runs.get(at)?;
+        (data.is_slice && data.end <= bytes.end).then(|| {
+            let index = &self.runs[at - 1];
+            Cut {
+                index: &index.file,
+                entries: [
+                    (index.range.start, data.range.start),
+                    (index.range.end - ENTRY_BYTES, data.range.end),
+                ],
+                guarded: self.digests.is_empty(),
+                fresh_until: None,
+            }
+        })
+    }
+}
+
+impl Cut<'_> {
+    /// Succeeds if the index is still the same file, and still says so.
+    pub fn check(&self, roots: &Roots, wait: Wait) -> Result<(), Fault> {
+        if wait == Wait::Never && !self.index.seems_cached() {
+            return Err(Fault::Busy);
+        }
+        let (began, file) = (clock::now(), self.index.reopen(roots, wait)?);
+        for (at, bound) in self.entries {
+            let mut entry = [0; ENTRY_BYTES as usize];
+            let buffers = &mut [IoSliceMut::new(&mut entry)];
+            self.index.read(&file, at, buffers, wait, self.guarded)?;
+            if u64::from_be_bytes(entry) != bound {
+                return Err(self.index.changed());
+            }
+        }
+        if let Some(fresh_until) = self.fresh_until
+            && self.index.has_its_length(&file)?
+        {
+            fresh_until.store(began + FRESH, Relaxed);
+        }
+        Ok(())
+    }
+}

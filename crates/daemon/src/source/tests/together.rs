@@ -1,0 +1,85 @@
+//! A source is all its files as they stood together, under the rights in force.
+
+use super::*;
+use crate::config::Tenant;
+
+fn cut_sources(disk: &Disk) -> [(Source, u32); 2] {
+    let (path, index) = (disk.path("in/data"), disk.path("in/index"));
+    let slices = Source::Slices {
+        prefix: String::new(),
+        files: vec![(path.clone(), index.clone())],
+        first: 0,
+        end: 1,
+    };
+    [(Source::Partitioned { path, index }, 2), (slices, 1)]
+}
+
+#[test]
+fn an_index_that_changes_while_its_data_is_sent_is_seen() {
+    for (which, check, renamed) in (0..8).map(|n| (n & 1, n & 2 > 0, n & 4 > 0)) {
+        let mut disk = Disk::new();
+        disk.write("in/data", "0123456789");
+        disk.write_index("in/index", &[0, 4, 10]);
+        let (source, parts) = cut_sources(&disk)[which].clone();
+        disk.check = check;
+        let opened = disk.open(source, parts).unwrap();
+        let (mut cursor, length) = (
+            Cursor::new(disk.roots.clone(), Wait::AsNeeded),
+            opened.info().lengths[0],
+        );
+        let mut read = |offset, bytes| {
+            let buffer = &mut vec![0; bytes as usize];
+            cursor.read(&opened, 0, offset, &mut [IoSliceMut::new(buffer)])
+        };
+        assert!(read(0, length - 1).unwrap());
+        disk.write_index(["in/index", "in/new"][usize::from(renamed)], &[0, 6, 10]);
+        if renamed {
+            fs::rename(disk.path("in/new"), disk.path("in/index")).unwrap();
+        }
+        assert_eq!(read(length - 1, 1).unwrap_err().code, Code::SourceChanged);
+    }
+}
+
+#[test]
+fn a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left() {
+    for mut disk in Disk::each() {
+        let path = disk.write("in/a", "old old");
+        let open = || fs::File::options().write(true).open(&path).unwrap();
+        (disk.check, disk.closed) = (true, true);
+        let writer = open();
+        writer.write_all_at(b"new", 0).unwrap();
+        let error = disk.open(disk.whole("in/a"), 1).unwrap_err();
+        assert_eq!(error.code, Code::SourceChanged);
+
+        writer.set_len(1).unwrap();
+        disk.ask(1, disk.extents(&[("in/a", 0, Some(7))], None), 1, false);
+        std::thread::sleep(Duration::from_millis(50));
+        writer.write_all_at(b"new new", 0).unwrap();
+        drop(writer);
+        let digest = tagflow_store::digest::of(b"new new");
+        assert_eq!(disk.answer(1).unwrap().info().digests, [digest]);
+    }
+}
+
+#[test]
+fn a_reload_stops_an_open_source_only_if_it_takes_something_from_its_tenant() {
+    let mut disk = Disk::new();
+    fs::create_dir(disk.path("in/a")).unwrap();
+    disk.write("in/a/file", "abc");
+    let host = disk.roots.clone();
+    let confined = |disk: &Disk, roots: &[&str]| {
+        let tenant = Tenant {
+            name: "etl".into(),
+            roots: Some(roots.iter().map(|it| disk.path(it).into()).collect()),
+            ..Tenant::default()
+        };
+        Confined::new(&host, &[tenant]).unwrap()
+    };
+    let mut in_force = confined(&disk, &["in/a"]);
+    disk.roots = in_force.get("etl", None);
+    let opened = disk.open(disk.whole("in/a/file"), 1).unwrap();
+    in_force.replace(confined(&disk, &["in/b", "in/a"]));
+    assert_eq!(disk.read(&opened, 0).unwrap(), b"abc");
+    in_force.replace(confined(&disk, &["in/b"]));
+    assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
+}
