@@ -109,7 +109,7 @@ pub struct Held {
     /// After a restart, the host knows neither this nor the label until it has reached the keepers.
     pub tenant: Option<String>,
     pub label: Option<String>,
-    /// Time since it was admitted.
+    /// How long the host has run since it heard of the coflow. No wall clock bears on it, and the coflow is at least so old.
     pub age_ms: u64,
     /// Stored on this host, or promised room there.
     pub bytes: u64,

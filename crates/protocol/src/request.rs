@@ -130,6 +130,8 @@ pub enum Selection {
 pub struct Listed {
     pub id: CoflowId,
     pub ticket: Ticket,
+    /// How long this host has run since it heard of the coflow, which is at least so old.
+    pub age_ms: u64,
     /// After a restart, neither is known until a steward has spoken.
     pub tenant: Option<String>,
     pub label: String,

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A verdict is kept for `retention_ms` after its release, and "then the ID answers `expired`". configuration.md sizes
 `max_records` by that: six hosts admit max_records / retention coflows a second.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Saved data goes only when somebody asked for that, and a host that is wrong about the time is normal.
 operating.md's clean-up, `list --fleet --tenant etl --older-than 86400 --ids | xargs -r tagflow release`, must not release
 coflows that are seconds old.

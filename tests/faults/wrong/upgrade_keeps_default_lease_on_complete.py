@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from bbe36f4
 """A complete coflow stays until it is released, unless it has `lease_ms` or the operator set `complete_lease_ms`. By
 the changelog of 0.2.0 "that includes those on disk with the default lease".

@@ -1,7 +1,6 @@
 //! Lists the coflows that a host holds, for operators.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::Json;
 use axum::extract::State;
@@ -42,13 +41,11 @@ pub async fn list(
 }
 
 pub fn held(listed: Listed) -> Held {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH);
-    let now_ms = now.unwrap_or_default().as_millis() as u64;
     Held {
         id: convert::coflow_id(listed.id),
         tenant: listed.tenant,
         label: convert::label(listed.label),
-        age_ms: now_ms.saturating_sub(listed.ticket.micros / 1_000),
+        age_ms: listed.age_ms,
         bytes: listed.bytes,
     }
 }

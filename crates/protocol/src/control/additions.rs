@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 
@@ -25,10 +26,28 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, usize)> {
     sound.then_some((value, bytes.len() - rest.len()))
 }
 
+/// The first of the additions that follow a value of this length.
+pub fn added<T: DeserializeOwned>(bytes: &[u8], length: usize) -> Option<T> {
+    let added: &[u8] = postcard::from_bytes(&bytes[length..]).ok()?;
+    let (first, _) = postcard::take_from_bytes(added).ok()?;
+    (added != MADE_UP).then_some(first)
+}
+
+/// Ends an encoded value with its additions, if there are any.
+pub fn append(bytes: &mut Vec<u8>, added: &impl Serialize, as_next_version: bool) {
+    let mut added = disk::encode(added);
+    if as_next_version {
+        added.extend(MADE_UP);
+    }
+    if !added.is_empty() {
+        bytes.extend(disk::encode(&ByteBuf::from(added)));
+    }
+}
+
 pub fn made_up() -> Additions {
     Some(Arc::new(MADE_UP.to_vec().into()))
 }
 
 pub fn append_made_up(bytes: &mut Vec<u8>) {
-    bytes.extend(disk::encode(&MADE_UP));
+    append(bytes, &(), true);
 }

@@ -249,6 +249,10 @@ impl Control {
             Timer::Joining => self.keeper.ask_to_join(cx),
             Timer::Expiry => self.keeper.expire(cx),
             Timer::PreviousList => self.keeper.start_leaving_previous_list(cx),
+            Timer::Running if self.keeper.kept() + self.members.len() > 0 => {
+                self.keeper.store_running_time(cx)
+            }
+            Timer::Running => {}
             Timer::Inquiry => self.members.inquire(cx),
         }
     }

@@ -28,14 +28,14 @@ impl Control {
     /// The unreleased coflows that this host takes part in or is steward of.
     pub(super) fn list(&self, selection: Selection) -> Vec<Listed> {
         let describe = |id| {
-            let stewarded = self
-                .stewards
-                .get(&id)
-                .and_then(|steward| steward.describe());
-            let all_bytes = stewarded.as_ref().and_then(|listed| listed.all_bytes);
-            let listed = self.members.describe(id).or(stewarded)?;
+            let stewarded = (self.stewards.get(&id)).and_then(|it| it.describe(&self.cx));
+            let (all_bytes, stewarded_ms) =
+                (stewarded.as_ref()).map_or((None, 0), |it| (it.all_bytes, it.age_ms));
+            let listed = self.members.describe(&self.cx, id).or(stewarded)?;
+            let kept_ms = self.keeper.age_ms(&self.cx, id, listed.ticket);
             Some(Listed {
                 all_bytes,
+                age_ms: listed.age_ms.max(stewarded_ms).max(kept_ms),
                 ..listed
             })
         };
@@ -44,7 +44,8 @@ impl Control {
             Selection::Page { after, limit } => {
                 let rest = (after.map_or(Unbounded, Excluded), Unbounded);
                 let stewards = self.stewards.range(rest);
-                let stewarded = stewards.filter_map(|(_, steward)| Some(steward.describe()?.id));
+                let stewarded =
+                    stewards.filter_map(|(_, steward)| Some(steward.describe(&self.cx)?.id));
                 let mut ids: BTreeSet<CoflowId> = stewarded.take(limit).collect();
                 ids.extend(self.members.ids(rest).take(limit));
                 ids.into_iter().filter_map(describe).take(limit).collect()

@@ -36,6 +36,7 @@ mod record;
 mod register;
 mod roster;
 mod rulings;
+mod running;
 mod shares;
 mod sizes;
 mod steward;
@@ -115,6 +116,7 @@ impl Control {
         cx.set_draining(records.iter().any(|(key, _)| *key == Key::Draining));
         let members = Members::boot(&mut cx, &records, boot.flows);
         let mut keeper = Keeper::boot(&mut cx, records, boot.founding);
+        cx.running.end_boot();
         if empty_disk || changed {
             keeper.open_gap(&mut cx);
         }

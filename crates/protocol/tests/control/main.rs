@@ -1,6 +1,7 @@
 //! The control plane, one situation at a time. The simulator's soak covers them in combination.
 
 mod accounts;
+mod ages;
 mod calls;
 mod clocks;
 mod cluster;

@@ -20,9 +20,11 @@ impl Gathered {
         self.omitted += found.omitted;
         for held in found.coflows {
             let known = self.coflows.entry(held.id).or_insert_with(|| held.clone());
+            let age_ms = held.age_ms.max(known.age_ms);
             if (held.tenant.is_some(), held.bytes) > (known.tenant.is_some(), known.bytes) {
                 *known = held;
             }
+            known.age_ms = age_ms;
         }
         while self.coflows.len() > limits::FOUND_COFLOWS {
             self.coflows.pop_last();

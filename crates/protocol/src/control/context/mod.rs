@@ -18,15 +18,18 @@ use super::message::{Answer, Message, ToKeeper, ToMember, ToSteward};
 use super::packed::Packed;
 use super::placement::Placement;
 use super::portion::Holders;
+use super::running::Running;
 use super::stewarded::Stewarded;
 use super::timers::Timers;
-use super::{Config, Stats};
+use super::{Config, Stats, stored};
 use crate::io::{Boot, Output};
 use crate::request::{Code, Error, RequestId};
 use crate::{CoflowId, HostId, Nanos, Ticket};
 
 /// A share that fits one datagram is not worth compressing.
 const PACK_OVER_BYTES: usize = 1_024;
+/// The most that a crash takes off the age of what a host holds.
+const LONGEST_UNSTORED_RUN: Nanos = 60 * crate::SECOND;
 
 /// Every timer of the control plane, apart from those of its links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +54,8 @@ pub enum Timer {
     Recall,
     /// Issues the IDs that have waited long enough for their keepers.
     Issue,
+    /// Stores how long the host has run.
+    Running,
 }
 
 pub struct Context {
@@ -61,6 +66,7 @@ pub struct Context {
     draining: bool,
     as_next_version: bool,
     clock: Clock,
+    pub running: Running,
     rng: fastrand::Rng,
     link: Link,
     pub greetings: Greetings,
@@ -97,6 +103,7 @@ impl Context {
             draining: false,
             as_next_version: config.transport.as_next_version,
             clock: Clock::new(boot.now, boot.unix_nanos),
+            running: Running::new(boot.now, stored::stamps(&boot.records)),
             rng,
             link,
             greetings: Greetings::new(config.host, boot.founding),
@@ -122,6 +129,17 @@ impl Context {
 
     pub fn wall_ms(&self) -> u64 {
         self.clock.wall_ms(self.now)
+    }
+
+    pub fn running_ms(&self) -> u64 {
+        self.running.ms(self.now)
+    }
+
+    /// The running time for something whose age starts now. That time must then be stored now and then.
+    pub fn start_ageing(&mut self) -> u64 {
+        let period = (self.config.retention / 8).min(LONGEST_UNSTORED_RUN);
+        self.hasten_timer(Timer::Running, self.now + period);
+        self.running_ms()
     }
 
     pub fn config(&self) -> &Config {

@@ -125,7 +125,23 @@ impl Stewardship for Context {
 /// The records on this host's disk, which are written in order.
 pub trait Records {
     /// Writes a record, or with `None` deletes it. The driver returns the `token` once it is synced.
-    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>);
+    fn persist(&mut self, key: Key, value: Option<Vec<u8>>, token: Option<u64>) {
+        self.persist_with(key, value, &(), token);
+    }
+
+    /// The same, with additions that an earlier release skips.
+    fn persist_with(
+        &mut self,
+        key: Key,
+        value: Option<Vec<u8>>,
+        added: &impl Serialize,
+        token: Option<u64>,
+    );
+
+    /// Writes a record with the [running time](crate::control::running) at which the host got it.
+    fn store_since(&mut self, key: Key, value: &impl Serialize, since_ms: u64) {
+        self.persist_with(key, Some(disk::encode(value)), &since_ms, None);
+    }
 
     /// Writes a record without waiting for it.
     fn store(&mut self, key: Key, value: &impl Serialize) {
@@ -141,9 +157,15 @@ pub trait Records {
 }
 
 impl Records for Context {
-    fn persist(&mut self, key: Key, mut value: Option<Vec<u8>>, token: Option<u64>) {
-        if let Some(value) = value.as_mut().filter(|_| self.as_next_version) {
-            crate::control::additions::append_made_up(value);
+    fn persist_with(
+        &mut self,
+        key: Key,
+        mut value: Option<Vec<u8>>,
+        added: &impl Serialize,
+        token: Option<u64>,
+    ) {
+        if let Some(value) = &mut value {
+            crate::control::additions::append(value, added, self.as_next_version);
         }
         let key = key.to_bytes();
         self.outputs

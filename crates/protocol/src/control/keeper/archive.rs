@@ -11,12 +11,13 @@ use crate::control::message::{Age, Final, Mark};
 use crate::control::payer::Payer;
 use crate::control::record::Value;
 use crate::control::register::Slot;
-use crate::{CoflowId, MILLISECOND, Nanos, SECOND, Ticket};
+use crate::{CoflowId, MILLISECOND, SECOND, Ticket};
 
 const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
 
 struct Queued {
-    came: Nanos,
+    /// By the host's running time.
+    came_ms: u64,
     id: CoflowId,
     ticket: Ticket,
 }
@@ -51,18 +52,30 @@ impl Archive {
         all.filter(|ticket| tickets.contains(ticket)).collect()
     }
 
+    /// A tombstone outranks the record, or peers could pass that back and forth for ever.
     pub fn add(&mut self, cx: &mut Context, usage: &mut Usage, id: CoflowId, last: &Final) {
-        if !self.records.contains_key(&id) {
-            cx.store(Key::Final(id), last);
-            self.restore(cx, usage, id, last);
+        if !self.records.contains_key(&id) && self.tombstones.get(id).is_none() {
+            // Rounded up, so that it is held for all of its time.
+            let came_ms = cx.start_ageing() + 1;
+            cx.store_since(Key::Final(id), last, came_ms);
+            self.restore(usage, id, last, came_ms);
+            self.schedule(cx);
         }
     }
 
-    pub fn restore(&mut self, cx: &mut Context, usage: &mut Usage, id: CoflowId, last: &Final) {
+    pub fn restore(&mut self, usage: &mut Usage, id: CoflowId, last: &Final, came_ms: u64) {
         self.records.insert(id, disk::encode(last).into());
-        let (came, ticket) = (cx.now(), last.record.ticket);
-        self.queue.push_back(Queued { came, id, ticket });
+        let ticket = last.record.ticket;
+        self.queue.push_back(Queued {
+            came_ms,
+            id,
+            ticket,
+        });
         usage.replace(None, Some(charge(last)));
+    }
+
+    pub fn end_boot(&mut self, cx: &mut Context) {
+        (self.queue.make_contiguous()).sort_by_key(|queued| queued.came_ms);
         self.schedule(cx);
     }
 
@@ -83,8 +96,12 @@ impl Archive {
         };
         if raised != self.mark {
             self.mark = raised;
-            cx.store(Key::Mark, &raised);
+            self.store_mark(cx);
         }
+    }
+
+    pub fn store_mark(&self, cx: &mut Context) {
+        cx.store_since(Key::Mark, &self.mark, cx.running_ms());
     }
 
     /// The floor, if a copy of this ID may have expired here. A mark that a wrong clock has raised
@@ -132,16 +149,17 @@ impl Archive {
     }
 
     pub fn expire(&mut self, cx: &mut Context, usage: &mut Usage) {
-        let (now, retention, mut gone) = (cx.now(), cx.config().retention, Vec::new());
-        while let Some(queued) = self.queue.pop_front_if(|q| q.came + retention <= now) {
+        let (now_ms, retention_ms) = (cx.running_ms(), cx.config().retention / MILLISECOND);
+        let mut gone = Vec::new();
+        while let Some(queued) = (self.queue).pop_front_if(|q| q.came_ms + retention_ms <= now_ms) {
             let last = self.get(queued.id).expect("what is queued is kept");
             if self.retire(cx, queued.id, last.round) {
                 self.records.remove(&queued.id);
                 usage.replace(Some(charge(&last)), None);
                 gone.push((queued.id, queued.ticket));
             } else {
-                let came = now + 1;
-                self.queue.push_back(Queued { came, ..queued });
+                let came_ms = now_ms + 1;
+                self.queue.push_back(Queued { came_ms, ..queued });
             }
         }
         self.bury(cx, &gone);
@@ -172,8 +190,9 @@ impl Archive {
 
     fn schedule(&self, cx: &mut Context) {
         if let Some(first) = self.queue.front() {
-            let at = (first.came + cx.config().retention).max(cx.now() + SECOND);
-            cx.hasten_timer(Timer::Expiry, at);
+            let due = first.came_ms * MILLISECOND + cx.config().retention;
+            let wait = due.saturating_sub(cx.running_ms() * MILLISECOND);
+            cx.hasten_timer(Timer::Expiry, cx.now() + wait.max(SECOND));
         }
     }
 }

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 
 use super::quota::Charge;
-use crate::CoflowId;
 use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};
+use crate::{CoflowId, Ticket};
 
 /// A copy that more terms than this are racing for is left to expire.
 const MAX_BIDDERS: usize = 16;
@@ -42,6 +42,8 @@ pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
     pub past: Past,
+    /// The ticket that it holds, and the host's running time when it got that.
+    pub since: Option<(Ticket, u64)>,
     /// What it is counted as, once it is kept.
     pub charge: Option<Charge>,
     /// The term whose host is being watched.
@@ -59,6 +61,7 @@ impl RegisterCopy {
             slot,
             log,
             past: Past::Doubtful,
+            since: None,
             charge: None,
             watched: None,
             vacant: false,
@@ -91,7 +94,12 @@ impl RegisterCopy {
     }
 
     /// Reads a copy back, taking its batches out of `batches`. One with a batch missing is lost.
-    pub fn load(id: CoflowId, slot: Slot<Value>, batches: &mut StoredBatches) -> Option<Self> {
+    pub fn load(
+        cx: &Context,
+        id: CoflowId,
+        slot: Slot<Value>,
+        batches: &mut StoredBatches,
+    ) -> Option<Self> {
         let tip = slot.accepted.as_ref().map(|held| Tip::of(&held.1));
         let Tip { len, mut chain } = tip.unwrap_or_default();
         let mut entries = Vec::new();
@@ -100,7 +108,9 @@ impl RegisterCopy {
             entries.push(entry);
             chain = before;
         }
-        Some(Self::new(slot, entries.into_iter().rev().collect()))
+        let mut copy = Self::new(slot, entries.into_iter().rev().collect());
+        copy.since = (copy.value()).map(|it| (it.ticket, cx.running.since_ms(Key::Slot(id))));
+        Some(copy)
     }
 
     pub fn value(&self) -> Value {
@@ -126,7 +136,13 @@ impl RegisterCopy {
         }
         self.cut_to(tip.len, &mut stale);
         assert_eq!(self.log.tip(), tip, "the log is as the change has it");
-        cx.persist(Key::Slot(id), Some(disk::encode(&self.slot)), Some(token));
+        let ticket = self.value().map(|record| record.ticket);
+        if ticket != self.since.map(|since| since.0) {
+            self.since = ticket.map(|ticket| (ticket, cx.start_ageing()));
+        }
+        let since_ms = self.since.map_or(0, |since| since.1);
+        let slot = Some(disk::encode(&self.slot));
+        cx.persist_with(Key::Slot(id), slot, &since_ms, Some(token));
         for tip in stale {
             cx.erase(Key::Batch(id, tip.chain));
         }

@@ -72,7 +72,8 @@ impl Keeper {
                     .restore_mark(disk::decode(&bytes).unwrap_or_default()),
                 Key::Final(id) => {
                     if let Some(last) = disk::decode(&bytes) {
-                        keeper.archive.restore(cx, &mut keeper.usage, id, &last);
+                        let since_ms = cx.running.since_ms(key);
+                        (keeper.archive).restore(&mut keeper.usage, id, &last, since_ms);
                     }
                 }
                 Key::Tombstones(number) => {
@@ -88,9 +89,11 @@ impl Keeper {
                 _ => {}
             }
         }
+        keeper.archive.end_boot(cx);
+        cx.start_ageing();
         for (id, slot) in slots {
             let slot = slot.filter(|_| keeper.last(id).is_none() && !keeper.has_tombstone(id));
-            match slot.and_then(|slot| RegisterCopy::load(id, slot, &mut batches)) {
+            match slot.and_then(|slot| RegisterCopy::load(cx, id, slot, &mut batches)) {
                 Some(copy) => _ = keeper.copies.insert(id, Box::new(copy)),
                 None => cx.erase(Key::Slot(id)),
             }
@@ -157,6 +160,17 @@ impl Keeper {
         self.copies
             .values()
             .filter_map(|copy| Some(copy.value()?.ticket))
+    }
+
+    /// How long it has run since it got this ticket of the ID, if it has.
+    pub fn age_ms(&self, cx: &Context, id: CoflowId, ticket: Ticket) -> u64 {
+        let since = self.copies.get(&id).and_then(|copy| copy.since);
+        (since.filter(|since| since.0 == ticket)).map_or(0, |since| cx.running_ms() - since.1)
+    }
+
+    pub fn store_running_time(&self, cx: &mut Context) {
+        cx.start_ageing();
+        self.archive.store_mark(cx);
     }
 
     /// The latest term that this keeper knows of.

@@ -68,6 +68,7 @@ impl Members {
                 && let Some(id) = disk::decode(bytes)
             {
                 let member = this.enrol(cx, id, ticket);
+                member.since_ms = cx.running.since_ms(*key);
                 if *key == Key::Admitted(ticket) {
                     member.admission = Admission::Restored;
                 }
@@ -157,7 +158,7 @@ impl Members {
         self.tickets.range(range).map(|(id, _)| *id)
     }
 
-    pub fn describe(&self, id: CoflowId) -> Option<Listed> {
+    pub fn describe(&self, cx: &Context, id: CoflowId) -> Option<Listed> {
         let member = self
             .of(id)
             .max_by_key(|member| member.admission.key().is_some())?;
@@ -165,6 +166,7 @@ impl Members {
         Some(Listed {
             id,
             ticket: member.ticket,
+            age_ms: cx.running_ms() - member.since_ms,
             tenant: member.term().map(|_| member.tenant.to_string()),
             label: member.label.to_string(),
             all_bytes: None,
@@ -266,8 +268,9 @@ impl Members {
                     );
                     return cx.tell_steward(brief.ballot.host, brief.id, refusal);
                 }
-                cx.store(Key::Member(ticket), &brief.id);
-                self.enrol(cx, brief.id, ticket);
+                let since_ms = cx.start_ageing();
+                cx.store_since(Key::Member(ticket), &brief.id, since_ms);
+                self.enrol(cx, brief.id, ticket).since_ms = since_ms;
             }
         }
         self.with(cx, net, ticket, |member, cx, all, net| {

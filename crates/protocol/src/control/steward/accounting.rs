@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use super::Steward;
 use crate::control::context::{Context, Stewardship};
 use crate::request::{Listed, Trouble, Verdict};
-use crate::{HostId, MICROSECOND};
+use crate::{HostId, MICROSECOND, MILLISECOND};
 
 impl Steward {
     /// Counts a verdict that is being reached. Returns the microseconds since the admission, which
@@ -27,13 +27,15 @@ impl Steward {
     }
 
     /// Its bytes on all hosts are those saved, or declared if that is more.
-    pub fn describe(&self) -> Option<Listed> {
+    pub fn describe(&self, cx: &Context) -> Option<Listed> {
         let record = self.term.chosen.value.as_ref()?;
         let saved = self.crew.as_ref().map_or(0, |crew| crew.saved().bytes);
         let declared = record.bytes.filter(|_| record.verdict.is_none());
         Some(Listed {
             id: self.id,
             ticket: record.ticket,
+            age_ms: (self.crew.as_ref()).map_or(0, |crew| cx.now() - crew.gathered_at)
+                / MILLISECOND,
             tenant: Some(record.tenant.clone()),
             label: record.label.clone(),
             bytes: 0,

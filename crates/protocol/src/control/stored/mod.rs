@@ -83,6 +83,25 @@ pub fn lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
     }
 }
 
+/// The [running time](super::running) in a record's additions.
+fn stamp(key: Key, value: &[u8]) -> Option<u64> {
+    let is_stamped = is_listed(key) || matches!(key, Key::Mark | Key::Final(_));
+    additions::added(value, is_stamped.then(|| known_length(key, value))??)
+}
+
+/// Whether operators are told the age of this record's coflow.
+fn is_listed(key: Key) -> bool {
+    matches!(key, Key::Slot(_) | Key::Member(_) | Key::Admitted(_))
+}
+
+pub fn stamps(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeMap<Key, u64> {
+    let stamped = |(key, value): &(Vec<u8>, Vec<u8>)| {
+        let key = Key::from_bytes(key)?;
+        Some((key, stamp(key, value)?))
+    };
+    records.iter().filter_map(stamped).collect()
+}
+
 /// Names the records, and rewrites those of earlier formats. The new one is written before the old
 /// is deleted, so a crash may leave both, and then the new one counts.
 pub fn load(cx: &mut Context, mut records: Vec<(Vec<u8>, Vec<u8>)>) -> Vec<(Key, Vec<u8>)> {
@@ -91,13 +110,20 @@ pub fn load(cx: &mut Context, mut records: Vec<(Vec<u8>, Vec<u8>)>) -> Vec<(Key,
     let mut named = BTreeMap::new();
     for (stored_key, mut value) in records {
         if let Some(key) = Key::from_bytes(&stored_key) {
+            let unstamped = is_listed(key) && stamp(key, &value).is_none();
             value.truncate(known_length(key, &value).expect("it was checked"));
+            if unstamped {
+                cx.persist_with(key, Some(value.clone()), &cx.running_ms(), None);
+            }
             named.insert(key, value);
             continue;
         }
         let (key, value) = upgrade(&stored_key, &value).expect("it was checked");
         named.entry(key).or_insert_with(|| {
-            cx.persist(key, Some(value.clone()), None);
+            match is_listed(key) {
+                true => cx.persist_with(key, Some(value.clone()), &cx.running_ms(), None),
+                false => cx.persist(key, Some(value.clone()), None),
+            }
             value
         });
         cx.erase_old(stored_key);

@@ -68,3 +68,31 @@ fn manifests_of_format_2_keep_their_digests() {
     assert_eq!(Entry::pack(0, &batch).unwrap().digest, digest);
     assert!(disk::decode::<Batch>(&unhex(line("as-user"))).is_some());
 }
+
+#[test]
+fn no_lease_of_format_1_deletes_a_complete_coflow() {
+    let (tip, saved, sources) = ((0u32, 0u64), (0u64, 0u64), Vec::<(u16, u32)>::new());
+    let head = (
+        TICKET,
+        "etl",
+        [0xee_u8; 16],
+        6_000u64,
+        None::<()>,
+        None::<()>,
+    );
+    let record = (
+        head,
+        tip,
+        0u64,
+        None::<()>,
+        true,
+        Some(0u8),
+        saved,
+        sources,
+        false,
+    );
+    let (_, value) = v2::upgrade(v2::Key::FinalV1(ID), &disk::encode(&(record, 1u32))).unwrap();
+    let record = disk::decode::<Final>(&value).unwrap().record;
+    assert_eq!(record.verdict, Some(Verdict::Complete));
+    assert_eq!((record.lease.ms, record.lease.complete_ms), (6_000, None));
+}

@@ -15,9 +15,6 @@ use crate::request;
 use crate::transport::Basis;
 use crate::{CoflowId, FlowId, HostId, Ticket};
 
-/// Format 1 does not say who set a lease. This one is taken to be no one's choice.
-const DEFAULT_LEASE_MS: u64 = 600_000;
-
 /// Format 2 took over the keys of format 1, and added four.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Key {
@@ -231,7 +228,8 @@ impl From<v1::Record> for Record {
             key: old.key,
             label: String::new(),
             lease_ms: old.lease_ms,
-            complete_lease_ms: Some(old.lease_ms).filter(|&ms| ms != DEFAULT_LEASE_MS),
+            // Format 1 does not say whether anyone chose its lease, so that deletes nothing complete.
+            complete_lease_ms: None,
             estimate: old.estimate,
             whole: old.whole,
             tip: old.tip,

@@ -40,6 +40,8 @@ use crate::{CoflowId, Digest, FlowId, FlowKey, Nanos, Ticket};
 pub struct Member {
     pub id: CoflowId,
     pub ticket: Ticket,
+    /// The host's running time when it joined.
+    pub since_ms: u64,
     pub tie: Tie,
     pub admission: Admission,
     outcome: Outcome,
@@ -79,6 +81,7 @@ impl Member {
         Self {
             id,
             ticket,
+            since_ms: 0,
             tie: Tie::Unbriefed { ask_at: now },
             admission: Admission::Unheard,
             outcome: Outcome::Open,
@@ -406,7 +409,7 @@ impl Member {
             && !self.incoming.is_empty()
         {
             self.admission = Admission::Stored(key);
-            cx.store(Key::Admitted(self.ticket), &self.id);
+            cx.store_since(Key::Admitted(self.ticket), &self.id, self.since_ms);
             cx.erase(Key::Member(self.ticket));
         }
     }
