@@ -50,7 +50,9 @@ pub const DEFAULT_SOCKET: &str = "/run/tagflow/api.sock";
 
 /// Makes the ID for a new coflow, without a daemon. [`Client::new_id`] is safer.
 pub fn new_id() -> CoflowId {
-    CoflowId::now_v7()
+    // A context that calls share never goes back, so one wrong reading would date every later ID.
+    let context = uuid::ContextV7::new().with_additional_precision();
+    CoflowId::new_v7(uuid::Timestamp::now(context))
 }
 
 /// Parses JSON as an editor may have saved it. An error names the line and the cause.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A wrong clock "does no harm once put right: it locks out no new coflow", and any host takes an issued ID.
 
 Host 0's wall clock (libfaketime, for that process alone) is three days fast for a moment, in which it issues one ID. The

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "A restarted keeper catches up within 5 s, and `handovers_left` returns to 0". The roll-out of an upgrade,
 `reload --wait` and `drain --wait` all wait for that.
 

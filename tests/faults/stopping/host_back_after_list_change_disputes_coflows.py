@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A host that returns with an intact disk catches up within 5 s, and with all hosts up calls go on.
 
 Trigger: one of seven hosts that have been in use (6,500 releases) is down while seven are added. The previous list's time passes

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Per-host state "must stay bounded", and a host's memory stays within 256 MiB.
 
 One keeper's file system is frozen. Clients then only ask for the status of 300 open coflows, at other hosts. The keeper's

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One keeper that returns with an old disk costs time only, and then catches up.
 
 Seven hosts complete some coflows, and later expire over 4,096 released IDs each. Host 6 gets an empty disk, and so a mark

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One change may add any number of hosts, no verdict changes, and until the new hosts start "calls about coflows
 that depend on them wait".
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """More keepers losing state "costs time only, while any keeper of the coflow remembers it, up or down".
 
 Five hosts complete some coflows, and later expire over 4,096 released IDs each. Host 3 goes down with its disk, and hosts

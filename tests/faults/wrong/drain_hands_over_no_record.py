@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`drain --wait` returns when the host's "records are handed over", and says that it "can be removed". Calls go
 on with two of eight hosts down.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "A keeper is repaired when `handovers_left` returns to 0", and `check` "fails if this host cannot work".
 
 Trigger: a host of a cluster in use comes back with an empty disk, and no datagram reaches it (here it listens at another port

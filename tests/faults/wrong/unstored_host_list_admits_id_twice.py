@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "No answer is lost or changed when 3 keepers lose synced state at once", and one ID gets one ticket.
 
 A new cluster of six starts with hosts 4 and 5 down, and in its first minute coflows complete under issued IDs. The hosts are

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 # Upgrades from 770b50c
 """After the upgrade from 0.2.0 or 0.1.0 ($TAGFLOW_OLD), "saved flows and verdicts stay".
 

@@ -15,7 +15,6 @@ use super::patience::Patience;
 use super::upload::Upload;
 use super::{App, Refusal, convert};
 use crate::config::Config;
-use crate::random::random;
 
 pub type Answer = Result<Json<Status>, Refusal>;
 
@@ -31,9 +30,7 @@ pub async fn answer(app: &App, id: CoflowId, caller: &Caller, call: Call) -> Ans
 #[utoipa::path(post, path = "/v1/ids",
     responses((status = 200, description = "An ID that nobody has used", body = NewId)))]
 pub async fn new_id(State(app): State<App>, Known(caller): Known) -> Result<Json<NewId>, Refusal> {
-    let mut bytes = tagflow_api::new_id().into_bytes();
-    // These hold a counter, which would let one caller guess the next one's ID.
-    bytes[9..13].copy_from_slice(&(random() as u32).to_le_bytes());
+    let bytes = tagflow_api::new_id().into_bytes();
     let id = CoflowId::from_bytes(tagflow_protocol::CoflowId(bytes).as_issued().0);
     match app.call(id, &caller, Call::Issue).await? {
         Response::Issued => Ok(Json(NewId { id })),

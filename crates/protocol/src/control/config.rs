@@ -38,6 +38,9 @@ pub struct Config {
     /// The most registers that a host keeps, those that wait to expire included. Each of those takes
     /// about 500 bytes: see `journal/deleting-on-proof.md`.
     pub max_records: usize,
+    /// The most tombstones that a host keeps. The default takes 17 MiB, and lasts four months at 60,000
+    /// coflows an hour on 4,000 hosts. Only tests lower it.
+    pub max_tombstones: usize,
     /// The most flows of unreleased coflows that a host sends or receives.
     pub max_host_flows: u64,
     /// The most calls in progress at a host.
@@ -73,6 +76,7 @@ impl Default for Config {
             retention: 3_600 * SECOND,
             max_coflows: 100_000,
             max_records: 400_000,
+            max_tombstones: 262_144,
             max_host_flows: 2_000_000,
             max_calls: 100_000,
             default_quota: Quota::default(),

@@ -435,9 +435,17 @@ impl Control {
             };
         }
         let seconds = self.cx.config().call_timeout as f64 / SECOND as f64;
-        let message = format!(
+        let mut message = format!(
             "too few of the coflow's keepers answered in {seconds} s; if most have restarted since its ID was made, all must"
         );
+        let absent = call.map_or(Vec::new(), |call| self.keeper.absentees(&self.cx, call.id));
+        if !absent.is_empty() {
+            let hosts = Vec::from_iter(absent.iter().map(|host| format!("host {host}")));
+            message += &format!(
+                ". Start, replace or remove {}, unless this host is cut off or off their list",
+                hosts.join(", ")
+            );
+        }
         let error = Error::new(Code::Unavailable, message).retry_after(1_000);
         self.end_call(net, number, Response::Error(error));
     }

@@ -250,10 +250,9 @@ pub enum Age {
     Ahead,
 }
 
-/// Where the time in an ID lies, by a keeper's clock.
+/// By this a steward of 0.3.0 would take an ID for new by its date. Both are always false.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Dated {
-    /// Also, it holds no value, and had no trace of the ID when it started.
     pub in_this_boot: bool,
     pub in_future: bool,
 }

@@ -105,7 +105,8 @@ pub(crate) struct Control {
 impl Control {
     pub fn new(config: crate::HostConfig, boot: Boot) -> Self {
         let stored = stored::lists(&boot.records);
-        let empty_disk = stored.is_none() && !boot.founding;
+        let empty_disk =
+            stored.is_none() && !boot.founding || stored::is_under_repair(&boot.records);
         let hosts = Roster::new(config.hosts.clone(), &config.control.racks);
         let changed = stored.as_ref().is_some_and(|lists| lists.current != hosts);
         let previous = stored

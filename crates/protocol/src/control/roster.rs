@@ -102,6 +102,20 @@ impl Roster {
         self.hosts.len() >= 3 && self.keepers_in(self.hosts.iter().copied()) >= self.keeper_count()
     }
 
+    /// At most this share of all IDs have `host` as a keeper, and too few others that are not `down`.
+    pub fn share_that_needs(&self, host: HostId, down: &[HostId]) -> f64 {
+        let spare = self.spare_keepers();
+        let gone = down.iter().copied().chain([host]);
+        if self.survives_a_rack() && self.keepers_in(gone) <= spare {
+            return 0.0;
+        }
+        let ratio = |a: usize, b: usize, i: usize| a.saturating_sub(i) as f64 / (b - i) as f64;
+        let choices = (0..spare).map(|i| ratio(down.len(), spare, i));
+        let (keepers, hosts) = (self.keeper_count(), self.hosts.len().max(spare + 1));
+        let chances = (0..=spare).map(|i| ratio(keepers, hosts, i));
+        choices.chain(chances).product::<f64>().min(1.0)
+    }
+
     /// Refuses a new list that could leave a coflow too few keepers to remember its verdict.
     pub fn check_change(&self, new: &[HostId]) -> Result<(), Error> {
         let gone = |host: &HostId| new.binary_search(host).is_err();
@@ -169,6 +183,18 @@ mod tests {
                 assert!(racks.chunk_by(|a, b| a == b).all(|rack| rack.len() <= most));
             }
         }
+    }
+
+    #[test]
+    fn a_host_is_needed_only_beside_as_many_dead_ones_as_a_coflow_can_do_without() {
+        let share = |sizes: &[u16], down: &[HostId]| roster(sizes).share_that_needs(0, down);
+        for (hosts, spare) in [(1, 0), (2, 0), (3, 0), (5, 0), (6, 1), (8, 1)] {
+            assert_eq!(share(&vec![1; hosts], &[1][..spare]), 0.0);
+            assert!(hosts == 1 || share(&vec![1; hosts], &[1, 2][..=spare]) > 0.3);
+        }
+        assert_eq!(share(&[4, 4, 4], &[1, 2, 3]), 0.0);
+        assert!(share(&[4, 4, 4], &[4, 5]) > 0.05);
+        assert!(share(&[40; 100], &[50, 100, 150]) < 1e-8);
     }
 
     /// Registers on disk are found by this.

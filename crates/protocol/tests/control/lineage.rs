@@ -5,6 +5,7 @@ use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND, control};
 
 use crate::cluster::*;
 use crate::membership::{await_handovers, change_list};
+use crate::proof::{brisk, complete, drop_tombstones, forgetful};
 use crate::restored::{issue, power_cut};
 
 /// Open coflows, half of them under issued IDs.
@@ -37,9 +38,12 @@ fn ask(
 }
 
 #[track_caller]
-fn assert_new_ids_are_prompt(cluster: &mut Cluster, at: HostId) {
+fn assert_issued_ids_are_prompt(cluster: &mut Cluster, at: HostId) {
     let start = cluster.now;
-    admit(cluster, at);
+    for _ in 0..8 {
+        let id = issue(cluster, at);
+        cluster.ok(at, id, open());
+    }
     assert!(cluster.now - start < 100 * MILLISECOND);
 }
 
@@ -53,7 +57,7 @@ fn empty_disks_under_a_new_list_deny_no_coflow_that_a_former_keeper_remembers() 
     // They look just like a new cluster with a host down, and still do after a restart.
     for _ in 0..2 {
         cluster.sleep(70 * SECOND);
-        assert_new_ids_are_prompt(&mut cluster, 1);
+        assert_issued_ids_are_prompt(&mut cluster, 1);
         for call in [Call::Status, open()] {
             assert_eq!(
                 ask(&mut cluster, 1, &ids, call),
@@ -145,7 +149,9 @@ fn an_empty_disk_asks_a_few_peers_at_a_time_and_a_promise_waits_only_for_the_ids
     admit(&mut cluster, 0);
     change_list(&mut cluster, 0..120);
     cluster.sleep(SECOND / 10);
-    assert_new_ids_are_prompt(&mut cluster, 119);
+    let start = cluster.now;
+    admit(&mut cluster, 119);
+    assert!(cluster.now - start < 100 * MILLISECOND);
     assert!(cluster.hosts[&119].stats().handovers_left > 40);
     cluster.sleep(3 * SECOND);
     assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
@@ -165,4 +171,148 @@ fn nor_does_it_call_on_hundreds_of_silent_hosts_at_once() {
     cluster.boot(299);
     cluster.sleep(5 * MILLISECOND);
     assert!(cluster.datagrams.len() < 200, "{}", cluster.datagrams.len());
+}
+
+#[test]
+fn a_keeper_that_has_voted_knows_its_list_though_its_repair_never_ended() {
+    let mut cluster = Cluster::starting(0, control::Config::default(), Cluster::new(1).transport);
+    cluster.list = (0..6).collect();
+    (0..4).for_each(|host| cluster.boot(host));
+    cluster.sleep(3 * SECOND);
+    let ids = Vec::from_iter((0..60).map(|_| issue(&mut cluster, 0)));
+    assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 60]);
+    power_cut(&mut cluster, 0);
+    cluster.list = (0..16).collect();
+    (0..16)
+        .filter(|&host| host != 1)
+        .for_each(|host| cluster.replace(host));
+    cluster.sleep(3 * SECOND);
+    let requests = Vec::from_iter(ids.iter().map(|&id| cluster.start(0, id, Call::Status)));
+    cluster.sleep(3 * SECOND);
+    // Its word on the lists reaches the added hosts before its registers do.
+    cluster.boot(1);
+    for request in requests {
+        let answer = cluster.finish(request);
+        assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+    }
+    // With every other host gone, only its own disk can show the first list.
+    let stored = cluster.disks[&1]
+        .records
+        .clone()
+        .into_iter()
+        .collect::<Vec<_>>();
+    assert!(control::check_boot(&stored, &[0, 1]).is_err());
+}
+
+#[test]
+fn hosts_restored_to_before_two_changes_give_no_second_verdict() {
+    let mut cluster = Cluster::new(6);
+    let ids = admit(&mut cluster, 0);
+    cluster.sleep(SECOND);
+    let backup = cluster.disks.clone();
+    for size in [60, 61] {
+        change_list(&mut cluster, 0..size);
+        await_handovers(&mut cluster);
+    }
+    ask(&mut cluster, 60, &ids, Call::Seal);
+    let complete = vec![Ok(Some(Verdict::Complete)); 8];
+    assert_eq!(ask(&mut cluster, 60, &ids, Call::Wait), complete);
+    for (&id, host) in ids.iter().zip(0..) {
+        // One keeper remembers the verdict, and stays down.
+        let has_it = |disk: &Disk| (disk.records.keys()).any(|key| key.ends_with(&id.0));
+        let (&last, disk) = cluster.disks.iter().rfind(|it| has_it(it.1)).unwrap();
+        let (disk, all) = (disk.clone(), cluster.disks.clone());
+        power_cut(&mut cluster, 0);
+        cluster.disks = backup.clone();
+        cluster.disks.insert(last, disk);
+        (0..61).filter(|&h| h != last).for_each(|h| cluster.boot(h));
+        assert_eq!(
+            cluster.refusal(host, id, Call::Cancel).code,
+            Code::Unavailable
+        );
+        cluster.boot(last);
+        assert_eq!(ask(&mut cluster, host, &[id], Call::Cancel), complete[..1]);
+        cluster.disks = all;
+    }
+}
+
+#[test]
+fn the_previous_list_counts_until_added_hosts_have_started() {
+    let mut cluster = forgetful(6);
+    let ids = complete(&mut cluster, 30);
+    drop_tombstones(&mut cluster);
+    cluster.list = (0..24).collect();
+    for host in 0..6 {
+        let list = cluster.list.clone();
+        (cluster.on(host, |host, now| host.set_hosts(now, list))).unwrap();
+    }
+    cluster.sleep(200 * SECOND);
+    for host in 6..24 {
+        cluster.boot(host);
+        cluster.sleep(SECOND / 10);
+    }
+    for _ in 0..2 {
+        cluster.sleep(100 * SECOND);
+        assert!(
+            ask(&mut cluster, 0, &ids, Call::Status)
+                .iter()
+                .all(Result::is_ok)
+        );
+    }
+}
+
+#[test]
+fn a_host_that_missed_a_change_does_not_bring_the_old_list_back() {
+    let mut cluster = forgetful(7);
+    let ids = complete(&mut cluster, 30);
+    cluster.kill(6);
+    change_list(&mut cluster, 0..14);
+    cluster.kill(6);
+    let backup = brisk(7).disks[&6].clone();
+    cluster.sleep(200 * SECOND);
+    drop_tombstones(&mut cluster);
+    drop_tombstones(&mut cluster);
+    cluster.disks.insert(6, backup);
+    cluster.boot(6);
+    cluster.sleep(8 * SECOND);
+    assert!(
+        ask(&mut cluster, 0, &ids, Call::Status)
+            .iter()
+            .all(Result::is_ok)
+    );
+    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+}
+
+#[test]
+fn a_former_keeper_drops_a_copy_that_a_host_with_the_old_list_has_passed_it() {
+    let mut cluster = brisk(6);
+    change_list(&mut cluster, 0..10);
+    cluster.sleep(50 * SECOND);
+    cluster.boot(0);
+    cluster.sleep(15 * SECOND);
+    (0..100).for_each(|_| _ = cluster.submit(9, shuffle(&[7], &[8])));
+    for host in [1, 2] {
+        cluster.boot(host);
+        cluster.sleep(15 * SECOND);
+        assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+    }
+}
+
+#[test]
+fn an_empty_disk_that_hears_nobody_is_never_done() {
+    for size in [6, 30] {
+        let mut cluster = brisk(size);
+        complete(&mut cluster, 30);
+        let kept = cluster.hosts[&5].stats().coflows_kept;
+        cluster.network.cuts = (0..size).map(|host| (host, 5)).collect();
+        cluster.replace(5);
+        for _ in 0..100 {
+            cluster.sleep(SECOND);
+            assert!(cluster.hosts[&5].stats().handovers_left > 0);
+        }
+        cluster.network.cuts.clear();
+        cluster.sleep(30 * SECOND);
+        let stats = cluster.hosts[&5].stats();
+        assert_eq!((stats.handovers_left, stats.coflows_kept), (0, kept));
+    }
 }

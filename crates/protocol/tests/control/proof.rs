@@ -8,8 +8,10 @@ use tagflow_protocol::{CoflowId, HostId, Nanos, SECOND};
 
 use crate::cluster::*;
 use crate::membership::change_list;
+use crate::restored::submit_issued;
 
 pub const RETENTION: Nanos = 20 * SECOND;
+pub const TOMBSTONES: usize = 256;
 
 /// A cluster whose deadlines pass in seconds.
 pub fn brisk(hosts: HostId) -> Cluster {
@@ -19,6 +21,30 @@ pub fn brisk(hosts: HostId) -> Cluster {
         ..Config::default()
     };
     Cluster::with(hosts, limits)
+}
+
+/// The same with few tombstones.
+pub fn forgetful(hosts: HostId) -> Cluster {
+    let limits = Config {
+        max_tombstones: TOMBSTONES,
+        ..brisk(0).limits
+    };
+    Cluster::with(hosts, limits)
+}
+
+/// Releases so many unused IDs with this lead, and lets them expire.
+pub fn bury(cluster: &mut Cluster, count: usize, ahead_ms: i64) {
+    for _ in 0..count {
+        let id = crate::overload::dated(cluster, ahead_ms);
+        cluster.call(0, id, Call::Release);
+    }
+    cluster.sleep(2 * RETENTION);
+}
+
+/// Has every keeper that is up drop the tombstones of all that is released so far.
+pub fn drop_tombstones(cluster: &mut Cluster) {
+    cluster.sleep(2 * RETENTION);
+    bury(cluster, 2 * TOMBSTONES, 0);
 }
 
 /// Complete coflows from host 0 to host 1.
@@ -31,7 +57,7 @@ pub fn complete(cluster: &mut Cluster, count: usize) -> Vec<CoflowId> {
 /// Lets later IDs expire on every keeper, which raises its low-water mark.
 pub fn raise_marks(cluster: &mut Cluster) {
     for _ in 0..40 {
-        let id = cluster.submit(0, shuffle(&[0], &[0]));
+        let id = submit_issued(cluster, 0, shuffle(&[0], &[0]));
         cluster.ok(0, id, Call::Release);
     }
     cluster.sleep(2 * RETENTION);
@@ -309,16 +335,11 @@ fn keepers_that_missed_a_coflow_or_forgot_it_do_not_call_it_expired() {
 
 #[test]
 fn a_keeper_that_missed_a_release_revives_nothing_though_the_tombstones_are_gone() {
-    let mut cluster = brisk(4);
+    let mut cluster = forgetful(4);
     let ids = complete(&mut cluster, 1);
     cluster.kill(3);
     cluster.ok(0, ids[0], Call::Release);
-    // More than an empty disk is sent.
-    for _ in 0..5_000 {
-        let id = cluster.id();
-        cluster.call(0, id, Call::Release);
-    }
-    cluster.sleep(2 * RETENTION);
+    drop_tombstones(&mut cluster);
     for host in 0..3 {
         cluster.replace(host);
         cluster.sleep(20 * SECOND);

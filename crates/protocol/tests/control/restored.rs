@@ -1,5 +1,6 @@
 //! Keepers that may have forgotten, and how they tell a new ID from one that they have.
 
+use tagflow_protocol::manifest::Batch;
 use tagflow_protocol::request::{Call, Code, Response, Verdict};
 use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
 
@@ -10,6 +11,12 @@ pub fn issue(cluster: &mut Cluster, host: HostId) -> CoflowId {
     let id = cluster.id().as_issued();
     let answer = cluster.call(host, id, Call::Issue);
     assert!(matches!(answer, Response::Issued), "{answer:?}");
+    id
+}
+
+pub fn submit_issued(cluster: &mut Cluster, host: HostId, batch: Batch) -> CoflowId {
+    let id = issue(cluster, host);
+    cluster.ok(host, id, whole(batch));
     id
 }
 
@@ -70,11 +77,18 @@ fn restored_keepers_give_no_second_verdict_while_one_remembers() {
 }
 
 #[test]
-fn no_clocks_make_restored_keepers_admit_an_issued_id_twice() {
-    for size in [3, 4, 6] {
+fn no_clocks_make_restored_keepers_admit_an_id_twice() {
+    for (size, issued) in [3, 4, 6]
+        .into_iter()
+        .flat_map(|it| [(it, true), (it, false)])
+    {
         let mut cluster = Cluster::new(size);
         cluster.sleep(100 * SECOND);
-        let id = issue(&mut cluster, 0);
+        let id = if issued {
+            issue(&mut cluster, 0)
+        } else {
+            cluster.id()
+        };
         let last = forget_verdict(&mut cluster, id, false);
         cluster.clock_jumps = (0..size).map(|host| (host, -10 * SECOND as i64)).collect();
         cluster.sleep(10 * SECOND);
@@ -111,16 +125,12 @@ fn any_number_may_forget_while_one_keeper_remembers() {
 }
 
 #[test]
-fn an_id_from_the_future_needs_more_than_a_quorum_until_its_time() {
+fn an_id_from_the_future_needs_only_a_quorum() {
     for (size, quorum) in [(4, 3), (6, 4)] {
         let mut cluster = Cluster::new(size);
-        (quorum + 1..size).for_each(|host| cluster.kill(host));
+        (quorum..size).for_each(|host| cluster.kill(host));
         let id = dated(&mut cluster, 30_000);
         assert!(is_prompt(&mut cluster, id));
-        cluster.kill(quorum);
-        let id = dated(&mut cluster, 30_000);
-        assert_eq!(cluster.refusal(0, id, open()).code, Code::Unavailable);
-        cluster.ok(0, id, open());
         cluster.clock_jumps.insert(0, 3_600 * SECOND as i64);
         let id = dated(&mut cluster, 3_600_000).as_issued();
         cluster.call(0, id, Call::Issue);
@@ -139,28 +149,17 @@ fn nor_does_it_pass_for_a_new_one_among_restored_keepers() {
 }
 
 #[test]
-fn a_date_counts_only_if_all_but_one_keeper_agree() {
-    let waits = |back, fast: Option<HostId>| {
-        let mut cluster = Cluster::new(6);
-        cluster
-            .clock_jumps
-            .extend(fast.zip(Some(3_600 * SECOND as i64)));
-        power_cut(&mut cluster, back);
-        cluster.sleep(SECOND);
-        let id = cluster.id();
-        !is_prompt(&mut cluster, id)
-    };
-    assert!(!waits(5, None) && waits(4, None) && waits(5, Some(3)));
-}
-
-#[test]
-fn an_id_that_waited_for_hosts_to_start_is_admitted_when_all_but_one_have() {
+fn after_a_power_cut_a_clients_own_id_waits_for_its_last_keeper() {
     let mut cluster = Cluster::new(6);
-    power_cut(&mut cluster, 4);
-    let id = dated(&mut cluster, 1_000);
+    power_cut(&mut cluster, 5);
+    cluster.sleep(SECOND);
+    let id = cluster.id();
+    let error = cluster.refusal(0, id, open());
+    assert_eq!(error.code, Code::Unavailable);
+    assert!(error.message.contains("remove host 5,"), "{error}");
     let request = cluster.start(0, id, open());
     cluster.sleep(SECOND / 2);
-    cluster.boot(4);
+    cluster.boot(5);
     assert!(matches!(cluster.finish(request), Response::Status(_)));
 }
 
@@ -191,7 +190,6 @@ fn no_id_is_issued_without_a_quorum_and_none_waits_in_a_sound_cluster() {
     assert_eq!(cluster.refusal(0, id, Call::Issue).code, Code::Unavailable);
 }
 
-/// The mark keeps the date from counting, so only the recall can admit these.
 #[test]
 fn hosts_can_restart_in_turn_beside_dead_ones_and_need_no_date() {
     for (size, up, at_once) in [(4, 3, 1), (6, 4, 1), (6, 5, 2), (40, 39, 2)] {
@@ -204,7 +202,7 @@ fn hosts_can_restart_in_turn_beside_dead_ones_and_need_no_date() {
             assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
         }
         for _ in 0..size {
-            let id = cluster.id().as_issued();
+            let id = cluster.id();
             assert!(is_prompt(&mut cluster, id), "{size} hosts");
         }
     }
@@ -233,12 +231,12 @@ fn new_coflows_do_not_wait_after_a_power_cut_with_a_host_still_down() {
         let old = cluster.submit(0, shuffle(&[0], &[1]));
         power_cut(&mut cluster, size - 1);
         let start = cluster.now;
-        cluster.submit(0, shuffle(&[0], &[1]));
+        submit_issued(&mut cluster, 0, shuffle(&[0], &[1]));
         assert!(cluster.now - start < 200 * MILLISECOND);
         // By then the others have missed that host.
         cluster.sleep(SECOND / 10);
         let start = cluster.now;
-        let new = cluster.submit(0, shuffle(&[0], &[1]));
+        let new = submit_issued(&mut cluster, 0, shuffle(&[0], &[1]));
         let verdict = cluster.ok(0, new, Call::Wait).verdict;
         assert_eq!(verdict, Some(Verdict::Complete));
         assert!(cluster.now - start < 10 * MILLISECOND);

@@ -1,25 +1,12 @@
 //! Keepers that return with a coflow whose release the others have let expire.
 
 use tagflow_protocol::request::{Call, Code, Response};
-use tagflow_protocol::{CoflowId, HostId, SECOND};
+use tagflow_protocol::{CoflowId, MILLISECOND, SECOND};
 
 use crate::cluster::*;
 use crate::membership::change_list;
-use crate::proof::{RETENTION, brisk, complete};
-
-/// Has these hosts drop the tombstones of all that is released so far. An empty disk gets only the latest.
-fn make_blank(cluster: &mut Cluster, hosts: &[HostId]) {
-    cluster.sleep(2 * RETENTION);
-    for _ in 0..4_500 {
-        let id = cluster.id();
-        cluster.call(0, id, Call::Release);
-    }
-    cluster.sleep(2 * RETENTION);
-    for &host in hosts {
-        cluster.replace(host);
-        cluster.sleep(20 * SECOND);
-    }
-}
+use crate::overload::{HOUR_MS, dated};
+use crate::proof::{RETENTION, TOMBSTONES, brisk, bury, complete, drop_tombstones, forgetful};
 
 #[track_caller]
 fn assert_disputed(cluster: &mut Cluster, id: CoflowId) {
@@ -42,12 +29,12 @@ fn assert_disputed(cluster: &mut Cluster, id: CoflowId) {
 
 #[test]
 fn a_keeper_that_missed_a_release_and_one_that_forgot_it_revive_nothing() {
-    let mut cluster = brisk(4);
+    let mut cluster = forgetful(4);
     let id = complete(&mut cluster, 1)[0];
     let backup = cluster.disks[&1].clone();
     cluster.kill(3);
     cluster.ok(0, id, Call::Release);
-    make_blank(&mut cluster, &[0, 1, 2]);
+    drop_tombstones(&mut cluster);
     cluster.disks.insert(1, backup);
     [1, 3].into_iter().for_each(|host| cluster.boot(host));
     cluster.sleep(100 * SECOND);
@@ -67,9 +54,9 @@ fn a_keeper_that_missed_a_release_and_one_that_forgot_it_revive_nothing() {
 
 #[test]
 fn a_live_coflow_that_looks_the_same_is_kept_and_can_be_had_again() {
-    let mut cluster = brisk(4);
+    let mut cluster = forgetful(4);
     let id = complete(&mut cluster, 1)[0];
-    make_blank(&mut cluster, &[2]);
+    drop_tombstones(&mut cluster);
     // Its copy is all that the blank keeper loses in a power cut.
     (0..4).for_each(|host| cluster.kill(host));
     let records = &mut cluster.disks.get_mut(&2).unwrap().records;
@@ -90,12 +77,13 @@ fn a_live_coflow_that_looks_the_same_is_kept_and_can_be_had_again() {
 #[test]
 fn among_three_a_stale_copy_that_is_passed_on_revives_nothing() {
     let mut cluster = brisk(3);
+    let most = std::mem::replace(&mut cluster.limits.max_tombstones, TOMBSTONES);
+    cluster.boot(1);
+    cluster.limits.max_tombstones = most;
     let id = complete(&mut cluster, 1)[0];
     cluster.kill(2);
     cluster.ok(0, id, Call::Release);
-    make_blank(&mut cluster, &[]);
-    cluster.replace(1);
-    cluster.sleep(20 * SECOND);
+    drop_tombstones(&mut cluster);
     // The keeper with the tombstone is out of reach, and the blank one asks for registers.
     cluster.kill(0);
     cluster.boot(2);
@@ -160,4 +148,87 @@ fn a_keeper_that_drops_its_copy_for_a_tombstone_keeps_the_tombstone() {
     cluster.kill(1);
     change_list(&mut cluster, 0..1);
     assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+}
+
+#[test]
+fn empty_disks_call_no_coflow_expired_while_a_keeper_that_remembers_it_is_down() {
+    for tombstones_are_gone in [false, true] {
+        let mut cluster = forgetful(5);
+        let ids = complete(&mut cluster, 20);
+        match tombstones_are_gone {
+            true => drop_tombstones(&mut cluster),
+            false => bury(&mut cluster, TOMBSTONES / 2, 0),
+        }
+        (0..4).for_each(|host| cluster.kill(host));
+        (0..3).for_each(|host| cluster.replace(host));
+        cluster.sleep(20 * SECOND);
+        for &id in &ids {
+            let answer = cluster.call(4, id, Call::Status);
+            assert!(!matches!(answer, Response::Error(e) if e.code != Code::Unavailable));
+        }
+        cluster.boot(3);
+        cluster.sleep(20 * SECOND);
+        for &id in &ids {
+            match cluster.call(4, id, Call::Status) {
+                Response::Error(e) => assert!(tombstones_are_gone && e.code == Code::Unavailable),
+                other => assert!(matches!(other, Response::Status(_))),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_keeper_that_missed_a_coflow_is_not_blank_for_what_its_peers_have_dropped() {
+    let mut cluster = forgetful(7);
+    cluster.kill(6);
+    let ids = complete(&mut cluster, 30);
+    drop_tombstones(&mut cluster);
+    (0..6).for_each(|host| cluster.kill(host));
+    for host in (0..7).rev() {
+        cluster.boot(host);
+        cluster.sleep(SECOND);
+    }
+    ids.iter()
+        .for_each(|&id| drop(cluster.ok(0, id, Call::Status)));
+}
+
+#[test]
+fn an_expired_id_is_not_admitted_again_whatever_its_date_or_the_clocks() {
+    for (ahead_ms, replaced) in [
+        (0, false),
+        (0, true),
+        (3 * HOUR_MS, false),
+        (3 * HOUR_MS, true),
+    ] {
+        let mut cluster = forgetful(3);
+        let (id, made) = (dated(&mut cluster, ahead_ms), cluster.now);
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Release);
+        drop_tombstones(&mut cluster);
+        let back = made as i64 - cluster.now as i64;
+        cluster.clock_jumps = (0..3).map(|host| (host, back)).collect();
+        for host in (0..3).filter(|_| replaced) {
+            cluster.replace(host);
+            cluster.sleep(SECOND);
+        }
+        assert_eq!(cluster.refusal(0, id, open()).code, Code::Expired);
+
+        // An issued ID is new, whatever its date.
+        let new = dated(&mut cluster, back / MILLISECOND as i64).as_issued();
+        cluster.call(0, new, Call::Issue);
+        cluster.sleep(HOP);
+        cluster.ok(0, new, open());
+    }
+}
+
+#[test]
+fn no_number_of_ids_that_are_dated_ahead_shuts_out_new_ones() {
+    let mut cluster = forgetful(3);
+    for _ in 0..3 {
+        bury(&mut cluster, TOMBSTONES, 3 * HOUR_MS);
+        let id = cluster.id();
+        drop_tombstones(&mut cluster);
+        cluster.refusal(0, id, open());
+        complete(&mut cluster, 1);
+    }
 }

@@ -1,14 +1,20 @@
 //! `tagflow drain`: empties a host, so that it can leave the cluster.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tagflow_api::HostInfo;
+use tagflow_api::{Condition, FleetHost, HostId, HostInfo};
+use tagflow_daemon::ops::host_ranges;
+use tagflow_protocol::control::Roster;
 
 use crate::client::connect::Connect;
 
 /// How many of the coflows that hold up a drain are named, oldest first.
 const SHOWN: usize = 5;
+/// A few of thousands of hosts are always dead. Below this share of IDs, it is likely that no coflow at
+/// all depends on the host: among 4,000 that takes about ten dead ones.
+const NEGLIGIBLE_SHARE: f64 = 1e-7;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,12 +41,21 @@ pub fn run(args: Args) -> Result<()> {
                 ..
             } = session.client.host().await?;
             let empty = live_coflows == 0 && handovers_left == 0;
+            let dead = match draining && empty {
+                true => dead_in_the_way(host, &session.client.fleet(&[]).await?),
+                false => Vec::new(),
+            };
             let line = match (draining, empty) {
                 (false, _) => format!("Host {host} takes new coflows."),
+                (true, true) if !dead.is_empty() => format!(
+                    "Host {host} holds no coflow, but without it some would have too few keepers. \
+                     First start, replace or remove {}.",
+                    host_ranges(&dead)
+                ),
                 (true, true) => format!("Host {host} is drained, and can be removed."),
                 (true, false) => format!(
                     "Host {host} is draining: {live_coflows} coflows are not released, and \
-                     {handovers_left} records are still to hand over."
+                     {handovers_left} records or peers are still to catch up on."
                 ),
             };
             if line != last {
@@ -51,11 +66,26 @@ pub fn run(args: Args) -> Result<()> {
                 }
             }
             last = line;
-            if empty || !args.wait {
+            if (empty && dead.is_empty()) || !args.wait {
                 return Ok(());
             }
             anyhow::ensure!(draining, "the drain was cancelled");
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
     })
+}
+
+/// The silent hosts, if coflows would lack a quorum without this one too. Keepers follow from the host
+/// list alone, so no drain can give its records to another.
+fn dead_in_the_way(host: HostId, fleet: &[FleetHost]) -> Vec<HostId> {
+    let is_dead = |peer: &&FleetHost| peer.condition == Condition::Silent && peer.host != host;
+    let dead = Vec::from_iter(fleet.iter().filter(is_dead).map(|peer| peer.host));
+    let racks = (fleet.iter()).filter_map(|peer| Some((peer.host, peer.rack.clone()?)));
+    let hosts = fleet.iter().map(|peer| peer.host).collect();
+    let share = Roster::new(hosts, &Arc::new(racks.collect())).share_that_needs(host, &dead);
+    if share < NEGLIGIBLE_SHARE {
+        Vec::new()
+    } else {
+        dead
+    }
 }

@@ -10,7 +10,6 @@ use tagflow_protocol::{HostId, MILLISECOND, Nanos};
 #[derive(Clone, Copy)]
 pub enum Ids {
     Mixed,
-    Issued,
     /// Clients make them, by a clock that is so many milliseconds fast.
     Ahead(u64),
 }
@@ -44,15 +43,13 @@ pub fn draw(rng: &mut Rng, budget: &Budget, host_timeout: Nanos, moves: bool) ->
     each(backup, absent, &Fault::Crash);
     each(cut, &[restored, others].concat(), &Fault::Crash);
     let ids = match rng.bool() {
-        // Nothing can prove such an ID new among hosts that have lost their lists.
-        true if is_empty => Ids::Mixed,
         true => Ids::Ahead(back - backup + rng.u64(..=healed - back)),
         false => {
             // As in a machine's snapshot, the clocks go back with the disks.
             let clock = |offset_ms| move |host| Fault::Clock { host, offset_ms };
             each(cut, &hosts, &clock(backup as i64 - back as i64));
             each(healed, &hosts, &clock(0));
-            Ids::Issued
+            Ids::Mixed
         }
     };
     each(back, restored, &restart(Disk::Old));

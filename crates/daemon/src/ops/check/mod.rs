@@ -113,7 +113,7 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
     runtime.block_on(async {
         match daemon::check(&prober.client, disk::is_in_use(&config), &mut report).await {
             Some(own) if all_peers => peers::survey(&prober, &own, &mut report).await,
-            Some(own) => report(peers::sample(&prober, &own, &hosts).await),
+            Some(own) => report(peers::sample(&prober, &own, &hosts, config.joins).await),
             None => {}
         }
     });

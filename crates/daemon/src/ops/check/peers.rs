@@ -30,7 +30,7 @@ const STALLED: &str =
     "Look for a firewall, a small MTU or faulty offload on the path, and at both disks.";
 
 /// Fails only for what is this host's own trouble.
-pub async fn sample(prober: &Prober, own: &HostInfo, hosts: &HostList) -> Finding {
+pub async fn sample(prober: &Prober, own: &HostInfo, hosts: &HostList, joins: bool) -> Finding {
     let mut peers = others(hosts, own.host);
     peers.sort_by_cached_key(|_| tagflow_api::new_id().as_u128() as u32);
     peers.truncate(ASKED);
@@ -44,7 +44,7 @@ pub async fn sample(prober: &Prober, own: &HostInfo, hosts: &HostList) -> Findin
         if answered.is_empty() {
             // The first host of a new cluster is alone, and keeps nothing.
             let found = format!("none of the {} peers that were asked answers", peers.len());
-            let in_use = own.kept_coflows + own.live_coflows > 0;
+            let in_use = joins || own.kept_coflows + own.live_coflows > 0;
             return Finding::ok("network", found)
                 .fail_if(in_use, SILENT)
                 .warn_if(true, SILENT);

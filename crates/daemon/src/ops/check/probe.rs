@@ -28,7 +28,10 @@ pub struct Prober {
 
 impl Prober {
     pub async fn probe(&self, peer: HostId) -> Outcome {
-        let id = tagflow_api::new_id();
+        let id = match timeout(PATIENCE / 2, self.client.new_id()).await {
+            Ok(Ok(id)) => id,
+            _ => return Outcome::Untried("too many other hosts are down".into(), None),
+        };
         let outcome = self.run(id, peer).await;
         let _ = timeout(PATIENCE / 8, self.client.release(id)).await;
         outcome

@@ -111,49 +111,47 @@ impl Archive {
             .then_some(self.mark.floor)
     }
 
-    /// The slot for an ID that this keeper has no copy or tombstone of.
-    pub fn empty_slot(&self, cx: &Context, id: CoflowId) -> Slot<Value> {
-        let mut slot = Slot::new(self.floor_for(cx, id));
-        slot.blank &= id.created_ms() < self.mark.blank_ms;
-        slot
+    /// Whether the ID may have had a tombstone here that is gone. A clock that goes back does not hide that.
+    /// Earlier releases let a fast clock raise the mark, so it is not trusted by itself.
+    pub fn is_blank(&self, cx: &Context, id: CoflowId) -> bool {
+        id.created_ms() < self.mark.blank_ms
+            && (age_of(cx, id) == Age::Old || self.tombstones.is_before_most(cx, id))
     }
 
-    /// The mark for a keeper that has none of the tombstones but those that are passed on.
-    pub fn mark_for_empty_disk(&self) -> Mark {
-        let blank_ms = self
-            .tombstones
-            .held_back_before_ms()
-            .min(self.mark.before_ms)
-            .max(self.mark.blank_ms);
-        Mark {
-            blank_ms,
-            ..self.mark
+    /// The slot for an ID that this keeper has no copy or tombstone of.
+    pub fn empty_slot(&self, cx: &Context, id: CoflowId) -> Slot<Value> {
+        let blank = self.is_blank(cx, id);
+        let floor = self.floor_for(cx, id).or(blank.then_some(self.mark.floor));
+        Slot {
+            blank,
+            ..Slot::new(floor)
         }
     }
 
     /// Lets go of an ID, unless it could pass for a new one. Callers have held it for the retention
     /// time by the monotonic clock, so no wall clock expires it early, or keeps it for long.
     pub fn retire(&mut self, cx: &mut Context, id: CoflowId, floor: u32) -> bool {
-        if age_of(cx, id) == Age::Old {
-            let before_ms = id.created_ms() + 1;
-            self.raise_mark(
-                cx,
-                Mark {
-                    before_ms,
-                    floor,
-                    blank_ms: 0,
-                },
-            );
-        }
+        let is_old = age_of(cx, id) == Age::Old;
+        let mark = Mark {
+            before_ms: if is_old { id.created_ms() + 1 } else { 0 },
+            floor,
+            blank_ms: 0,
+        };
+        self.raise_mark(cx, mark);
         id.created_ms().abs_diff(cx.wall_ms()) >= cx.config().retention / MILLISECOND
     }
 
     pub fn expire(&mut self, cx: &mut Context, usage: &mut Usage) {
         let (now_ms, retention_ms) = (cx.running_ms(), cx.config().retention / MILLISECOND);
-        let mut gone = Vec::new();
+        let (mut gone, mut room_ahead) = (Vec::new(), None);
         while let Some(queued) = (self.queue).pop_front_if(|q| q.came_ms + retention_ms <= now_ms) {
             let last = self.get(queued.id).expect("what is queued is kept");
-            if self.retire(cx, queued.id, last.round) {
+            let mut fits = true;
+            if queued.id.created_ms() > cx.wall_ms() {
+                let room = room_ahead.get_or_insert_with(|| self.tombstones.room_ahead(cx));
+                (fits, *room) = (*room > 0, room.saturating_sub(1));
+            }
+            if fits && self.retire(cx, queued.id, last.round) {
                 self.records.remove(&queued.id);
                 usage.replace(Some(charge(&last)), None);
                 gone.push((queued.id, queued.ticket));
@@ -175,15 +173,13 @@ impl Archive {
     /// Adds tombstones, and drops the oldest once the mark says so.
     pub fn bury(&mut self, cx: &mut Context, new: &[(CoflowId, Ticket)]) {
         self.tombstones.extend(cx, new);
-        while let Some((number, blank_ms)) = self.tombstones.pop_excess() {
-            let blank_ms = blank_ms.min(self.mark.before_ms);
-            self.raise_mark(
-                cx,
-                Mark {
-                    blank_ms,
-                    ..self.mark
-                },
-            );
+        while let Some((number, end_ms)) = self.tombstones.pop_excess(cx) {
+            let mark = Mark {
+                before_ms: end_ms,
+                floor: 0,
+                blank_ms: end_ms,
+            };
+            self.raise_mark(cx, mark);
             cx.erase(Key::Tombstones(number));
         }
     }

@@ -11,7 +11,7 @@ use super::supply::Question;
 use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
-use crate::control::message::{Hello, Message, Prepare, ToKeeper, Want, Welcome};
+use crate::control::message::{Hello, Mark, Message, Prepare, ToKeeper, Want, Welcome};
 use crate::control::register::Ballot;
 use crate::control::roster;
 use crate::{CoflowId, HostId};
@@ -33,6 +33,8 @@ pub struct CatchUp {
     asked: BTreeMap<(Want, HostId), u32>,
     /// Whether it started with its registers, or has asked for them.
     restocked: bool,
+    /// Its disk was empty, and no peer has yet said whether the cluster is in use.
+    is_alone: bool,
     /// The peers that it has yet to ask for them. The recall does, at its pace.
     pub unasked: BTreeSet<HostId>,
     /// A host that knows the cluster's past has answered, or else every host has.
@@ -137,6 +139,7 @@ impl Keeper {
     pub fn greet(&mut self, cx: &mut Context, empty_disk: bool) {
         let hosts = cx.placement().current().clone();
         self.catch_up.restocked = !empty_disk;
+        self.catch_up.is_alone = empty_disk && hosts.len() > 1;
         if empty_disk {
             self.catch_up.novice = true;
             cx.store(Key::Novice, &());
@@ -162,11 +165,12 @@ impl Keeper {
             guides.dedup();
             self.catch_up.ask(cx, Want::Lists, &guides);
         }
-        self.store_lists(cx);
+        self.on_new_lists(cx);
         self.start_recall(cx);
     }
 
     pub(super) fn stop_asking_unlisted(&mut self, cx: &mut Context) {
+        self.catch_up.is_alone &= cx.placement().current().len() > 1;
         (self.catch_up.unasked).retain(|&host| cx.placement().contains(host));
         self.catch_up
             .forget(cx, |cx, _, host| !cx.placement().contains(host));
@@ -200,6 +204,7 @@ impl Keeper {
     /// Whether a restart now should start the repair again.
     pub(super) fn is_empty_disk(&self) -> bool {
         self.is_newcomer()
+            || self.catch_up.is_alone
             || self.catch_up.awaits(Want::Restock)
             || !self.catch_up.unasked.is_empty()
     }
@@ -220,15 +225,15 @@ impl Keeper {
 
     /// Stops waiting for silent peers, where that is safe. A late answer is still used.
     pub(super) fn give_up_on_silent(&mut self, cx: &mut Context) {
-        let was_empty = self.is_empty_disk();
+        let has_heard_most = self.has_heard_most(cx);
         self.catch_up.forget(cx, |cx, want, host| match want {
             Want::Lists => cx.link().is_suspect(host),
+            // It may be this host that is cut off.
+            Want::Restock if !has_heard_most => false,
             // In a larger cluster some other keeper has all that this peer has to give.
             _ => cx.is_lost(host) && cx.placement().current().len() > 3,
         });
-        if was_empty && !self.is_empty_disk() {
-            self.store_lists(cx);
-        }
+        self.store_lists(cx);
         self.make_postponed_promises(cx);
     }
 
@@ -273,6 +278,10 @@ impl Keeper {
             hello,
             vouches: self.boot.recall.vouches_to(from),
             whole: self.boot.recall.is_whole(),
+            held_back_ms: match hello.want {
+                Want::Recall => self.archive.tombstones.latest_start_ms(cx),
+                _ => 0,
+            },
         };
         match hello.want {
             Want::Restock | Want::Recall => {
@@ -291,7 +300,7 @@ impl Keeper {
         } else {
             Some(cx.placement().roster())
         };
-        let has_tombstones = self.archive.tombstones.to_pass_on(None).is_some();
+        let has_tombstones = self.archive.tombstones.len() > 0;
         let has_records = self.usage.total.live + self.archive.len() > 0 || has_tombstones;
         let has_past = (has_records && !self.catch_up.novice) || other.is_some();
         let welcome = Welcome {
@@ -300,22 +309,30 @@ impl Keeper {
             list: other.filter(|_| hello.lacks_list).cloned(),
             lists: cx.placement().digests(),
             gap: self.catch_up.lineage.gap,
-            mark: match want {
-                Want::Restock => self.archive.mark_for_empty_disk(),
-                _ => self.archive.mark(),
-            },
+            mark: self.archive.mark(),
             in_use: self.kept() > 0 || has_tombstones,
             accepts: self.catch_up.accepted || (has_past && !self.is_newcomer()),
             vouches: question.vouches,
             whole: question.whole,
-            held_back_ms: (self.archive.mark_for_empty_disk().blank_ms).max(self.boot.held_back_ms),
+            held_back_ms: (question.held_back_ms.max(self.boot.held_back_ms))
+                .max(self.archive.mark().blank_ms),
         };
         cx.send(from, Message::Welcome(welcome));
     }
 
     pub fn on_welcome(&mut self, cx: &mut Context, from: HostId, welcome: Welcome) {
-        self.archive.raise_mark(cx, welcome.mark);
-        self.learn_lists(cx, &welcome);
+        // What a peer has dropped is lost here only if this keeper takes that peer's place.
+        let inherits = welcome.want != Want::Recall || cx.placement().previous().is_some();
+        let blank_ms = if inherits { welcome.mark.blank_ms } else { 0 };
+        (self.archive).raise_mark(
+            cx,
+            Mark {
+                blank_ms,
+                ..welcome.mark
+            },
+        );
+        self.learn_lists(cx, from, &welcome);
+        let had_heard_most = self.has_heard_most(cx);
         let question = (welcome.want, from);
         if self.catch_up.asked.get(&question) == Some(&welcome.number) {
             self.catch_up.asked.remove(&question);
@@ -324,7 +341,11 @@ impl Keeper {
                 self.on_recalled(cx, from, &welcome);
             }
         }
-        if welcome.want == Want::Recall {
+        if !had_heard_most && self.has_heard_most(cx) {
+            self.give_up_on_silent(cx);
+        }
+        let is_first = std::mem::take(&mut self.catch_up.is_alone);
+        if welcome.want == Want::Recall && !is_first {
             return;
         }
 
@@ -343,7 +364,7 @@ impl Keeper {
         }
 
         // A receipt says nothing of whether the cluster was in use when this disk was empty.
-        let was_in_use = welcome.in_use && welcome.want == Want::Lists;
+        let was_in_use = welcome.in_use && (welcome.want == Want::Lists || is_first);
         if was_in_use && !self.catch_up.restocked {
             self.catch_up.start_restock(cx);
             self.start_recall(cx);

@@ -42,6 +42,8 @@ pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
     pub past: Past,
+    /// A term has written here in this boot, so that term had heard of every host list that counts.
+    pub placed: bool,
     /// The ticket that it holds, and the host's running time when it got that.
     pub since: Option<(Ticket, u64)>,
     /// What it is counted as, once it is kept.
@@ -61,6 +63,7 @@ impl RegisterCopy {
             slot,
             log,
             past: Past::Doubtful,
+            placed: false,
             since: None,
             charge: None,
             watched: None,

@@ -3,8 +3,10 @@
 //! Under a list that it does not know, other hosts may have admitted an ID, so its own recall of that
 //! ID's keepers shows nothing. `journal/forgotten-lists.md` has the argument.
 
+use std::collections::BTreeSet;
+
 use super::Keeper;
-use crate::control::context::{Context, Records};
+use crate::control::context::{Context, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::message::Welcome;
 use crate::control::register::Recall;
@@ -18,6 +20,9 @@ pub struct Lineage {
     incomplete: bool,
     /// Once the previous list has had its time: the hosts that have passed on what they keep since.
     leaving: Option<Recall>,
+    /// The peers that have this list, no gap and no previous one, until those are most of the hosts.
+    done: BTreeSet<HostId>,
+    most_are_done: bool,
 }
 
 impl Lineage {
@@ -26,6 +31,10 @@ impl Lineage {
     }
 
     pub fn on_new_list(&mut self) {
+        (self.done, self.most_are_done) = Default::default();
+    }
+
+    pub fn stop_leaving(&mut self) {
         self.leaving = None;
     }
 
@@ -47,30 +56,50 @@ impl Keeper {
     }
 
     /// Whether the ID can have been admitted only under a list that this keeper knows, or else it has a trace of it.
-    pub(super) fn can_place(&self, id: CoflowId) -> bool {
-        !self.catch_up.lineage.gap || self.boot.recall.is_whole() || self.boot.has_issued(id)
+    pub(super) fn can_place(&self, cx: &Context, id: CoflowId) -> bool {
+        // Peers with other lists have passed the register only to those that keep it now.
+        let is_keeper = || cx.placement().keepers(id).hosts.contains(&cx.host());
+        !self.catch_up.lineage.gap
+            || self.boot.has_issued(id)
+            || (self.boot.recall.is_whole() && is_keeper())
     }
 
     /// Takes in the lists that an answer shows.
-    pub(super) fn learn_lists(&mut self, cx: &mut Context, welcome: &Welcome) {
-        if let Some(list) = &welcome.list
-            && cx.placement().previous().is_none()
-        {
-            self.adopt_previous_list(cx, list.clone());
+    pub(super) fn learn_lists(&mut self, cx: &mut Context, from: HostId, welcome: &Welcome) {
+        let same = welcome.lists.current == cx.placement().digests().current;
+        let is_over = same && self.catch_up.lineage.most_are_done;
+        if welcome.list.is_some() && cx.placement().previous().is_none() && !is_over {
+            self.set_previous_list(cx, welcome.list.clone());
         }
         let (own, peers) = (cx.placement().digests(), welcome.lists);
-        let known = match peers.current == own.current {
-            true => [0, own.previous].contains(&peers.previous),
+        // Where the previous list is over, the new keepers have long done more than agree.
+        let known = match same {
+            true => peers.previous == own.previous || (peers.previous == 0 && welcome.gap),
             false => peers.current == own.previous,
         };
         self.catch_up.lineage.incomplete |= !known;
         if known && !welcome.gap {
             self.catch_up.lineage.set_gap(cx, false);
         }
+        if same && peers.previous == 0 && !welcome.gap && !is_over {
+            self.on_peer_done(cx, from);
+        }
     }
 
-    /// Every register should have moved by now. One whose former keepers have been down all this time
-    /// has not, so the list counts until enough of its hosts have passed on what they keep.
+    /// A host that missed a change, or restarted since, need not wait out a list that the others have
+    /// left. One peer's word is too little: it may have missed a change that was then undone.
+    fn on_peer_done(&mut self, cx: &mut Context, peer: HostId) {
+        let lineage = &mut self.catch_up.lineage;
+        lineage.done.insert(peer);
+        if 2 * lineage.done.len() > cx.placement().current().len() {
+            (lineage.done, lineage.most_are_done) = (BTreeSet::new(), true);
+            self.set_previous_list(cx, None);
+            self.catch_up.lineage.set_gap(cx, false);
+        }
+    }
+
+    /// Every register should have moved by now. One whose keepers under either list have been down all this
+    /// time has not, so the list counts until enough hosts of each have passed on what they keep.
     pub fn start_leaving_previous_list(&mut self, cx: &mut Context) {
         self.catch_up.lineage.leaving.get_or_insert_default();
         self.start_recall(cx);
@@ -86,12 +115,17 @@ impl Keeper {
         if self.boot.recall.is_whole() && !self.catch_up.lineage.incomplete {
             self.catch_up.lineage.set_gap(cx, false);
         }
-        let has_left = |recall: &mut Recall| {
-            let mut former = cx.placement().all_keepers().skip(1);
-            former.all(|(all, listed)| recall.covers(cx.host(), &all, listed))
+        let Some(recall) = &self.catch_up.lineage.leaving else {
+            return;
         };
-        if self.catch_up.lineage.leaving.take_if(has_left).is_some() {
+        let covers = |(all, listed)| recall.covers(cx.host(), &all, listed);
+        if !cx.placement().all_keepers().all(covers) {
+            return;
+        }
+        if self.handovers.is_empty() {
             self.forget_previous_list(cx);
+        } else {
+            cx.hasten_timer(Timer::PreviousList, cx.now() + cx.config().host_timeout);
         }
     }
 }

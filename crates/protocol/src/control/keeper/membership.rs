@@ -11,7 +11,7 @@ impl Keeper {
         cx.change_list(list);
         self.catch_up.lineage.on_new_list();
         self.stop_asking_unlisted(cx);
-        self.store_lists(cx);
+        self.on_new_lists(cx);
         self.start_recall(cx);
         self.hand_over(cx);
     }
@@ -31,15 +31,15 @@ impl Keeper {
                 let term = copy.slot.accepted.as_ref().map(|held| held.0.ballot);
                 self.handovers.insert(id, term);
                 copy.vacant = true;
-                let at = cx.now() + 4 * cx.link().patience() + super::takeover_delay(cx, id);
+                let at = cx.now() + super::handover_delay(cx, id);
                 cx.hasten_timer(Timer::Keeper(id), at);
             }
         }
     }
 
-    pub(super) fn adopt_previous_list(&mut self, cx: &mut Context, list: Roster) {
-        cx.set_previous_list(Some(list));
-        self.store_lists(cx);
+    pub(super) fn set_previous_list(&mut self, cx: &mut Context, list: Option<Roster>) {
+        cx.set_previous_list(list);
+        self.on_new_lists(cx);
     }
 
     /// A register that has had no quorum all this time has not moved. Its new keepers must not take
@@ -53,28 +53,42 @@ impl Keeper {
                 }
             }
         }
-        cx.set_previous_list(None);
-        self.store_lists(cx);
+        self.set_previous_list(cx, None);
     }
 
     pub fn set_draining(&mut self, cx: &mut Context, draining: bool) {
         cx.set_draining(draining);
-        self.store_setting(cx, Key::Draining, draining.then(Vec::new));
-    }
-
-    fn store_setting(&mut self, cx: &mut Context, key: Key, value: Option<Vec<u8>>) {
         self.settings_token = self.next_token();
-        cx.persist(key, value, Some(self.settings_token));
+        let value = draining.then(Vec::new);
+        cx.persist(Key::Draining, value, Some(self.settings_token));
     }
 
-    /// Stores the host lists, and starts the time for which the previous one counts. A disk
-    /// without them is an empty one, so they wait for the end of its repair.
-    pub(super) fn store_lists(&mut self, cx: &mut Context) {
-        let lists = cx.placement().lists().clone();
-        if !self.is_empty_disk() {
-            self.store_setting(cx, Key::Hosts, Some(disk::encode(&lists)));
-        }
+    /// Stores the host lists, and starts the time for which the previous one counts.
+    pub(super) fn on_new_lists(&mut self, cx: &mut Context) {
+        self.store_lists(cx);
+        self.catch_up.lineage.stop_leaving();
         let wait = cx.config().retention.max(10 * cx.config().host_timeout);
-        cx.set_timer(Timer::PreviousList, lists.previous.map(|_| cx.now() + wait));
+        let at = cx.placement().previous().map(|_| cx.now() + wait);
+        cx.set_timer(Timer::PreviousList, at);
+    }
+
+    /// A vote says nothing without the lists that it was cast under, so those are written first.
+    pub(super) fn bind_to_lists(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.is_bound, true) {
+            self.store_lists(cx);
+        }
+    }
+
+    /// Stores the lists, and whether a restart should begin the repair again. An empty disk that has
+    /// yet to vote has no need to, and so may start again with any list.
+    pub(super) fn store_lists(&mut self, cx: &mut Context) {
+        let under_repair = self.is_empty_disk();
+        self.is_bound |= !under_repair;
+        let state = Some((cx.placement().digests(), under_repair));
+        if self.is_bound && std::mem::replace(&mut self.stored_lists, state) != state {
+            self.settings_token = self.next_token();
+            let lists = Some(disk::encode(cx.placement().lists()));
+            cx.persist_with(Key::Hosts, lists, &under_repair, Some(self.settings_token));
+        }
     }
 }

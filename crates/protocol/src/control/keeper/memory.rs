@@ -4,17 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Keeper;
-use super::archive::age_of;
+use super::archive::{Archive, age_of};
 use super::copy::{Past, RegisterCopy};
 use crate::control::context::Context;
-use crate::control::message::{Age, Dated, Message};
-use crate::control::register::{self, Memory, Recall};
-use crate::{CoflowId, HostId, MILLISECOND, Nanos};
+use crate::control::message::{Age, Message};
+use crate::control::register::{self, Keepers, Memory, Recall};
+use crate::{CoflowId, HostId, Nanos};
 
 /// Issued IDs that a keeper holds in mind while it has need to. An older one is like a client's own.
 const MOST_ISSUED: usize = 65_536;
-/// Clocks may differ by this much unnoticed. No keeper is restored and started in so short a time.
-const SKEW_MS: u64 = 100;
 /// The name of the boot in which a cluster is [founded](crate::io::Boot::founding).
 const FOUNDING: u32 = 0;
 
@@ -32,7 +30,6 @@ enum PeerBoot {
 pub struct Boot {
     /// Random, so that word for an earlier boot is not taken for this one's.
     pub name: u32,
-    at: Nanos,
     peers: BTreeMap<HostId, PeerBoot>,
     pub recall: Recall,
     /// Peers may have kept back their tombstones of IDs made before this time.
@@ -47,7 +44,6 @@ impl Boot {
         let name = cx.rng().u32(FOUNDING + 1..);
         Self {
             name: if founding { FOUNDING } else { name },
-            at: cx.now(),
             recall: if founding {
                 Recall::whole()
             } else {
@@ -57,16 +53,29 @@ impl Boot {
         }
     }
 
-    pub fn memory(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) -> Memory {
-        self.review_past(cx, id, copy);
+    pub fn memory(
+        &self,
+        cx: &Context,
+        archive: &Archive,
+        id: CoflowId,
+        copy: &mut RegisterCopy,
+    ) -> Memory {
+        self.review_past(cx, archive, id, copy);
         match copy.past {
             Past::Known => Memory::Sure,
             Past::Unseen | Past::Hearsay | Past::Doubtful => Memory::Unsure { boot: self.name },
         }
     }
 
-    pub fn review_past(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) {
-        if copy.past == Past::Unseen && (self.has_issued(id) || self.has_recalled(cx, id)) {
+    pub fn review_past(
+        &self,
+        cx: &Context,
+        archive: &Archive,
+        id: CoflowId,
+        copy: &mut RegisterCopy,
+    ) {
+        if copy.past == Past::Unseen && (self.has_issued(id) || self.has_recalled(cx, archive, id))
+        {
             copy.past = Past::Known;
         }
     }
@@ -75,24 +84,17 @@ impl Boot {
         self.issued.contains(&id)
     }
 
-    /// If the ID is ahead of the clock, one of the two is wrong by that much, and the boot must be as far back.
-    pub fn dated(&self, cx: &Context, id: CoflowId, copy: &RegisterCopy) -> Dated {
-        let running_ms = (cx.now() - self.at) / MILLISECOND;
-        let is_recent = id.created_ms().abs_diff(cx.wall_ms()) <= running_ms;
-        Dated {
-            in_this_boot: is_recent && copy.past != Past::Doubtful && copy.slot.accepted.is_none(),
-            in_future: id.created_ms() > cx.wall_ms() + SKEW_MS,
-        }
+    /// Whether it would have a trace of the ID, had it ever voted on it.
+    fn has_recalled(&self, cx: &Context, archive: &Archive, id: CoflowId) -> bool {
+        let hidden = id.created_ms() < self.held_back_ms
+            && (age_of(cx, id) == Age::Old || archive.tombstones.is_before_latest(cx, id));
+        !hidden && self.has_all_traces(cx, id)
     }
 
-    /// Whether it would have a trace of the ID, had it ever voted on it.
-    fn has_recalled(&self, cx: &Context, id: CoflowId) -> bool {
-        let covered = || {
-            let covers = |set| self.recall.covers(cx.host(), set, set.size.into());
-            cx.placement().sets(id).iter().all(covers)
-        };
-        let hidden = id.created_ms() < self.held_back_ms && age_of(cx, id) == Age::Old;
-        !hidden && (self.recall.is_whole() || covered())
+    /// The same, unless the ID has been released.
+    pub fn has_all_traces(&self, cx: &Context, id: CoflowId) -> bool {
+        let covers = |set: &Keepers| self.recall.covers(cx.host(), set, set.size.into());
+        self.recall.is_whole() || cx.placement().sets(id).iter().all(covers)
     }
 
     pub fn review_recall(&mut self, cx: &Context) {
@@ -165,7 +167,11 @@ impl Keeper {
 
     pub(super) fn on_issued(&mut self, cx: &mut Context, id: CoflowId, boot: u32) {
         self.on_caught_up(cx, id, boot);
-        let is_news = !(self.can_place(id) && self.boot.has_recalled(cx, id));
+        if let Some(copy) = self.copies.get_mut(&id).filter(|_| boot == self.boot.name) {
+            copy.slot.blank = false;
+        }
+        let is_news = self.archive.is_blank(cx, id)
+            || !(self.can_place(cx, id) && self.boot.has_recalled(cx, &self.archive, id));
         let this = &mut self.boot;
         if boot == this.name && is_news && this.issued.insert(id) {
             this.issued_order.push_back(id);

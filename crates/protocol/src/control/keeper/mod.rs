@@ -23,11 +23,15 @@ pub use self::tombstones::Page as TombstonePage;
 use super::context::{Context, Records, Timer};
 use super::disk::{self, Key};
 use super::link::Watch;
-use super::message::{Final, Message, Prepare, Promise, ToKeeper, ToSteward, Want};
+use super::message::{Dated, Final, Message, Prepare, Promise, ToKeeper, ToSteward, Want};
 use super::payer::Payer;
+use super::placement::Digests;
 use super::record::{Entry, Log, Tip, Value};
-use super::register::{Ballot, Slot, Version};
+use super::register::{Ballot, Memory, Slot, Version};
 use crate::{CoflowId, HostId, Nanos, Ticket};
+
+/// With so many votes waiting for the disk, requests for more are as good as lost.
+const MAX_HELD_VOTES: usize = 65_536;
 
 /// A vote that waits for a sync.
 struct HeldVote {
@@ -49,6 +53,9 @@ pub struct Keeper {
     synced_token: u64,
     /// The latest write of the drain or the host lists, which follows those of any repair.
     settings_token: u64,
+    /// The disk has host lists, and what this boot last wrote of them.
+    is_bound: bool,
+    stored_lists: Option<(Digests, bool)>,
     catch_up: CatchUp,
     /// Unreleased coflows whose keepers have changed, and that no new term has written here
     /// since. Each has the term of the value that it held then.
@@ -80,6 +87,7 @@ impl Keeper {
                     let page = disk::decode(&bytes).unwrap_or_default();
                     keeper.archive.tombstones.restore(number, page);
                 }
+                Key::Hosts => keeper.is_bound = true,
                 Key::Novice => keeper.catch_up.novice = true,
                 Key::Gap => keeper.catch_up.lineage.gap = true,
                 Key::Slot(id) => slots.push((id, disk::decode(&bytes))),
@@ -135,7 +143,9 @@ impl Keeper {
         let unsynced = usize::from(!self.settings_synced());
         let passing = usize::from(self.passes.contains_key(&None));
         let registers = self.handovers.len() + self.usage.total.unsure;
-        registers + self.catch_up.unanswered() + self.recalls_left(cx) + passing + unsynced
+        let apart = usize::from(self.is_joining() || !self.has_heard_most(cx));
+        let questions = self.catch_up.unanswered() + self.recalls_left(cx);
+        registers + questions + passing + unsynced + apart
     }
 
     pub fn settings_synced(&self) -> bool {
@@ -202,7 +212,11 @@ impl Keeper {
         {
             return cx.send(from, Message::Tombstone(id, ticket));
         }
+        if self.unsynced.len() >= MAX_HELD_VOTES && !matches!(message, ToKeeper::Copy(..)) {
+            return;
+        }
         let (mut payer, mut slot) = (None, self.archive.empty_slot(cx, id));
+        slot.blank &= !self.boot.has_issued(id);
         if let ToKeeper::Prepare(prepare) = message {
             if self.postpone(cx, from, id, prepare) {
                 return;
@@ -213,6 +227,7 @@ impl Keeper {
                 slot.promised = Ballot::default();
             }
         }
+        self.bind_to_lists(cx);
         let fresh = || Box::new(RegisterCopy::fresh(slot));
         let mut copy = self.copies.remove(&id).unwrap_or_else(fresh);
         let (promised, version) = (copy.slot.promised, copy.slot.version());
@@ -292,7 +307,11 @@ impl Keeper {
             } else {
                 cx.placement().sets(id)
             },
-            memory: self.boot.memory(cx, id, copy),
+            memory: match copy.slot.blank && copy.slot.accepted.is_none() {
+                // It has either never had the register, or has dropped its release.
+                true if self.boot.has_all_traces(cx, id) => Memory::Sure,
+                _ => self.boot.memory(cx, &self.archive, id, copy),
+            },
             // Under another list it may speak of other hosts than the steward counts.
             view: match same_lists {
                 true => self.boot.view(cx, id),
@@ -300,10 +319,14 @@ impl Keeper {
             },
             full: self.usage.check(cx.config(), payer),
             age: age_of(cx, id),
-            dated: self.boot.dated(cx, id, copy),
+            // A steward of 0.3.0 then lets no date prove the ID new.
+            dated: Dated {
+                in_this_boot: false,
+                in_future: false,
+            },
             marked: self.archive.floor_for(cx, id).is_some(),
             alone: copy.bidders.as_ref().is_some_and(|all| all.len() == 1),
-            placed: self.can_place(id),
+            placed: copy.placed || self.can_place(cx, id),
         };
         ToSteward::Promise(ballot, promise)
     }
@@ -342,7 +365,7 @@ impl Keeper {
         if let Err(promised) = copy.slot.accept(version, value) {
             return ToSteward::Refused { ballot, promised };
         }
-        copy.bidders = None;
+        (copy.bidders, copy.placed) = (None, true);
         self.catch_up.end_novitiate(cx);
         // A peer's copy of this term's write may have come first, so `same_term` does not tell.
         if self
@@ -361,7 +384,7 @@ impl Keeper {
             !copy.slot.is_behind(version),
             "a keeper holds what it votes for, or later"
         );
-        let memory = self.boot.memory(cx, id, copy);
+        let memory = self.boot.memory(cx, &self.archive, id, copy);
         ToSteward::Accepted { version, memory }
     }
 
@@ -378,7 +401,7 @@ impl Keeper {
         copy.slot.merge(slot);
         // The peer may have missed a release that this keeper has dropped. An empty disk has dropped none.
         copy.slot.blank |= before.blank && !self.catch_up.owes(Want::Restock, from);
-        self.boot.review_past(cx, id, copy);
+        self.boot.review_past(cx, &self.archive, id, copy);
         // Even a bare promise is a trace, as a write that this keeper accepted may be on its way to the peer.
         copy.past = match copy.past {
             Past::Unseen | Past::Hearsay if copy.slot.accepted.is_none() => Past::Hearsay,
@@ -420,9 +443,7 @@ impl Keeper {
     }
 
     pub fn on_tombstones(&mut self, cx: &mut Context, all: TombstonePage) {
-        let is_new = |(id, _): &&(CoflowId, Ticket)| !self.has_tombstone(*id);
-        let new = Vec::from_iter(all.iter().filter(is_new).copied());
-        self.archive.bury(cx, &new);
+        self.archive.bury(cx, &all);
         // Any copy is stale, and would answer in the tombstone's place.
         all.into_iter().for_each(|(id, _)| self.forget(cx, id));
     }
@@ -452,7 +473,7 @@ impl Keeper {
         let Some(copy) = self.copies.get_mut(&id) else {
             return;
         };
-        self.boot.review_past(cx, id, copy);
+        self.boot.review_past(cx, &self.archive, id, copy);
         let charge = match copy.value() {
             Some(record) => Charge {
                 payer: Payer::of(&record.tenant),
@@ -476,7 +497,13 @@ impl Keeper {
             let old = std::mem::replace(&mut copy.watched, term);
             cx.rewatch(old.map(|t| t.host), term.map(|t| t.host), Watch::Close);
             copy.vacant = false;
-            let wait = term.map_or(cx.config().retention, |_| check_interval(cx));
+            let is_stray = || !cx.placement().keepers(id).hosts.contains(&cx.host());
+            let wait = match term {
+                None => cx.config().retention,
+                // A term that has left this keeper out will never catch it up.
+                Some(_) if copy.past != Past::Known && is_stray() => handover_delay(cx, id),
+                Some(_) => check_interval(cx),
+            };
             // A steward on this host cannot end without a word.
             let remote = term.is_none_or(|term| term.host != cx.host());
             cx.set_timer(Timer::Keeper(id), remote.then_some(cx.now() + wait));
@@ -544,7 +571,7 @@ impl Keeper {
     }
 
     fn is_leaderless(&self, cx: &Context, id: CoflowId, copy: &RegisterCopy) -> bool {
-        let wanted = copy.vacant || self.handovers.contains_key(&id);
+        let wanted = copy.vacant || copy.past != Past::Known || self.handovers.contains_key(&id);
         copy.watched
             .is_some_and(|term| wanted || cx.link().is_suspect(term.host))
     }
@@ -557,6 +584,11 @@ impl Keeper {
 /// Restarts and silence are noticed per peer. This slow check catches whatever else ends a term.
 fn check_interval(cx: &Context) -> Nanos {
     2 * cx.config().host_timeout
+}
+
+/// How long it leaves to a steward, to write to all the keepers that there now are.
+fn handover_delay(cx: &Context, id: CoflowId) -> Nanos {
+    4 * cx.link().patience() + takeover_delay(cx, id)
 }
 
 /// How long this keeper leaves to those before it, so that they do not all take over at once.

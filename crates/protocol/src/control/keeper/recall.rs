@@ -1,11 +1,13 @@
 //! Asks every peer, once in a boot, for the registers that this keeper may have forgotten, and keeps
 //! up with which boot each peer is in.
 
+use std::collections::BTreeSet;
+
 use super::Keeper;
 use super::catch_up::FEW_HOSTS;
-use crate::HostId;
 use crate::control::context::{Context, Timer};
 use crate::control::message::{Message, Want, Welcome};
+use crate::{CoflowId, HostId};
 
 /// So many peers are asked twice a second, and one more for each that vouches. So a lone restart is
 /// over in moments, and a power cut of 4,000 hosts costs each a minute of light work: `journal/new-ids.md`.
@@ -109,6 +111,24 @@ impl Keeper {
         self.catch_up.unasked.remove(&peer);
         self.catch_up.ask(cx, want, &[peer]);
         true
+    }
+
+    /// Whether over half of the hosts, itself included, have answered in this boot.
+    pub(super) fn has_heard_most(&self, cx: &Context) -> bool {
+        (self.boot.recall).has_answers(cx.placement().current().len() / 2)
+    }
+
+    /// Some of the hosts that a call on this ID may be waiting for.
+    pub fn absentees(&self, cx: &Context, id: CoflowId) -> Vec<HostId> {
+        let mut hosts = match self.can_place(cx, id) {
+            true => Vec::from_iter(BTreeSet::from_iter(cx.placement().keepers_in_sets(id))),
+            false => cx.placement().current().to_vec(),
+        };
+        hosts.retain(|&host| {
+            host != cx.host() && (self.boot.recall.lacks_answer(host) || cx.link().is_suspect(host))
+        });
+        hosts.truncate(FEW_HOSTS);
+        hosts
     }
 
     /// A dead peer is not counted, or no cluster with one would ever be done.

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use super::Keeper;
+use super::tombstones::last_id_before;
 use crate::control::context::{Context, Timer};
 use crate::control::message::{Hello, Message, ToKeeper, Want};
 use crate::{CoflowId, HostId, MILLISECOND, Nanos};
@@ -12,6 +13,8 @@ use crate::{CoflowId, HostId, MILLISECOND, Nanos};
 /// Registers looked at in one step, and the pause that lets the host do its other work.
 const STEP_IDS: usize = 256;
 const STEP_PAUSE: Nanos = MILLISECOND;
+/// A handover finds the keepers of every tombstone, which takes a hash for each host.
+const HOSTS_PER_PAUSE: u64 = 100;
 const MAX_QUESTIONS: usize = 64;
 
 /// A peer's question, and what this keeper could say of its memory when the pass for it began.
@@ -20,14 +23,17 @@ pub struct Question {
     pub hello: Hello,
     pub vouches: bool,
     pub whole: bool,
+    /// Tombstones of IDs made before this time are not sent.
+    pub held_back_ms: u64,
 }
 
 /// One pass over the registers, in order of ID.
 #[derive(Default)]
 pub struct Pass {
     after: Option<CoflowId>,
-    /// The last page of tombstones that was sent. They follow the registers.
-    after_page: Option<u32>,
+    /// Tombstones follow the registers. Those up to the first of these are held back, and up to the second sent.
+    held_back: Option<CoflowId>,
+    after_tombstone: Option<CoflowId>,
     /// The peer's questions that are answered when it ends. It heeds only the answer to its latest,
     /// but a link that starts afresh may deliver an earlier one after that.
     questions: VecDeque<Question>,
@@ -44,8 +50,13 @@ impl Keeper {
         to: Option<HostId>,
         question: Option<Question>,
     ) {
-        let pass = self.passes.entry(to).or_default();
-        (pass.after, pass.after_page) = (None, None);
+        let held_back = question.and_then(|it| last_id_before(it.held_back_ms));
+        let pass = self.passes.entry(to).or_insert(Pass {
+            held_back,
+            ..Pass::default()
+        });
+        pass.held_back = pass.held_back.min(held_back);
+        (pass.after, pass.after_tombstone) = (None, pass.held_back);
         pass.questions.extend(question);
         if pass.questions.len() > MAX_QUESTIONS {
             pass.questions.pop_front();
@@ -66,9 +77,19 @@ impl Keeper {
         let mut pause = STEP_PAUSE;
         for _ in 0..STEP_IDS {
             let Some(id) = self.next_id(pass.after) else {
-                match self.send_tombstones(cx, to, pass.after_page) {
-                    None => return self.end_pass(cx, to, pass),
-                    page => pass.after_page = page,
+                if self
+                    .archive
+                    .tombstones
+                    .after(pass.after_tombstone)
+                    .next()
+                    .is_none()
+                {
+                    return self.end_pass(cx, to, pass);
+                }
+                if !self.send_tombstones(cx, to, &mut pass) {
+                    pause *= 10;
+                } else if to.is_none() {
+                    pause *= 1 + cx.placement().current().len() as u64 / HOSTS_PER_PAUSE;
                 }
                 break;
             };
@@ -87,25 +108,29 @@ impl Keeper {
         cx.hasten_timer(Timer::Supply, cx.now() + pause);
     }
 
-    /// Sends the next page to those who should keep its IDs, and returns its number.
-    fn send_tombstones(
-        &mut self,
-        cx: &mut Context,
-        to: Option<HostId>,
-        after: Option<u32>,
-    ) -> Option<u32> {
-        let (number, page) = self.archive.tombstones.to_pass_on(after)?;
-        let mut parts = BTreeMap::<HostId, Vec<_>>::new();
-        for &tombstone in page {
+    /// Sends the next few to those who should keep their IDs, unless a link is congested.
+    fn send_tombstones(&mut self, cx: &mut Context, to: Option<HostId>, pass: &mut Pass) -> bool {
+        let (mut parts, mut last) = (BTreeMap::<HostId, Vec<_>>::new(), None);
+        for tombstone in self
+            .archive
+            .tombstones
+            .after(pass.after_tombstone)
+            .take(STEP_IDS)
+        {
+            last = Some(tombstone.0);
             for peer in self.peers_for(cx, tombstone.0, to) {
                 parts.entry(peer).or_default().push(tombstone);
             }
+        }
+        if parts.keys().any(|&peer| cx.link().is_congested(peer)) {
+            return false;
         }
         self.handed_to.extend(parts.keys().filter(|_| to.is_none()));
         for (peer, part) in parts {
             cx.send(peer, Message::Tombstones(part));
         }
-        Some(number)
+        pass.after_tombstone = last;
+        true
     }
 
     fn next_id(&self, after: Option<CoflowId>) -> Option<CoflowId> {

@@ -4,84 +4,122 @@
 //! It also refuses an expired ID without asking any clock.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
-use crate::{CoflowId, Ticket};
+use crate::{CoflowId, MILLISECOND, Ticket};
 
-/// Tombstones to a stored record, and how many records. Together they take 8 MiB, and last four
-/// months at 60,000 coflows an hour on 4,000 hosts: see `journal/deleting-on-proof.md`.
-const PAGE_TOMBSTONES: usize = 256;
-const MAX_PAGES: usize = 1_024;
-/// So many of the latest go to new keepers. The low-water mark stands for the others, unless a clock
-/// is wrong by more than their age.
-const PASSED_PAGES: usize = 16;
+/// They are stored in about so many records.
+const PAGES: usize = 1_024;
+/// One in so many, the latest, go to a keeper that recalls. After a power cut every host asks every
+/// other, so all would be too many.
+const LATEST_DIVISOR: usize = 64;
 
 /// In order of ID.
 pub type Page = Vec<(CoflowId, Ticket)>;
 
-/// Pages by number, so oldest first.
 #[derive(Default)]
-pub struct Tombstones(BTreeMap<u32, Page>);
+pub struct Tombstones {
+    all: BTreeMap<CoflowId, Ticket>,
+    /// The IDs of each stored page by its number, so in order of burial.
+    pages: BTreeMap<u32, Vec<CoflowId>>,
+}
 
 impl Tombstones {
-    pub fn restore(&mut self, number: u32, page: Page) {
-        self.0.insert(number, page);
+    pub fn restore(&mut self, number: u32, mut page: Page) {
+        page.retain(|&(id, ticket)| self.all.insert(id, ticket).is_none());
+        let ids = page.into_iter().map(|tombstone| tombstone.0);
+        self.pages.insert(number, ids.collect());
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
     }
 
     /// The ticket that had this ID when it was released.
     pub fn get(&self, id: CoflowId) -> Option<Ticket> {
-        let reaches = |page: &&Page| page.last().is_some_and(|last| id <= last.0);
-        self.0.values().filter(reaches).find_map(|page| {
-            let at = page.binary_search_by_key(&id, |tombstone| tombstone.0);
-            at.ok().map(|at| page[at].1)
-        })
+        self.all.get(&id).copied()
     }
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> + '_ {
-        self.0.values().flatten().map(|tombstone| tombstone.1)
+        self.all.values().copied()
     }
 
-    /// The first page after `after` that should be passed on.
-    pub fn to_pass_on(&self, after: Option<u32>) -> Option<(u32, &Page)> {
-        let latest = self.0.iter().rev().take(PASSED_PAGES);
-        let unsent = latest.take_while(|(number, _)| Some(**number) > after);
-        unsent.last().map(|(&number, page)| (number, page))
+    pub fn after(&self, id: Option<CoflowId>) -> impl Iterator<Item = (CoflowId, Ticket)> + '_ {
+        let rest = self.all.range((id.map_or(Unbounded, Excluded), Unbounded));
+        rest.map(|(&id, &ticket)| (id, ticket))
     }
 
-    pub fn extend(&mut self, cx: &mut Context, mut new: &[(CoflowId, Ticket)]) {
-        while !new.is_empty() {
-            let next =
-                |(&last, page): (&u32, &Page)| last + u32::from(page.len() >= PAGE_TOMBSTONES);
-            let number = self.0.last_key_value().map_or(0, next);
-            let page = self.0.entry(number).or_default();
-            let (fit, rest) = new.split_at(new.len().min(PAGE_TOMBSTONES - page.len()));
+    /// Whether most of them, and no few, have later dates. That shows an ID to be old with no clock.
+    pub fn is_before_most(&self, cx: &Context, id: CoflowId) -> bool {
+        let most = latest(cx).max(self.len() / 2);
+        self.after(Some(id)).nth(most).is_some()
+    }
+
+    /// Whether so many have later dates that a peer may have held back its tombstone of this ID.
+    pub fn is_before_latest(&self, cx: &Context, id: CoflowId) -> bool {
+        self.after(Some(id)).nth(latest(cx) / 2).is_some()
+    }
+
+    /// The date from which they go to a keeper that recalls. No other proof stands for one that is not yet old.
+    pub fn latest_start_ms(&self, cx: &Context) -> u64 {
+        let held_back = self.all.keys().nth_back(latest(cx));
+        held_back.map_or(0, |id| id.created_ms().min(old_until_ms(cx)) + 1)
+    }
+
+    /// How many more may be of IDs that are dated ahead. Past half, one of those could be dropped,
+    /// and the mark that stands for it would shut out new IDs.
+    pub fn room_ahead(&self, cx: &Context) -> usize {
+        let ahead = self.after(last_id_before(cx.wall_ms())).count();
+        (cx.config().max_tombstones / 2).saturating_sub(ahead)
+    }
+
+    pub fn extend(&mut self, cx: &mut Context, new: &[(CoflowId, Ticket)]) {
+        let is_new = |&&(id, ticket): &&(CoflowId, Ticket)| self.all.insert(id, ticket).is_none();
+        let ids = Vec::from_iter(new.iter().filter(is_new).map(|tombstone| tombstone.0));
+        self.store(cx, &ids);
+    }
+
+    fn store(&mut self, cx: &mut Context, mut ids: &[CoflowId]) {
+        let size = cx.config().max_tombstones.div_ceil(PAGES);
+        while !ids.is_empty() {
+            let next = |(&last, page): (&u32, &Vec<_>)| last + u32::from(page.len() >= size);
+            let number = self.pages.last_key_value().map_or(0, next);
+            let page = self.pages.entry(number).or_default();
+            let (fit, rest) = ids.split_at(ids.len().min(size - page.len()));
             page.reserve_exact(fit.len());
             page.extend(fit);
             page.sort_unstable();
-            cx.store(Key::Tombstones(number), page);
-            new = rest;
+            let page = Page::from_iter(page.iter().map(|id| (*id, self.all[id])));
+            cx.store(Key::Tombstones(number), &page);
+            ids = rest;
         }
     }
 
-    /// Drops the oldest page if there are too many. Returns its number, and a time after its IDs.
-    pub fn pop_excess(&mut self) -> Option<(u32, u64)> {
-        let (number, page) = (self.0.len() > MAX_PAGES).then(|| self.0.pop_first())??;
-        Some((number, end_ms(&page)))
-    }
-
-    /// A time after the IDs that are not passed on.
-    pub fn held_back_before_ms(&self) -> u64 {
-        self.0
-            .values()
-            .rev()
-            .skip(PASSED_PAGES)
-            .map(end_ms)
-            .max()
-            .unwrap_or(0)
+    /// Drops the oldest page if there are too many. Returns its number, and a time after the IDs that
+    /// are gone. Only those among the earliest quarter by date go: the others are stored again.
+    pub fn pop_excess(&mut self, cx: &mut Context) -> Option<(u32, u64)> {
+        let most = cx.config().max_tombstones;
+        let (number, page) = (self.len() > most).then(|| self.pages.pop_first())??;
+        let limit = *self.all.keys().nth(most / 4)?;
+        let (gone, kept) = page.split_at(page.partition_point(|id| *id <= limit));
+        gone.iter().for_each(|id| _ = self.all.remove(id));
+        self.store(cx, kept);
+        Some((number, gone.last().map_or(0, |id| id.created_ms() + 1)))
     }
 }
 
-fn end_ms(page: &Page) -> u64 {
-    page.last().map_or(0, |last| last.0.created_ms() + 1)
+fn latest(cx: &Context) -> usize {
+    cx.config().max_tombstones.div_ceil(LATEST_DIVISOR)
+}
+
+fn old_until_ms(cx: &Context) -> u64 {
+    (cx.wall_ms()).saturating_sub(cx.config().retention / MILLISECOND)
+}
+
+/// The highest ID with an earlier date.
+pub fn last_id_before(ms: u64) -> Option<CoflowId> {
+    let id = (u128::from(ms) << 80).checked_sub(1)?;
+    Some(CoflowId(id.to_be_bytes()))
 }

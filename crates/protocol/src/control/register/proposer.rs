@@ -15,6 +15,8 @@ pub(super) struct Promised {
     sure: bool,
     blank: bool,
     empty: bool,
+    /// It is blank and empty, and has forgotten no vote. So it never had the register, or dropped its release.
+    cleared: bool,
     /// It holds the latest value that the term has heard of.
     latest: bool,
     /// It was asked after the term's last news, and so has outlasted any restart that this showed.
@@ -45,7 +47,7 @@ pub(super) struct Set {
     keepers: Keepers,
     /// Whether these keepers must remember. Those that a register is moving to only have to agree.
     remembers: bool,
-    /// A quorum of them is blank, so the register has expired or moved away.
+    /// A quorum of them is blank, so the register has expired or moved away, or they have lost it.
     spent: bool,
 }
 
@@ -122,6 +124,14 @@ impl<V> Proposer<V> {
         self.poll
     }
 
+    /// There is news, so no promise so far is informed.
+    pub fn next_poll(&mut self) {
+        self.poll += 1;
+        for promised in self.votes.iter_mut().flat_map(|vote| &mut vote.promised) {
+            promised.informed = false;
+        }
+    }
+
     pub fn on_promise(
         &mut self,
         from: HostId,
@@ -141,9 +151,8 @@ impl<V> Proposer<V> {
         };
         self.mixed |= new_view;
         if self.note_doubt(from, memory) || version > known || turned_blank || new_view {
-            self.poll += 1;
+            self.next_poll();
             for promised in self.votes.iter_mut().flat_map(|vote| &mut vote.promised) {
-                promised.informed = false;
                 promised.latest &= version <= known;
             }
         }
@@ -151,6 +160,7 @@ impl<V> Proposer<V> {
             sure: memory == Memory::Sure && !slot.blank,
             blank: slot.blank,
             empty: version.is_none(),
+            cleared: memory == Memory::Sure && slot.blank && version.is_none(),
             latest: version >= known,
             informed: poll == self.poll,
             view,
@@ -192,21 +202,20 @@ impl<V> Proposer<V> {
         !self.is_spent() && self.in_every_set(enough)
     }
 
-    /// Whether no keeper that has promised holds a value.
-    pub fn is_unused(&self) -> bool {
-        self.latest.is_none()
-    }
-
     /// The latest value that an earlier term may have had chosen.
     pub fn take_latest(&mut self) -> Option<V> {
         assert!(self.is_prepared(), "only a quorum shows the latest value");
         self.latest.take().map(|latest| latest.1)
     }
 
-    /// Whether a quorum under every list is blank, or some keeper is and none has a value. That
-    /// shows no release: they may never have been given the register.
+    /// Whether the register is gone, if there ever was one: no keeper has a value and some is blank, or
+    /// one of every quorum is known to have let it go. Blanks alone may be keepers that have lost it.
     pub fn is_expired(&self) -> bool {
-        self.is_spent() || (self.latest.is_none() && self.is_at_impasse())
+        let is_cleared = |Set { keepers, .. }: &Set| {
+            self.promises(keepers, |p| p.cleared) >= keepers.witnesses()
+        };
+        (self.is_spent() && self.sets.iter().all(is_cleared))
+            || (self.latest.is_none() && self.is_at_impasse())
     }
 
     fn is_spent(&self) -> bool {
@@ -223,7 +232,7 @@ impl<V> Proposer<V> {
     /// Every keeper has promised, and that is not enough.
     fn is_at_impasse(&self) -> bool {
         let all = self.votes.iter().all(|vote| vote.promised.is_some());
-        all && !self.is_spent() && !self.is_nearly_prepared()
+        all && !self.is_nearly_prepared()
     }
 
     fn blank_keeper(&self) -> Option<HostId> {
@@ -448,7 +457,19 @@ mod tests {
             let mut term = term(&[10, 0]);
             let groups = [(10..14, new.0, new.1), (0..4, old.0, old.1)];
             assert_eq!(promise(&mut term, &groups), prepared, "{new:?} {old:?}");
-            assert_eq!(term.is_expired(), new.1 && old.1);
+            assert!(!term.is_expired());
+        }
+    }
+
+    #[test]
+    fn blanks_show_an_expiry_only_if_enough_have_forgotten_nothing_or_all_agree() {
+        for (sure, all, expired) in [(0, 4, false), (2, 5, false), (3, 4, true), (0, 6, true)] {
+            let mut term = term(&[0]);
+            promise(
+                &mut term,
+                &[(0..sure, Memory::Sure, true), (sure..all, UNSURE, true)],
+            );
+            assert_eq!(term.is_expired(), expired, "{sure} of {all}");
         }
     }
 }

@@ -30,6 +30,10 @@ impl Recall {
         self.whole
     }
 
+    pub fn has_answers(&self, count: usize) -> bool {
+        self.whole || self.answers.len() >= count
+    }
+
     pub fn lacks_answer(&self, peer: HostId) -> bool {
         !self.whole && !self.answers.contains_key(&peer)
     }

@@ -23,7 +23,8 @@ impl Steward {
         cx.note_dispute(self.id);
         let message = format!(
             "this coflow may have been released: host {keeper} no longer knows of releases so old, \
-             and too few keepers are sure. Release it, or to keep it, replace that host's disk"
+             and too few keepers are sure. If its data is still wanted, empty that host's disk, once \
+             nothing else there is. If not, release the coflow, which deletes its data"
         );
         let error = Error::new(Code::Unavailable, message).at(keeper);
         for Asked { from, ask, .. } in self.parked.take() {

@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::dates::Dates;
+use super::placing::{Placing, Standing};
 use crate::control::context::Context;
 use crate::control::earlier;
 use crate::control::keeper;
 use crate::control::link::Watch;
 use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, ToSteward};
 use crate::control::payer::Payer;
+use crate::control::placement::Digests;
 use crate::control::record::{Entry, Log, Record, Tip, Value};
 use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
 use crate::sparse::Sparse;
@@ -68,7 +69,9 @@ pub struct Term {
     prepared: bool,
     /// The latest poll that every keeper has been sent.
     polled: u32,
-    dates: Dates,
+    /// The host lists that it began under. A keeper with others names its own keepers.
+    lists: Digests,
+    placing: Placing,
     pub payer: Payer,
     /// What some keeper has no room for.
     pub full: Option<Full>,
@@ -109,7 +112,8 @@ impl Term {
             proposer: Proposer::new(ballot),
             prepared: false,
             polled: 0,
-            dates: Dates::default(),
+            lists: cx.placement().digests(),
+            placing: Placing::new(),
             payer,
             full: None,
             ahead: keeper::age_of(cx, id) == Age::Ahead,
@@ -218,7 +222,6 @@ impl Term {
     pub fn on_reset(&mut self, cx: &mut Context, peer: HostId) {
         if self.has_keeper(peer) {
             self.proposer.on_restart(peer);
-            self.dates.forget(peer);
             self.repeat_to(cx, peer);
         }
     }
@@ -243,7 +246,7 @@ impl Term {
                 payer: self.payer,
                 old: keeper::age_of(cx, self.id) == Age::Old,
                 have: self.log.tip(),
-                lists: cx.placement().digests(),
+                lists: self.lists,
             };
             cx.tell_keeper(keeper, self.id, ToKeeper::Prepare(prepare));
         } else if self.proposer.last_write() > 0 {
@@ -315,18 +318,25 @@ impl Term {
     }
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
-        self.dates.on_promise(from, &promise);
+        let standing = (self.placing).on_promise(cx, from, &promise, self.proposer.poll());
+        let mut sets = promise.sets;
+        for set in &mut sets {
+            set.hosts.retain(|&host| !cx.placement().has_left(host));
+        }
+        self.require(cx, sets);
+        if let Standing::News = standing {
+            self.proposer.next_poll();
+            self.repeat_to_all(cx);
+        }
+        if !promise.placed && !matches!(standing, Standing::Counts) {
+            return None;
+        }
         self.full = self.full.max(promise.full);
         self.alone &= promise.alone;
         self.marked |= promise.marked;
         self.ahead &= promise.age == Age::Ahead;
         self.old_votes =
             (self.old_votes).saturating_add(if promise.age == Age::Old { 1 } else { -1 });
-        let mut sets = promise.sets;
-        for set in &mut sets {
-            set.hosts.retain(|&host| !cx.placement().has_left(host));
-        }
-        self.require(cx, sets);
         let Slot {
             promised,
             accepted,
@@ -350,12 +360,8 @@ impl Term {
             if self.proposer.is_nearly_prepared() && self.polled != self.proposer.poll() {
                 self.repeat_to_all(cx);
             }
-            self.go_by_date(cx);
-            return None;
-        } else if self.proposer.is_unused() && self.is_too_soon(cx) {
             return None;
         }
-        self.dates = Dates::default();
         let latest = self.proposer.take_latest();
         let used = latest.is_some();
         let Found { value, entries } = latest.unwrap_or(Found {
@@ -378,38 +384,10 @@ impl Term {
         Some(Outcome::Prepared { used })
     }
 
-    /// Whether it is too soon to take the ID for new, although enough keepers have nothing.
-    fn is_too_soon(&self, cx: &Context) -> bool {
-        self.dates.may_be_elsewhere(cx, self.id)
-            || (!self.ahead && self.dates.is_premature(cx, self.id))
-    }
-
-    /// The one keeper that an ID waits for, which all others take for new.
-    fn sole_absentee(&self, cx: &Context) -> Option<HostId> {
-        let absent = self.dates.sole_absentee(cx, self.id);
-        absent.filter(|_| self.proposer.is_unused() && !self.proposer.is_nearly_prepared())
-    }
-
-    /// Once that keeper seems to be down, the others are told that they can be sure.
-    fn go_by_date(&mut self, cx: &mut Context) {
-        if self
-            .sole_absentee(cx)
-            .is_some_and(|host| cx.link().is_doubtful(host))
-        {
-            for (keeper, boot) in std::mem::take(&mut self.dates).unsure() {
-                cx.tell_keeper(keeper, self.id, ToKeeper::CaughtUp { boot });
-            }
-            self.repeat_to_all(cx);
-        }
-    }
-
     /// When to call [`Self::keep_trying`] and [`Self::flush`].
     pub fn deadline(&self, cx: &Context) -> Option<Nanos> {
         let repair = (!self.behind.is_empty()).then(|| cx.now() + cx.link().patience() / 10);
-        let doubt = self
-            .sole_absentee(cx)
-            .map(|_| cx.now() + cx.link().doubt_time());
-        earlier(self.repeat_at(cx), earlier(repair, doubt))
+        earlier(self.repeat_at(cx), repair)
     }
 
     fn repeat_at(&self, cx: &Context) -> Option<Nanos> {
@@ -420,7 +398,6 @@ impl Term {
 
     /// Returns false once the keepers have had long enough.
     pub fn keep_trying(&mut self, cx: &mut Context) -> bool {
-        self.go_by_date(cx);
         let due = self.repeat_at(cx).is_some_and(|at| at <= cx.now());
         let Some(&Wait { since, .. }) = self.waiting.as_deref().filter(|_| due) else {
             return true;

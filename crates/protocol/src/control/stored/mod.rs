@@ -83,6 +83,13 @@ pub fn lists(records: &[(Vec<u8>, Vec<u8>)]) -> Option<Lists> {
     }
 }
 
+/// Whether the lists were stored while an empty disk was still being repaired.
+pub fn is_under_repair(records: &[(Vec<u8>, Vec<u8>)]) -> bool {
+    let key = Key::Hosts.to_bytes();
+    let added = |value: &[u8]| additions::added(value, known_length(Key::Hosts, value)?);
+    (records.iter()).any(|record| record.0 == key && added(&record.1) == Some(true))
+}
+
 /// The [running time](super::running) in a record's additions.
 fn stamp(key: Key, value: &[u8]) -> Option<u64> {
     let is_stamped = is_listed(key) || matches!(key, Key::Mark | Key::Final(_));
