@@ -336,6 +336,12 @@ impl Catalog {
         self.index.sweep(|extent| self.space.vacate(extent))
     }
 
+    /// Whether a discard has overtaken the piece with this number.
+    pub fn is_discarded(&self, key: FlowKey, number: u64) -> bool {
+        let covers = |target| self.tombstones.get(target).is_some_and(|b| number < *b);
+        Target::covering(key).iter().any(covers)
+    }
+
     fn add_frame(&mut self, mut frame: Frame) {
         let mut partials = std::mem::take(&mut frame.partials).into_iter();
         self.extend_segment(frame.segment, frame.end);
@@ -343,8 +349,7 @@ impl Catalog {
         self.space.occupy_run(extents.filter(|it| it.length > 0));
         for (number, entry, extent) in frame.pieces() {
             let partial = partials.next();
-            let covers = |target| self.tombstones.get(target).is_some_and(|b| number < *b);
-            let is_discarded = Target::covering(entry.key).iter().any(covers);
+            let is_discarded = self.is_discarded(entry.key, number);
             if (is_discarded || !self.add_piece(entry, extent, partial)) && extent.length > 0 {
                 self.space.vacate(&extent);
             }
@@ -357,7 +362,7 @@ impl Catalog {
     /// snapshot may have the frame.
     fn add_piece(&mut self, entry: &Entry, at: Extent, sum: Option<Partial>) -> bool {
         let (meta, flow) = self.make_way(entry.key, entry.meta);
-        if flow.is_some_and(|flow| flow.has_twin(&at)) {
+        if flow.is_some_and(|flow| flow.twins(&at).next().is_some()) {
             return false;
         }
         let extent = (at.length > 0).then_some(at);

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tagflow_protocol::FlowKey;
 
 use crate::buffer::{BUFFER_BYTES, Buffer, POOLED_BYTES, Pool};
+use crate::catalog::Entry;
 use crate::disk::{Access, BLOCK, File};
 use crate::index::{Extent, SegmentId};
 use crate::storage::Storage;
@@ -89,11 +90,8 @@ impl Need {
 }
 
 /// Those of the extents that pass their checks, with their bytes.
-pub fn read_sound(
-    storage: &Storage,
-    extents: &[(FlowKey, Extent)],
-) -> Vec<(FlowKey, Extent, Bytes)> {
-    let need = |&(key, extent): &(FlowKey, Extent)| Need {
+pub fn read_sound(storage: &Storage, extents: &[(Entry, Extent)]) -> Vec<(Entry, Extent, Bytes)> {
+    let need = |&(Entry { key, .. }, extent): &(Entry, Extent)| Need {
         key,
         extent,
         wanted: 0..extent.length as usize,
@@ -101,7 +99,7 @@ pub fn read_sound(
     match load(storage, &extents.iter().map(need).collect::<Vec<_>>()) {
         Ok(chunks) => {
             let mut all = Bytes::from(chunks.concat());
-            let cut = |&(key, e): &(FlowKey, Extent)| (key, e, all.split_to(e.length as usize));
+            let cut = |&(entry, e): &(Entry, Extent)| (entry, e, all.split_to(e.length as usize));
             extents.iter().map(cut).collect()
         }
         Err(_) if extents.len() == 1 => Vec::new(),

@@ -43,6 +43,36 @@ impl Header {
         }
     }
 
+    /// Of a frame that only leads to the next. Its table's checksum is wrong, so 0.3.0 skips it.
+    pub fn void(frame_bytes: usize) -> Self {
+        Self::new(0, frame_bytes - HEADER_BYTES, 0, !checksum(&[]))
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.table_bytes() == 0
+    }
+
+    /// The one that `bytes` start with, if it is sound.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        let (header, _) = Self::read_from_prefix(bytes).ok()?;
+        (header.magic == MAGIC && header.checksum.get() == header.expected_checksum())
+            .then_some(header)
+    }
+
+    /// Where its frame ends, if it can be that segment's frame at `start`.
+    pub fn end_in(&self, segment: u64, start: u32) -> Option<u32> {
+        let end = start.checked_add(self.frame_bytes().try_into().ok()?);
+        end.filter(|_| self.stream.get() == segment)
+    }
+
+    pub fn data_bytes(&self) -> usize {
+        self.data_bytes.get() as usize
+    }
+
+    pub fn table_bytes(&self) -> usize {
+        self.table_bytes.get() as usize
+    }
+
     fn expected_checksum(&self) -> u32 {
         checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<U32>()])
     }
@@ -123,10 +153,7 @@ impl<'a> Scanner<'a> {
 
     /// The header at `offset`, if a sound one is there.
     pub fn header(&mut self, offset: u64) -> io::Result<Option<Header>> {
-        let header = Header::read_from_prefix(self.bytes(offset, BLOCK)?).ok();
-        Ok(header.map(|(header, _)| header).filter(|header| {
-            header.magic == MAGIC && header.checksum.get() == header.expected_checksum()
-        }))
+        Ok(Header::read(self.bytes(offset, BLOCK)?))
     }
 
     /// The `length` bytes at `offset`, or fewer where the file ends or has a bad sector.

@@ -58,6 +58,12 @@ pub fn reach(extents: &[Extent]) -> u64 {
     reached.unwrap_or_else(|end| end)
 }
 
+/// Those of them that start at `offset`.
+pub fn starting_at(extents: &[Extent], offset: u64) -> impl Iterator<Item = &Extent> {
+    let first = extents.partition_point(|e| e.offset < offset);
+    (extents[first..].iter()).take_while(move |e| e.offset == offset)
+}
+
 pub struct Flow {
     pub meta: FlowMeta,
     /// By offset. Those of different boots may overlap, and then the first of them counts.
@@ -125,16 +131,15 @@ impl Flow {
         Some(chains.iter().find(|chain| chain.0 == length)?.1)
     }
 
-    /// Whether it has an extent of just these bytes, wherever that lies.
-    pub fn has_twin(&self, of: &Extent) -> bool {
-        let mut same_start = self.extents_at(of.offset);
-        same_start.any(|extent| (extent.length, extent.checksum) == (of.length, of.checksum))
+    /// Its extents of just these bytes, wherever they lie.
+    pub fn twins(&self, of: &Extent) -> impl Iterator<Item = &Extent> {
+        let same_start = self.extents_at(of.offset);
+        same_start.filter(|extent| (extent.length, extent.checksum) == (of.length, of.checksum))
     }
 
     /// The extents that start at `offset`.
     pub fn extents_at(&self, offset: u64) -> impl Iterator<Item = &Extent> {
-        let first = self.extents.partition_point(|e| e.offset < offset);
-        (self.extents[first..].iter()).take_while(move |e| e.offset == offset)
+        starting_at(&self.extents, offset)
     }
 
     /// The extents that may hold bytes at or after `offset`.

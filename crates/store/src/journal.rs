@@ -35,6 +35,8 @@ pub struct Found {
     pub version: Option<Version>,
     /// A later state was lost.
     pub corrupt: bool,
+    /// Its last frame is unsound, which a crash explains as well as damage does.
+    pub torn: bool,
 }
 
 /// The file that is not the current one.
@@ -131,8 +133,9 @@ impl Journal {
                 found.version = journal.replay(file, stream, pool, catalog.as_deref_mut())?;
             }
         }
-        if let Some(stream) = journal.newest_lost_stream(pool).to("read", "the journal")? {
-            found.corrupt = true;
+        let lost = journal.newest_lost_stream(pool, &mut found.torn);
+        if let Some(stream) = lost.to("read", "the journal")? {
+            (found.corrupt, found.torn) = (true, false);
             // Appending here could join up with the frames beyond the damage.
             (journal.stream, journal.capacity) = (stream, 0);
         }
@@ -179,7 +182,7 @@ impl Journal {
     }
 
     /// A crash tears only the last frame. One that follows an unsound frame proves corruption.
-    fn newest_lost_stream(&self, pool: &Pool) -> io::Result<Option<u64>> {
+    fn newest_lost_stream(&self, pool: &Pool, is_torn: &mut bool) -> io::Result<Option<u64>> {
         let mut newest = None;
         for file in &self.files {
             let mut scanner = Scanner::new(&**file, pool);
@@ -193,6 +196,7 @@ impl Journal {
                 } else {
                     0
                 };
+                *is_torn |= stream >= self.stream && sequence == torn;
                 if stream >= self.stream && sequence > torn {
                     newest = newest.max(Some(stream));
                 }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::buffer::Pool;
-use crate::catalog::{Catalog, Frame};
+use crate::catalog::Catalog;
 use crate::disk::{Access, Disk};
 use crate::error::{Context, Error};
 use crate::index::SegmentId;
 use crate::journal::{Found, Journal};
+use crate::scan::{Tail, scan};
 use crate::segment;
 
 /// How a disk's copy of the journal was found.
@@ -28,7 +29,25 @@ pub struct Listed {
     pub size: u64,
     pub allocated: Vec<Range<u64>>,
     /// The frames that the journal lacks.
-    pub tail: Vec<Frame>,
+    pub tail: Tail,
+    /// Its bytes from here on are [never freed](segment::hold_name).
+    pub kept_from: Option<u32>,
+}
+
+impl Listed {
+    /// For the log.
+    pub fn describe_hold(&self, id: SegmentId) -> Option<String> {
+        let from = self.kept_from?;
+        let start = |range: &Range<u64>| range.start.max(from.into());
+        let lengths = (self.allocated.iter()).map(|range| range.end.saturating_sub(start(range)));
+        Some(format!(
+            "{} has {} bytes that a lost journal may have indexed: they are kept until {} is \
+             removed and the daemon restarted",
+            segment::name(id),
+            lengths.sum::<u64>(),
+            segment::hold_name(id, from)
+        ))
+    }
 }
 
 pub type Files = BTreeMap<SegmentId, Listed>;
@@ -78,40 +97,57 @@ impl Opened {
         Ok(catalog)
     }
 
-    /// Lists the segments for which `heard` says where the known frames end, with their later frames
-    /// whose pieces are numbered from `first_piece`.
+    /// Lists the segments for which `heard` says where the known frames end, with their later frames.
     pub fn list(
         &self,
         disk: &dyn Disk,
         pool: &Pool,
-        first_piece: u64,
         heard: impl Fn(SegmentId) -> Option<u32>,
     ) -> Result<Files, Error> {
-        let mut files = Files::new();
-        for name in disk.list().to("list", &disk.name())? {
+        let (mut files, names) = (Files::new(), disk.list().to("list", &disk.name())?);
+        let holds = Vec::from_iter(names.iter().filter_map(|name| segment::parse_hold(name)));
+        for name in names {
             let Some((id, start)) =
                 segment::parse_name(&name).and_then(|id| Some((id, heard(id)?)))
             else {
                 continue;
             };
             let file = disk.open(&name, Access::Read).to("open", &name)?;
-            let (size, mut tail) = (file.size().to("measure", &name)?, Vec::new());
+            let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
             if size > start.into() {
                 // What is read next will be reported as durable, and may never have been synced. A
                 // disk that cannot be written has no more to sync.
                 let synced = file.sync().to("sync", &name);
                 synced.or_else(|error| self.fault.as_ref().map(drop).ok_or(error))?;
-                tail = segment::scan(&*file, pool, id, start, first_piece)?;
+                tail = scan(&*file, pool, id, start)?;
             }
             let allocated = file.allocated().to("measure", &name)?;
+            let end = allocated.last().map_or(0, |last| last.end);
+            tail.unknown_from.take_if(|from| u64::from(*from) >= end);
+            let own = holds.iter().filter(|(of, _)| *of == id);
             let listed = Listed {
                 size,
                 allocated,
                 tail,
+                kept_from: own.map(|(_, from)| *from).min(),
             };
             files.insert(id, listed);
         }
         Ok(files)
+    }
+
+    /// Has what a segment does not account for kept for good, where the journal may lack it. This must
+    /// be on the disk before a journal is that can be trusted.
+    pub fn hold(&self, disk: &dyn Disk, id: SegmentId, file: &mut Listed) -> Result<(), Error> {
+        let is_new = |from: &u32| file.kept_from.is_none_or(|kept| *from < kept);
+        let Some(from) = file.tail.unknown_from.filter(is_new) else {
+            return Ok(());
+        };
+        file.kept_from = Some(from);
+        let name = segment::hold_name(id, from);
+        let marked = disk.open(&name, Access::Create).and_then(|_| disk.sync());
+        // A disk that cannot be written keeps its old journal, and is doubted again.
+        (marked.to("create", &name)).or_else(|error| self.fault.as_ref().map(drop).ok_or(error))
     }
 
     /// The disk counts as missing, and is not written to until it has been read.

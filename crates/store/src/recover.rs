@@ -1,6 +1,7 @@
 //! Rebuilds the catalog from the latest copy of the journal and the unindexed ends of segments.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use tagflow_protocol::FlowKey;
 use tagflow_protocol::io::{Concern, StoredFlow};
 
 use crate::buffer::Pool;
-use crate::catalog::{Catalog, Change, Version, random};
+use crate::catalog::{Catalog, Version, random};
 use crate::disk::Disk;
 use crate::error::Error;
 use crate::index::{Extent, SegmentId};
@@ -21,7 +22,7 @@ use crate::returned::Returned;
 use crate::seat::{Part, Seat};
 use crate::storage::Storage;
 use crate::volume::{Volume, VolumeId};
-use crate::{Event, Options, segment, spare};
+use crate::{Event, Options, segment, spare, tails};
 
 /// More than the changes of any one boot, so a copy that missed a start is the older.
 const LEAP: u64 = 1 << 40;
@@ -58,28 +59,43 @@ pub fn recover(
         recovered.damage.push(damage.into());
     }
     let (mut segments, returned) = list(&disks, &pool, &mut opened, lead, &ledger.catalog)?;
-    let version = &mut ledger.catalog.version;
+    let is_new = opened[lead].life().is_none();
+    let is_lost = is_new && !segments.is_empty();
+    if is_lost && !opened[lead].found.corrupt {
+        let damage = "there are segments and no journal, so the records are lost";
+        recovered.damage.push(damage.into());
+    }
+    let (count, version) = (version.count, &mut ledger.catalog.version);
     let misses = opened.iter().any(|one| !one.readable) || opened.len() < version.disks as usize;
     // A disk that is new or has returned may stand in the place of one that is missing.
-    let lacks = misses || !returned.is_empty();
-    let is_new = opened[lead].life().is_none();
-    if is_new && !misses {
+    let lacks = misses || is_lost || !returned.is_empty();
+    if is_new && !misses && !is_lost {
         version.lineage = random();
     }
-    (version.count, version.disks) = (version.count + LEAP, disks.len() as u32);
+    (version.count, version.disks) = (count + LEAP, disks.len() as u32);
     let several = disks.len() > 1 || lacks || version.life != 0;
 
-    index_tails(&mut ledger, &mut segments);
-    if lacks {
+    // A missing disk may have had a later copy.
+    let doubted = lacks || opened.iter().any(|one| one.found.corrupt);
+    for (&id, (volume, file)) in &mut segments {
+        if doubted {
+            opened[*volume].hold(&*disks[*volume], id, file)?;
+        }
+        recovered.damage.extend(file.describe_hold(id));
+    }
+    let tails = segments.values_mut().map(|(_, file)| take(&mut file.tail));
+    let doubted = tails::index(&mut ledger, tails.collect(), count, doubted);
+    if doubted {
         spare_unfinished(&mut ledger);
     }
+    adopt(&mut ledger, &segments);
     for one in returned {
         one.hear(&mut ledger, |id| misses || segments.contains_key(&id));
     }
     let heard = |one: &Opened| (one.readable && one.journal.is_none()).then_some(one.found.version);
     ledger.heard = opened.iter().map(heard).collect();
-    adopt(&mut ledger, &segments);
-    if several {
+    close_all(&mut ledger);
+    if several || doubted {
         spare::assemble(&mut ledger);
     }
     if lacks {
@@ -104,15 +120,20 @@ pub fn recover(
     queue.commit_within(Duration::ZERO);
     let next_segment = catalog.next_segment.max(catalog.version.first_segment);
     let next_piece = catalog.next_piece;
-    let begins_life = lacks || (several && is_new);
-    if pruned || begins_life {
+    let begins_life = lacks || is_new;
+    if pruned || begins_life || doubted {
         // New pieces must not be found beside what was dropped, so they wait for the snapshot.
         ledger.unjournaled.fill(None);
         queue.changes.barrier(Concern::All);
     }
     // The owner is given these with their sums.
     ledger.catalog.index.completed = Vec::new();
-    let news = Vec::from_iter((!lost.is_empty()).then_some(Event::Lost(lost)));
+    let mut news = Vec::from_iter((!lost.is_empty()).then_some(Event::Lost(lost)));
+    if opened[lead].found.torn {
+        let notice = "the journal's last frame is unsound and is left out: unless a crash cut its \
+            write short, the disk has damaged it";
+        news.push(Event::Notice(notice.into()));
+    }
     let storage = Arc::new(Storage {
         options,
         volumes: disks.into_iter().map(Volume::new).collect(),
@@ -140,7 +161,8 @@ pub fn recover(
         }
     }
     drop(queue);
-    // A disk whose copy lacked the new life would be read as one that has returned.
+    // A disk whose copy lacked the new life would be read as one that has returned, and segments with
+    // no journal as having lost it.
     for volume in (0..opened.len()).filter(|_| begins_life) {
         let journal = storage.queue.lock().seats[volume].journal.take();
         (journal.into_iter())
@@ -197,7 +219,7 @@ fn list(
         let heard = |id| Some(catalog.space.end(id));
         let files = match opened.life() == life {
             _ if !opened.readable => continue,
-            true => opened.list(&**disk, pool, catalog.next_piece, heard),
+            true => opened.list(&**disk, pool, heard),
             false => Returned::read(&**disk, pool, opened, heard).map(|(one, files)| {
                 returned.push(one);
                 files
@@ -219,17 +241,7 @@ fn list(
     Ok((all, returned))
 }
 
-/// Indexes what the journal lacks.
-fn index_tails(ledger: &mut Ledger, segments: &mut Segments) {
-    let mut tails = Vec::from_iter(segments.values_mut().flat_map(|it| it.1.tail.drain(..)));
-    tails.sort_by_key(|frame| frame.first_piece);
-    for frame in tails {
-        ledger.record(Change::Frame(frame));
-    }
-    while ledger.catalog.sweep() {}
-}
-
-/// A missing disk may have the rest of any unfinished flow.
+/// A missing disk, or a spare, may have the rest of any unfinished flow.
 fn spare_unfinished(ledger: &mut Ledger) {
     let flows = ledger.catalog.index.flows();
     let unfinished = flows.filter(|(key, flow)| !key.is_spare() && !flow.is_whole());
@@ -238,13 +250,17 @@ fn spare_unfinished(ledger: &mut Ledger) {
     }
 }
 
-/// Closes every segment, and notes where its file is.
+/// Notes where each file is.
 fn adopt(ledger: &mut Ledger, segments: &Segments) {
     let catalog = &mut ledger.catalog;
     for (&id, (volume, file)) in segments {
         catalog.extend_segment(id, 0);
-        catalog.space.adopt(id, *volume, &file.allocated);
+        catalog.space.adopt(id, *volume, file);
     }
+}
+
+fn close_all(ledger: &mut Ledger) {
+    let catalog = &mut ledger.catalog;
     let known: Vec<_> = catalog.space.ends().map(|(id, _)| id).collect();
     known.into_iter().for_each(|id| catalog.space.close(id));
     // No old discard may catch a new piece, nor an old frame be found again.

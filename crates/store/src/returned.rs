@@ -4,9 +4,6 @@
 //! whatever it did meanwhile. The bytes that the store has not heard of go to [spares](crate::spare).
 //! Only then is the copy overwritten, or any of the disk's space freed (`journal/several-disks.md`).
 
-use std::collections::BTreeMap;
-
-use tagflow_protocol::FlowKey;
 use tagflow_protocol::io::StoredFlow;
 
 use crate::buffer::Pool;
@@ -16,12 +13,13 @@ use crate::error::Error;
 use crate::index::{Extent, SegmentId};
 use crate::ledger::Ledger;
 use crate::opening::{Files, Opened};
-use crate::spare::{self, Part};
+use crate::scan::Tail;
+use crate::spare::{self, Part, Parts};
 
 /// What a disk's own journal says, and where its segments' frames end.
 pub struct Returned {
     theirs: Catalog,
-    tails: BTreeMap<FlowKey, Vec<Part>>,
+    tails: Parts,
     ends: Vec<(SegmentId, u32)>,
 }
 
@@ -35,16 +33,21 @@ impl Returned {
     ) -> Result<(Self, Files), Error> {
         let mut theirs = opened.replay(disk, pool)?;
         let known = |id| Some(heard(id)?.max(theirs.space.end(id)));
-        let mut files = opened.list(disk, pool, 0, known)?;
-        let mut tails = BTreeMap::<_, Vec<Part>>::new();
-        for frame in files.values_mut().flat_map(|file| file.tail.drain(..)) {
-            for (number, entry, extent) in frame.pieces() {
-                let extent = (extent.length > 0).then_some(extent);
-                Part::new(entry.meta, extent.as_slice())
-                    .add_to(tails.entry(entry.key).or_default());
-                theirs.unused_piece = theirs.unused_piece.max(number + 1);
+        let mut files = opened.list(disk, pool, known)?;
+        let mut tails = Parts::new();
+        for (&id, file) in &mut files {
+            opened.hold(disk, id, file)?;
+            let Tail { frames, moved, .. } = std::mem::take(&mut file.tail);
+            let ends = frames
+                .iter()
+                .map(|it| it.first_piece + it.entries.len() as u64);
+            theirs.unused_piece = ends.fold(theirs.unused_piece, u64::max);
+            for frame in frames.iter().chain(moved.iter().map(|(_, frame)| frame)) {
+                for (_, entry, extent) in frame.pieces() {
+                    Part::gather(&mut tails, entry, extent);
+                }
+                theirs.extend_segment(id, frame.end);
             }
-            theirs.extend_segment(frame.segment, frame.end);
         }
         let ends = Vec::from_iter(files.keys().map(|&id| (id, theirs.space.end(id))));
         let returned = Self {
@@ -63,8 +66,7 @@ impl Returned {
         may_exist: impl Fn(SegmentId) -> bool,
     ) -> Vec<StoredFlow> {
         let (mut parts, ours) = (self.tails, &ledger.catalog);
-        let is_unheard =
-            |e: &Extent| e.position >= ours.space.end(e.segment) && may_exist(e.segment);
+        let is_unheard = |e: &Extent| !ours.space.has_heard(e) && may_exist(e.segment);
         for (key, flow) in self.theirs.index.flows() {
             let is_new_and_empty = flow.meta.length == 0 && ours.index.get(key).is_none();
             if is_new_and_empty || flow.extents.iter().any(is_unheard) || parts.contains_key(&key) {

@@ -1,21 +1,17 @@
-//! Segment files: appending frames of flow data, and finding those that the journal lacks.
+//! Segment files: appending frames of flow data.
 
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
 use crate::buffer::Pool;
-use crate::catalog::{Entry, Frame};
 use crate::disk::{Access, BLOCK, Disk, File};
 use crate::error::{Context, Error};
-use crate::frame::{self, Header, Scanner};
+use crate::frame;
 use crate::index::SegmentId;
 use crate::pace::Timing;
 
 const PREFIX: &str = "segment-";
-
-/// A punch holds up the writes to its file, and tmpfs frees this much in a millisecond.
-const PUNCH_BYTES: u32 = 4 << 20;
+const HOLD_INFIX: &str = ".kept-from-";
 
 pub fn name(id: SegmentId) -> String {
     format!("{PREFIX}{id:08}")
@@ -26,6 +22,17 @@ pub fn parse_name(text: &str) -> Option<SegmentId> {
         .parse()
         .ok()
         .filter(|id| name(*id) == text)
+}
+
+/// An empty file that has a segment's bytes from this position on kept, whatever the index says. It
+/// goes along when the `segment-*` files are moved.
+pub fn hold_name(id: SegmentId, from: u32) -> String {
+    format!("{}{HOLD_INFIX}{from}", name(id))
+}
+
+pub fn parse_hold(text: &str) -> Option<(SegmentId, u32)> {
+    let (segment, from) = text.split_once(HOLD_INFIX)?;
+    parse_name(segment).zip(from.parse().ok())
 }
 
 /// A segment that is being appended to. Several are, because file systems let only one write at
@@ -87,69 +94,6 @@ impl Writer {
         }
         Ok(())
     }
-}
-
-/// The sound frames from `start` on, leaving out those with pieces below `next_piece`.
-pub fn scan(
-    file: &dyn File,
-    pool: &Pool,
-    segment: SegmentId,
-    mut start: u32,
-    next_piece: u64,
-) -> Result<Vec<Frame>, Error> {
-    let (name, mut scanner) = (name(segment), Scanner::new(file, pool));
-    let mut frames = Vec::new();
-    while let Some(header) = scanner.header(start.into()).to("read", &name)?
-        && header.stream.get() == segment
-    {
-        let (end, first_piece) = (start + header.frame_bytes() as u32, header.sequence.get());
-        let frame = scanner.bytes(start.into(), header.frame_bytes());
-        // Older frames were also written elsewhere, or were emptied in a removal that a crash undid.
-        if first_piece >= next_piece
-            && let Some(entries) = check(&header, frame.to("read", &name)?, &name)?
-        {
-            frames.push(Frame {
-                segment,
-                start,
-                end,
-                first_piece,
-                entries,
-                partials: Vec::new(),
-            });
-        }
-        start = end;
-    }
-    Ok(frames)
-}
-
-/// The frame's table, if the whole frame is sound.
-fn check(header: &Header, frame: &[u8], name: &str) -> Result<Option<Vec<Entry>>, Error> {
-    let Some((mut data, table)) = header.split(frame) else {
-        return Ok(None);
-    };
-    // The table passed its checksum, so this is not a torn write, and may hold acknowledged bytes.
-    let Ok((entries, [])) = postcard::take_from_bytes::<Vec<Entry>>(table) else {
-        return Err(Error::Undecodable(name.into()));
-    };
-    let sound = entries.iter().all(|entry| {
-        let bytes = data.split_off(..entry.length as usize);
-        bytes.is_some_and(|bytes| frame::checksum(bytes) == entry.checksum)
-    });
-    Ok(sound.then_some(entries))
-}
-
-/// Returns how many of the holes it could punch. Some file systems can punch none.
-pub fn punch(disk: &dyn Disk, id: SegmentId, holes: &[Range<u32>]) -> usize {
-    disk.open(&name(id), Access::Write).map_or(0, |file| {
-        let punch = |hole: &&Range<u32>| {
-            let mut starts = (hole.start..hole.end).step_by(PUNCH_BYTES as usize);
-            starts.all(|at| {
-                file.punch(at.into(), PUNCH_BYTES.min(hole.end - at).into())
-                    .is_ok()
-            })
-        };
-        holes.iter().take_while(punch).count()
-    })
 }
 
 /// Whether the block with the byte `at` is there, or its read fails only for a passing reason.

@@ -6,8 +6,10 @@ use std::ops::Range;
 
 use rangemap::RangeSet;
 
+use crate::catalog::Entry;
 use crate::disk::BLOCK;
 use crate::index::{Extent, SegmentId};
+use crate::opening::Listed;
 use crate::volume::VolumeId;
 
 /// Smaller holes, such as those between frames, would cost more in fragments than they free.
@@ -43,6 +45,9 @@ struct Segment {
     /// The bytes that the index points at.
     live: RangeSet<u32>,
     live_bytes: u64,
+    live_extents: u64,
+    /// Bytes from here on may be flows that the index has lost, and are never freed.
+    kept_from: Option<u32>,
     /// How many more extents than one start at each of these positions.
     shared: BTreeMap<u32, u32>,
     /// The bytes that take disk space.
@@ -51,18 +56,29 @@ struct Segment {
 }
 
 impl Segment {
+    /// The unused ranges that still take some space. They include the holes in them, so that a frame
+    /// which is freed in parts is at last seen to be wholly unused.
     fn holes(&self) -> Vec<Range<u32>> {
-        let block = BLOCK as u32;
-        self.held
-            .iter()
-            .flat_map(|held| self.live.gaps(held))
+        let (block, end) = (BLOCK as u32, self.held.last().map_or(0, |last| last.end));
+        let takes_space = |gap: &Range<u32>| {
+            let free: usize = self.held.gaps(gap).map(|hole| hole.len()).sum();
+            gap.len() - free >= LEAST_HOLE as usize
+        };
+        (self.live.gaps(&(0..end.min(self.kept_from.unwrap_or(end)))))
             .map(|gap| gap.start.next_multiple_of(block)..gap.end - gap.end % block)
-            .filter(|hole| hole.end >= hole.start.saturating_add(LEAST_HOLE))
+            .filter(|gap| !gap.is_empty() && takes_space(gap))
             .collect()
     }
 
+    /// The most that a compaction writes for it.
+    fn needed_bytes(&self) -> u64 {
+        self.live_bytes + self.live_extents * Entry::BYTES as u64
+    }
+
+    /// What a compaction would free.
     fn waste(&self) -> u64 {
-        self.held_bytes.saturating_sub(self.live_bytes)
+        let waste = self.held_bytes.saturating_sub(self.needed_bytes());
+        self.kept_from.map_or(waste, |_| 0)
     }
 
     /// Most of its space holds nothing, so a copy of the rest frees more than it moves.
@@ -108,6 +124,18 @@ impl Space {
         let segment = (self.segments.get(&extent.segment)).filter(|it| it.volume.is_some());
         let last = segment.and_then(|it| it.held.last());
         last.is_some_and(|last| last.end >= extent.place().end)
+    }
+
+    /// The same, and no hole has been punched in the extent.
+    pub fn is_intact(&self, extent: &Extent) -> bool {
+        let has_hole = |it: &Segment| it.held.gaps(&extent.place()).next().is_some();
+        self.has_file_of(extent) && !has_hole(&self.segments[&extent.segment])
+    }
+
+    /// Whether the index has had the extent's frame, and so would have the extent if it were needed.
+    pub fn has_heard(&self, extent: &Extent) -> bool {
+        let segment = self.segments.get(&extent.segment);
+        segment.is_some_and(|it| extent.position < it.end.min(it.kept_from.unwrap_or(u32::MAX)))
     }
 
     pub fn volume_of(&self, id: SegmentId) -> Option<VolumeId> {
@@ -157,11 +185,11 @@ impl Space {
     }
 
     /// Closes a segment whose file was found, and takes the file system's word for its space.
-    pub fn adopt(&mut self, id: SegmentId, volume: VolumeId, allocated: &[Range<u64>]) {
+    pub fn adopt(&mut self, id: SegmentId, volume: VolumeId, file: &Listed) {
         let fit = |at: u64| at.min(u32::MAX.into()) as u32;
-        let ranges = allocated.iter().map(|r| fit(r.start)..fit(r.end));
+        let ranges = file.allocated.iter().map(|r| fit(r.start)..fit(r.end));
         self.edit(id, |segment| {
-            segment.volume = Some(volume);
+            (segment.volume, segment.kept_from) = (Some(volume), file.kept_from);
             segment.held = ranges.filter(|range| !range.is_empty()).collect();
             segment.held_bytes = segment.held.iter().map(|range| range.len() as u64).sum();
         });
@@ -202,6 +230,7 @@ impl Space {
         }
         segment.live.insert(extent.place());
         segment.live_bytes += u64::from(extent.length);
+        segment.live_extents += 1;
     }
 
     /// The same for extents that lie end to end, at the cost of one.
@@ -212,7 +241,11 @@ impl Space {
         };
         let is_free = |run: &Extent| !self.segments[&run.segment].live.overlaps(&run.place());
         match extents.clone().reduce(join).filter(is_free) {
-            Some(run) => self.occupy(&run),
+            Some(run) => {
+                self.occupy(&run);
+                let segment = self.segments.entry(run.segment).or_default();
+                segment.live_extents += extents.count() as u64 - 1;
+            }
             None => extents.for_each(|extent| self.occupy(&extent)),
         }
     }
@@ -225,6 +258,7 @@ impl Space {
             }
             segment.live.remove(extent.place());
             segment.live_bytes = segment.live_bytes.saturating_sub(extent.length.into());
+            segment.live_extents = segment.live_extents.saturating_sub(1);
             self.changed.insert(extent.segment);
             self.vacated_bytes += u64::from(extent.length);
         }
@@ -258,7 +292,7 @@ impl Space {
         let mut reclaims = Vec::new();
         for id in take(&mut self.changed) {
             let segment = &self.segments[&id];
-            if !segment.live.is_empty() || segment.open {
+            if !segment.live.is_empty() || segment.open || segment.kept_from.is_some() {
                 self.thinned.insert(id);
             } else if let Some(volume) = segment.volume {
                 // An absent one stays known, or its frames would be news when its disk returns.

@@ -11,9 +11,11 @@ use std::collections::BTreeMap;
 use tagflow_protocol::io::StoredFlow;
 use tagflow_protocol::{FlowKey, FlowMeta};
 
-use crate::catalog::{Catalog, Change};
+use crate::catalog::{Catalog, Change, Entry};
 use crate::index::{self, Extent, Flow, Index};
 use crate::ledger::Ledger;
+
+pub type Parts = BTreeMap<FlowKey, Vec<Part>>;
 
 /// Bytes of a flow that came under one stamp.
 #[derive(Clone)]
@@ -30,6 +32,18 @@ impl Part {
 
     pub fn of(flow: &Flow) -> Self {
         Self::new(flow.meta, &flow.extents)
+    }
+
+    /// Adds a piece that a segment was found to have.
+    pub fn gather(parts: &mut Parts, entry: &Entry, extent: Extent) {
+        let extent = (extent.length > 0).then_some(extent);
+        Self::new(entry.meta, extent.as_slice()).add_to(parts.entry(entry.key).or_default());
+    }
+
+    /// Whether `flow` has all its bytes, and in its places.
+    pub fn makes(&self, flow: &Flow) -> bool {
+        let is_own = |it: &Extent| index::starting_at(&self.extents, it.offset).any(|e| e == it);
+        flow.meta == self.meta && self.extents.iter().all(|it| flow.twins(it).any(is_own))
     }
 
     /// Where both have the same bytes, its own count.
@@ -100,10 +114,11 @@ pub fn keep(ledger: &mut Ledger, flow: FlowKey, part: &Part) -> Option<StoredFlo
     Some(ledger.catalog.index.get(key)?.stored_as(key))
 }
 
-/// Makes whole spares from what the disks now have of the unfinished ones, and returns them.
+/// Makes whole spares from what the disks now have of the unfinished ones, and of the whole copies
+/// that lack a part. Returns them.
 pub fn assemble(ledger: &mut Ledger) -> Vec<StoredFlow> {
     let Catalog { index, space, .. } = &ledger.catalog;
-    let mut flows = BTreeMap::<_, Vec<Part>>::new();
+    let mut flows = Parts::new();
     for (key, spare) in index.flows() {
         if key.is_spare() && !spare.is_whole() {
             let mut part = Part::of(spare);
@@ -111,11 +126,39 @@ pub fn assemble(ledger: &mut Ledger) -> Vec<StoredFlow> {
             part.add_to(flows.entry(key.with_copy(0)).or_default());
         }
     }
-    let mut gained = Vec::new();
+    let (repaired, mut gained) = (repair(&ledger.catalog), Vec::new());
+    for (flow, whole) in repaired {
+        gained.extend(keep(ledger, flow, &whole));
+    }
     for (flow, parts) in flows {
         gained.extend(wholes(&parts).filter_map(|whole| keep(ledger, flow, &whole)));
     }
     gained
+}
+
+/// Each whole copy whose missing extents all have twins in its flow's other copies, with those in their
+/// place. Disks that take turns leave such copies, when each compacts its own part of a flow.
+fn repair(Catalog { index, space, .. }: &Catalog) -> Vec<(FlowKey, Part)> {
+    let spared = index.flows().filter(|(key, _)| key.is_spare());
+    let mut flows = BTreeMap::from_iter(spared.map(|(key, _)| (key.with_copy(0), Vec::new())));
+    for (key, copy) in index.flows() {
+        (flows.entry(key.with_copy(0))).and_modify(|copies| copies.push(copy));
+    }
+    let mut repaired = Vec::new();
+    for (flow, copies) in flows {
+        for copy in copies.iter().filter(|copy| copy.is_whole()) {
+            let alike = copies.iter().filter(|other| other.meta == copy.meta);
+            let place = |extent: &Extent| {
+                let twins = alike.clone().flat_map(|other| other.twins(extent));
+                let mut places = std::iter::once(extent).chain(twins);
+                places.find(|it| space.is_intact(it)).copied()
+            };
+            let extents: Option<Vec<_>> = copy.extents.iter().map(place).collect();
+            let extents = extents.filter(|new| alike.clone().all(|it| it.extents[..] != new[..]));
+            repaired.extend(extents.map(|extents| (flow, Part::new(copy.meta, &extents))));
+        }
+    }
+    repaired
 }
 
 /// Parts of two stamps are joined only where a digest will show whether they belong together. A

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tagflow_protocol::io::{Concern, Piece};
 use tagflow_protocol::{FlowKey, Ticket};
@@ -21,10 +21,14 @@ use crate::mounts::Mounts;
 use crate::queue::Queue;
 use crate::seat::Part;
 use crate::storage::Storage;
-use crate::{Error, Event, Options, Reader, Recovered, crew, faults, recover};
+use crate::volume::VolumeId;
+use crate::{Error, Event, Options, Reader, Recovered, crew, faults, jobs, recover};
 
 /// How long a record or discard that nobody waits for may stay unsynced.
 const RECORD_LINGER: Duration = Duration::from_millis(100);
+
+/// How long a clean stop waits for the journal's copies.
+const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Counters and gauges, for metrics.
 #[derive(Clone, Debug, Default)]
@@ -64,12 +68,12 @@ pub struct DiskStats {
     pub bytes_written: u64,
 }
 
-/// One host's storage, for use from any thread. No call but `open` and `drop` waits for a device.
+/// One host's storage, for use from any thread. No call but `open`, `close` and `drop` waits for a device.
 ///
 /// Records and discards reach the disk in order, and before any later piece that they
 /// [concern](Concern) is reported saved. They do not wait for earlier pieces. What fails to be
-/// written is written again, on another disk or once its own works. Dropping a store is the same
-/// as a crash.
+/// written is written again, on another disk or once its own works. Dropping a store without
+/// [`Store::close`] is the same as a crash.
 pub struct Store {
     storage: Arc<Storage>,
 }
@@ -235,6 +239,41 @@ impl Store {
             sync_nanos: meters.sync_nanos.load(Relaxed),
             failures: meters.failures.load(Relaxed),
             disks,
+        }
+    }
+
+    /// Brings every copy of the journal up to date, so that any one of them can be the only one left.
+    /// Returns the directories where it could not.
+    pub fn close(self) -> Vec<String> {
+        let deadline = Instant::now() + CLOSE_PATIENCE;
+        // A frame follows the last that matters, so that damage to that cannot pass for a torn write.
+        self.commit_everywhere(deadline);
+        let behind = self.commit_everywhere(deadline).into_iter();
+        Vec::from_iter(behind.map(|volume| self.storage.volumes[volume].disk.name()))
+    }
+
+    /// Returns the volumes that have failed, or have not ended a new commit by the deadline.
+    fn commit_everywhere(&self, deadline: Instant) -> Vec<VolumeId> {
+        let storage = &self.storage;
+        storage.queue.lock().changes.barrier(Concern::Nothing);
+        let ledger = jobs::apply_queued(storage, storage.ledger.lock());
+        let count = ledger.catalog.version.count;
+        drop(ledger);
+        loop {
+            let (now, mut queue) = (Instant::now(), storage.queue.lock());
+            let (mut behind, mut awaited) = (Vec::new(), false);
+            for (seat, volume) in
+                (queue.seats.iter_mut().zip(0..)).filter(|s| s.0.journaled < count)
+            {
+                seat.catch_up_at = Some(now);
+                awaited |= seat.fault(Part::Journal).is_none();
+                behind.push(volume);
+            }
+            if !awaited || now > deadline {
+                return behind;
+            }
+            crew::schedule(storage, queue);
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 

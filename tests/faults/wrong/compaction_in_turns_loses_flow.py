@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Disks may leave and return in any order ... One that was only missing loses nothing, even if the disks
 took turns", and "compaction changes no live flow".
 
@@ -11,6 +10,7 @@ Needs root and loop devices.
 
 import glob
 import os
+import random
 import subprocess
 import sys
 import threading
@@ -103,12 +103,11 @@ with Cluster(4) as c:
             add(released[number % 20], number, os.urandom(3900))
         # A flow spills to the other disk when its home is busy for a moment.
         split = {}
-        for target in range(8):
+        for target in range(60):
             data = os.urandom(400_000)
-            run("fsfreeze", "--freeze", disks[target % 2])
-            thaw = threading.Timer(
-                0.25, run, ["fsfreeze", "--unfreeze", disks[target % 2]]
-            )
+            frozen = random.choice(disks)
+            run("fsfreeze", "--freeze", frozen)
+            thaw = threading.Timer(0.25, run, ["fsfreeze", "--unfreeze", frozen])
             thaw.start()
             add(kept, target, data)
             thaw.join()

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Saved bytes are deleted only on proof of a release.
 
 One bit flips early in the journal of a receiver with one disk. A complete flow, whose segment is whole and whose source has

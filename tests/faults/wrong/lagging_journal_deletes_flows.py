@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Disks may leave and return in any order ... One that was only missing loses nothing", and saved data "is deleted
 only when its owner or an operator asked for that".
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Adding a directory anywhere in the list, or removing one after moving its `segment-*` files to another, keeps
 all data."
 

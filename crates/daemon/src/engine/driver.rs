@@ -283,6 +283,11 @@ impl Running {
             }
             thread::sleep(Duration::from_millis(1));
         };
-        drop(hub);
+        for directory in hub.store.close() {
+            tracing::warn!(
+                directory,
+                "this copy of the journal lacks the latest records"
+            );
+        }
     }
 }

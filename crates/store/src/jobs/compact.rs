@@ -8,34 +8,36 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tagflow_protocol::FlowKey;
-
 use crate::buffer::BUFFER_BYTES;
-use crate::catalog::Change;
-use crate::frame::{self, HEADER_BYTES};
+use crate::catalog::{Change, Entry};
+use crate::frame::HEADER_BYTES;
 use crate::index::{Extent, STEP_ITEMS, SegmentId};
 use crate::segment::Writer;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
-use crate::{Error, fetch};
+use crate::{Error, fetch, moved};
 
 /// The most that one compaction moves. Segments that it leaves unfinished are offered again.
 const MOST_EXTENTS: usize = 1 << 16;
 const MOST_BYTES: u64 = 32 << 20;
 
-/// A frame of moved bytes lists no piece, so recovery never takes them for new ones.
-const EMPTY_TABLE: [u8; 1] = [0];
+/// Extents to move, and the count of a version that has them all.
+#[derive(Default)]
+struct Found {
+    pieces: Vec<(Entry, Extent)>,
+    count: u64,
+}
 
 pub fn compact(storage: &Storage, volume: VolumeId) {
     let segments = storage.ledger.lock().catalog.space.take_sparse();
-    let (extents, mut writer) = (find(storage, &segments), None);
+    let (found, mut writer) = (find(storage, &segments), None);
     // After an error the old places stand, and the volume's next write meets the cause.
-    let moves = copy(storage, volume, &mut writer, &extents).unwrap_or_default();
+    let moves = copy(storage, volume, &mut writer, &found).unwrap_or_default();
 
     let mut ledger = storage.ledger.lock();
     if let Some(Writer { id, end, .. }) = writer {
         ledger.catalog.space.place(id, Some(volume));
-        ledger.record(Change::Segment { id, end });
+        ledger.catalog.extend_segment(id, 0);
         let mut moves = moves.into_iter();
         while moves.len() > 0 {
             (moves.by_ref().take(STEP_ITEMS)).for_each(|change| ledger.record(change));
@@ -43,6 +45,8 @@ pub fn compact(storage: &Storage, volume: VolumeId) {
             drop(ledger);
             ledger = storage.ledger.lock_last();
         }
+        // Last, so that a start from a journal that lacks some of the moves reads them from the frames.
+        ledger.record(Change::Segment { id, end });
         ledger.catalog.space.close(id);
     }
     let more = ledger.catalog.space.is_worth_compacting();
@@ -51,15 +55,23 @@ pub fn compact(storage: &Storage, volume: VolumeId) {
     (queue.compacting, queue.compaction_wanted) = (false, more);
 }
 
-fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Vec<(FlowKey, Extent)> {
-    let (mut found, mut bytes, mut after) = (Vec::new(), 0, None);
+fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Found {
+    let (mut found, mut bytes, mut after) = (Found::default(), 0, None);
     loop {
         let (ledger, mut last) = (storage.ledger.lock_last(), None);
+        found.count = ledger.catalog.version.count;
         for (key, flow) in ledger.catalog.index.flows_after(after).take(STEP_ITEMS) {
             for extent in (flow.extents.iter()).filter(|e| segments.contains(&e.segment)) {
                 bytes += u64::from(extent.length);
-                found.push((key, *extent));
-                if found.len() == MOST_EXTENTS || bytes >= MOST_BYTES {
+                let entry = Entry {
+                    key,
+                    meta: flow.meta,
+                    offset: extent.offset,
+                    length: extent.length,
+                    checksum: extent.checksum,
+                };
+                found.pieces.push((entry, *extent));
+                if found.pieces.len() == MOST_EXTENTS || bytes >= MOST_BYTES {
                     return found;
                 }
             }
@@ -76,23 +88,23 @@ fn copy(
     storage: &Storage,
     volume: VolumeId,
     writer: &mut Option<Writer>,
-    mut extents: &[(FlowKey, Extent)],
+    found: &Found,
 ) -> Result<Vec<Change<'static>>, Error> {
-    let disk = &*storage.volumes[volume].disk;
+    let (disk, mut extents) = (&*storage.volumes[volume].disk, &found.pieces[..]);
     let (mut buffer, mut moves) = (storage.pool.take(BUFFER_BYTES, false), Vec::new());
     while !extents.is_empty() && !storage.stopped.load(Relaxed) {
-        let mut room = BUFFER_BYTES - HEADER_BYTES - EMPTY_TABLE.len();
-        let fits = |(_, extent): &&(FlowKey, Extent)| {
-            let left = room.checked_sub(extent.length as usize);
+        let mut room = BUFFER_BYTES - moved::LEAD_BYTES;
+        let fits = |(_, extent): &&(Entry, Extent)| {
+            let left = room.checked_sub(extent.length as usize + Entry::BYTES);
             left.inspect(|left| room = *left).is_some()
         };
         let count = extents.iter().take_while(fits).count();
         let group = extents.split_off(..count).expect("they were counted");
         let (mut end, mut starts) = (HEADER_BYTES, Vec::new());
         // A damaged extent stays where it is, for its reader to find.
-        for (key, from, bytes) in fetch::read_sound(storage, group) {
+        for (entry, from, bytes) in fetch::read_sound(storage, group) {
             buffer[end..][..bytes.len()].copy_from_slice(&bytes);
-            starts.push((key, from, end as u32));
+            starts.push((entry, from, end as u32));
             end += bytes.len();
         }
         if starts.is_empty() {
@@ -102,12 +114,12 @@ fn copy(
             Some(writer) => writer,
             None => writer.insert(Writer::create(disk, &storage.next_segment)?),
         };
-        buffer[end..][..EMPTY_TABLE.len()].copy_from_slice(&EMPTY_TABLE);
-        let (segment, start, data_bytes) = (writer.id, writer.end, end - HEADER_BYTES);
-        let frame = frame::seal(&mut buffer, segment, 0, data_bytes, EMPTY_TABLE.len());
+        let entries = Vec::from_iter(starts.iter().map(|(entry, ..)| *entry));
+        let (segment, start) = (writer.id, writer.end);
+        let frame = moved::seal(&mut buffer, segment, found.count, &entries);
         writer.append(disk, [frame].into_iter())?;
-        moves.extend(starts.into_iter().map(|(key, from, at)| Change::Move {
-            key,
+        moves.extend(starts.into_iter().map(|(entry, from, at)| Change::Move {
+            key: entry.key,
             from,
             segment,
             position: start + at,

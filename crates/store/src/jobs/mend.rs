@@ -90,7 +90,7 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, Option<Re
         space.volume_of(id).is_none().then(|| space.end(id))
     };
     if opened.life() == Some(ours.life) || (found.is_some() && heard == Some(found)) {
-        let files = opened.list(disk, pool, 0, |id| end_if_new(id).and(Some(u32::MAX)))?;
+        let files = opened.list(disk, pool, |id| end_if_new(id).and(Some(u32::MAX)))?;
         return Ok((opened, files, None));
     }
     let (returned, files) = Returned::read(disk, pool, &mut opened, end_if_new)?;
@@ -127,7 +127,7 @@ fn take_up(
         works || file.allocated.first().is_none_or(can_read)
     });
     for (&id, file) in &files {
-        (storage.ledger.lock().catalog.space).adopt(id, volume, &file.allocated);
+        (storage.ledger.lock().catalog.space).adopt(id, volume, file);
     }
     if !files.is_empty() {
         spares.extend(spare::assemble(&mut storage.ledger.lock()));

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use crate::queue::Job;
 use crate::storage::Storage;
 
+pub use commit::apply_queued;
 pub use tidy::HOLE_TIDYINGS;
 
 pub fn run(storage: &Arc<Storage>, job: Job) {

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use crate::ledger::Ledger;
+use crate::punch::punch;
 use crate::queue::Queue;
 use crate::segment::{self, Writer};
 use crate::space::Reclaim;
@@ -46,9 +47,9 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
             // If this fails, the file is found again by the next mend or start.
             Reclaim::Remove(id, _) => drop(disk.remove(&segment::name(*id))),
             Reclaim::Punch(id, holes) => {
-                let punched = &holes[..segment::punch(disk, *id, holes)];
+                let punched = punch(disk, &storage.pool, *id, holes);
                 let mut ledger = storage.ledger.lock();
-                ledger.catalog.space.punched(*id, punched);
+                ledger.catalog.space.punched(*id, &punched);
                 drop(storage.settle(ledger));
             }
         }

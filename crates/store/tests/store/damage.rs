@@ -99,7 +99,7 @@ fn a_corrupt_journal_gives_an_earlier_state_and_says_so() {
         host.set("count", Some(&[count]));
     }
     drop(host);
-    disk.edit("journal-0", |bytes| bytes[5 * BLOCK + 50] ^= 1);
+    disk.edit("journal-0", |bytes| bytes[6 * BLOCK + 50] ^= 1);
     let mut host = Host::on(&disk, Options::default());
     assert_eq!(host.found.records, [(b"count".to_vec(), vec![4])]);
     assert!(host.found.damage[0].contains("journal"));

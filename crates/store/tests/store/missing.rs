@@ -128,6 +128,7 @@ fn begin_refetches() -> (Host, Vec<MemoryDisk>, [Flow; 3]) {
         |host, disks| (0..2).for_each(|n| save_on(host, disks, n, flows[n], 0..10_000)),
         |host, disks| {
             (0..2).for_each(|n| save_on(host, disks, 0, flows[n], 10_000..30_000));
+            await_journals(host, disks);
             save_on(host, disks, 0, flows[2], 0..30_000);
         },
     );

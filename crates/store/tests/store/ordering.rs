@@ -86,6 +86,7 @@ fn light_coflows_do_not_starve_a_heavy_one() {
 fn a_piece_is_not_saved_before_an_earlier_record() {
     let disk = MemoryDisk::default();
     let mut host = Host::on(&disk, Options::default());
+    let syncs = host.store.stats().syncs;
     disk.hold_syncs(Some("journal"));
     host.store
         .persist(b"key".into(), Some(b"value".into()), None);
@@ -93,7 +94,7 @@ fn a_piece_is_not_saved_before_an_earlier_record() {
     host.store.commit();
     eventually("the piece is synced and dealt with", || {
         let stats = host.store.stats();
-        stats.syncs == 1 && stats.buffered_bytes == 0
+        stats.syncs == syncs + 1 && stats.buffered_bytes == 0
     });
     host.poll();
     let early = host.saved.len();

@@ -1,0 +1,106 @@
+//! Frees the unused parts of a segment, and leaves the rest so that it can be [read](crate::scan)
+//! without the journal.
+//!
+//! A frame with any byte in use keeps its header and its table. A run of frames with none becomes one
+//! *void* frame, which is only a header.
+
+use std::io;
+use std::ops::Range;
+
+use zerocopy::IntoBytes;
+
+use crate::buffer::{Buffer, Pool};
+use crate::disk::{Access, BLOCK, Disk, File};
+use crate::frame::{HEADER_BYTES, Header};
+use crate::index::SegmentId;
+use crate::{moved, segment};
+
+/// A punch holds up the writes to its file, and tmpfs frees this much in a millisecond.
+const PUNCH_BYTES: u32 = 4 << 20;
+
+/// `unused` is in order, and in whole blocks. Returns what it could punch, which on some file
+/// systems is nothing.
+pub fn punch(
+    disk: &dyn Disk,
+    pool: &Pool,
+    id: SegmentId,
+    unused: &[Range<u32>],
+) -> Vec<Range<u32>> {
+    let Ok(file) = disk.open(&segment::name(id), Access::Write) else {
+        return Vec::new();
+    };
+    let mut walk = Walk {
+        file: &*file,
+        block: pool.take(BLOCK, false),
+        id,
+        at: 0,
+        punched: Vec::new(),
+    };
+    let _ = unused.iter().try_for_each(|range| walk.free(range));
+    walk.punched
+}
+
+struct Walk<'a> {
+    file: &'a dyn File,
+    block: Buffer,
+    id: SegmentId,
+    /// Where the next frame starts.
+    at: u32,
+    punched: Vec<Range<u32>>,
+}
+
+impl Walk<'_> {
+    fn free(&mut self, unused: &Range<u32>) -> io::Result<()> {
+        let mut void = None::<Range<u32>>;
+        while self.at < unused.end {
+            let start = self.at;
+            let Some((header, end)) = self.read_header(start)? else {
+                // Nothing leads past this, as after a punch by 0.3.0, so there is nothing to spare.
+                self.punch(start.max(unused.start)..unused.end)?;
+                break;
+            };
+            if unused.start <= start && end <= unused.end {
+                void.get_or_insert(start..end).end = end;
+            } else {
+                let pieces = header
+                    .data_bytes()
+                    .saturating_sub(moved::list_bytes(&header));
+                let table = start + ((HEADER_BYTES + pieces) / BLOCK * BLOCK) as u32;
+                self.punch(unused.start.max(start + BLOCK as u32)..unused.end.min(table))?;
+            }
+            if end > unused.end {
+                break;
+            }
+            self.at = end;
+        }
+        void.map_or(Ok(()), |void| self.make_void(void))
+    }
+
+    /// With its frame's end.
+    fn read_header(&mut self, at: u32) -> io::Result<Option<(Header, u32)>> {
+        let filled = self.file.read_at(&mut self.block[..BLOCK], at.into())?;
+        let header = Header::read(&self.block[..filled]);
+        Ok(header.and_then(|header| Some((header, header.end_in(self.id, at)?))))
+    }
+
+    fn make_void(&mut self, frames: Range<u32>) -> io::Result<()> {
+        // The rest of the block counts as held, and so stays as it is.
+        self.read_header(frames.start)?;
+        let header = Header::void(frames.len()).for_stream(self.id);
+        self.block[..HEADER_BYTES].copy_from_slice(header.as_bytes());
+        // A full disk may refuse even an overwrite, and then needs the space most.
+        let _ = self
+            .file
+            .write_at(&self.block[..BLOCK], frames.start.into());
+        self.punch(frames.start + BLOCK as u32..frames.end)
+    }
+
+    fn punch(&mut self, hole: Range<u32>) -> io::Result<()> {
+        for at in hole.clone().step_by(PUNCH_BYTES as usize) {
+            let length = PUNCH_BYTES.min(hole.end - at);
+            self.file.punch(at.into(), length.into())?;
+            self.punched.push(at..at + length);
+        }
+        Ok(())
+    }
+}

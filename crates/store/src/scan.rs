@@ -1,0 +1,98 @@
+//! Reads the frames of a segment that the journal lacks.
+//!
+//! It only ever goes from one header to the next, which [punches](crate::punch) leave in place. To
+//! search for a header would let a flow's own bytes pass for one.
+
+use crate::buffer::Pool;
+use crate::catalog::{Entry, Frame};
+use crate::disk::File;
+use crate::error::{Context, Error};
+use crate::frame::{self, Header, Scanner};
+use crate::index::SegmentId;
+use crate::{moved, segment};
+
+/// The sound pieces of those frames. Each `Frame` is a run of them.
+#[derive(Default)]
+pub struct Tail {
+    pub frames: Vec<Frame>,
+    /// What a compaction wrote, each with the count of the version that it took them from.
+    pub moved: Vec<(u64, Frame)>,
+    /// From here on some bytes are of no flow that the file names. A write was torn, or they are
+    /// flows that only a journal could find.
+    pub unknown_from: Option<u32>,
+}
+
+pub fn scan(file: &dyn File, pool: &Pool, id: SegmentId, mut start: u32) -> Result<Tail, Error> {
+    let (name, mut scanner) = (segment::name(id), Scanner::new(file, pool));
+    let (size, mut tail) = (file.size().to("measure", &name)?, Tail::default());
+    while u64::from(start) < size {
+        let header = scanner.header(start.into()).to("read", &name)?;
+        let Some((header, end)) = header.and_then(|it| Some((it, it.end_in(id, start)?))) else {
+            tail.unknown_from.get_or_insert(start);
+            break;
+        };
+        if !header.is_void() {
+            let bytes = scanner.bytes(start.into(), header.frame_bytes());
+            let frame = Frame {
+                segment: id,
+                start,
+                end,
+                first_piece: 0,
+                entries: Vec::new(),
+                partials: Vec::new(),
+            };
+            // One that the file's end cuts short was never synced.
+            if !tail.add(&header, bytes.to("read", &name)?, frame)? && u64::from(end) <= size {
+                tail.unknown_from.get_or_insert(start);
+            }
+        }
+        start = end;
+    }
+    Ok(tail)
+}
+
+impl Tail {
+    /// Returns whether the frame says what it holds.
+    fn add(&mut self, header: &Header, bytes: &[u8], mut frame: Frame) -> Result<bool, Error> {
+        let Some((data, table)) = header.split(bytes) else {
+            return Ok(false);
+        };
+        // The table passed its checksum, so this is not a torn write, and may hold acknowledged bytes.
+        let Ok((entries, [])) = postcard::take_from_bytes::<Vec<Entry>>(table) else {
+            return Err(Error::Undecodable(segment::name(frame.segment)));
+        };
+        if !entries.is_empty() {
+            (frame.first_piece, frame.entries) = (header.sequence.get(), entries);
+            self.frames.extend(sound_runs(&frame, data));
+        } else if let Some((count, entries)) = moved::read_list(header, data) {
+            frame.entries = entries;
+            let runs = sound_runs(&frame, data).into_iter();
+            self.moved.extend(runs.map(|run| (count, run)));
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+}
+
+/// The other pieces were torn, or have been punched out.
+fn sound_runs(frame: &Frame, mut data: &[u8]) -> Vec<Frame> {
+    let (mut runs, mut goes_on) = (Vec::<Frame>::new(), false);
+    for (number, entry, extent) in frame.pieces() {
+        let bytes = data.split_off(..entry.length as usize);
+        let is_sound = bytes.is_some_and(|bytes| frame::checksum(bytes) == entry.checksum);
+        match runs.last_mut() {
+            _ if !is_sound => {}
+            Some(run) if goes_on => run.entries.push(*entry),
+            _ => runs.push(Frame {
+                start: extent.position - frame::HEADER_BYTES as u32,
+                first_piece: number,
+                entries: vec![*entry],
+                partials: Vec::new(),
+                ..*frame
+            }),
+        }
+        goes_on = is_sound;
+    }
+    runs
+}

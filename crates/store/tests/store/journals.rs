@@ -1,0 +1,222 @@
+//! Starts from a journal that is damaged, absent or behind the segments.
+
+use tagflow_store::disk::{BLOCK, Disk};
+
+use super::memory::Image;
+use super::*;
+
+const JOURNALS: [&str; 2] = ["journal-0", "journal-1"];
+
+/// A cap that makes the store punch at once.
+fn start(disks: &[MemoryDisk]) -> Host {
+    let options = Options {
+        capacity_bytes: Some(16 << 20),
+        ..Options::default()
+    };
+    Host::on_all(disks, options).unwrap()
+}
+
+fn segments(disk: &MemoryDisk) -> Vec<String> {
+    let names = disk.list().unwrap().into_iter();
+    Vec::from_iter(names.filter(|name| name.starts_with("segment")))
+}
+
+/// Saves flows in turn with released ones, some in one frame, and waits until that space is free.
+fn thin_out(host: &mut Host, count: u32, kept_bytes: u64, released_bytes: u64) -> Vec<Flow> {
+    let kept = Vec::from_iter((0..count).map(|index| Flow::new(1, index, kept_bytes)));
+    for (index, flow) in (0u32..).zip(&kept) {
+        let released = |n: u32| Flow::new(2, 3 * index + n, released_bytes);
+        host.save(released(0));
+        host.append(released(1), 0..released_bytes);
+        host.append(*flow, 0..kept_bytes);
+        host.save(released(2));
+    }
+    host.store.discard(Flow::new(2, 0, 0).key.ticket);
+    host.set("key", None);
+    eventually("the space is free", || {
+        host.store.stats().disk_bytes < 2 * u64::from(count) * kept_bytes + 50_000
+    });
+    kept
+}
+
+/// One write at a time, so that all go to one segment.
+fn save_ballast(host: &mut Host, batch: u32) {
+    (0..20).for_each(|index| host.save(Flow::new(2, 20 * batch + index, 20_000)));
+}
+
+/// Whether some whole copy of the flow can be read.
+fn serves(host: &Host, flow: Flow) -> bool {
+    let all = 0..flow.meta.length;
+    let mut copies = (host.found.flows.iter()).filter(|it| it.key.with_copy(0) == flow.key);
+    copies.any(|copy| {
+        let read = host.read(
+            Flow {
+                key: copy.key,
+                ..flow
+            },
+            all.clone(),
+        );
+        copy.whole().is_some() && read.is_ok_and(|bytes| bytes == flow.bytes(all.clone()))
+    })
+}
+
+/// Twice, and each time after the store has freed what it would.
+fn assert_starts_with(disks: &[MemoryDisk], flows: &[Flow]) {
+    for _ in 0..2 {
+        let mut host = start(disks);
+        (0..3).for_each(|_| host.set("key", None));
+        std::thread::sleep(Duration::from_millis(50));
+        assert_eq!(flows.iter().find(|flow| !serves(&host, **flow)), None);
+    }
+}
+
+fn put_back_journal(disk: &MemoryDisk, old: &Image) {
+    for name in JOURNALS {
+        disk.edit(name, |bytes| bytes.clone_from(&old[name].durable));
+    }
+}
+
+#[test]
+fn flows_behind_holes_and_moved_flows_are_found_without_the_journal() {
+    let losses: [fn(&MemoryDisk, &Image); 3] = [
+        |disk, _| JOURNALS.iter().for_each(|name| disk.remove(name).unwrap()),
+        |disk, _| (JOURNALS.iter()).for_each(|name| disk.edit(name, |bytes| bytes[50] ^= 1)),
+        put_back_journal,
+    ];
+    std::thread::scope(|scope| {
+        for lose in losses {
+            for (count, kept_bytes, released_bytes) in [(3, 100_000, 400_000), (24, 100, 7_000)] {
+                scope.spawn(move || {
+                    let disks = [MemoryDisk::default()];
+                    disks[0].state().cannot_punch = kept_bytes < 1_000;
+                    let mut host = start(&disks);
+                    host.set("key", None);
+                    let old = disks[0].state().image();
+                    let kept = thin_out(&mut host, count, kept_bytes, released_bytes);
+                    drop(host);
+                    lose(&disks[0], &old);
+                    assert_starts_with(&disks, &kept);
+                });
+            }
+        }
+    });
+}
+
+#[test]
+fn a_move_that_the_journal_has_lost_is_found() {
+    let disks = [MemoryDisk::default()];
+    disks[0].state().cannot_punch = true;
+    let (mut host, kept) = (start(&disks), Flow::new(1, 0, 10));
+    host.save(kept);
+    host.set("key", None);
+    let old = disks[0].state().image();
+    let first = segments(&disks[0]).remove(0);
+    save_ballast(&mut host, 0);
+    host.store.discard(Flow::new(2, 0, 0).key.ticket);
+    host.store.commit();
+    eventually("it is moved", || !segments(&disks[0]).contains(&first));
+    drop(host);
+    put_back_journal(&disks[0], &old);
+    start(&disks).assert_holds(kept);
+}
+
+#[test]
+fn what_lies_behind_an_old_hole_is_kept_until_the_operator_says() {
+    let disks = [MemoryDisk::default()];
+    let (disk, mut host) = (&disks[0], start(&disks));
+    let [released, kept] = [2, 1].map(|coflow| Flow::new(coflow, 0, 100_000));
+    host.save(released);
+    host.save(kept);
+    drop(host);
+    let (segment, whole) = (segments(disk).remove(0), disk.state().image());
+    // As 0.3.0 punches.
+    disk.edit(&segment, |bytes| bytes[..20 * BLOCK].fill(0));
+    JOURNALS.iter().for_each(|name| disk.remove(name).unwrap());
+    for _ in 0..2 {
+        let mut host = start(&disks);
+        (0..3).for_each(|_| host.set("key", None));
+        std::thread::sleep(Duration::from_millis(50));
+        assert!(host.found.damage.iter().any(|it| it.contains("kept")));
+        assert!(
+            disk.contents(&segment)
+                .windows(99)
+                .any(|it| it == kept.bytes(0..99))
+        );
+    }
+
+    // The directory with the journal is listed again.
+    let (old, mut image) = (MemoryDisk::default(), whole);
+    image.remove(&segment);
+    old.state().mounted = Some(image);
+    let both = [disk.clone(), old];
+    let host = start(&both);
+    host.store.discard(released.key.ticket);
+    host.store.discard(kept.key.ticket);
+    assert_eq!(host.store.close(), [""; 0]);
+    assert_eq!(segments(disk).len(), 2);
+    disk.remove(&format!("{segment}.kept-from-0")).unwrap();
+    let _host = start(&both);
+    eventually("it is freed", || segments(disk).is_empty());
+}
+
+#[test]
+fn a_start_from_a_copy_that_lags_frees_nothing_that_is_in_use() {
+    let disks = [MemoryDisk::default(), MemoryDisk::default()];
+    let mut host = start(&disks);
+    host.set("key", None);
+    disks[1].state().journal_is_full = true;
+    let kept = thin_out(&mut host, 8, 100_000, 400_000);
+    drop(host);
+    disks[1].state().journal_is_full = false;
+    assert_starts_with(&disks[1..], &[]);
+    assert_starts_with(&disks, &kept);
+}
+
+#[test]
+fn after_a_clean_stop_any_copy_has_every_record_and_damage_is_told() {
+    for left in 0..2 {
+        let disks = [MemoryDisk::default(), MemoryDisk::default()];
+        let mut host = start(&disks);
+        host.set("verdict", Some(b"complete"));
+        assert_eq!(host.store.close(), [""; 0]);
+        // The last frame of all.
+        disks[left].edit(JOURNALS[0], |bytes| {
+            let mut blocks = bytes.chunks_mut(BLOCK);
+            blocks.rfind(|it| it.starts_with(b"Tagflow")).unwrap()[50] ^= 1;
+        });
+        let mut host = start(&disks[left..=left]);
+        host.poll();
+        assert_eq!(host.found.records.len(), 1);
+        assert!(host.notices[0].contains("last frame"));
+    }
+}
+
+#[test]
+fn a_flow_is_whole_after_its_disks_have_each_compacted_alone() {
+    let disks = [MemoryDisk::default(), MemoryDisk::default()];
+    (disks.iter()).for_each(|disk| disk.state().cannot_punch = true);
+    let (mut host, kept) = (start(&disks), Flow::new(1, 0, 2_000));
+    for (at, disk) in (0..).zip(&disks) {
+        // The other looks full.
+        disks
+            .iter()
+            .for_each(|it| it.state().capacity = Some(4 << 20));
+        disk.state().capacity = None;
+        host.store.free_bytes();
+        save_ballast(&mut host, at as u32);
+        host.append(kept, at * 1_000..(at + 1) * 1_000);
+        host.wait_for_pieces();
+    }
+    disks[0].state().capacity = None;
+    host.store.close();
+    for disk in &disks {
+        let (old, host) = (segments(disk), start(std::slice::from_ref(disk)));
+        host.store.discard(Flow::new(2, 0, 0).key.ticket);
+        host.store.commit();
+        eventually("it is moved", || {
+            !segments(disk).iter().any(|name| old.contains(name))
+        });
+        host.store.close();
+    }
+    assert_starts_with(&disks, &[kept]);
+}

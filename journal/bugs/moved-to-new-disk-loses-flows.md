@@ -1,0 +1,11 @@
+# Moving segments to a new disk deleted saved flows
+
+**Found by** the tester of the store.
+
+**How it showed.** With no fault, an operator moved `segment-*` to a new directory and took the old one off the list, in one restart. The daemon removed the segments, and said nothing.
+
+**Cause.** With no journal the store counted as new, and freed all that its scan could not find: see [damaged-journal-deletes-flows](damaged-journal-deletes-flows.md).
+
+**Fix.** The same. A store that finds segments and no journal also says so, and draws no lineage, so that the old directory is taken up if it is listed again.
+
+**Tests.** `tests/faults/wrong/moved_to_new_disk_loses_flows.py`, and `flows_behind_holes_and_moved_flows_are_found_without_the_journal`.
