@@ -33,11 +33,13 @@ def queues_move(record: Record, coflows: list[Coflow]) -> Findings:
             )
             still = since[call.host][state] = before.get(state, call.end)
             coflow, start = by_id.get(entry.get("coflow")), call.start - limit
-            if coflow and still < start and entry["bytes_left"]:
-                # One may wait 10 s for its quota, and a lost copy for ever for its source.
-                lost = coflow.completed_at < start and coflow.source_may_be_gone(start)
-                if coflow.rationed() or lost:
-                    continue
+            # A coflow may wait 10 s for its quota, which `nothing_stalls` judges.
+            if (
+                coflow
+                and still < start
+                and entry["bytes_left"]
+                and not coflow.rationed()
+            ):
                 hosts = coflow.members() | {entry["ticket"]["host"]}
                 if not record.hindered(start - NOTICE_S, call.end, hosts):
                     del by_id[entry["coflow"]]

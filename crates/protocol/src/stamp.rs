@@ -69,6 +69,11 @@ impl Stamp {
         matches!(self, Self::Proven(_))
     }
 
+    /// For a doubted flow that has this digest. The number is clear of those of format 2.
+    pub fn doubt_of(digest: Digest) -> Self {
+        Self::Doubted(u128::from(digest) as u64 >> 1)
+    }
+
     /// For an opening whose source has the times that disk format 2 recorded. Its CRCs must fit too.
     pub fn format_2_doubt(opening: u64) -> Self {
         Self::Doubted(FORMAT_2_DOUBT << 24 | (opening % (1 << 24)))

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If a copy is gone and its sender is out of reach for the host timeout, a read "gives `host_lost` until the
 sender returns", and a cut between a sender and a receiver ends "within 150 s" (2.5 host timeouts).
 

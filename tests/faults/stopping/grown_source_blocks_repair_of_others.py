@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "An unchanged source is enough" to repair a flow, "whatever became of the other sources". After the verdict one source's
 name is used again, for a file that is larger than the receiver's store (with `--control`, for one of the old size). The receiver
 gets an empty disk while the other flow's sender is restarting. That flow's source is unchanged, so it must be read.

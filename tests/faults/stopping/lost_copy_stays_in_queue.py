@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Nothing waits in a link's queue without a bound. A complete coflow's receiver loses its disk. While it fetches the
 flow again, the source is deleted (not with `--control`) and its sender restarts. Reads give `data_lost`, and 30 s later
 the coflow must have left the downlink's queue."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Flows that are lost for good give `data_lost`, and hold up no other coflow. A complete coflow has 40,000 tiny flows to
 one host. Its scratch directory is used again: half of the sources are overwritten and half deleted (with `--control`, all are
 deleted). Then the receiver's disk is replaced. Nobody reads. For 40 s, small coflows of another job to that host must each end within 2 s."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """sources.md: a flow "whose source has changed only in what goes to other receivers" is fetched again and served.
 
 A shuffle of one source completes. Both receivers lose their disks, and the source changes in host 1's small part only. Host 2's

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Undeclared or understated bytes never take reserved space or pass a quota". A tenant may hold 10 MiB on a host, and has a
 complete coflow of 1 MiB, declared. The source's name is used again for 300 MiB (not with `--control`), and the receiver gets an
 empty disk. Those bytes cannot be the verdict's. The receiver must stay within the quota, and take the tenant's next small coflow."""

@@ -52,9 +52,15 @@ pub(super) struct Coflow {
 }
 
 impl Coflow {
-    pub fn count_offered(&mut self, flow: FlowId, bytes: i64) {
+    pub fn count_offered(&mut self, flow: FlowId, bytes: i64, doubted: bool) {
         self.offered_bytes = self.offered_bytes.saturating_add_signed(bytes);
-        self.offered.edit(|all| all.push(Offered { flow, bytes }));
+        self.offered.edit(|all| {
+            all.push(Offered {
+                flow,
+                bytes,
+                doubted,
+            })
+        });
     }
 }
 

@@ -186,6 +186,12 @@ impl Transport {
         })
     }
 
+    fn abandon(&mut self, key: FlowKey) {
+        if let Some(slot) = self.common.coflows.slot(key.ticket) {
+            self.receiver.abandon(&mut self.common, slot, key.flow);
+        }
+    }
+
     fn take_offered(&mut self, ticket: Ticket) -> Vec<Offered> {
         let coflows = &mut self.common.coflows;
         (coflows.slot(ticket)).map_or(Vec::new(), |slot| coflows.all[slot].offered.take())

@@ -32,6 +32,7 @@ enum Command {
     Cancel(FlowKey),
     Bar(FlowKey, Option<HostId>),
     Forget(FlowKey),
+    Abandon(FlowKey),
     Keep(FlowKey, Box<FlowCopy>),
     Allow(Ticket, u64),
     /// Says whether a [`Notice::Closed`] is to follow.
@@ -61,6 +62,7 @@ impl Command {
             | Self::Cancel(key)
             | Self::Bar(key, _)
             | Self::Forget(key)
+            | Self::Abandon(key)
             | Self::Keep(key, _) => Some(key.ticket),
             Self::StrainedTimeout(_) | Self::Rack(_) | Self::TryAgain(_) => None,
         }
@@ -81,6 +83,7 @@ impl Event {
         let (ticket, flow) = match *self {
             Self::Saved { key, .. }
             | Self::Changed { key, .. }
+            | Self::Abandoned { key, .. }
             | Self::Claimed { key, .. }
             | Self::AppendEmpty(Piece { key, .. }) => {
                 (key.ticket, Subject::Incoming(key.with_copy(0)))
@@ -190,6 +193,7 @@ impl Port {
         (self.offered.entry(flow.key.ticket).or_default()).push(Offered {
             flow: flow.key.with_copy(0).flow,
             bytes: flow.meta.length.cast_signed(),
+            doubted: false,
         });
         if let Some(copy) = flow.whole() {
             self.saved.insert(flow.key.with_copy(0), copy);
@@ -215,6 +219,11 @@ impl Port {
         self.saved.remove(&key.with_copy(0));
         self.reopens = true;
         self.command(Command::Forget(key));
+    }
+
+    /// Has an unfinished flow named by an [`Event::Abandoned`], so that it can be forgotten.
+    pub fn abandon(&mut self, key: FlowKey) {
+        self.command(Command::Abandon(key));
     }
 
     pub fn keep(&mut self, key: FlowKey, copy: FlowCopy) {
@@ -456,6 +465,7 @@ impl Port {
                 net.forget(key);
                 self.recount(net, key.ticket);
             }
+            Command::Abandon(key) => net.abandon(key),
             Command::Keep(key, copy) => {
                 net.keep(key, *copy);
                 self.recount(net, key.ticket);

@@ -129,6 +129,12 @@ pub enum Event {
         sender: HostId,
         resized: bool,
     },
+    /// Follows [`Port::abandon`](super::Port::abandon), if the flow is offered or begun.
+    Abandoned {
+        /// With the number of the copy.
+        key: FlowKey,
+        sender: Option<HostId>,
+    },
     /// The sender offered a flow that is saved here, and says which digest it must have.
     Claimed {
         key: FlowKey,
@@ -200,4 +206,6 @@ pub struct Offered {
     pub flow: FlowId,
     /// Its length, negated if it has gone.
     pub bytes: i64,
+    /// It is newly offered, by a sender that doubts it.
+    pub doubted: bool,
 }

@@ -401,7 +401,9 @@ fn a_reader_hears_that_a_lost_flow_has_no_room_and_gets_it_once_it_has() {
     cluster.disks.get_mut(&2).unwrap().flows.clear();
     cluster.capacities.insert(2, FLOW_BYTES / 2);
     cluster.boot(2);
-    assert_eq!(cluster.refusal(2, id, locate(0, 0)).code, Code::NoSpace);
+    let refusal = cluster.refusal(2, id, locate(0, 0));
+    assert_eq!(refusal.code, Code::Unavailable);
+    assert!(refusal.message.contains("can store 500 bytes"), "{refusal}");
     cluster.capacities.insert(2, 2 * FLOW_BYTES);
     cluster.report_space(2);
     let found = cluster.call(2, id, locate(0, 0));

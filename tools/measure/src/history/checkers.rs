@@ -205,7 +205,8 @@ fn resumes(history: &History) -> Breaches {
     let mut complete = BTreeSet::new();
     // Until when each host's reads have failed.
     let mut misreading = BTreeMap::new();
-    let (mut vouched, mut dropped) = (BTreeSet::new(), BTreeSet::new());
+    // Each with the time at which its copy was saved.
+    let (mut vouched, mut dropped) = (BTreeMap::new(), BTreeMap::new());
     let mut excuses = Excuses::new(history);
     for (at, event) in history.events() {
         excuses.note(at, event);
@@ -218,15 +219,18 @@ fn resumes(history: &History) -> Breaches {
             } => _ = complete.insert(*coflow),
             Event::ReadsFail { host } => _ = misreading.insert(*host, f64::INFINITY),
             Event::ReadsRecover { host } => _ = misreading.insert(*host, at),
-            Event::Discarded { flow } if vouched.remove(flow) => _ = dropped.insert(*flow),
+            Event::Discarded { flow } => dropped.extend(vouched.remove_entry(flow)),
             Event::Stored {
                 flow, acknowledged, ..
             } => {
-                vouched.extend(acknowledged.then_some(*flow));
-                let sound = receivers.get(flow).is_some_and(|hosts: &(Host, Host)| {
-                    !excuses.forgetful.contains(&hosts.1) && !misreading.contains_key(&hosts.1)
-                });
-                if dropped.remove(flow) && sound && !excuses.may_end(flow.coflow) {
+                vouched.extend(acknowledged.then_some((*flow, at)));
+                let was_sound = |saved_at: f64| {
+                    receivers.get(flow).is_some_and(|(_, to): &(Host, Host)| {
+                        let readable = misreading.get(to).is_none_or(|&until| until < saved_at);
+                        readable && !excuses.forgetful.contains(to)
+                    })
+                };
+                if dropped.remove(flow).is_some_and(was_sound) && !excuses.may_end(flow.coflow) {
                     breaches.push((at, format!("{flow:?} was thrown away and fetched again")));
                 }
             }
@@ -237,11 +241,7 @@ fn resumes(history: &History) -> Breaches {
                 let excused = receivers.get(flow).is_some_and(|&(from, to)| {
                     let no_source = excuses.is_spoiled(*flow)
                         || excuses.out_of_reach(at, flow.coflow, Some(from));
-                    let no_room = *cause == Cause::NoSpace && excuses.short_of_room;
-                    // Its copy cannot be read, and there is no room for another.
-                    let unreadable = misreading.get(&to).is_some_and(|&until| at <= until);
-                    (excuses.forgetful.contains(&to) && (no_source || no_room))
-                        || (unreadable && no_room)
+                    excuses.forgetful.contains(&to) && no_source && *cause != Cause::NoSpace
                 });
                 if !excused {
                     breaches.push((at, format!("{flow:?} was complete, and reads {cause:?}")));
@@ -509,7 +509,7 @@ mod tests {
     }
 
     #[test]
-    fn a_full_disk_excuses_a_read_only_while_its_copy_cannot_be_read() {
+    fn a_full_disk_never_excuses_a_read_that_gives_no_space() {
         let is_excused = |read_ms| {
             let (coflow, host, mut history) = (0, 1, History::default());
             let flow = Flow {
@@ -546,7 +546,7 @@ mod tests {
             history.insert(read_ms, Event::Read { flow, result });
             resumes(&history).is_empty()
         };
-        assert_eq!([1.0, 3.0, 5.0].map(is_excused), [false, true, false]);
+        assert_eq!([1.0, 3.0, 5.0].map(is_excused), [false; 3]);
     }
 
     #[test]

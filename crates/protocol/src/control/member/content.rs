@@ -44,6 +44,9 @@ pub struct Doubts {
     pub rebuffed_at: Nanos,
     /// When the unproven flows were found not to be the verdict's.
     pub disproved_at: Option<Nanos>,
+    /// When the first of them came, and when a reader last came and found none waiting.
+    pub fetched_at: Option<Nanos>,
+    pub wanted_at: Nanos,
     /// What senders now say of saved flows, until the flows' digests are known.
     pub claims: BTreeMap<FlowId, (FlowMeta, HostId)>,
     pub aside: BTreeMap<FlowId, Aside>,

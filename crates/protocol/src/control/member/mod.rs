@@ -301,8 +301,8 @@ impl Members {
                 });
             }
             Notice::Answer(ticket, question) => {
-                self.with(cx, net, ticket, |member, cx, _, net| {
-                    member.on_answer(cx, net, question)
+                self.with(cx, net, ticket, |member, cx, all, net| {
+                    member.on_answer(cx, all, net, question)
                 });
             }
         }
@@ -331,6 +331,11 @@ impl Members {
             } => {
                 self.with(cx, net, key.ticket, |member, cx, _, net| {
                     member.on_changed(cx, net, key, resized.then_some(sender))
+                });
+            }
+            Event::Abandoned { key, sender } => {
+                self.with(cx, net, key.ticket, |member, cx, all, net| {
+                    member.on_abandoned(cx, all, net, key, sender)
                 });
             }
             Event::Claimed { key, meta, sender } => {

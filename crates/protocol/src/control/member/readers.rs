@@ -41,9 +41,21 @@ impl Readers {
         self.first_of(&flows_of(ticket)).is_some()
     }
 
+    pub fn wait_for(&self, key: FlowKey) -> bool {
+        self.first_of(&(key..=key)).is_some()
+    }
+
+    /// The flow of each reader of a coflow.
+    pub fn flows(&self, ticket: Ticket) -> Vec<FlowId> {
+        Vec::from_iter(self.of(&flows_of(ticket)).map(|reader| reader.0.flow))
+    }
+
+    fn of(&self, keys: &RangeInclusive<FlowKey>) -> impl Iterator<Item = &(FlowKey, RequestId)> {
+        (self.by_flow).range((*keys.start(), 0)..=(*keys.end(), RequestId::MAX))
+    }
+
     fn first_of(&self, keys: &RangeInclusive<FlowKey>) -> Option<RequestId> {
-        let range = (*keys.start(), 0)..=(*keys.end(), RequestId::MAX);
-        self.by_flow.range(range).next().map(|reader| reader.1)
+        self.of(keys).next().map(|reader| reader.1)
     }
 
     fn answer(

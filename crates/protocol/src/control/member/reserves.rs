@@ -206,7 +206,7 @@ impl Reserves {
     }
 
     /// Follows the transport. A flow is `known` once its part has been taken on.
-    pub fn note(&mut self, Offered { flow, bytes }: Offered, known: bool) {
+    pub fn note(&mut self, Offered { flow, bytes, .. }: Offered, known: bool) {
         if known {
             let add =
                 |entry: &mut Entry| entry.offered = entry.offered.saturating_add_signed(bytes);

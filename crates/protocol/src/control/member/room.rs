@@ -1,11 +1,14 @@
 //! What one coflow holds of this host's room, and what it would need with more parts.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::ledger::{Charge, Demand};
 use super::reserves::{Reserves, Sums};
 use crate::control::earlier;
 use crate::control::shares::Part;
+use crate::sparse::Sparse;
 use crate::{FlowId, Nanos, SECOND};
 
 /// Bytes that are being written have left the free space, and are not yet known to be durable.
@@ -32,6 +35,8 @@ pub struct Room {
     pub reserves: Reserves,
     /// The lengths of the flows that are offered, begun or saved, as far as `reserves` has heard.
     pub offered: u64,
+    /// The lengths of the flows that wait for room and that their senders doubt.
+    pub doubted: Sparse<BTreeMap<FlowId, u64>>,
     /// It has had room for bytes that were not declared.
     pub overran: bool,
     pub waiting_since: Nanos,

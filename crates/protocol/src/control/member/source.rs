@@ -73,7 +73,9 @@ struct Opening {
 impl Opening {
     fn meta(&self, part: usize) -> FlowMeta {
         let stamp = match (self.kind, self.info.digests.get(part).copied()) {
-            (Kind::Doubted, _) => Stamp::Doubted(self.info.opening),
+            // Named by its bytes, it goes on where it was when another flow has the source reopened.
+            (Kind::Doubted, Some(digest)) => Stamp::doubt_of(digest),
+            (Kind::Doubted, None) => Stamp::Doubted(self.info.opening),
             (Kind::Untouched, _) => Stamp::format_2_doubt(self.info.opening),
             (_, None) => Stamp::Quiet(self.info.opening),
             (Kind::First, Some(digest)) => Stamp::First(digest),
@@ -113,6 +115,8 @@ pub struct Source {
     closed: bool,
     /// A receiver asked for it again, and must hear if it cannot have it.
     asked: bool,
+    /// A receiver then had no room for it.
+    declined: bool,
     /// An earlier opening may have sent some of it.
     pub again: bool,
 }
@@ -135,6 +139,7 @@ impl Source {
             checked: false,
             closed: false,
             asked: false,
+            declined: false,
             again: false,
         }
     }
@@ -199,6 +204,26 @@ impl Source {
     pub fn want_again(&mut self, part: usize) {
         self.left += usize::from(!std::mem::replace(&mut self.wanted[part], true));
         self.asked = true;
+    }
+
+    /// The receiver no longer wants a flow that it asked for again.
+    pub fn decline(&mut self, net: &mut Port, part: usize) {
+        self.declined = true;
+        if std::mem::take(&mut self.wanted[part]) {
+            self.left -= 1;
+            net.cancel(self.key(part));
+        }
+        if let Some(opening) = &mut self.opening {
+            // When it asks next, the source may have been put right.
+            opening.heard[part] = true;
+        }
+    }
+
+    pub fn offered_to(&self, receiver: HostId) -> impl Iterator<Item = FlowId> + '_ {
+        let parts = self
+            .wanted_parts()
+            .filter(move |&part| self.targets.hosts[part] == receiver);
+        parts.map(|part| self.key(part).flow)
     }
 
     pub fn on_delivered(&mut self, cx: &mut Context, part: usize, digest: Option<Digest>) {
@@ -311,6 +336,10 @@ impl Source {
         let kind = match phase {
             Phase::Complete if content.is_some() && content == self.recorded => Kind::Proven,
             Phase::Complete if self.is_untouched(&info) => Kind::Untouched,
+            // The sum of a source with one flow is that flow's, so to find room for it is no use.
+            Phase::Complete if self.declined && self.parts() == 1 && self.recorded.is_some() => {
+                return Err(changed());
+            }
             Phase::Complete => Kind::Doubted,
             Phase::Undecided if same == Some(false) => return Err(changed()),
             Phase::Undecided if self.again => Kind::Again,

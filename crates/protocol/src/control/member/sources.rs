@@ -436,6 +436,24 @@ impl Sources {
         }
     }
 
+    pub fn decline(&mut self, cx: &mut Context, (net, tokens): Links, flow: FlowId) {
+        if let Some((first, part)) = self.find(flow) {
+            self.with(first, |source| {
+                source.decline(net, part);
+                if !source.is_wanted() {
+                    source.close(cx, tokens, net);
+                }
+            });
+        }
+    }
+
+    pub fn offered_to(&self, receiver: HostId) -> Vec<FlowId> {
+        let sources = self.own.sources.values();
+        sources
+            .flat_map(|source| source.offered_to(receiver))
+            .collect()
+    }
+
     pub fn close_all(&mut self, cx: &mut Context, (net, tokens): Links) {
         let Some(own) = self.own.made() else {
             return;

@@ -23,7 +23,7 @@ use super::types::Event;
 use super::window::Window;
 use super::wire::{Demand, Frame, Handle, Report};
 use crate::small_map::SmallMap;
-use crate::{Checksums, FlowId, FlowKey, FlowMeta, HostId, Nanos, Ticket};
+use crate::{Checksums, FlowId, FlowKey, FlowMeta, HostId, Nanos, Stamp, Ticket};
 
 struct Flow {
     key: FlowKey,
@@ -157,7 +157,7 @@ impl Receiver {
             return;
         }
         coflow.saved_bytes += stored.durable;
-        coflow.count_offered(flow, stored.meta.length.cast_signed());
+        coflow.count_offered(flow, stored.meta.length.cast_signed(), false);
         if let Some(copy) = stored.whole() {
             coflow.saved.insert(flow, (copy.meta.length, copy.digest()));
         } else {
@@ -233,14 +233,23 @@ impl Receiver {
         let whole = coflow.saved.remove(&key.flow).map_or(0, |saved| saved.0);
         let (begun, durable) = partial.map_or((0, 0), |f| (f.meta.length, f.durable.prefix()));
         coflow.saved_bytes -= whole + durable;
-        coflow.count_offered(key.flow, -(whole + begun).cast_signed());
+        coflow.count_offered(key.flow, -(whole + begun).cast_signed(), false);
+    }
+
+    pub fn abandon(&self, common: &mut Common, slot: Slot, flow: FlowId) {
+        if let Some(handle) = common.coflows.all[slot].incoming.get(&flow) {
+            let flow = &self.flows[handle];
+            let (key, sender) = (flow.stored_as(), flow.sender.map(|sender| sender.0));
+            common.events.push_back(Event::Abandoned { key, sender });
+        }
     }
 
     /// Counts a new flow against its coflow's allowance, and holds it back if it does not fit.
     fn ask_room(&mut self, common: &mut Common, slot: Slot, handle: Handle) {
         let flow = self.flows.get_mut(&handle).expect("it was just added");
         let coflow = &mut common.coflows.all[slot];
-        coflow.count_offered(flow.key.flow, flow.meta.length.cast_signed());
+        let doubted = matches!(flow.meta.stamp, Stamp::Doubted(_));
+        coflow.count_offered(flow.key.flow, flow.meta.length.cast_signed(), doubted);
         if coflow.offered_bytes > coflow.allowance {
             flow.held = true;
             coflow.held.edit(|held| held.push(handle));
@@ -341,7 +350,7 @@ impl Receiver {
 
 /// The event for an offer of a flow that is already saved, if it says anything of the bytes.
 fn claim(key: FlowKey, meta: FlowMeta, sender: HostId) -> Option<Event> {
-    let says_nothing = matches!(meta.stamp, crate::Stamp::Quiet(_));
+    let says_nothing = matches!(meta.stamp, Stamp::Quiet(_));
     (!says_nothing).then_some(Event::Claimed { key, meta, sender })
 }
 

@@ -187,7 +187,9 @@ impl Net {
                 Event::Saved { key, .. } => assert!(self.saved_at.insert(key, self.now).is_none()),
                 Event::AppendEmpty(piece) => self.hosts[host].handle_saved(self.now, piece),
                 Event::Delivered { key, .. } => assert!(self.saved_at.contains_key(&key)),
-                Event::Changed { .. } | Event::Claimed { .. } => panic!("no source changed"),
+                Event::Changed { .. } | Event::Abandoned { .. } | Event::Claimed { .. } => {
+                    panic!("no source changed")
+                }
                 Event::WantsRoom(_) => {}
             }
         }

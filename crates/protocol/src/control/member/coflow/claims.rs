@@ -59,8 +59,8 @@ impl Member {
 
     /// This host's flows cannot make the verdict's sum.
     pub(super) fn refuse_unproven(&self, cx: &mut Context, all: &mut Resources, error: &Error) {
-        for &flow in self.content.doubts.iter().flat_map(|it| &it.unproven) {
-            if !self.may_yet_be_proved(flow) {
+        for flow in all.readers.flows(self.ticket) {
+            if self.content.is_unproven(flow) && !self.may_yet_be_proved(flow) {
                 let silence = self.content.rebuff(flow).flatten();
                 (all.readers).refuse(cx, self.key_of(flow), silence.unwrap_or(error));
             }

@@ -278,9 +278,23 @@ impl Member {
         } else if self.fall_back(cx, all, net) {
             return self.settle(cx, all, net);
         }
-        if !self.refetch_unchecked(cx, all, net) {
-            self.content.doubts().disproved_at.get_or_insert(cx.now());
+        // Copies say what their sources had when they came.
+        let doubts = self.content.doubts();
+        let as_of = doubts.fetched_at.unwrap_or(cx.now());
+        if as_of + cx.link().patience() <= doubts.wanted_at {
+            self.refetch_unproven(cx, all, net);
+        } else if !self.refetch_unchecked(cx, all, net) {
+            self.content.doubts().disproved_at.get_or_insert(as_of);
             self.refuse_unproven(cx, all, &self.disproved(cx));
+        }
+    }
+
+    /// Their sources may have been put right.
+    fn refetch_unproven(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
+        let doubts = self.content.doubts();
+        (doubts.consulted, doubts.fetched_at) = (false, None);
+        for flow in doubts.unproven.clone() {
+            self.set_aside(cx, all, net, flow, true);
         }
     }
 
@@ -344,11 +358,7 @@ impl Member {
         let unproven = doubts.filter(|doubts| aside || doubts.unproven.contains(&flow));
         if let Some(at) = unproven.and_then(|doubts| doubts.disproved_at) {
             if at + cx.link().patience() <= cx.now() {
-                // Their sources may have been put right.
-                self.content.doubts().consulted = false;
-                for flow in self.content.doubts().unproven.clone() {
-                    self.set_aside(cx, all, net, flow, true);
-                }
+                self.refetch_unproven(cx, all, net);
             } else if !self.lacks_flows() {
                 // Otherwise the cause is a copy that could not be read, which may have passed.
                 return cx.reply(request, Response::Error(self.disproved(cx)));
@@ -364,6 +374,9 @@ impl Member {
         match self.failure().filter(|_| !on_disk) {
             Some(error) => cx.reply(request, Response::Error(error.clone())),
             None => {
+                if self.is_complete() && !all.readers.any_of(self.ticket) {
+                    self.content.doubts().wanted_at = cx.now();
+                }
                 all.readers.wait(request, self.key_of(flow));
                 if needs_claim {
                     self.fetch_at.get_or_insert(cx.now());

@@ -1,6 +1,7 @@
 //! This host's part in one coflow.
 
 mod claims;
+mod given_up;
 mod judge;
 mod lease;
 mod repair;
@@ -13,6 +14,7 @@ mod shelf;
 
 use std::sync::Arc;
 
+use self::given_up::GivenUp;
 use self::lease::Lease;
 use self::repair::refetch_interval;
 use self::reroute::Rerouted;
@@ -68,9 +70,9 @@ pub struct Member {
     fetch_at: Option<Nanos>,
     /// It has asked for flows again, and does not have them all yet.
     fetching: bool,
+    given_up: Option<Box<GivenUp>>,
     check_at: Nanos,
-    /// Whether a flow was delivered since the last check, and the bytes stored by then.
-    delivered: bool,
+    /// The bytes stored by the last check.
     stored_bytes: u64,
     /// Until then, a stall is no reason to ask for flows.
     stall_excused_until: Nanos,
@@ -103,8 +105,8 @@ impl Member {
             polled: false,
             fetch_at: None,
             fetching: false,
+            given_up: None,
             check_at: Nanos::MAX,
-            delivered: false,
             stored_bytes: 0,
             stall_excused_until: 0,
         }
@@ -227,7 +229,7 @@ impl Member {
             _ => Past::Settled,
         };
         if asks {
-            self.fetch_missing(cx, net);
+            self.fetch_missing(cx, all, net);
         }
         self.check_room(cx, all, net);
     }
@@ -429,6 +431,9 @@ impl Member {
             return;
         };
         self.receive(flow, copy);
+        if self.content.is_unproven(flow) {
+            self.content.doubts().fetched_at.get_or_insert(cx.now());
+        }
         self.recharge(cx, all, net);
         self.serve(cx, all, flow);
         self.settle(cx, all, net);
@@ -468,7 +473,6 @@ impl Member {
         digest: Option<Digest>,
     ) {
         (self.sources).on_delivered(cx, (net, &mut all.tokens), flow, digest);
-        self.delivered = true;
         if !self.sources.is_busy() {
             // This only matters if the host dies, so it waits: most coflows are released first.
             self.report_at
@@ -476,10 +480,10 @@ impl Member {
         }
     }
 
-    pub fn on_answer(&mut self, cx: &mut Context, net: &Port, question: Question) {
+    pub fn on_answer(&mut self, cx: &mut Context, all: &Resources, net: &Port, question: Question) {
         match question {
             Question::Report => (self.polled, self.report_at) = (true, Some(cx.now())),
-            Question::Check => self.check(cx, net),
+            Question::Check => self.check(cx, all, net),
         }
     }
 
@@ -496,7 +500,7 @@ impl Member {
         self.sources.on_timer(cx, (net, &mut all.tokens));
         self.retry_if_due(cx, all);
         if self.fetch_at.take_if(|at| *at <= cx.now()).is_some() {
-            self.fetch_missing(cx, net);
+            self.fetch_missing(cx, all, net);
         }
         if self.check_at <= cx.now() {
             self.check_at = cx.now() + if self.is_idle() { 4 } else { 1 } * check_interval(cx);

@@ -4,9 +4,10 @@
 
 use super::Member;
 use crate::control::context::{Context, Flows};
+use crate::control::member::resources::Resources;
 use crate::control::member::source::source_changed;
 use crate::control::member::state::Past;
-use crate::control::message::{Message, Share, ToSteward};
+use crate::control::message::{Message, Share, ToMember, ToSteward};
 use crate::io::Output;
 use crate::request::Error;
 use crate::transport::Port;
@@ -34,15 +35,19 @@ impl Member {
         self.fetch_at = Some(cx.now());
     }
 
-    pub(super) fn fetch_missing(&mut self, cx: &mut Context, net: &Port) {
+    pub(super) fn fetch_missing(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
         if net.reopens() {
             // Until the transport has dropped a flow, it would tell the sender that it is saved.
             self.fetch_at = Some(cx.now() + MILLISECOND);
         } else if self.lacks_flows() || self.wanted_claims().next().is_some() {
             let missing = self.incoming.iter().filter(|(_, saved)| saved.is_none());
-            let rests = |flow| self.content.aside(flow).is_some_and(|aside| aside.resting);
-            let flows = missing.map(|(flow, _)| *flow).filter(|&flow| !rests(flow));
+            let flows = missing
+                .map(|(flow, _)| *flow)
+                .filter(|&flow| !self.rests(cx, all, flow));
             self.fetch(cx, flows.chain(self.wanted_claims()).collect());
+            if self.given_up.is_some() {
+                self.fetch_at.get_or_insert(cx.now() + refetch_interval(cx));
+            }
         }
     }
 
@@ -84,7 +89,7 @@ impl Member {
     }
 
     /// Catches what no watch on one peer can: a lost offer, or a cut between two live members.
-    pub(super) fn check(&mut self, cx: &mut Context, net: &Port) {
+    pub(super) fn check(&mut self, cx: &mut Context, all: &Resources, net: &Port) {
         if let Some(term) = self.term() {
             cx.send(term.host, Message::Check(self.id, term));
         }
@@ -92,27 +97,38 @@ impl Member {
         let stalled = stored == std::mem::replace(&mut self.stored_bytes, stored);
         if stalled && !net.is_queued_behind(self.ticket) && self.stall_excused_until <= cx.now() {
             self.stall_excused_until = cx.now() + STALL_FETCH_INTERVAL;
-            self.fetch_missing(cx, net);
+            self.fetch_missing(cx, all, net);
         }
-        if !std::mem::take(&mut self.delivered) && !self.is_decided() {
+        if self.failure().is_none() {
             for receiver in self.sources.awaited() {
                 if cx.link().direct_silence(receiver) >= cx.config().host_timeout {
-                    self.blame(cx.host_lost(receiver));
+                    self.lose_receiver(cx, receiver, cx.host_lost(receiver));
                 } else if net.unheard(receiver) >= cx.config().host_timeout {
                     let message = format!(
                         "host {receiver} answers host {} and gets none of its data: look for a \
                          filter, or an MTU under 1,280 bytes",
                         cx.host()
                     );
-                    self.blame(Error {
+                    let error = Error {
                         message,
                         ..cx.host_lost(receiver)
-                    });
+                    };
+                    self.lose_receiver(cx, receiver, error);
                 } else if receiver != cx.host() && net.suspects(receiver) {
                     // Probing every receiver of every waiting coflow would grow with the backlog.
                     cx.probe(receiver);
                 }
             }
+        }
+    }
+
+    /// After the verdict only the receiver's readers wait, and a detour may still reach them.
+    fn lose_receiver(&mut self, cx: &mut Context, receiver: HostId, error: Error) {
+        if self.is_complete() {
+            let lost = ToMember::Lost(self.sources.offered_to(receiver), error.at(cx.host()));
+            cx.tell_member(receiver, self.ticket, lost);
+        } else {
+            self.blame(error);
         }
     }
 }

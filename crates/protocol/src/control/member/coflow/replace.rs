@@ -116,7 +116,7 @@ impl Member {
                 if self.try_next(cx, flow, &refusal) {
                     return;
                 } else if let Some(error) = refusal {
-                    if aside.unproven && error.code != Code::HostLost {
+                    if aside.unproven && error.code == Code::DataLost {
                         self.content.doubts().disproved_at.get_or_insert(cx.now());
                     }
                     self.refuse_readers(cx, all, flow, &error);
@@ -342,14 +342,20 @@ impl Member {
         self.reread(cx, flow, copy);
     }
 
-    fn refuse_readers(&mut self, cx: &mut Context, all: &mut Resources, flow: FlowId, why: &Error) {
+    pub(super) fn refuse_readers(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        flow: FlowId,
+        why: &Error,
+    ) {
         all.readers.refuse(cx, self.key_of(flow), why);
         // Without this flow, none can be proved.
         self.refuse_unproven(cx, all, why);
     }
 
-    /// The sender cannot send a flow again. Before the verdict that fails the coflow, and readers
-    /// hear of it that way.
+    /// The other end cannot send a flow again, or cannot take it. Before the verdict that fails the
+    /// coflow, and readers hear of it that way.
     pub fn on_lost(
         &mut self,
         cx: &mut Context,
@@ -358,8 +364,10 @@ impl Member {
         flow: FlowId,
         cause: &Error,
     ) {
-        if !self.is_complete() || !self.incoming.contains_key(&flow) {
+        if !self.is_complete() {
             return;
+        } else if !self.incoming.contains_key(&flow) {
+            return self.sources.decline(cx, (net, &mut all.tokens), flow);
         }
         let message = format!("host {} lost its copy of the flow, and {cause}", cx.host());
         // A silent sender may yet come back with its source.
@@ -369,11 +377,29 @@ impl Member {
         };
         let mut error = Error::new(code, message);
         error.host = cause.host;
+        self.cannot_fetch(cx, all, net, flow, error);
+    }
+
+    pub(super) fn cannot_fetch(
+        &mut self,
+        cx: &mut Context,
+        all: &mut Resources,
+        net: &mut Port,
+        flow: FlowId,
+        error: Error,
+    ) {
+        if self.copy_of(flow).is_none() && error.code != Code::HostLost {
+            self.give_up_on(cx, net, flow);
+        }
         match self.content.aside(flow) {
             _ if self.copy_of(flow).is_some() => self.on_rebuff(cx, all, flow, Some(error)),
             Some(aside) if aside.readable => {
-                all.readers.refuse(cx, self.key_of(flow), &error);
+                // The others may yet prove the copy that it has.
+                if error.code != Code::DataLost {
+                    all.readers.refuse(cx, self.key_of(flow), &error);
+                }
                 self.put_back(cx, all, net, flow, aside);
+                self.on_rebuff(cx, all, flow, Some(error));
             }
             Some(aside) => self.try_once_more(cx, flow, aside.copy, error),
             None => self.refuse_readers(cx, all, flow, &error),

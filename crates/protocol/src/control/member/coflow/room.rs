@@ -13,7 +13,8 @@ use crate::control::member::resources::Resources;
 use crate::control::member::room::{MOST_IN_FLIGHT, Reservation, SHORTFALL_GRACE};
 use crate::control::message::Share;
 use crate::control::shares::Part;
-use crate::request::Error;
+use crate::control::tally::ContentSum;
+use crate::request::{Code, Error};
 use crate::transport::Port;
 use crate::{FlowId, MILLISECOND, Nanos, SECOND};
 
@@ -78,6 +79,12 @@ impl Member {
         for offered in net.take_offered(self.ticket) {
             let known = self.incoming.contains_key(&offered.flow);
             self.room.reserves.note(offered, known);
+            self.room
+                .doubted
+                .edit(|all| match offered.doubted && known {
+                    true => all.insert(offered.flow, offered.bytes.unsigned_abs()),
+                    false => all.remove(&offered.flow),
+                });
         }
         self.room.offered = net.offered(self.ticket).1;
     }
@@ -130,6 +137,9 @@ impl Member {
         let unwritable = all.ledger.free() == 0 && offered > charge.written;
         if doomed || !(wants_more || unwritable) {
             self.room.retry_at = None;
+            self.room.doubted.clear();
+        } else if self.fit_doubted(cx, all, 0).is_err() {
+            self.room.retry_at = Some(cx.now() + MILLISECOND);
         } else if let Err(error) = self.find_room(cx, all, uncovered) {
             // Flows that the transport has yet to drop still count as offered.
             let may_pass = error.retry_after_ms.is_some() || net.reopens();
@@ -147,6 +157,40 @@ impl Member {
             false => self.room.charge.bytes(),
         };
         net.allow(self.ticket, allowance);
+    }
+
+    /// After the verdict a source may have grown to any size, so bytes that their sender doubts
+    /// must fit like new ones. Says whether they do, with so many `fewer`.
+    fn fit_doubted(&self, cx: &Context, all: &Resources, fewer: u64) -> Result<(), Error> {
+        let room = &self.room;
+        let wanted = (room.uncovered(room.reserves.sums())).saturating_sub(room.charge.allowed);
+        if !self.is_complete() || room.doubted.is_empty() || wanted <= fewer {
+            return Ok(());
+        }
+        let tenant = Some(&*self.tenant);
+        (all.ledger).check_size(cx, tenant, room.offered.saturating_sub(fewer))?;
+        // Without digests in the verdict, even an unchanged source is doubted.
+        let provable = matches!(self.content.recorded, Some(ContentSum::Digests(_)));
+        (all.ledger).check_room(cx, tenant.filter(|_| provable), (wanted - fewer, 0), None)
+    }
+
+    /// Gives up on the largest doubted flows until the rest fit.
+    fn turn_away_doubted(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
+        let mut doubted = self.room.doubted.take();
+        doubted.retain(|&flow, _| self.incoming.get(&flow) == Some(&None));
+        let mut by_length = Vec::from_iter(doubted.iter().map(|(&flow, &length)| (length, flow)));
+        by_length.sort_unstable();
+        self.room.doubted.edit(|all| *all = doubted);
+        let (mut fewer, mut refused) = (0u64, Vec::new());
+        while let Err(cause) = self.fit_doubted(cx, all, fewer)
+            && let Some((length, flow)) = by_length.pop()
+        {
+            fewer = fewer.saturating_add(length);
+            refused.push((flow, no_room_to_repair(cx, &cause)));
+        }
+        for (flow, error) in refused {
+            self.cannot_fetch(cx, all, net, flow, error);
+        }
     }
 
     fn find_room(
@@ -169,6 +213,7 @@ impl Member {
         }
         self.set_charge(all, charge);
         self.room.overran |= more > 0;
+        self.room.doubted.clear();
         self.room.in_doubt |= more > 0 && !all.unowned.is_empty();
         self.room.retry_at = None;
         Ok(())
@@ -190,7 +235,7 @@ impl Member {
             self.room.retry_at.get_or_insert(cx.now() + RETRY);
         } else if self.is_complete() {
             // The verdict stands, so the flows go on waiting, and their readers are told why.
-            all.readers.refuse_all(cx, self.ticket, &error);
+            (all.readers).refuse_all(cx, self.ticket, &no_room_to_repair(cx, &error));
             self.room.retry_at = Some(cx.now() + SECOND);
         } else {
             self.fail(error);
@@ -202,6 +247,7 @@ impl Member {
     /// share that may not be refused, or after another program has taken the space.
     pub fn check_room(&mut self, cx: &mut Context, all: &mut Resources, net: &mut Port) {
         self.recharge(cx, all, net);
+        self.turn_away_doubted(cx, all, net);
         let (needed, free) = (self.room.charge.reserved(), all.ledger.free());
         let hopeless = free == 0 || needed > free.saturating_add(MOST_IN_FLIGHT);
         let grace = || cx.now() + SHORTFALL_GRACE;
@@ -259,4 +305,12 @@ impl Member {
             _ => self.room.in_doubt = false,
         }
     }
+}
+
+/// For a reader. The coflow is complete, so this is no refusal of it, and passes when there is room.
+fn no_room_to_repair(cx: &Context, cause: &Error) -> Error {
+    let message = format!("the flow must be fetched again, and {cause}");
+    Error::new(Code::Unavailable, message)
+        .at(cx.host())
+        .retry_after(5_000)
 }
