@@ -14,4 +14,4 @@
 
 **Cost.** On a shared disk, a host takes by Tagflow at most a third of the space that is free when a stage starts. The rest goes by stock shuffle.
 
-**Tests.** `clients/spark/ordeals disk_is_shared shared_disk_fills_later`.
+**Tests.** `clients/spark/ordeals disk_is_shared shared_disk_fills_later`. Without the fix the first job failed, and the second lost two tasks.

@@ -139,6 +139,20 @@ def quorum_is_lost_with_its_hosts(ordeal: Ordeal) -> None:
     in_mid_transfer(ordeal, kill)
 
 
+def workers_are_cut_apart(ordeal: Ordeal) -> None:
+    """Two daemons lose each other's datagrams. Both still hear the steward, so neither is silent."""
+    first, second = ordeal.bed.hosts[2:]
+
+    def cut() -> None:
+        for near, far in (first, second), (second, first):
+            chain = "type filter hook input priority 0"
+            rule = f"ip saddr {far.address} meta l4proto udp drop"
+            table = f"table ip cut {{ chain in {{ {chain}; {rule}; }}; }}"
+            subprocess.run([*near.enter, "nft", table], check=True)
+
+    in_mid_transfer(ordeal, cut)
+
+
 def many_reads_in_a_task(ordeal: Ordeal) -> None:
     rows = 36_000_000
     app = ordeal.application(2, {"spark.executor.memory": "512m"}, 2)
@@ -179,7 +193,8 @@ def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> None:
         require(count == 1, f"{config} has {count} directories")
         config.write_text(text)
         bed.daemon("restart", host)
-    counted(ordeal.application(1, {}, None).run(job), rows)
+    ends = counted(ordeal.application(1, {}, None).run(job), rows).events.task_ends
+    require(set(ends) == {"Success"}, f"tasks ended as {dict(ends)}")
 
 
 def disk_is_shared(ordeal: Ordeal) -> None:
@@ -192,6 +207,9 @@ def shared_disk_fills_later(ordeal: Ordeal) -> None:
     on_shared_disks(ordeal, ("swelling", 1_700_000), 3 * 1_700_000)
 
 
+# These have a network namespace for each host, with links of this rate.
+CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {workers_are_cut_apart: 0.05}
+
 # Each with its number of hosts.
 ORDEALS: dict[Callable[[Ordeal], None], int] = {
     many_reads_in_a_task: 5,
@@ -200,6 +218,7 @@ ORDEALS: dict[Callable[[Ordeal], None], int] = {
     host_freezes: 4,
     quorum_is_lost: 4,
     quorum_is_lost_with_its_hosts: 4,
+    workers_are_cut_apart: 4,
     disk_is_shared: 4,
     shared_disk_fills_later: 4,
     shuffle_is_cleaned: 4,
@@ -211,9 +230,16 @@ def passes(
 ) -> bool:
     name, start = scenario.__name__, time.monotonic()
     title = f"Spark {spark.version} {name}"
-    hosts = network.loopback(ORDEALS[scenario])
+    count, gbps = ORDEALS[scenario], CAPPED_GBPS.get(scenario)
+    if gbps and (os.geteuid() or not shutil.which("nft")):
+        print(f"{title} skipped: it needs root and nft", flush=True)
+        return True
     try:
-        with testbed(spark, tagflow, hosts, name=name) as bed, ExitStack() as cleanup:
+        with ExitStack() as cleanup:
+            hosts = network.loopback(count)
+            if gbps:
+                hosts = cleanup.enter_context(network.capped(count, gbps, 1500))
+            bed = cleanup.enter_context(testbed(spark, tagflow, hosts, name=name))
             scenario(Ordeal(bed, tpch, cleanup))
     except Failure as failure:
         print(f"{title} FAILED: {failure}", flush=True)

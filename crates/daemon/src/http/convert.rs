@@ -105,6 +105,14 @@ fn flow(flow: api::Flow) -> Result<Group, &'static str> {
 }
 
 fn shuffle(shuffle: api::Shuffle) -> Result<Group, String> {
+    let expects = |receiver: &api::Receiver| receiver.bytes.is_some_and(|bytes| bytes > 0);
+    if shuffle.senders.is_empty()
+        && let Some(at) = shuffle.receivers.iter().position(expects)
+    {
+        return Err(format!(
+            "receivers[{at}]: it declares bytes, and there is no sender"
+        ));
+    }
     let senders = shuffle.senders.into_iter().enumerate();
     let senders =
         senders.map(|(at, one)| sender(one).map_err(|cause| format!("senders[{at}]: {cause}")));
@@ -331,6 +339,10 @@ mod tests {
             (
                 r#"{"shuffles": [{"senders": [{"host": 0, "index": "/i"}], "receivers": []}]}"#,
                 "shuffles[0].senders[0]: index needs path",
+            ),
+            (
+                r#"{"shuffles": [{"senders": [], "receivers": [{"host": 0, "bytes": 500}]}]}"#,
+                "shuffles[0].receivers[0]: it declares bytes",
             ),
             ("{}", "the manifest has no flows"),
         ] {
