@@ -9,5 +9,3 @@
 | A wrong method got a 405 with no JSON | The router's own answer | It has the error of an unknown call | A case in `crates/tagflow/tests/service/http.rs` |
 
 A shuffle with no receivers also completes when a source is missing. That stays: it has no flows, so no reader is owed a byte.
-
-Another lead was that Python and Rust encode a key that is not ASCII differently. A test showed that the Rust client refuses such a key by name, so the two never disagree in silence. Python is unchanged, as a new encoding would put its users' coflows out of their reach.

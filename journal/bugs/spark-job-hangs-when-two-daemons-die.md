@@ -12,4 +12,4 @@ The same mistake was inside a flow, where a read waited without end on a daemon 
 
 **Cost.** If the driver's daemon is away for longer than the patience, running stages fall back as well as new ones.
 
-**Tests.** `clients/spark/ordeals quorum_is_lost quorum_is_lost_with_its_hosts`. Both hung for their 100 s without the fix. `workers_are_cut_apart` shows a lossy link, which the tester had only read of.
+**Tests.** `clients/spark/ordeals quorum_is_lost quorum_is_lost_with_its_hosts`. Both hung for their 100 s without the fix. `workers_are_cut_apart` shows a lossy link.

@@ -45,9 +45,15 @@ class Outcome:
 
 class Application:
     def __init__(
-        self, bed: Testbed, name: str, tpch: Path, cores: int, settings: Settings
+        self,
+        bed: Testbed,
+        name: str,
+        tpch: Path,
+        cores: int,
+        settings: Settings,
+        host: int = 0,
     ) -> None:
-        """Each worker gives it one executor with `cores` cores."""
+        """Each worker gives it one executor with `cores` cores. Its driver is on `host`."""
         self.name = name
         self._bed = bed
         self._event_folder = bed.folder / f"events-{name}"
@@ -86,7 +92,7 @@ class Application:
             "PYSPARK_SUBMIT_ARGS": shlex.join([*options, "pyspark-shell"]),
         }
         command = [bed.python, "-m", "harness.driver", str(tpch)]
-        self._process = bed.spawn(name, 0, command, environment)
+        self._process = bed.spawn(name, host, command, environment)
         assert self._process.stdout
         self._answers = self._process.stdout
 

@@ -169,6 +169,17 @@ class Jobs:
             numbers = self.spark.range(0, rows, 1, 800).repartition("id").coalesce(1)
             return self._collect(numbers.agg(f.count("id"), f.sum("id")))
 
+    def thinly_coalesced(self, rows: int) -> list[str]:
+        """Each of 12 tasks makes over a thousand reads."""
+        with self._sql_settings({"adaptive.enabled": "false"}):
+            numbers = self.spark.range(0, rows, 1, 1000).repartition(20_000, "id")
+            return self._collect(numbers.coalesce(12).agg(f.count("id"), f.sum("id")))
+
+    def brief(self, rows: int) -> list[str]:
+        with self._sql_settings({"adaptive.enabled": "false"}):
+            numbers = self.spark.range(0, rows, 1, 12).repartition(6, "id")
+            return self._collect(numbers.agg(f.count("id"), f.sum("id")))
+
     def salted(self, rows: int, marks: str) -> list[str]:
         """Each row has a random key. A reducer takes a second, and leaves a file in `marks`."""
 

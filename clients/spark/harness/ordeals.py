@@ -6,6 +6,7 @@ They run side by side. Each job counts and adds up numbers, so its right answer 
 import argparse
 import os
 import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -24,6 +25,8 @@ from harness.testbed import Failure, Testbed, await_true, require, testbed
 GATED_ROUNDS = 3
 # Past the patience, the call timeout and the host timeout together.
 HANG_SECONDS = 100
+# Five times the patience.
+STALL_SECONDS = 25
 
 
 @dataclass
@@ -33,13 +36,15 @@ class Ordeal:
     cleanup: ExitStack
 
     def application(
-        self, cores: int, settings: Settings, gbps: float | None = 1
+        self, cores: int, settings: Settings, gbps: float | None = 1, host: int = 0
     ) -> Application:
         """With no `gbps`, the daemons are running already."""
         if gbps:
             self.bed.start_tagflow(gbps)
         self.bed.start_spark()
-        return Application(self.bed, "app", self.tpch, cores, {**PLUGIN, **settings})
+        return Application(
+            self.bed, "app", self.tpch, cores, {**PLUGIN, **settings}, host
+        )
 
 
 def counted(outcome: Outcome, rows: int) -> Outcome:
@@ -48,6 +53,11 @@ def counted(outcome: Outcome, rows: int) -> Outcome:
     right = str((rows, rows * (rows - 1) // 2))
     require(outcome.first == right, f"the job gave {outcome.first}, not {right}")
     return outcome
+
+
+def no_task_failed(outcome: Outcome) -> None:
+    ends = outcome.events.task_ends
+    require(set(ends) == {"Success"}, f"tasks ended as {dict(ends)}")
 
 
 def out_of_order(ordeal: Ordeal, act: Callable[[Application, int], object]) -> None:
@@ -108,10 +118,15 @@ def host_freezes(ordeal: Ordeal) -> None:
     counted(app.finish(), rows)
 
 
-def in_mid_transfer(ordeal: Ordeal, act: Callable[[], object]) -> None:
+def in_mid_transfer(
+    ordeal: Ordeal,
+    act: Callable[[], object],
+    seconds: int = HANG_SECONDS,
+    driver: int = 0,
+) -> None:
     bed, rows = ordeal.bed, 1_000_000
     # Over half of what a worker offers, so that none has room for a second executor.
-    app = ordeal.application(2, {"spark.executor.memory": "33g"}, 0.05)
+    app = ordeal.application(2, {"spark.executor.memory": "33g"}, 0.05, driver)
 
     def under_way() -> bool:
         counters = [bed.host_info(host)["counters"] for host in bed.workers]
@@ -120,7 +135,7 @@ def in_mid_transfer(ordeal: Ordeal, act: Callable[[], object]) -> None:
     app.start(("spread", rows))
     await_true("the shuffle", under_way, 600)
     act()
-    await_true("the job to end", lambda: not app.running(), HANG_SECONDS)
+    await_true("the job to end", lambda: not app.running(), seconds)
     counted(app.finish(), rows)
 
 
@@ -139,18 +154,32 @@ def quorum_is_lost_with_its_hosts(ordeal: Ordeal) -> None:
     in_mid_transfer(ordeal, kill)
 
 
-def workers_are_cut_apart(ordeal: Ordeal) -> None:
+def drivers_daemon_dies(ordeal: Ordeal) -> None:
+    """On a host that also has an executor."""
+    in_mid_transfer(ordeal, lambda: ordeal.bed.daemon("kill", 3), STALL_SECONDS, 3)
+
+
+def cut_apart(bed: Testbed) -> None:
     """Two daemons lose each other's datagrams. Both still hear the steward, so neither is silent."""
-    first, second = ordeal.bed.hosts[2:]
+    for near, far in bed.hosts[2:], bed.hosts[:1:-1]:
+        chain = "type filter hook input priority 0"
+        rule = f"ip saddr {far.address} meta l4proto udp drop"
+        table = f"table ip cut {{ chain in {{ {chain}; {rule}; }}; }}"
+        subprocess.run([*near.enter, "nft", table], check=True)
 
-    def cut() -> None:
-        for near, far in (first, second), (second, first):
-            chain = "type filter hook input priority 0"
-            rule = f"ip saddr {far.address} meta l4proto udp drop"
-            table = f"table ip cut {{ chain in {{ {chain}; {rule}; }}; }}"
-            subprocess.run([*near.enter, "nft", table], check=True)
 
-    in_mid_transfer(ordeal, cut)
+def workers_are_cut_apart(ordeal: Ordeal) -> None:
+    in_mid_transfer(ordeal, lambda: cut_apart(ordeal.bed))
+
+
+def workers_stay_cut_apart(ordeal: Ordeal) -> None:
+    rows, app = 100_000, ordeal.application(2, {})
+    counted(app.run(("brief", rows)), rows)
+    cut_apart(ordeal.bed)
+    for _ in range(2):
+        seconds = counted(app.run(("brief", rows)), rows).seconds
+        require(seconds < STALL_SECONDS, f"a query took {seconds:.0f} s")
+        time.sleep(5)
 
 
 def many_reads_in_a_task(ordeal: Ordeal) -> None:
@@ -166,6 +195,15 @@ def many_reads_in_a_task(ordeal: Ordeal) -> None:
         time.sleep(0.5)
     require(not has_died(), "an executor ran out of memory")
     counted(app.finish(), rows)
+
+
+def few_descriptors(ordeal: Ordeal) -> None:
+    """With the kernel's default hard limit, and many reads of each executor's own pack."""
+    rows = 3_000_000
+    ordeal.bed.start_tagflow(1)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+    app = ordeal.application(3, {"spark.executor.memory": "3g"}, None)
+    no_task_failed(counted(app.run(("thinly_coalesced", rows)), rows))
 
 
 def shuffle_is_cleaned(ordeal: Ordeal) -> None:
@@ -193,8 +231,7 @@ def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> None:
         require(count == 1, f"{config} has {count} directories")
         config.write_text(text)
         bed.daemon("restart", host)
-    ends = counted(ordeal.application(1, {}, None).run(job), rows).events.task_ends
-    require(set(ends) == {"Success"}, f"tasks ended as {dict(ends)}")
+    no_task_failed(counted(ordeal.application(1, {}, None).run(job), rows))
 
 
 def disk_is_shared(ordeal: Ordeal) -> None:
@@ -208,17 +245,23 @@ def shared_disk_fills_later(ordeal: Ordeal) -> None:
 
 
 # These have a network namespace for each host, with links of this rate.
-CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {workers_are_cut_apart: 0.05}
+CAPPED_GBPS: dict[Callable[[Ordeal], None], float] = {
+    workers_are_cut_apart: 0.05,
+    workers_stay_cut_apart: 1,
+}
 
 # Each with its number of hosts.
 ORDEALS: dict[Callable[[Ordeal], None], int] = {
     many_reads_in_a_task: 5,
+    few_descriptors: 3,
     daemon_dies_out_of_order: 4,
     executor_dies_out_of_order: 4,
     host_freezes: 4,
     quorum_is_lost: 4,
     quorum_is_lost_with_its_hosts: 4,
+    drivers_daemon_dies: 4,
     workers_are_cut_apart: 4,
+    workers_stay_cut_apart: 4,
     disk_is_shared: 4,
     shared_disk_fills_later: 4,
     shuffle_is_cleaned: 4,

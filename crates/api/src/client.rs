@@ -454,7 +454,7 @@ impl Client {
             .http
             .request(method, format!("http://{authority}{path}"));
         if let Some(key) = &self.key {
-            request = request.header(KEY_HEADER, key);
+            request = request.header(KEY_HEADER, key.as_bytes());
         }
         if let Some(token) = &self.token {
             request = request.bearer_auth(token);

@@ -70,9 +70,10 @@ class Client:
         default = os.environ.get("TAGFLOW_SOCKET", _DEFAULT_SOCKET)
         self._endpoint = os.fspath(socket or default)
         self._patience = patience
-        self._headers = {"Content-Type": "application/json"}
+        self._headers: dict[str, str | bytes] = {"Content-Type": "application/json"}
         if key := key or os.environ.get("TAGFLOW_KEY"):
-            self._headers["Tagflow-Key"] = key
+            # As UTF-8, like the other clients. The HTTP library would use Latin-1.
+            self._headers["Tagflow-Key"] = key.encode(errors="surrogateescape")
         if token := token or os.environ.get("TAGFLOW_TOKEN"):
             self._headers["Authorization"] = f"Bearer {token}"
 

@@ -59,7 +59,7 @@ def connection(endpoint: str, timeout: float) -> _Connection:
 @contextmanager
 def exchange(
     connection: _Connection,
-    headers: dict[str, str],
+    headers: dict[str, str | bytes],
     method: str,
     path: str,
     body: bytes | None,

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::path::Component::{CurDir, ParentDir};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -41,14 +42,17 @@ impl ManifestArgs {
             Some(path) if path == Path::new("-") => parse(io::stdin()).context("standard input")?,
             Some(path) => {
                 base.extend(path.parent());
-                let file = File::open(path).map_err(anyhow::Error::from);
-                file.and_then(parse)
-                    .with_context(|| path.display().to_string())?
+                let mut load = || {
+                    let manifest = parse(File::open(path)?)?;
+                    base = base.canonicalize()?;
+                    anyhow::Ok(manifest)
+                };
+                load().with_context(|| path.display().to_string())?
             }
         };
         let is_relative = |path: &&mut String| !path.starts_with('/') && *path != FILLER_PATH;
         for path in paths(&mut manifest).filter(is_relative) {
-            let joined = without_parents(&base.join(&*path))
+            let joined = from_base(&base, Path::new(path))
                 .into_os_string()
                 .into_string();
             *path = joined.map_err(|path| anyhow!("{} is not UTF-8", path.display()))?;
@@ -91,12 +95,18 @@ fn paths(manifest: &mut Submission) -> impl Iterator<Item = &mut String> {
     })
 }
 
-/// Resolves the directory, so that `../data/x` is judged by where it is. The file may be late.
-fn without_parents(path: &Path) -> PathBuf {
-    let directory = path.parent().and_then(|parent| parent.canonicalize().ok());
-    directory
-        .zip(path.file_name())
-        .map_or_else(|| path.into(), |(directory, name)| directory.join(name))
+/// Links are the sender's to follow, when it opens the source. It refuses `..`, so that is applied
+/// here, unless it follows a link, which may lead elsewhere on the sender.
+fn from_base(base: &Path, path: &Path) -> PathBuf {
+    let mut joined = base.to_owned();
+    for part in path.components() {
+        match part {
+            CurDir => {}
+            ParentDir if joined.file_name().is_some() && !joined.is_symlink() => drop(joined.pop()),
+            part => joined.push(part),
+        }
+    }
+    joined
 }
 
 #[cfg(test)]
@@ -121,6 +131,15 @@ mod tests {
         );
         let expected = Flow::file(0, 1, dir.join("a:b").to_str().unwrap());
         assert_eq!(manifest.unwrap().flows, [expected]);
+    }
+
+    #[test]
+    fn links_in_a_relative_path_are_left_to_the_sender() {
+        let dir = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(".", dir.path().join("current")).unwrap();
+        let found = |path| from_base(&dir.path().join("jobs"), Path::new(path));
+        assert_eq!(found("./a/../../current/b"), dir.path().join("current/b"));
+        assert_eq!(found("../current/../b"), dir.path().join("current/../b"));
     }
 
     #[test]
