@@ -1,6 +1,5 @@
 """Runs each script in the folders beside this file. See docs/testing.md."""
 
-import fcntl
 import os
 import re
 import subprocess
@@ -28,25 +27,11 @@ def case(script):
     return pytest.param(script, id=f"{script.parent.name}/{script.stem}", marks=marks)
 
 
-def release(commit):
-    """The program as it was at that commit."""
-    tree = ROOT / "target/releases" / commit
-    tree.mkdir(parents=True, exist_ok=True)
-    binary = tree / "target/release/tagflow"
-    with open(tree / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not binary.exists():
-            archive = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
-            subprocess.run(["tar", "-x"], input=archive, cwd=tree, check=True)
-            build = "cargo build --quiet --release --locked --target-dir target"
-            subprocess.run(build.split(), cwd=tree, check=True)
-    return str(binary)
-
-
 @pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
 @pytest.mark.parametrize("script", [case(p) for p in sorted(HERE.glob("*/*.py"))])
 def test_fault(script):
     env = {**os.environ, "PYTHONPATH": str(HERE)}
     if old := re.search(r"^# Upgrades from (\w+)$", script.read_text(), re.MULTILINE):
-        env["TAGFLOW_OLD"] = release(old[1])
+        built = subprocess.check_output([HERE / "release", old[1]], text=True)
+        env["TAGFLOW_OLD"] = built.strip()
     subprocess.run([*ISOLATED, script], cwd=ROOT, env=env, timeout=SECONDS, check=True)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -192,9 +193,16 @@ pub fn until(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
-/// Tests that act as other users do nothing without root.
+/// Tests that act as other users say so, and do nothing, without root.
 pub fn is_root() -> bool {
-    rustix::process::geteuid().is_root()
+    let root = rustix::process::geteuid().is_root();
+    if !root {
+        // The test harness would hide `eprintln`.
+        let test = std::thread::current();
+        let test = test.name().unwrap_or_default();
+        _ = writeln!(std::io::stderr(), "{test}: skipped what needs root");
+    }
+    root
 }
 
 /// Runs `work` on a thread that is another user, in no group but its own.
