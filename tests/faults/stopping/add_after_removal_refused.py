@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "Append them to `addresses` and run the same `tagflow init` again".
 
 Trigger: the host with the highest number was removed earlier, as operating.md says. With --control it was another."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Run again with more addresses, `init` writes the new hosts "with every setting and tenant of the last old one".
 
 Trigger: since the first `init`, the operator has edited `roots`, `link.gbps` and `link.datagram_bytes` in the files of

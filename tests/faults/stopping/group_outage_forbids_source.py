@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "An outage of the user database is waited out, and not given as `source_forbidden`."
 
 A user may read a source through a group. The directory service is down for 4 s around the submission, and its module

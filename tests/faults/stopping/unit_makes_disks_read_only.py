@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "The documented set-up works under" the unit. storage.md lists disks under /mnt, with no further step.
 
 No systemd is started. In a mount namespace of its own, the daemon gets what packaging/tagflow.service (or $TAGFLOW_UNIT) says

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """An error's message has at most 1,024 bytes. A daemon runs within 1 GiB. No client locks others out, or ends the daemon.
 
 A tenant with a small quota sends manifests of 16 MiB that have a long string where the list of flows belongs, and does not read the refusals.

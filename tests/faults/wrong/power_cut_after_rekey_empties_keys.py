@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A power cut of all hosts loses no saved flow, and keys can be replaced "with no failure".
 
 The hosts run in place on XFS. `rekey add` returns, they reload, a coflow completes, and the power goes. They must start again and serve

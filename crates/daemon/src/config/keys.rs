@@ -1,9 +1,7 @@
 //! A host's long-lived X25519 key pair.
 
 use std::fmt;
-use std::fs::OpenOptions;
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -11,6 +9,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::agreement::{self, X25519};
 use hex::FromHex;
 use rustix::process::{getegid, geteuid, getgroups};
+
+use super::files;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PublicKey(pub [u8; 32]);
@@ -70,7 +70,7 @@ impl PrivateKey {
 
     /// Writes a new key file. It never replaces one.
     pub fn save(&self, path: &Path) -> Result<()> {
-        write_private(path, &self.line())
+        files::create(path, &self.line())
     }
 
     fn line(&self) -> String {
@@ -90,6 +90,8 @@ pub struct PrivateKeys {
 const FORMER: &str = "former ";
 /// A replacement may itself be replaced before its line has reached every host.
 const MOST_FORMER: usize = 2;
+/// The bits of mode that a key file of root's must not have.
+const NOT_LENT: u32 = 0o037;
 
 impl From<PrivateKey> for PrivateKeys {
     fn from(key: PrivateKey) -> Self {
@@ -123,16 +125,21 @@ impl PrivateKeys {
     /// Reads a key file, which only its owner may be able to read. One of root's may also be read
     /// by a group of this process, since container platforms mount secrets so.
     pub fn load(path: &Path) -> Result<Self> {
-        let (text, name) = (super::read_text(path)?, path.display());
+        let (keys, name) = (Self::load_at_any_mode(path)?, path.display());
         let (meta, groups) = (path.metadata()?, getgroups()?);
         let mut own_groups = groups.into_iter().chain([getegid()]);
         let lent = meta.uid() == 0
             && (geteuid().is_root() || own_groups.any(|gid| gid.as_raw() == meta.gid()));
         ensure!(
-            meta.mode() & if lent { 0o037 } else { 0o077 } == 0,
+            meta.mode() & if lent { NOT_LENT } else { 0o077 } == 0,
             "other users can open the key file {name}: set its mode to 600, or to 440 if root \
              owns it and its group is the daemon's"
         );
+        Ok(keys)
+    }
+
+    pub(crate) fn load_at_any_mode(path: &Path) -> Result<Self> {
+        let (text, name) = (super::read_text(path)?, path.display());
         let lines = (1..).zip(text.lines().map(str::trim));
         let mut keys = Self::new(Vec::new());
         for (at, line) in lines.filter(|(_, line)| !line.is_empty()) {
@@ -151,21 +158,17 @@ impl PrivateKeys {
         Ok(keys)
     }
 
-    /// A running host may reload the file at any time, so it must never see half of it.
     pub(crate) fn replace_file(&self, path: &Path) -> Result<()> {
-        let staged = path.with_extension("new");
-        let _ = std::fs::remove_file(&staged);
         let former = self
             .former
             .iter()
             .map(|key| FORMER.to_owned() + &key.line());
         let lines = self.iter().map(PrivateKey::line).chain(former);
-        write_private(&staged, &String::from_iter(lines))?;
-        // Where hosts run in place, the file is the daemon's and must stay so.
-        if let Ok(old) = path.metadata() {
-            std::os::unix::fs::chown(&staged, Some(old.uid()), Some(old.gid()))?;
-        }
-        Ok(std::fs::rename(staged, path)?)
+        files::replace(path, &String::from_iter(lines), |old| {
+            // The daemon may read root's file by its group.
+            let lent = old.filter(|old| old.uid() == 0 && old.mode() & NOT_LENT == 0);
+            lent.map_or(files::PRIVATE, |old| old.mode() & 0o777)
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PrivateKey> {
@@ -183,14 +186,6 @@ impl PrivateKeys {
     pub(crate) fn put_first(&mut self, public: PublicKey) {
         self.own.sort_by_key(|key| key.public() != public);
     }
-}
-
-/// Creates a file that only its owner can open.
-pub(super) fn write_private(path: &Path, text: &str) -> Result<()> {
-    let mut options = OpenOptions::new();
-    let file = options.write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()))
-        .with_context(|| format!("cannot create {}", path.display()))
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! A host's configuration: one TOML file, the cluster's host list, and the host's private key.
 
 mod directories;
+pub(crate) mod files;
 mod hosts;
 mod keys;
 mod provision;

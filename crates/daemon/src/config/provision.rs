@@ -1,14 +1,12 @@
 //! Writes keys, configuration files and the host list for a cluster.
 
-use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tagflow_protocol::HostId;
 
-use super::keys::write_private;
-use super::{Config, HostEntry, HostList, PrivateKey};
+use super::{Config, HostEntry, HostList, PrivateKey, files};
 
 /// The host list's name in a provisioned directory.
 pub const HOSTS_FILE: &str = "hosts.txt";
@@ -41,7 +39,7 @@ pub fn provision_as(
         true => format!("{}\n", super::read_text(&list_path)?.trim_end()),
         false => "# host  address  public key\n".to_owned(),
     };
-    let mut files = Vec::new();
+    let mut homes = Vec::new();
     for &(host, address) in hosts {
         let ((private, rack), path) = (key_and_rack(host), config_path(dir, host));
         ensure!(!path.exists(), "{} already exists", path.display());
@@ -52,27 +50,23 @@ pub fn provision_as(
         adjust(&mut config);
         let text = toml::to_string(&config)?;
         Config::parse(&text).with_context(|| format!("host {host}'s configuration"))?;
-        files.push((path, text, private));
+        homes.push((path, text, private));
     }
     list.parse::<HostList>().context("the new host list")?;
 
-    for (path, text, private) in &files {
+    for (path, text, private) in &homes {
         let home = path.parent().unwrap_or(dir);
-        fs::create_dir_all(home).with_context(|| format!("cannot create {}", home.display()))?;
+        files::create_dir(home)?;
         private.save(&home.join("host.key"))?;
         // A configuration may hold tokens.
-        write_private(path, text)?;
+        files::create(path, text)?;
     }
     write_host_list(dir, &list)?;
-    Ok(files.into_iter().map(|(path, ..)| path).collect())
+    Ok(homes.into_iter().map(|(path, ..)| path).collect())
 }
 
-/// Running hosts may reload the list at any time, so they must never see half of it.
 pub(crate) fn write_host_list(dir: &Path, list: &str) -> Result<()> {
-    let path = dir.join(HOSTS_FILE);
-    let staged = path.with_extension("new");
-    fs::write(&staged, list)?;
-    Ok(fs::rename(staged, path)?)
+    files::replace(&dir.join(HOSTS_FILE), list, files::same_mode)
 }
 
 #[cfg(test)]

@@ -44,7 +44,7 @@ use tokio::sync::oneshot;
 
 use crate::config::{Config, HostList, PrivateKeys};
 use crate::random::random;
-use crate::source::{Confined, Roots};
+use crate::source::{Confined, Private, Roots};
 use crate::{clock, tuning};
 use bell::Bell;
 use driver::Driver;
@@ -91,9 +91,8 @@ impl Engine {
             let (host, list) = (config.host, config.hosts_file.display());
             format!("host {host} is not in the host list {list}")
         })?;
-        let mut private = vec![config_path, &config.key_file];
-        private.extend(config.storage.dir.iter().map(PathBuf::as_path));
-        let roots = Roots::new(&config.roots, &private)?;
+        let private = Private::new(&[config_path, &config.key_file], &config.storage.dir);
+        let roots = Roots::new(&config.roots, private)?;
         let confined = Confined::new(&roots, &config.tenants)?;
         let roots = Arc::new(roots);
 
@@ -192,6 +191,8 @@ impl Engine {
         let own_entry = hosts.get(old.host).zip(old_hosts.get(old.host));
         for (name, same) in [
             ("host", new.host == old.host),
+            ("joins", new.joins == old.joins),
+            ("hosts_file", new.hosts_file == old.hosts_file),
             ("key_file", new.key_file == old.key_file),
             ("roots", new.roots == old.roots),
             ("[link]", new.link == old.link),

@@ -1,6 +1,8 @@
 //! Who is calling: a tenant, found from a token or from the socket's peer credentials, and within
 //! it an application, found from its key.
 
+use std::sync::Arc;
+
 use aws_lc_rs::{constant_time, digest};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
@@ -19,6 +21,22 @@ pub struct Known(pub Caller);
 /// A known caller, and the user whose rights limit the sources that it names. There is none for an
 /// operator's own call, or where a token's roots say what it may send.
 pub struct Author(pub Caller, pub Option<u32>);
+
+/// What a call showed, and whom it was taken for.
+pub struct Credentials {
+    origin: Origin,
+    token: Option<Box<[u8]>>,
+    tenant: String,
+    operator: bool,
+}
+
+impl Credentials {
+    /// Whether they are still that tenant's, with no fewer rights.
+    pub fn hold(&self, tenants: &[Tenant]) -> bool {
+        let found = identify_by(tenants, self.origin, self.token.as_deref(), None);
+        found.is_ok_and(|Author(now, _)| now.tenant == self.tenant && now.operator >= self.operator)
+    }
+}
 
 /// A caller that may change the host.
 pub struct Operator;
@@ -48,13 +66,24 @@ impl FromRequestParts<App> for Author {
 
     async fn from_request_parts(parts: &mut Parts, app: &App) -> Result<Self, Refusal> {
         let connection = Connection::from_request_parts(parts, app).await?;
-        let author = identify(
-            &app.engine.config().tenants,
-            connection.origin(),
-            &parts.headers,
-        )?;
-        connection.belongs_to(&author.0.tenant);
-        Ok(author)
+        let origin = connection.origin();
+        loop {
+            let config = app.engine.config();
+            let author = identify(&config.tenants, origin, &parts.headers)?;
+            connection.belongs_to(&author.0.tenant);
+            // A copy, because the header shares the connection's whole buffer.
+            let token = parts.headers.get(header::AUTHORIZATION);
+            connection.set_credentials(Some(Credentials {
+                origin,
+                token: token.map(|value| value.as_bytes().into()),
+                tenant: author.0.tenant.clone(),
+                operator: author.0.operator,
+            }));
+            // A reload in between may have looked at the connection too early.
+            if Arc::ptr_eq(&config, &app.engine.config()) {
+                return Ok(author);
+            }
+        }
     }
 }
 
@@ -86,10 +115,25 @@ pub fn tenant_of(tenants: &[Tenant], origin: Origin) -> Option<String> {
 }
 
 fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<Author, Refusal> {
+    let value = |name: &str| headers.get(name).map(|value| value.as_bytes());
+    identify_by(
+        tenants,
+        origin,
+        value(header::AUTHORIZATION.as_str()),
+        value(KEY_HEADER),
+    )
+}
+
+fn identify_by(
+    tenants: &[Tenant],
+    origin: Origin,
+    authorization: Option<&[u8]>,
+    key: Option<&[u8]>,
+) -> Result<Author, Refusal> {
     let stranger = |message: String| Refusal::new(Code::Unauthorized, message);
-    let (tenant, operator, user) = match (headers.get(header::AUTHORIZATION), origin) {
+    let (tenant, operator, user) = match (authorization, origin) {
         (Some(value), _) => {
-            let tenant = bearer(value.as_bytes()).and_then(|token| with_token(tenants, token));
+            let tenant = bearer(value).and_then(|token| with_token(tenants, token));
             let tenant =
                 tenant.ok_or_else(|| stranger("the bearer token is not a tenant's".into()))?;
             let user = match origin {
@@ -118,7 +162,6 @@ fn identify(tenants: &[Tenant], origin: Origin, headers: &HeaderMap) -> Result<A
             }
         }
     };
-    let key = headers.get(KEY_HEADER).map(|key| key.as_bytes());
     let caller = Caller {
         tenant: tenant.into(),
         key: key_digest(tenant, key.unwrap_or_default()),

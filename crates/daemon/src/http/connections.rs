@@ -13,9 +13,11 @@ use axum::http::request::Parts;
 use tokio::sync::oneshot;
 
 use super::Refusal;
+use super::auth::Credentials;
 use super::lease::Renewal;
 use super::origin::Origin;
 use super::shares::{Client, Holdings};
+use crate::config::Tenant;
 
 /// Connections that have not yet shown a tenant's token or user.
 const STRANGERS: usize = 2_048;
@@ -46,6 +48,8 @@ struct Table {
 struct Entry {
     client: Client,
     in_call: bool,
+    /// What its latest call was let in on.
+    credentials: Option<Credentials>,
     /// Dropping it closes the connection.
     _open: oneshot::Sender<()>,
 }
@@ -73,6 +77,22 @@ impl Connections {
         Arc::new(Self { most, table })
     }
 
+    /// Closes those whose latest calls these tenants would not let in as they were. A call can wait
+    /// for ever, and its answer can be left unread for as long.
+    pub fn close_revoked(&self, tenants: &[Tenant]) {
+        let mut table = self.table.lock().unwrap();
+        let is_revoked = |entry: &Entry| {
+            entry
+                .credentials
+                .as_ref()
+                .is_some_and(|it| !it.hold(tenants))
+        };
+        let revoked = table.entries.iter().filter(|(_, entry)| is_revoked(entry));
+        for id in Vec::from_iter(revoked.map(|(id, _)| *id)) {
+            table.remove(id);
+        }
+    }
+
     /// Finds room for a connection, unless it is the one to go. The receiver says when to close it.
     pub fn admit(
         self: &Arc<Self>,
@@ -86,6 +106,7 @@ impl Connections {
         let entry = Entry {
             client,
             in_call: false,
+            credentials: None,
             _open: open,
         };
         table.entries.insert(id, entry);
@@ -157,6 +178,13 @@ impl Connection {
             entry.client = client;
             table.holdings.remove(before, 1);
             table.holdings.add(client, 1);
+        }
+    }
+
+    pub fn set_credentials(&self, credentials: Option<Credentials>) {
+        let mut table = self.0.all.table.lock().unwrap();
+        if let Some(entry) = table.entries.get_mut(&self.0.id) {
+            entry.credentials = credentials;
         }
     }
 

@@ -202,7 +202,13 @@ async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> 
 
 /// Read the configuration and the host list again (operators only)
 #[utoipa::path(post, path = "/v1/host/reload", responses((status = 204, description = "In force")))]
-pub async fn reload(State(app): State<App>, _: Operator) -> Result<StatusCode, Refusal> {
+pub async fn reload(
+    State(app): State<App>,
+    _: Operator,
+    connection: Connection,
+) -> Result<StatusCode, Refusal> {
+    // It is answered even if it revokes its own token.
+    connection.set_credentials(None);
     let refuse = |error: anyhow::Error| match error.downcast_ref::<request::Error>() {
         Some(error) if error.code == request::Code::Unavailable => error.clone().into(),
         _ => Refusal::new(Code::BadRequest, format!("{error:#}")),
@@ -230,6 +236,8 @@ mod tests {
     use crate::Engine;
     use crate::config::provision;
     use crate::http::Service;
+    use crate::http::connections::Connections;
+    use crate::http::origin::Origin;
 
     #[tokio::test]
     async fn a_reload_that_the_engine_cannot_take_is_to_be_repeated() {
@@ -239,7 +247,9 @@ mod tests {
         let engine = Engine::start(&paths[0]).unwrap();
         // A stopped engine drops its mail.
         engine.shutdown();
-        let refusal = reload(State(Service::new(engine).unwrap()), Operator).await;
+        let admitted = Connections::new(1).admit(None, Origin::process(1, 1));
+        let app = State(Service::new(engine).unwrap());
+        let refusal = reload(app, Operator, admitted.unwrap().0).await;
         assert_eq!(refusal.unwrap_err().0.code, Code::Unavailable);
     }
 }

@@ -78,6 +78,7 @@ impl Server {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let socket_connections = Connections::new(SOCKET_CONNECTIONS.min(descriptors / 2) as usize);
         let tcp_connections = Connections::new(TCP_CONNECTIONS.min(descriptors / 8) as usize);
+        (app.connections).get_or_init(|| [socket_connections.clone(), tcp_connections.clone()]);
         Ok(Self {
             socket: listen(&app, socket.into(), socket_connections.clone(), None),
             _tcp: tcp.map(|tcp| listen(&app, tcp, tcp_connections, Some(TCP_IDLE))),

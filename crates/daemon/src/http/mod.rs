@@ -28,7 +28,7 @@ mod tenants;
 mod threads;
 mod upload;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use axum::Router;
@@ -50,6 +50,8 @@ struct Service {
     calls: metrics::Calls,
     bodies: upload::Uploads,
     read_ahead: loads::ReadAhead,
+    /// Each listener's.
+    connections: Arc<OnceLock<[Arc<connections::Connections>; 2]>>,
 }
 
 type App = Arc<Service>;
@@ -62,6 +64,7 @@ impl Service {
             calls: Default::default(),
             bodies: upload::Uploads::new(threads.clone()),
             read_ahead: Default::default(),
+            connections: Arc::default(),
             threads,
         }))
     }
@@ -83,11 +86,14 @@ impl Service {
     }
 
     async fn reload(&self) -> anyhow::Result<()> {
-        let engine = self.engine.clone();
-        self.threads
-            .pool
-            .for_operator(move || engine.reload())
-            .await??;
+        let (engine, connections) = (self.engine.clone(), self.connections.clone());
+        let reload = move || {
+            engine.reload()?;
+            let (config, listeners) = (engine.config(), connections.get().into_iter().flatten());
+            listeners.for_each(|listener| listener.close_revoked(&config.tenants));
+            anyhow::Ok(())
+        };
+        self.threads.pool.for_operator(reload).await??;
         socket::set_mode(&self.engine.config())
     }
 }

@@ -14,8 +14,10 @@ const BUSY_MS: u64 = 200;
 pub struct Refusal(pub Problem);
 
 impl Refusal {
+    /// A message may quote its input, and is charged to nobody. So it is cut, as the protocol's are.
     pub fn new(code: Code, message: impl Into<String>) -> Self {
-        Self(Problem::new(code, message))
+        let cut = request::Error::new(request::Code::BadManifest, message).message;
+        Self(Problem::new(code, cut))
     }
 
     /// The call is to be repeated soon, as after a broken connection.
@@ -49,4 +51,12 @@ impl IntoResponse for Refusal {
             (problem.code == Code::Unauthorized).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         (status, retry, challenge, Json(problem)).into_response()
     }
+}
+
+#[cfg(test)]
+#[test]
+fn a_refusal_holds_little_of_what_it_quotes() {
+    let Refusal(problem) = Refusal::new(Code::BadManifest, "é".repeat(1 << 20) + " is no list");
+    assert!(problem.message.len() <= 1_024 && problem.message.capacity() <= 4_096);
+    assert!(problem.message.ends_with("is no list"));
 }

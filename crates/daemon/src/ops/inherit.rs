@@ -1,12 +1,11 @@
 //! What a new host takes over from an old one's configuration.
 
-use std::fs;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Component, Path};
 
 use anyhow::Result;
 
-use crate::config::{self, Config, HOSTS_FILE, HostEntry, config_path};
+use crate::config::{self, Config, HostEntry, config_path, files};
 
 pub struct Model {
     config: Config,
@@ -25,12 +24,41 @@ impl Model {
     pub fn pass_on(&self, new: &mut Config, address: SocketAddr, mut warn: impl FnMut(String)) {
         let own = std::mem::replace(new, self.config.clone());
         new.host = own.host;
-        // Hosts that run in place may share a machine, and must not share files.
-        if [&own.hosts_file, &new.hosts_file] != [Path::new(HOSTS_FILE); 2] {
-            (new.hosts_file, new.key_file) = (own.hosts_file, own.key_file);
-            (new.storage.dir, new.api.socket) = (own.storage.dir, own.api.socket);
-        }
         let (host, model) = (new.host, self.config.host);
+        for (key, flag, same) in [
+            ("roots", "--root", own.roots == new.roots),
+            ("link.gbps", "--gbps", own.link.gbps == new.link.gbps),
+            (
+                "link.datagram_bytes",
+                "--mtu",
+                own.link.datagram_bytes == new.link.datagram_bytes,
+            ),
+        ] {
+            if !same {
+                warn(format!(
+                    "host {host} has host {model}'s {key}, and not what {flag} gives"
+                ));
+            }
+        }
+        // Hosts that run in place may share a machine, and must not share files.
+        let in_place =
+            [&own.hosts_file, &new.hosts_file].map(|it| *it == Config::new(0).hosts_file);
+        if in_place.contains(&true) {
+            (new.hosts_file, new.key_file) = (own.hosts_file, own.key_file);
+            new.api.socket = own.api.socket;
+            let is_own = |dir: &Path| {
+                dir.components()
+                    .all(|it| matches!(it, Component::Normal(_)))
+            };
+            let fits = !in_place.contains(&false) && new.storage.dir.iter().all(|it| is_own(it));
+            if !fits && new.storage.dir != own.storage.dir {
+                warn(format!(
+                    "host {host} has the default storage.dir, and not host {model}'s, because one of \
+                     them runs in place: set it by hand"
+                ));
+                new.storage.dir = own.storage.dir;
+            }
+        }
         if new.link.bind.take().is_some() {
             warn(format!(
                 "host {host} has no link.bind, though host {model} has: set it by hand"
@@ -61,24 +89,40 @@ impl Model {
     }
 }
 
-/// Has a host that listens for calls at its listed address follow that to a new one. The rest of
-/// its file stays as it was written.
-pub fn move_listener(path: &Path, from: SocketAddr, to: SocketAddr) -> Result<()> {
-    let listener = Config::load_as_written(path)?.api.listen;
-    if let Some(old) = listener.filter(|old| old.ip() == from.ip()) {
-        let new = SocketAddr::new(to.ip(), old.port());
-        let text = config::read_text(path)?;
-        fs::write(path, text.replace(&old.to_string(), &new.to_string()))?;
+/// Marks a replacement as one that must hear from the cluster before it serves, and has what listens
+/// at its listed address follow that to a new one. The rest of its file stays as it was written.
+pub fn hand_over(
+    path: &Path,
+    (from, to): (SocketAddr, SocketAddr),
+    mut warn: impl FnMut(String),
+) -> Result<()> {
+    let (config, mut text) = (Config::load_as_written(path)?, config::read_text(path)?);
+    for (key, old) in [
+        ("api.listen", config.api.listen),
+        ("link.bind", config.link.bind),
+    ] {
+        let Some(old) = old.filter(|_| from != to) else {
+            continue;
+        };
+        if old.ip() == from.ip() {
+            let is_listed = key == "link.bind" && old == from;
+            let new = SocketAddr::new(to.ip(), if is_listed { to.port() } else { old.port() });
+            let name = key.rsplit('.').next().unwrap_or(key);
+            let moved = |line: &str| match line.contains(name) {
+                true => line.replace(&old.to_string(), &new.to_string()),
+                false => line.into(),
+            };
+            text = text.split_inclusive('\n').map(moved).collect();
+        } else if !old.ip().is_unspecified() && !old.ip().is_loopback() {
+            let host = config.host;
+            warn(format!(
+                "host {host}'s {key} is still {old}: set it by hand for the new machine"
+            ));
+        }
     }
-    Ok(())
-}
-
-/// Marks a replacement as one that must hear from the cluster before it serves.
-pub fn set_joins(path: &Path) -> Result<()> {
-    let text = config::read_text(path)?;
     let is_other = |line: &&str| line.split('=').next().map(str::trim) != Some("joins");
     let rest: String = text.split_inclusive('\n').filter(is_other).collect();
-    Ok(fs::write(path, format!("joins = true\n{rest}"))?)
+    files::replace(path, &format!("joins = true\n{rest}"), files::same_mode)
 }
 
 #[cfg(test)]

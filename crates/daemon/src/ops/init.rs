@@ -1,6 +1,7 @@
 //! Turns a list of addresses into a directory of configurations and keys.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
@@ -9,7 +10,7 @@ use nix::unistd::User;
 use tagflow_protocol::HostId;
 use tagflow_protocol::control::Roster;
 
-use super::inherit::{Model, move_listener, set_joins};
+use super::inherit::{Model, hand_over};
 use crate::config::{
     self, Config, HOSTS_FILE, HostEntry, HostList, PrivateKey, PrivateKeys, Tenant, config_path,
 };
@@ -97,7 +98,7 @@ pub fn init(
             line.with_context(|| format!("{} has no host {host}", addresses.display()))
         };
         let lines = replaced.iter().map(line).collect::<Result<_>>()?;
-        replace(dir, known, &racks, &lines)?;
+        replace(dir, known, &racks, &lines, warn)?;
         return Ok(lines);
     }
     if !new.is_empty() {
@@ -112,17 +113,22 @@ pub fn init(
             .find(|entry| config_path(dir, entry.host).exists());
         let model = model.map(|entry| Model::load(dir, entry)).transpose()?;
         let address_of = BTreeMap::from_iter(new.iter().copied());
+        if list.is_some() {
+            (new.iter()).try_for_each(|&(host, _)| set_aside(dir, host, &mut warn))?;
+        }
         config::provision(dir, &new, |config| {
             if !plan.in_place {
                 config.hosts_file = HOSTS_FILE.into();
                 config.storage.dir = "/var/lib/tagflow".into();
                 config.api.socket = tagflow_api::DEFAULT_SOCKET.into();
             }
+            config.roots.clone_from(&plan.roots);
+            (config.link.gbps, config.link.datagram_bytes) = (plan.gbps, datagram_bytes);
             if let Some(model) = &model {
                 model.pass_on(config, address_of[&config.host], &mut warn);
             }
             config.joins = !known.is_empty();
-            adjust(config, plan, datagram_bytes)
+            add_tenants(config, plan)
         })?;
     }
     let list = HostList::load(&list_path)?;
@@ -191,20 +197,42 @@ pub fn parse_tenant(text: &str) -> Result<Tenant> {
     })
 }
 
-fn adjust(config: &mut Config, plan: &Plan, datagram_bytes: u32) {
-    config.roots.clone_from(&plan.roots);
+fn add_tenants(config: &mut Config, plan: &Plan) {
+    let inherited = config.tenants.len();
     for tenant in &plan.tenants {
-        // The file's entry stands, since it may have gained roots or quotas.
-        if !config.tenants.iter().any(|old| old.name == tenant.name) {
-            config.tenants.push(tenant.clone());
+        match (config.tenants.iter()).position(|old| old.name == tenant.name) {
+            // The file's entry stands, since it may have gained roots or quotas.
+            Some(at) if at < inherited => {}
+            Some(at) => config.tenants[at].users.extend(&tenant.users),
+            None => config.tenants.push(tenant.clone()),
         }
     }
-    config.link.gbps = plan.gbps;
-    config.link.datagram_bytes = datagram_bytes;
+}
+
+/// A new host can have the number of one that was removed, whose directory may still have its data.
+fn set_aside(dir: &Path, host: HostId, mut warn: impl FnMut(String)) -> Result<()> {
+    let config = config_path(dir, host);
+    let Some(home) = config.parent().filter(|_| config.exists()) else {
+        return Ok(());
+    };
+    let mut names = (1..).map(|count| home.with_extension(format!("removed-{count}")));
+    let aside = names.find(|name| !name.exists()).expect("names do not end");
+    fs::rename(home, &aside).with_context(|| format!("cannot rename {}", home.display()))?;
+    warn(format!(
+        "the files of an earlier host {host} are now in {}",
+        aside.display()
+    ));
+    Ok(())
 }
 
 /// The old machines' keys are dropped from the list, so that they cannot come back as these hosts.
-fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses) -> Result<()> {
+fn replace(
+    dir: &Path,
+    known: &[HostEntry],
+    racks: &RackNames,
+    hosts: &Addresses,
+    mut warn: impl FnMut(String),
+) -> Result<()> {
     let (mut entries, mut keys, mut moves) = (known.to_vec(), Vec::new(), Vec::new());
     for &(host, address) in hosts {
         let (private, path) = (PrivateKey::generate(), config_path(dir, host));
@@ -212,8 +240,15 @@ fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses
         let mut own = PrivateKeys::from(private.clone());
         if let Some(entry) = entries.iter_mut().find(|entry| entry.host == host) {
             // The old key may be lost, which is a reason to replace it.
-            if let Ok(old) = PrivateKeys::load(&key_path) {
+            if let Ok(old) = PrivateKeys::load_at_any_mode(&key_path) {
                 own = old.succeeded_by(private.clone(), entry.key);
+            }
+            if own.former().iter().all(|key| key.public() != entry.key) {
+                warn(format!(
+                    "{} lacks host {host}'s old key, so roll out the host list before any work \
+                     names the new machine",
+                    key_path.display()
+                ));
             }
             moves.push((path, entry.address, address));
             (entry.address, entry.key) = (address, private.public());
@@ -226,8 +261,7 @@ fn replace(dir: &Path, known: &[HostEntry], racks: &RackNames, hosts: &Addresses
         own.replace_file(&path)?;
     }
     for (path, from, to) in moves {
-        move_listener(&path, from, to)?;
-        set_joins(&path)?;
+        hand_over(&path, (from, to), &mut warn)?;
     }
     config::write_host_list(dir, &list)
 }
@@ -318,8 +352,6 @@ fn resolve(text: &str) -> Result<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::*;
 
     fn run(dir: &Path, text: &str, replace: Option<HostId>) -> Result<Vec<HostId>, String> {
@@ -328,7 +360,9 @@ mod tests {
             gbps: 1.0,
             mtu: 1_500,
             in_place: true,
-            tenants: vec![parse_tenant("etl=root, 7").unwrap()],
+            tenants: ["etl=root, 7", "etl=8"]
+                .map(|it| parse_tenant(it).unwrap())
+                .into(),
             replace: replace.map(Replace::Host),
         };
         fs::write(dir.join("addresses"), text).unwrap();
@@ -384,15 +418,18 @@ mod tests {
         let load = |host| Config::load_as_written(&config_path(dir, host)).unwrap();
         run(dir, "[fd00::3]", None).unwrap();
         let mut first = load(0);
-        assert_eq!(first.tenants[0].users, [0, 7]);
+        assert_eq!(first.tenants[0].users, [0, 7, 8]);
         first.tenants[0].roots = Some(vec![dir.join("etl")]);
         first.limits.tenant_bytes = Some(9);
+        (first.link.gbps, first.link.datagram_bytes) = (0.5, 1_400);
+        first.roots.push("/second".into());
         fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
         run(dir, "fd00::3\n[fd00::4]", None).unwrap();
         assert_eq!(
             (load(1).tenants, load(1).limits),
             (first.tenants, first.limits)
         );
+        assert_eq!((load(1).link, load(1).roots), (first.link, first.roots));
         let mixed = run(dir, "fd00::3\nfd00::4\n10.0.0.1", None).unwrap_err();
         assert!(mixed.contains("mixes IPv4 and IPv6"), "{mixed}");
     }
@@ -418,8 +455,12 @@ mod tests {
         fs::write(config_path(dir, 0), toml::to_string(&first).unwrap()).unwrap();
         run(dir, "192.0.2.1\n192.0.2.2", None).unwrap();
         assert_eq!(load(1).api.listen, "192.0.2.2:7401".parse().ok());
+        let mut second = load(1);
+        second.link.bind = "192.0.2.2:7400".parse().ok();
+        fs::write(config_path(dir, 1), toml::to_string(&second).unwrap()).unwrap();
         run(dir, "192.0.2.1\n192.0.2.9", Some(1)).unwrap();
         assert_eq!(load(1).api.listen, "192.0.2.9:7401".parse().ok());
+        assert_eq!(load(1).link.bind, "192.0.2.9:7400".parse().ok());
     }
 
     #[test]

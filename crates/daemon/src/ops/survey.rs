@@ -10,7 +10,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 use tagflow_api::{RootReport, Survey};
 
 use crate::config::Config;
-use crate::source::Roots;
+use crate::source::{Private, Roots};
 
 /// Few from each directory, so that the sample gets as deep as Spark's files lie.
 const NAMES_PER_DIRECTORY: usize = 64;
@@ -18,7 +18,7 @@ const NAMES_PER_ROOT: usize = 4_096;
 
 /// Blocks on the disk. Fails if no source could be opened on this kernel, or by this configuration.
 pub fn survey(config: &Config) -> Result<Survey> {
-    let host = Roots::new(&config.roots, &[])?;
+    let host = Roots::new(&config.roots, Private::default())?;
     let mut roots = Vec::new();
     let mut add = |tenant: Option<&String>, paths: &[PathBuf], opened: &Roots| {
         for path in paths {

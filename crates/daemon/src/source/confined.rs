@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
+use std::thread;
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashMap;
@@ -32,7 +33,7 @@ impl Confined {
             roots: Arc::new(roots.apart()),
             users: Mutex::default(),
         };
-        let mut all = FxHashMap::default();
+        let mut all = FxHashMap::<String, _>::default();
         all.insert(DEFAULT_TENANT.into(), confinement(host.clone()));
         for Tenant { name, roots, .. } in tenants {
             let roots = match roots {
@@ -44,11 +45,19 @@ impl Confined {
             };
             all.insert(name.clone(), confinement(roots));
         }
-        for (tenant, Confinement { roots, .. }) in &all {
-            for (root, cause) in roots.unusable() {
-                tracing::warn!(tenant, ?root, cause, "nothing can be sent from a root yet");
+        let listed = Vec::from_iter(
+            all.iter()
+                .map(|(name, it)| (name.clone(), it.roots.clone())),
+        );
+        let warn = move || {
+            for (tenant, roots) in listed {
+                for (root, cause) in roots.unusable() {
+                    tracing::warn!(tenant, ?root, cause, "nothing can be sent from a root yet");
+                }
             }
-        }
+        };
+        // A root may be on a mount that hangs, and nothing waits for the warnings.
+        let _ = thread::Builder::new().name("roots".into()).spawn(warn);
         Ok(Self {
             tenants: all,
             nothing: Arc::default(),

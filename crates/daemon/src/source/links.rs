@@ -3,11 +3,15 @@
 use std::fs::Metadata;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::geteuid;
 
 /// As the kernel allows in one path.
 const MAX_LINKS: u32 = 40;
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Replaces `..` and each link that `follow` accepts. Other links stay in the result, and so do
 /// names that do not exist. Files can change meanwhile, so open it with links forbidden.
@@ -33,6 +37,33 @@ pub fn resolve(path: &Path, follow: impl Fn(&Path, &Metadata) -> bool) -> PathBu
             rest = target.join(rest);
         }
     }
+}
+
+/// Resolves each path on a thread of its own. One on a mount that does not answer stays as it is.
+pub fn resolve_all(paths: &[PathBuf], follow: fn(&Metadata) -> bool) -> Vec<PathBuf> {
+    let start = |path: &PathBuf| {
+        let (path, (report, found)) = (path.clone(), mpsc::channel());
+        let work = move || drop(report.send(resolve(&path, |_, link| follow(link))));
+        if thread::Builder::new().spawn(work.clone()).is_err() {
+            work();
+        }
+        found
+    };
+    let (started, until) = (
+        Vec::from_iter(paths.iter().map(start)),
+        Instant::now() + PATIENCE,
+    );
+    let finish = |(found, path): (mpsc::Receiver<_>, &PathBuf)| {
+        let left = until.saturating_duration_since(Instant::now());
+        found.recv_timeout(left).unwrap_or_else(|_| {
+            tracing::warn!(
+                ?path,
+                "no link in this path is followed, because it does not answer"
+            );
+            path.clone()
+        })
+    };
+    started.into_iter().zip(paths).map(finish).collect()
 }
 
 /// Whether root or the daemon's user made a link.

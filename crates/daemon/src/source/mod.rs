@@ -12,11 +12,13 @@ mod measure;
 mod opened;
 mod opener;
 mod pinned;
+mod private;
 mod quiet;
 mod rights;
 mod roots;
 #[cfg(test)]
 mod tests;
+mod users;
 mod visits;
 
 use tagflow_protocol::request::{Code, Error};
@@ -26,6 +28,7 @@ pub use confined::Confined;
 pub use cursor::Cursor;
 pub use opened::{Obstacle, Opened};
 pub use opener::Opener;
+pub use private::Private;
 pub use roots::Roots;
 
 /// Whether a call may wait for a disk, or for room in a socket.

@@ -1,20 +1,15 @@
 //! Whether a caller could open a file by itself. The daemon may read more than its callers can, so
 //! it asks this of every source. Having the kernel decide would take the right to become any user.
 
-use std::cell::OnceCell;
-use std::ffi::CString;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
-use std::sync::Once;
 
-use nix::unistd::{Gid, User, getgrouplist};
+use nix::unistd::Gid;
 use rustix::fs::{CWD, FileType, Mode, OFlags, Stat, fstat, getxattr, openat};
 use rustix::io::{Errno, Result};
 
 use super::Wait;
-
-/// The answer depends on the caller's groups, and the user database has no such user.
-pub(super) const UNKNOWN_USER: Errno = Errno::SRCH;
+use super::users::groups_of;
 
 const READ: u32 = 4;
 const SEARCH: u32 = 1;
@@ -48,7 +43,7 @@ impl Rights {
         root: &Path,
         file: BorrowedFd,
         wait: Wait,
-        groups_of: impl Fn(u32) -> Result<Vec<Gid>>,
+        groups_of: impl Fn(u32, &[Gid]) -> Result<Vec<Gid>>,
     ) -> Result<bool> {
         let (uid, start) = match self {
             Self::Daemon | Self::User(0) => return Ok(true),
@@ -70,21 +65,19 @@ impl Rights {
             return Ok(false);
         };
         // Walks by descriptors, and must end at the same file, so that no rename can mislead it.
-        let groups = OnceCell::new();
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let (mut at, mut names) = (openat(CWD, start, flags, Mode::empty())?, below.iter());
         loop {
             let stat = fstat(&at)?;
             let acl = read_acl(at.as_fd())?;
-            let ask = || {
-                groups
-                    .get_or_init(|| uid.map(&groups_of))
-                    .as_ref()?
-                    .as_deref()
+            let mut failure = None;
+            let ask = |wanted: &[Gid]| {
+                groups_of(uid?, wanted)
+                    .map_err(|it| failure = Some(it))
                     .ok()
             };
             if !permits(&stat, &acl, uid, ask) {
-                return groups.into_inner().flatten().transpose().map(|_| false);
+                return failure.map_or(Ok(false), Err);
             }
             match names.next() {
                 Some(name) => at = openat(&at, name, flags, Mode::empty())?,
@@ -123,11 +116,11 @@ fn read_acl(file: BorrowedFd) -> Result<Vec<Entry>> {
 }
 
 /// The access check of `acl(5)`. A caller whose groups are unknown must pass whichever they are.
-fn permits<'a>(
+fn permits(
     stat: &Stat,
     acl: &[Entry],
     uid: Option<u32>,
-    groups: impl FnOnce() -> Option<&'a [Gid]>,
+    groups: impl FnOnce(&[Gid]) -> Option<Vec<Gid>>,
 ) -> bool {
     let (mode, wanted) = (stat.st_mode, needed(stat));
     if uid == Some(stat.st_uid) {
@@ -153,7 +146,7 @@ fn permits<'a>(
     if classes.iter().all(|&(_, granted)| granted == others) {
         return others;
     }
-    let Some(groups) = groups() else {
+    let Some(groups) = groups(&Vec::from_iter(classes.iter().map(|it| it.0.into()))) else {
         return false;
     };
     classes.retain(|&(gid, _)| groups.contains(&gid.into()));
@@ -163,20 +156,9 @@ fn permits<'a>(
     }
 }
 
-fn groups_of(uid: u32) -> Result<Vec<Gid>> {
-    static WARN: Once = Once::new();
-    let outage = |error| {
-        WARN.call_once(|| tracing::warn!(%error, "sources wait until the user database answers"));
-        Errno::AGAIN
-    };
-    let user = User::from_uid(uid.into()).map_err(outage)?;
-    let user = user.ok_or(UNKNOWN_USER)?;
-    let name = CString::new(user.name).map_err(|_| UNKNOWN_USER)?;
-    getgrouplist(&name, user.gid).map_err(outage)
-}
-
 #[cfg(test)]
 mod tests {
+    use super::super::users::UNKNOWN_USER;
     use super::*;
 
     #[test]
@@ -191,7 +173,7 @@ mod tests {
             (Err(UNKNOWN_USER), Err(UNKNOWN_USER)),
         ] {
             let (caller, wait) = (Rights::User(st_uid + 1), Wait::AsNeeded);
-            let found = caller.allow_by("/".as_ref(), file.as_fd(), wait, |_| answer.clone());
+            let found = caller.allow_by("/".as_ref(), file.as_fd(), wait, |_, _| answer.clone());
             assert_eq!(found, expected);
         }
     }
@@ -227,7 +209,7 @@ mod tests {
             ),
         ] {
             stat.st_mode = FileType::RegularFile.as_raw_mode() | mode;
-            let found = permits(&stat, acl, uid, || groups);
+            let found = permits(&stat, acl, uid, |_| groups.map(Vec::from));
             assert_eq!(found, expected, "{mode:o} {acl:?} {uid:?} {groups:?}");
         }
     }

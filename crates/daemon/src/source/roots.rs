@@ -13,8 +13,10 @@ use rustix::io::{Errno, retry_on_intr};
 use tagflow_protocol::request::Code;
 
 use super::late::Looks;
-use super::links::{is_operators, resolve};
-use super::rights::{Rights, UNKNOWN_USER, proc_path};
+use super::links::{is_operators, resolve, resolve_all};
+use super::private::Private;
+use super::rights::Rights;
+use super::users::{NO_DIRECTORY, UNKNOWN_USER};
 use super::{Fault, Wait, error, unusable};
 
 const DIRECTORY: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
@@ -54,8 +56,7 @@ impl Root {
 #[derive(Clone, Debug, Default)]
 pub struct Roots {
     roots: Vec<Root>,
-    /// The daemon's own files that lie under a root.
-    private: Vec<PathBuf>,
+    private: Arc<Private>,
     rights: Rights,
     /// The tenant's part in the watch for late sources.
     pub(super) looks: Arc<Looks>,
@@ -64,24 +65,20 @@ pub struct Roots {
 }
 
 impl Roots {
-    /// The host's roots, which need not exist yet. No source may be, or lie under, one of `private`.
-    pub fn new(roots: &[PathBuf], private: &[&Path]) -> Result<Self> {
+    /// The host's roots, which need not exist yet.
+    pub fn new(roots: &[PathBuf], mut private: Private) -> Result<Self> {
         let probe = openat2(CWD, "/", DIRECTORY, Mode::empty(), ResolveFlags::empty());
         probe.context("cannot confine sources without the openat2 call of Linux 5.6 or later")?;
-        let root = |written: &PathBuf| Root {
-            written: written.clone(),
-            real: resolve(written, |_, link| is_operators(link)),
-        };
-        let mut roots: Vec<_> = roots.iter().map(root).collect();
+        let paths = roots.iter().cloned().zip(resolve_all(roots, is_operators));
+        let mut roots = Vec::from_iter(paths.map(|(written, real)| Root { written, real }));
         // Of nested roots the outer one comes first, and so allows links between them.
         roots.sort_by_key(|root| root.written.components().count());
-        let private = private.iter().map(|path| resolve(path, |_, _| true));
-        let exposed = |path: &PathBuf| {
+        private.keep_near(|path| {
             let overlaps = |real: &Path| path.starts_with(real) || real.starts_with(path);
             roots.iter().any(|root| overlaps(&root.real))
-        };
+        });
         Ok(Self {
-            private: private.filter(exposed).collect(),
+            private: Arc::new(private),
             roots,
             rights: Rights::Daemon,
             looks: Arc::default(),
@@ -174,6 +171,10 @@ impl Roots {
             UNKNOWN_USER => forbidden(
                 "is open only to some groups, and the user database does not know the caller",
             ),
+            NO_DIRECTORY => {
+                let cause = "is open only to some groups, and the user database does not answer";
+                Fault::Passing(error(Code::HostLost, path, cause))
+            }
             Errno::XDEV => forbidden("leaves its root, through `..` or a link"),
             Errno::LOOP => forbidden("has a loop of links, or a link in place of its root"),
             Errno::NOENT => Fault::Absent(error(Code::SourceMissing, path, "does not exist")),
@@ -221,12 +222,10 @@ impl Roots {
         if !meta.is_file() {
             return Err(forbidden("is not a regular file"));
         }
-        if !self.private.is_empty() {
-            let real = proc_path(file.as_fd()).read_link();
-            let real = real.map_err(|cause| io_fault(path, cause))?;
-            if self.private.iter().any(|private| real.starts_with(private)) {
-                return Err(forbidden("is one of the daemon's own files"));
-            }
+        // Whoever may not wait has pinned the file, and will read no other.
+        let is_private = || self.private.has(&file, &meta);
+        if wait == Wait::AsNeeded && is_private().map_err(|cause| io_fault(path, cause))? {
+            return Err(forbidden("is one of the daemon's own files"));
         }
         Ok(file)
     }

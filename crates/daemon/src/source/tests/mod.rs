@@ -51,7 +51,7 @@ impl Disk {
         let (root, key) = (dir.path().join("in"), dir.path().join("in/key"));
         fs::create_dir(&root).unwrap();
         fs::write(&key, "private").unwrap();
-        let roots = Arc::new(Roots::new(&[root], &[&key]).unwrap());
+        let roots = Arc::new(Roots::new(&[root], Private::new(&[&key], &[])).unwrap());
         let (report, reports) = mpsc::channel();
         let report = move |token, result| drop(report.send((token, result)));
         let opener = Opener::start(false, report).unwrap();

@@ -83,3 +83,25 @@ fn a_reload_stops_an_open_source_only_if_it_takes_something_from_its_tenant() {
     in_force.replace(confined(&disk, &["in/b"]));
     assert_eq!(disk.read(&opened, 0).unwrap_err().code, Code::SourceChanged);
 }
+
+#[test]
+fn a_key_stays_private_when_its_link_leads_to_a_new_version() {
+    let mut disk = Disk::new();
+    let link = |disk: &Disk, target: &str| {
+        symlink(target, disk.path("in/secret/new")).unwrap();
+        fs::rename(disk.path("in/secret/new"), disk.path("in/secret/key")).unwrap();
+    };
+    for version in ["secret/1", "secret/2", "other"] {
+        fs::create_dir_all(disk.path(&format!("in/{version}"))).unwrap();
+        disk.write(&format!("in/{version}/key"), version);
+    }
+    link(&disk, "1/key");
+    let private = Private::new(&[disk.path("in/secret/key").as_ref()], &[]);
+    disk.roots = Arc::new(Roots::new(&[disk.path("in").into()], private).unwrap());
+    assert!(disk.open(disk.whole("in/other/key"), 1).is_ok());
+    link(&disk, "../other/key");
+    for name in ["secret/key", "secret/1/key", "secret/2/key", "other/key"] {
+        let refusal = disk.open(disk.whole(&format!("in/{name}")), 1).unwrap_err();
+        assert_eq!(refusal.code, Code::SourceForbidden);
+    }
+}
