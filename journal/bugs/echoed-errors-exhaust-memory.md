@@ -6,7 +6,7 @@
 
 **Cause.** The API's own refusals were not cut to 1,024 bytes as the protocol's are, and the JSON parser quotes its input.
 
-**Fix.** `Refusal::new` cuts every message. The same twelve calls now leave the daemon at 18 MiB.
+**Fix.** `Refusal::new` cuts every message. The same twelve calls now leave the daemon at 18 MiB. The answer to `GET /flows`, which can be long too, now counts against its client as other long answers do.
 
 The parser's quotation still exists for a moment. Only 64 MiB of bodies are parsed at once, which bounds it.
 

@@ -16,4 +16,4 @@ lasting writer on a stand-in, or on a sender that cannot tell whether an earlier
 
 **Limit.** A sender that first opens a file after the rewrite has begun, because it was paused, cannot tell it from a file that always had a writer. Writers on other hosts of a network file system cannot be seen at all.
 
-**Tests.** The script `half_written_source_completes.py`, and `a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left`.
+**Tests.** The script `half_written_source_completes.py`, `a_file_that_should_be_closed_is_taken_only_once_its_writer_has_left`, and `a_source_that_always_had_a_writer_resumes_after_its_sender_restarts`.

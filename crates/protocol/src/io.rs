@@ -73,6 +73,8 @@ pub struct SourceInfo {
     pub digests: Vec<Digest>,
     /// What disk format 2 made of its files' times, if it is quiet and no write can have left them as they were.
     pub format_2_stamp: Option<u64>,
+    /// For each of its files, a hash of the path, and one that changes when the file may have.
+    pub files: Vec<(u64, u64)>,
 }
 
 /// What a host starts from. After a failed write or sync the driver drops its `Host`, recovers

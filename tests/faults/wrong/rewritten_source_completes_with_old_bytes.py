@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "A source whose bytes change ... fails the coflow with `source_changed` if any receiver has old bytes."
 
 An open coflow has one file as batch 0, for host 1. Once that is saved the file is rewritten. It is then added as batch 1, for

@@ -95,8 +95,12 @@ impl Sources {
     }
 }
 
-fn publish(hub: &Hub, token: u64, opened: Opened) -> SourceInfo {
-    let (info, opened) = (opened.info(), Arc::new(opened));
+fn publish(hub: &Hub, token: u64, mut opened: Opened) -> SourceInfo {
+    let info = SourceInfo {
+        files: std::mem::take(&mut opened.files),
+        ..opened.info()
+    };
+    let opened = Arc::new(opened);
     hub.sources.lock().insert(token, opened);
     info
 }

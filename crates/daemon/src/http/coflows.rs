@@ -10,7 +10,9 @@ use tagflow_protocol::request::{Call, Caller, Response};
 use tagflow_protocol::transport::PRIORITIES;
 
 use super::auth::{Author, Known};
+use super::connections::Connection;
 use super::extract::{Path, Query, require_version_7};
+use super::host::long_answer;
 use super::patience::Patience;
 use super::upload::Upload;
 use super::{App, Refusal, convert};
@@ -158,11 +160,14 @@ pub async fn status(
 pub async fn inventory(
     State(app): State<App>,
     Known(caller): Known,
+    connection: Connection,
     Path(id): Path<CoflowId>,
-) -> Result<Json<Inventory>, Refusal> {
+) -> Result<axum::response::Response, Refusal> {
     require_version_7(id)?;
     match app.call(id, &caller, Call::Inventory).await? {
-        Response::Inventory(receivers) => Ok(Json(convert::inventory(receivers))),
+        Response::Inventory(receivers) => {
+            long_answer(&app, &connection, &convert::inventory(receivers))
+        }
         _ => Err(Refusal::stopping()),
     }
 }

@@ -260,6 +260,7 @@ impl Measure {
                 (Some(file), pinned)
             }
         };
+        self.opened.files.push(pinned.hashes());
         match self.closed && pinned.had_writer() {
             true => Err(pinned.unfinished()),
             false => Ok((file, pinned)),

@@ -26,6 +26,7 @@ use tagflow_protocol::request::{Code, Error};
 pub use backlog::{Wanted, unanswered};
 pub use confined::Confined;
 pub use cursor::Cursor;
+pub use links::resolve;
 pub use opened::{Obstacle, Opened};
 pub use opener::Opener;
 pub use private::Private;

@@ -46,6 +46,8 @@ pub struct Opened {
     /// its bytes. Otherwise its files' guards vouch for each read.
     pub(super) digests: Vec<Digest>,
     pub(super) format_2_stamp: Option<u64>,
+    /// [`SourceInfo::files`], until they are taken.
+    pub files: Vec<(u64, u64)>,
 }
 
 /// A range of one file, which is not empty.
@@ -128,6 +130,7 @@ impl Opened {
             opening: crate::random::random() >> 32,
             digests: digests.copied().collect(),
             format_2_stamp: self.format_2_stamp,
+            files: Vec::new(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A file as it was when its source was opened.
 
 use std::fs::{File, Metadata};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -128,6 +129,13 @@ impl Pinned {
 
     pub fn device(&self) -> u64 {
         self.identity.0
+    }
+
+    /// Hashes of its path, and of all that its last change is likely to have moved.
+    pub fn hashes(&self) -> (u64, u64) {
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let state = (self.identity, self.length, self.changed_ns);
+        (hasher.hash_one(&self.path), hasher.hash_one(state))
     }
 
     pub fn stamp(&self, stamper: &mut Stamper, range: &Range<u64>) {

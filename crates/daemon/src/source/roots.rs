@@ -55,6 +55,8 @@ impl Root {
 /// The files that one caller may send. The default allows none.
 #[derive(Clone, Debug, Default)]
 pub struct Roots {
+    /// Its host knows the tenant, which may have no roots there.
+    is_listed: bool,
     roots: Vec<Root>,
     private: Arc<Private>,
     rights: Rights,
@@ -78,6 +80,7 @@ impl Roots {
             roots.iter().any(|root| overlaps(&root.real))
         });
         Ok(Self {
+            is_listed: true,
             private: Arc::new(private),
             roots,
             rights: Rights::Daemon,
@@ -180,7 +183,7 @@ impl Roots {
             Errno::NOENT => Fault::Absent(error(Code::SourceMissing, path, "does not exist")),
             errno => io_fault(path, errno.into()),
         };
-        if self.roots.is_empty() {
+        if !self.is_listed {
             return Err(forbidden("is for a tenant that its host does not list"));
         }
         if path == tagflow_api::FILLER_PATH {

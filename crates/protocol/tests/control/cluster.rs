@@ -473,6 +473,11 @@ impl Cluster {
                         lengths,
                         opening: self.now,
                         format_2_stamp: Some(version),
+                        files: vec![(
+                            path.bytes()
+                                .fold(0, |hash, byte| hash << 8 | u64::from(byte)),
+                            version,
+                        )],
                         digests: digests.take(parts as usize).collect(),
                     }
                 });

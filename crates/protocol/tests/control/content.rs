@@ -136,6 +136,27 @@ fn a_doubt_reaches_the_sources_that_share_its_file() {
 }
 
 #[test]
+fn a_later_batch_that_finds_a_file_changed_has_the_delivered_flows_checked() {
+    for (version, expected) in [(0, Ok(())), (1, Err(Code::SourceChanged))] {
+        let mut cluster = Cluster::new(6);
+        let id = cluster.id();
+        let add = |number, to| Call::Add {
+            number,
+            batch: shuffle(&[1], &[to]),
+        };
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, add(0, 2));
+        cluster.sleep(SECOND);
+        cluster.files.insert("data-1".into(), Some(version));
+        cluster.call(0, id, add(1, 3));
+        cluster.sleep(SECOND);
+        cluster.call(0, id, Call::Seal);
+        assert_eq!(outcome(&mut cluster, id), expected);
+        assert_eq!(cluster.checks > 0, version > 0);
+    }
+}
+
+#[test]
 fn a_check_that_a_receiver_forgot_is_made_again() {
     let (mut cluster, id) = half_sent();
     cluster.boot(1);

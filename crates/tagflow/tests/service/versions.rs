@@ -338,6 +338,18 @@ fn the_bytes_decide_whether_a_source_changed_in_mid_flow() {
 }
 
 #[test]
+fn a_source_that_always_had_a_writer_resumes_after_its_sender_restarts() {
+    let mut site = Site::running(4, 0.1);
+    let (path, bytes) = site.source("a", 6_000_000);
+    let _writer = fs::File::options().write(true).open(&path).unwrap();
+    let read = disturbed(&mut site, &path, |site| {
+        site.stop(2, Signal::TERM);
+        site.start(2);
+    });
+    assert!(read.unwrap() == bytes);
+}
+
+#[test]
 fn a_source_with_the_same_crc_is_not_taken_for_the_verdicts() {
     let mut site = Site::running(4, 10.0);
     let path = site.path("in/a");

@@ -544,6 +544,7 @@ impl Process {
                     // As long on the wire as the daemon's.
                     opening: u64::from(version) | 1 << 32,
                     format_2_stamp: None,
+                    files: Vec::new(),
                 }
             },
         );

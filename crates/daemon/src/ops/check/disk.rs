@@ -1,6 +1,6 @@
 //! The disks that hold the log: their kind, their room and their synced write rate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -11,6 +11,7 @@ use rustix::fs::{Mode, OFlags};
 
 use super::Finding;
 use crate::config::Config;
+use crate::source::resolve;
 
 const BLOCK_BYTES: usize = 16 << 20;
 const PROBE_BLOCKS: usize = 16;
@@ -21,6 +22,18 @@ const LEAST_FREE_BYTES: u64 = 1 << 30;
 /// One disk may be missing or broken, since the host goes on with the rest.
 pub fn check(config: &Config, report: &mut impl FnMut(Finding)) {
     let (dirs, mut rates) = (&config.storage.dir, BTreeMap::new());
+    let mut places = BTreeSet::new();
+    for dir in dirs
+        .iter()
+        .filter(|dir| !places.insert(resolve(dir, |_, _| true)))
+    {
+        let found = format!("{} is another name for an earlier directory", dir.display());
+        report(Finding::failure(
+            "disk",
+            found,
+            "List each directory once in storage.dir.",
+        ));
+    }
     // Before the first start, a directory's nearest ancestor stands in for it.
     let dirs = dirs
         .iter()

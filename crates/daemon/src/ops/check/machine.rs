@@ -1,11 +1,13 @@
 //! The kernel's clock and network settings. Nothing here sends a packet.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
+use std::time::Duration;
 
 use rustix::net::sockopt;
 
 use super::Finding;
+use super::disk::is_in_use;
 use crate::config::{Config, HostList, Link};
 use crate::net::Sockets;
 use crate::ops::init::header_bytes;
@@ -19,6 +21,28 @@ pub fn address(address: SocketAddr) -> Finding {
             "Correct the host list, or set link.bind if the address is translated.",
         ),
     }
+}
+
+/// Before a first start, says if the daemon could not listen.
+pub fn ports(config: &Config, link: SocketAddr) -> Option<Finding> {
+    let refusal = || {
+        (!is_in_use(config)).then_some(())?;
+        let api = || (config.api.listen).and_then(|at| Some((at, TcpListener::bind(at).err()?)));
+        UdpSocket::bind(link)
+            .err()
+            .map(|error| (link, error))
+            .or_else(api)
+    };
+    refusal()?;
+    // It may be the daemon that has the port, and is about to make its files.
+    std::thread::sleep(Duration::from_secs(1));
+    let (address, error) = refusal()?;
+    let advice = "Stop whatever has that port, or choose another.";
+    Some(Finding::failure(
+        "address",
+        format!("cannot listen at {address}: {error}"),
+        advice,
+    ))
 }
 
 pub fn clock() -> Finding {

@@ -100,7 +100,8 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
         .enable_all()
         .build()?;
     runtime.block_on(roots::check(&config, &mut report));
-    report(machine::address(config.link.bind.unwrap_or(own.address)));
+    let address = config.link.bind.unwrap_or(own.address);
+    report(machine::address(address));
     report(machine::clock());
     report(machine::buffers(&config.link));
     report(machine::mtu(&config, &hosts));
@@ -114,7 +115,9 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
         match daemon::check(&prober.client, disk::is_in_use(&config), &mut report).await {
             Some(own) if all_peers => peers::survey(&prober, &own, &mut report).await,
             Some(own) => report(peers::sample(&prober, &own, &hosts, config.joins).await),
-            None => {}
+            None => machine::ports(&config, address)
+                .into_iter()
+                .for_each(&mut report),
         }
     });
     Ok(())

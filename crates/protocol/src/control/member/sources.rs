@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, LazyLock};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::intake::Intake;
 use super::source::{Fingerprint, Phase, Source, Tokens};
@@ -53,6 +53,8 @@ struct Own {
     reopening: u32,
     /// How many owe the steward a sum that they do not know yet.
     unsummed: u32,
+    /// [`SourceInfo::files`], as they were last found before the verdict.
+    files: FxHashMap<u64, u64>,
     /// Sources that may have been written to, and when to open them again.
     shaken: Option<Box<(Vec<FlowId>, Nanos)>>,
 }
@@ -255,7 +257,7 @@ impl Sources {
         cx: &mut Context,
         (net, tokens): Links,
         first: FlowId,
-        result: Result<SourceInfo, Error>,
+        mut result: Result<SourceInfo, Error>,
     ) -> Result<(), Error> {
         let (phase, Some(source)) = (self.phase, self.own.sources.get(&first)) else {
             return Ok(());
@@ -268,6 +270,9 @@ impl Sources {
             self.own.shaken.get_or_insert_with(later).0.push(first);
             return Ok(());
         }
+        let is_new = source.fingerprint.is_none();
+        let files = result.as_mut().map(|info| std::mem::take(&mut info.files));
+        let files = files.ok().filter(|_| phase == Phase::Undecided);
         let accept = |source: &mut Source| {
             let Err(mut error) = result.and_then(|info| source.accept(cx, info, phase)) else {
                 return Some(Ok(()));
@@ -295,6 +300,15 @@ impl Sources {
         self.own.checking.edit(|all| all.remove(&(before, first)));
         self.own.absent.edit(|all| all.remove(&first));
         accepted?;
+        // An earlier source may be delivered and closed, so that no read can see its file change.
+        let mut has_changed = false;
+        for (path, state) in files.into_iter().flatten() {
+            has_changed |= (self.own.files.insert(path, state)).is_some_and(|old| old != state);
+        }
+        if has_changed && is_new {
+            self.check_files_of(cx, (net, tokens), &[first]);
+            return Ok(());
+        }
         self.own.intake.push(first, parts);
         self.offer_opened(cx, net);
         Ok(())
@@ -324,7 +338,11 @@ impl Sources {
             }
             return;
         }
-        // What other flows have taken from the same files must still be there too.
+        self.check_files_of(cx, (net, tokens), &firsts);
+    }
+
+    /// Checks these sources. What other flows have taken from the same files must still be there too.
+    fn check_files_of(&mut self, cx: &mut Context, (net, tokens): Links, firsts: &[FlowId]) {
         let sources = firsts
             .iter()
             .filter_map(|first| self.own.sources.get(first));
