@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use crate::backlog::LINGER;
 use crate::jobs;
 use crate::latch::Held;
-use crate::queue::{Queue, TIDY_PERIOD};
+use crate::queue::{Job, Queue, TIDY_PERIOD};
 use crate::roll::Call;
 use crate::storage::Storage;
 
@@ -89,6 +89,10 @@ fn work(storage: &Arc<Storage>) {
     while !storage.stopped.load(Relaxed) {
         let now = Instant::now();
         if let Some(job) = queue.take_job(now) {
+            if !matches!(job, Job::Tidy) {
+                // That is what notices if this job hangs.
+                queue.tidy_soon();
+            }
             schedule(storage, queue);
             jobs::run(storage, job);
             (last_job, queue) = (Instant::now(), storage.queue.lock());
@@ -127,14 +131,26 @@ fn leave(mut queue: Held<Queue>) {
     closer.inspect(Thread::unpark);
 }
 
-/// Ends the threads of a stopped store, and waits for the jobs that they have begun.
-pub fn dismiss(storage: &Storage) {
+/// Ends the threads of a stopped store, and waits for the jobs that they have begun. Returns false if
+/// it gave up on some, whose disks hang.
+pub fn dismiss(storage: &Storage) -> bool {
     let mut queue = storage.queue.lock();
     queue.roll.closer = Some(thread::current());
     let sleepers = queue.roll.sleepers.clone();
     drop(queue);
     sleepers.iter().for_each(|(thread, _)| thread.unpark());
+    let mut tick_at = Instant::now() + TIDY_PERIOD;
     while storage.queue.lock().roll.workers > 0 {
-        thread::park();
+        thread::park_timeout(tick_at.saturating_duration_since(Instant::now()));
+        if Instant::now() >= tick_at {
+            tick_at = Instant::now() + TIDY_PERIOD;
+            let watches = storage.volumes.iter().map(|volume| &volume.watch);
+            watches.clone().for_each(|watch| _ = watch.tick());
+            let mut busy = watches.filter(|watch| !watch.is_idle()).peekable();
+            if busy.peek().is_some() && busy.all(|watch| watch.is_hung()) {
+                return false;
+            }
+        }
     }
+    true
 }

@@ -4,8 +4,10 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tagflow_protocol::FlowKey;
@@ -13,9 +15,15 @@ use tagflow_protocol::FlowKey;
 use crate::buffer::{BUFFER_BYTES, Buffer, POOLED_BYTES, Pool};
 use crate::catalog::Entry;
 use crate::disk::{Access, BLOCK, File};
+use crate::errand::Errands;
 use crate::index::{Extent, SegmentId};
 use crate::storage::Storage;
+use crate::volume::VolumeId;
+use crate::watch::{self, DEAD_TICKS, HUNG_TICKS};
 use crate::{frame, segment};
+
+/// How often a read that takes long looks whether its disk hangs.
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 /// Reading through a gap of this size is quicker than a second read.
 const MOST_GAP: usize = 16 << 10;
@@ -40,7 +48,8 @@ pub enum ReadError {
     /// The stored copy is gone, short or corrupt, and must be fetched again.
     #[error("the saved copy {reason}")]
     Damaged { key: FlowKey, reason: String },
-    /// The process is short of memory or descriptors, or the store has stopped. The copy may be sound.
+    /// The process is short of memory or descriptors, the store has stopped, or its only disk hangs,
+    /// which is of the kind `TimedOut`. The copy may be sound.
     #[error("cannot read the saved copy: {0}")]
     Busy(io::Error),
 }
@@ -90,13 +99,21 @@ impl Need {
 }
 
 /// Those of the extents that pass their checks, with their bytes.
-pub fn read_sound(storage: &Storage, extents: &[(Entry, Extent)]) -> Vec<(Entry, Extent, Bytes)> {
+pub fn read_sound(
+    storage: &Arc<Storage>,
+    errands: &Errands,
+    extents: &[(Entry, Extent)],
+) -> Vec<(Entry, Extent, Bytes)> {
     let need = |&(Entry { key, .. }, extent): &(Entry, Extent)| Need {
         key,
         extent,
         wanted: 0..extent.length as usize,
     };
-    match load(storage, &extents.iter().map(need).collect::<Vec<_>>()) {
+    match load(
+        storage,
+        errands,
+        &extents.iter().map(need).collect::<Vec<_>>(),
+    ) {
         Ok(chunks) => {
             let mut all = Bytes::from(chunks.concat());
             let cut = |&(entry, e): &(Entry, Extent)| (entry, e, all.split_to(e.length as usize));
@@ -105,20 +122,22 @@ pub fn read_sound(storage: &Storage, extents: &[(Entry, Extent)]) -> Vec<(Entry,
         Err(_) if extents.len() == 1 => Vec::new(),
         Err(_) => {
             let halves = extents.chunks(extents.len().div_ceil(2));
-            halves.flat_map(|half| read_sound(storage, half)).collect()
+            halves
+                .flat_map(|half| read_sound(storage, errands, half))
+                .collect()
         }
     }
 }
 
 /// From the frames that are still in memory, and the rest from the disk.
-pub fn fetch(storage: &Storage, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
+pub fn fetch(storage: &Arc<Storage>, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
     let kept = find_kept(storage, needs);
     if kept.iter().all(Option::is_none) {
-        return load(storage, needs);
+        return load(storage, &storage.readers, needs);
     }
     let missed = needs.iter().zip(&kept).filter(|(_, kept)| kept.is_none());
     let missed: Vec<Need> = missed.map(|(need, _)| need.clone()).collect();
-    let mut loaded = load(storage, &missed)?.into_iter();
+    let mut loaded = load(storage, &storage.readers, &missed)?.into_iter();
     let (mut chunks, mut rest) = (Vec::new(), Bytes::new());
     for (need, kept) in needs.iter().zip(kept) {
         chunks.push(kept.unwrap_or_else(|| {
@@ -143,23 +162,85 @@ fn find_kept(storage: &Storage, needs: &[Need]) -> Vec<Option<Bytes>> {
     needs.iter().zip(frames).map(checked).collect()
 }
 
-fn open(storage: &Storage, need: &Need, cached: bool) -> Result<Box<dyn File>, ReadError> {
+/// Opens a segment on the volume that has it, which it leaves in `at` for the caller to watch.
+fn open(
+    storage: &Storage,
+    need: &Need,
+    cached: bool,
+    at: &AtomicUsize,
+) -> Result<Box<dyn File>, ReadError> {
     let segment = need.extent.segment;
-    let volume = storage.ledger.lock().catalog.space.volume_of(segment);
-    let volume = volume.map(|volume| &storage.volumes[volume]);
-    let volume = volume.filter(|volume| !volume.hung.load(Relaxed));
-    let volume = volume.ok_or_else(|| need.damaged("is on no working disk"))?;
     let access = if cached {
         Access::ReadCached
     } else {
         Access::Read
     };
-    let file = volume.disk.open(&segment::name(segment), access);
-    file.map_err(|error| need.unreadable(error))
+    let open_on = |volume: VolumeId| {
+        at.store(volume, Relaxed);
+        check_hang(storage, need, volume)?;
+        let file = storage.volumes[volume]
+            .disk
+            .open(&segment::name(segment), access);
+        file.map_err(|error| need.unreadable(error))
+    };
+    let known = storage.ledger.lock().catalog.space.volume_of(segment);
+    if let Some(volume) = known {
+        return open_on(volume);
+    }
+    // It may have been put back, and then a mend takes it up.
+    let mut others = (0..storage.volumes.len()).filter(|&volume| storage.volumes[volume].is_up());
+    let found = others.find_map(|volume| Some((volume, open_on(volume).ok()?)));
+    let (volume, file) = found.ok_or_else(|| need.damaged("is on no working disk"))?;
+    if storage.ledger.lock().catalog.space.knows(segment) {
+        let seat = &mut storage.queue.lock().seats[volume];
+        seat.mend_at = seat.mend_at.or((!seat.mending).then(Instant::now));
+    }
+    Ok(file)
+}
+
+/// A copy on a disk that hangs is fetched again, if there is another to put it on.
+fn check_hang(storage: &Storage, need: &Need, volume: VolumeId) -> Result<(), ReadError> {
+    match (
+        storage.volumes[volume].watch.read_ticks(),
+        storage.volumes.len(),
+    ) {
+        (DEAD_TICKS.., 1) => Err(ReadError::Busy(watch::hang())),
+        (HUNG_TICKS.., 2..) => Err(need.damaged("is on a disk that has stopped answering")),
+        _ => Ok(()),
+    }
+}
+
+/// Reads on one of the `errands`, so that a disk which hangs keeps that thread and not the caller's.
+fn load(
+    storage: &Arc<Storage>,
+    errands: &Errands,
+    needs: &[Need],
+) -> Result<Vec<Bytes>, ReadError> {
+    let at = Arc::new(AtomicUsize::new(0));
+    if needs.is_empty() || storage.volumes.iter().all(|it| it.disk.is_memory()) {
+        return load_here(storage, needs, &at);
+    }
+    let own = (storage.clone(), needs.to_vec(), at.clone());
+    let result = errands.run(move || load_here(&own.0, &own.1, &own.2));
+    loop {
+        match result.recv_timeout(LOOK_PERIOD) {
+            Ok(loaded) => return loaded,
+            Err(RecvTimeoutError::Timeout) if !storage.stopped.load(Relaxed) => {
+                storage.keep_watch()
+            }
+            Err(error) => return Err(ReadError::Busy(io::Error::other(error))),
+        }
+        let (volume, ledger) = (at.load(Relaxed), storage.ledger.lock());
+        let is_there =
+            |it: &&Need| ledger.catalog.space.volume_of(it.extent.segment) == Some(volume);
+        let need = needs.iter().find(is_there).unwrap_or(&needs[0]);
+        drop(ledger);
+        check_hang(storage, need, volume)?;
+    }
 }
 
 /// No need is split between two chunks.
-fn load(storage: &Storage, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
+fn load_here(storage: &Storage, needs: &[Need], at: &AtomicUsize) -> Result<Vec<Bytes>, ReadError> {
     let mut order: Vec<usize> = (0..needs.len()).collect();
     order.sort_unstable_by_key(|&i| (needs[i].extent.segment, needs[i].extent.position));
     let runs = join_neighbours(needs, &order);
@@ -167,7 +248,7 @@ fn load(storage: &Storage, needs: &[Need]) -> Result<Vec<Bytes>, ReadError> {
     let scattered = runs.len() >= LEAST_SCATTERED_READS && bytes / runs.len() < LEAST_DIRECT_READ;
     let mut answer = Answer::new(&storage.pool, needs, &runs, scattered);
     for runs in runs.chunk_by(|a, b| a.segment == b.segment) {
-        let file = open(storage, &needs[runs[0].needs[0]], scattered)?;
+        let file = open(storage, &needs[runs[0].needs[0]], scattered, at)?;
         if scattered {
             prefetch(&*file, runs);
         }

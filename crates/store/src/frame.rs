@@ -204,7 +204,18 @@ pub fn is_bad_sector(error: &io::Error) -> bool {
     .any(|errno| Errno::from_io_error(error) == Some(*errno))
 }
 
-/// The same, or because their file is.
+/// Whether a read failed for any reason but this process's own shortage or a file's wrong mode or link, as
+/// when its file or its disk is gone. That is reason to fetch the bytes again, and never to free them.
 pub fn is_gone(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::NotFound || is_bad_sector(error)
+    let passing = [
+        Errno::NOMEM,
+        Errno::NOBUFS,
+        Errno::MFILE,
+        Errno::NFILE,
+        Errno::INTR,
+        Errno::AGAIN,
+        Errno::ACCESS,
+        Errno::LOOP,
+    ];
+    Errno::from_io_error(error).is_none_or(|errno| !passing.contains(&errno))
 }

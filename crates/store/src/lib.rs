@@ -16,6 +16,7 @@ pub mod digest;
 mod directory;
 pub mod disk;
 mod era;
+mod errand;
 mod error;
 mod event;
 pub mod faults;
@@ -57,6 +58,7 @@ mod store;
 mod tails;
 mod update;
 mod volume;
+mod watch;
 
 pub use error::Error;
 pub use event::Event;

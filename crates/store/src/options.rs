@@ -6,6 +6,12 @@ use tagflow_protocol::HostId;
 
 use crate::buffer::BUFFER_BYTES;
 
+const COMPACTION_SHARE: u64 = 64;
+
+/// Positions in a segment have 32 bits.
+const MOST_SEGMENT_BYTES: u64 = 1 << 30;
+const LEAST_SEGMENT_BYTES: u64 = 1 << 20;
+
 /// How a store may use its disks and memory.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -25,11 +31,26 @@ pub struct Options {
     pub batch_bytes: usize,
     /// Bypass the page cache where the file system can.
     pub direct_io: bool,
-    /// The size at which a segment ends and the next begins. At most 1 GiB is used.
+    /// The size at which a segment ends and the next begins. At most 1 GiB is used, and less under a small capacity.
     pub segment_bytes: u32,
     /// Called first by each of the store's threads, which would else inherit the priority of
     /// whichever thread happened to start it.
     pub on_thread_start: fn(),
+}
+
+impl Options {
+    /// The part of the capacity that is never promised, so that a compaction can always go on.
+    pub(crate) fn compaction_bytes(&self) -> u64 {
+        let share = self.capacity_bytes.unwrap_or(0) / COMPACTION_SHARE;
+        share.min(u64::from(self.segment_bytes))
+    }
+
+    /// Makes segments so small that what is left of a sparse one fits in that part.
+    pub(crate) fn limit_segments(&mut self) {
+        let share = self.capacity_bytes.unwrap_or(u64::MAX) / COMPACTION_SHARE;
+        let most = share.clamp(LEAST_SEGMENT_BYTES, MOST_SEGMENT_BYTES);
+        self.segment_bytes = self.segment_bytes.min(most as u32);
+    }
 }
 
 impl Default for Options {

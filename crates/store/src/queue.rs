@@ -73,7 +73,8 @@ pub struct Queue {
     pub sweep_wanted: bool,
     pub sweeping: bool,
     pub compaction_wanted: bool,
-    pub compacting: bool,
+    /// The volume that a compaction is writing to, unless that hangs.
+    pub compacting: Option<VolumeId>,
     pub roll: Roll,
 }
 
@@ -93,7 +94,7 @@ impl Queue {
             sweep_wanted: false,
             sweeping: false,
             compaction_wanted: false,
-            compacting: false,
+            compacting: None,
             roll: Roll::default(),
         }
     }
@@ -197,10 +198,12 @@ impl Queue {
 
     /// Where a compaction can write now.
     fn next_compaction(&self, now: Instant) -> Option<VolumeId> {
-        let placement = (self.compaction_wanted && !self.compacting)
+        let placement = (self.compaction_wanted && self.compacting.is_none())
             .then(|| Placement::new(&self.seats, now))?;
         // A store at its cap may need just this to get under it, so a full volume is tried too.
-        (0..self.seats.len()).find(|&volume| placement.free_at(volume).is_some())
+        let free = (0..self.seats.len()).filter(|&volume| placement.free_at(volume).is_some());
+        // One that is busy may hang.
+        free.min_by_key(|&volume| self.seats[volume].committing_since.is_some())
     }
 
     fn can_reclaim(seat: &Seat) -> bool {
@@ -291,7 +294,7 @@ impl Queue {
             return Some(Job::Sweep);
         }
         if let Some(volume) = self.next_compaction(now) {
-            self.compacting = true;
+            self.compacting = Some(volume);
             self.seats[volume].writing += 1;
             return Some(Job::Compact(volume));
         }

@@ -12,7 +12,8 @@ use crate::digest::Partial;
 use crate::fetch::{Need, ReadError, fetch};
 use crate::index::{Extent, Index};
 use crate::storage::Storage;
-use crate::{crc, crew, frame};
+use crate::watch::{DEAD_TICKS, HUNG_TICKS};
+use crate::{crc, frame};
 
 /// A run of one flow's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,6 +118,13 @@ impl Reader {
         Ok(found)
     }
 
+    /// A disk on which reads have begun to hang, if any. What cannot be read meanwhile may not be lost.
+    pub fn stalled_disk(&self) -> Option<String> {
+        let mut volumes = self.storage.volumes.iter();
+        let stalled = volumes.find(|it| (HUNG_TICKS..DEAD_TICKS).contains(&it.watch.read_ticks()));
+        stalled.map(|volume| volume.disk.name())
+    }
+
     /// Reads again if the bytes may have been moved from under a read that failed.
     fn settled<T>(&self, read: impl Fn() -> Result<T, ReadError>) -> Result<T, ReadError> {
         let compactions = || self.storage.meters.compactions.load(Relaxed);
@@ -130,9 +138,7 @@ impl Reader {
             // This index is out of date, so it cannot tell what is damaged.
             return Err(ReadError::Busy(io::Error::other("the store has stopped")));
         }
-        let mut queue = self.storage.queue.lock();
-        queue.tidy_soon();
-        crew::schedule(&self.storage, queue);
+        self.storage.keep_watch();
         outcome
     }
 }

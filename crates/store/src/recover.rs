@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tagflow_protocol::FlowKey;
@@ -11,6 +12,7 @@ use tagflow_protocol::io::{Concern, StoredFlow};
 use crate::buffer::Pool;
 use crate::catalog::{Catalog, Version, random};
 use crate::disk::Disk;
+use crate::errand::Errands;
 use crate::error::Error;
 use crate::index::{Extent, SegmentId};
 use crate::jobs::{self, HOLE_TIDYINGS};
@@ -22,6 +24,7 @@ use crate::returned::Returned;
 use crate::seat::{Part, Seat};
 use crate::storage::Storage;
 use crate::volume::{Volume, VolumeId};
+use crate::watch::{Watch, Watched};
 use crate::{Event, Options, segment, spare, tails};
 
 /// More than the changes of any one boot, so a copy that missed a start is the older.
@@ -48,6 +51,12 @@ pub fn recover(
     options: Options,
     notify: Box<dyn Fn() + Send + Sync>,
 ) -> Result<(Arc<Storage>, Recovered), Error> {
+    let watches = Vec::from_iter(disks.iter().map(|_| Arc::<Watch>::default()));
+    // With another disk to use, one that hangs counts as missing.
+    (watches.iter()).for_each(|watch| watch.impatient.store(disks.len() > 1, Relaxed));
+    let watched =
+        (disks.into_iter().zip(watches.clone())).map(|(it, watch)| Watched::new(it, watch));
+    let disks: Vec<Box<dyn Disk>> = watched.map(|disk| Box::new(disk) as _).collect();
     let (pool, mut recovered) = (Pool::default(), Recovered::default());
     let opened = (disks.iter()).map(|disk| Opened::new(&**disk, &pool, disks.len() == 1));
     let mut opened = opened.collect::<Result<Vec<_>, _>>()?;
@@ -136,7 +145,9 @@ pub fn recover(
     }
     let storage = Arc::new(Storage {
         options,
-        volumes: disks.into_iter().map(Volume::new).collect(),
+        volumes: Vec::from_iter(
+            (disks.into_iter().zip(watches)).map(|(it, watch)| Volume::new(it, watch)),
+        ),
         next_segment: next_segment.into(),
         ledger: Latch::new(ledger),
         era: Latch::default(),
@@ -145,6 +156,8 @@ pub fn recover(
         notified: false.into(),
         recent: Latch::default(),
         pool,
+        readers: Errands::default(),
+        gauges: Errands::default(),
         notify,
         stopped: false.into(),
         meters: Default::default(),
@@ -168,6 +181,7 @@ pub fn recover(
         (journal.into_iter())
             .for_each(|it| jobs::run(&storage, Job::Commit(volume, it, next_piece)));
     }
+    (storage.volumes.iter()).for_each(|volume| volume.watch.impatient.store(false, Relaxed));
     storage.outbox.lock().free_bytes = storage.free_bytes();
     Ok((storage, recovered))
 }

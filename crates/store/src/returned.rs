@@ -31,11 +31,21 @@ impl Returned {
         opened: &mut Opened,
         heard: impl Fn(SegmentId) -> Option<u32>,
     ) -> Result<(Self, Files), Error> {
-        let mut theirs = opened.replay(disk, pool)?;
+        let theirs = opened.replay(disk, pool)?;
         let known = |id| Some(heard(id)?.max(theirs.space.end(id)));
         let mut files = opened.list(disk, pool, known)?;
+        Ok((Self::of(theirs, disk, opened, &mut files)?, files))
+    }
+
+    /// Takes the tails from `files`.
+    pub fn of(
+        mut theirs: Catalog,
+        disk: &dyn Disk,
+        opened: &Opened,
+        files: &mut Files,
+    ) -> Result<Self, Error> {
         let mut tails = Parts::new();
-        for (&id, file) in &mut files {
+        for (&id, file) in files.iter_mut() {
             opened.hold(disk, id, file)?;
             let Tail { frames, moved, .. } = std::mem::take(&mut file.tail);
             let ends = frames
@@ -50,12 +60,11 @@ impl Returned {
             }
         }
         let ends = Vec::from_iter(files.keys().map(|&id| (id, theirs.space.end(id))));
-        let returned = Self {
+        Ok(Self {
             theirs,
             tails,
             ends,
-        };
-        Ok((returned, files))
+        })
     }
 
     /// Keeps each flow with unheard bytes in a segment that `may_exist`, and returns its spares. The

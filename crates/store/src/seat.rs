@@ -36,7 +36,6 @@ pub struct Seat {
     pub tight: bool,
     /// A write of it has been given to another volume, and none has ended since.
     pub suspect: bool,
-    pub silent_tidyings: u32,
 
     /// Its copy of the journal, unless a job has it or it has failed.
     pub journal: Option<Journal>,
@@ -72,7 +71,6 @@ impl Seat {
             retry_at: None,
             tight: false,
             suspect: false,
-            silent_tidyings: 0,
             journal,
             committing_since: None,
             journaled: 0,
@@ -121,7 +119,7 @@ impl Seat {
 
     pub fn end_write(&mut self) {
         (self.writing, self.wrote_at) = (self.writing - 1, Some(Instant::now()));
-        (self.suspect, self.silent_tidyings) = (false, 0);
+        self.suspect = false;
     }
 
     /// A mend may take up another directory, so it waits for the jobs on the old one.

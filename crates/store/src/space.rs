@@ -27,8 +27,7 @@ const MOST_WALKED: usize = 2_048;
 /// Space to give back, once the journal says that it is unused.
 #[derive(Debug)]
 pub enum Reclaim {
-    /// With whether some of its bytes live on elsewhere, where only the journal finds them.
-    Remove(SegmentId, bool),
+    Remove(SegmentId),
     Punch(SegmentId, Vec<Range<u32>>),
 }
 
@@ -40,8 +39,8 @@ struct Segment {
     end: u32,
     /// More frames may follow, so the file must stay even if all of it is unused.
     open: bool,
-    /// A compaction has taken bytes from it.
-    moved: bool,
+    /// What a compaction has taken from it, and is yet to be freed.
+    moved_bytes: u64,
     /// The bytes that the index points at.
     live: RangeSet<u32>,
     live_bytes: u64,
@@ -98,6 +97,8 @@ pub struct Space {
     sparse: BTreeSet<SegmentId>,
     /// The bytes that have fallen out of use since holes were last punched.
     pub vacated_bytes: u64,
+    /// Of all the segments.
+    pub moved_bytes: u64,
     held_bytes: Vec<u64>,
 }
 
@@ -170,6 +171,10 @@ impl Space {
     /// Notes which volume has a segment's file, if any does.
     pub fn place(&mut self, id: SegmentId, volume: Option<VolumeId>) {
         self.edit(id, |segment| segment.volume = volume);
+        if volume.is_none() {
+            self.settle_moves(id);
+            self.sparse.remove(&id);
+        }
     }
 
     /// Notes that a segment's frames are indexed up to `end`.
@@ -267,7 +272,16 @@ impl Space {
     pub fn relocate(&mut self, from: &Extent, to: &Extent) {
         self.vacate(from);
         self.occupy(to);
-        (self.segments.entry(from.segment)).and_modify(|segment| segment.moved = true);
+        if let Some(old) = (self.segments.get_mut(&from.segment)).filter(|it| it.volume.is_some()) {
+            let bytes = u64::from(from.length) + Entry::BYTES as u64;
+            old.moved_bytes += bytes;
+            self.moved_bytes += bytes;
+        }
+    }
+
+    fn settle_moves(&mut self, id: SegmentId) {
+        let segment = self.segments.get_mut(&id);
+        self.moved_bytes -= segment.map_or(0, |it| take(&mut it.moved_bytes));
     }
 
     fn forget(&mut self, id: SegmentId) {
@@ -296,7 +310,7 @@ impl Space {
                 self.thinned.insert(id);
             } else if let Some(volume) = segment.volume {
                 // An absent one stays known, or its frames would be news when its disk returns.
-                reclaims.push((volume, Reclaim::Remove(id, segment.moved)));
+                reclaims.push((volume, Reclaim::Remove(id)));
                 self.forget(id);
             }
         }
@@ -336,7 +350,14 @@ impl Space {
                 segment.held.remove(hole.clone());
             }
         });
-        if !self.segments[&id].open && self.segments[&id].is_sparse() {
+        self.settle_moves(id);
+        self.offer(id);
+    }
+
+    /// Offers a segment for compaction, if it is worth that.
+    pub fn offer(&mut self, id: SegmentId) {
+        let is_due = |it: &Segment| it.volume.is_some() && !it.open && it.is_sparse();
+        if self.segments.get(&id).is_some_and(is_due) {
             self.sparse.insert(id);
         }
     }
@@ -349,16 +370,24 @@ impl Space {
         })
     }
 
-    /// The segments to compact next. Each is offered again only after it has changed.
-    pub fn take_sparse(&mut self) -> BTreeSet<SegmentId> {
-        let (mut taken, mut bytes) = (BTreeSet::new(), 0);
-        while bytes < MOST_COMPACTED_BYTES
-            && let Some(id) = self.sparse.pop_first()
-        {
-            bytes += self.segments[&id].live_bytes;
-            taken.insert(id);
-        }
-        taken
+    /// The segments to compact next, of those on volumes that `answer`, and the `room` that this takes.
+    /// Each is offered again only after it has changed.
+    pub fn take_sparse(
+        &mut self,
+        room: u64,
+        answers: impl Fn(VolumeId) -> bool,
+    ) -> (BTreeSet<SegmentId>, u64) {
+        let mut bytes = 0;
+        let taken = self.sparse.extract_if(.., |id| {
+            let segment = &self.segments[id];
+            // Where holes cannot be punched, to move a part would only take more space.
+            let more = bytes + segment.needed_bytes() + 2 * BLOCK as u64;
+            let fits = bytes < MOST_COMPACTED_BYTES && more <= room;
+            let is_taken = fits && segment.volume.is_some_and(&answers);
+            bytes = if is_taken { more } else { bytes };
+            is_taken
+        });
+        (taken.collect(), bytes)
     }
 }
 

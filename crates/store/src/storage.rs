@@ -9,13 +9,14 @@ use std::time::{Duration, Instant};
 
 use crate::buffer::Pool;
 use crate::era::Era;
+use crate::errand::Errands;
 use crate::latch::{Held, Latch};
 use crate::ledger::Ledger;
-use crate::queue::Queue;
+use crate::queue::{Queue, TIDY_PERIOD};
 use crate::recent::Recent;
 use crate::seat::Part;
 use crate::volume::{UNSHARED, Volume, VolumeId};
-use crate::{Error, Event, Options};
+use crate::{Error, Event, Options, crew};
 
 /// This fraction of the space is never offered, since headers and padding take some too.
 const OVERHEAD_SHARE: u64 = 64;
@@ -44,6 +45,9 @@ pub struct Meters {
     pub reported: AtomicU64,
     /// Changes whenever saved bytes are moved.
     pub compactions: AtomicU64,
+    /// What compactions are writing, and what they have moved from places that are not yet free.
+    pub moving_bytes: AtomicU64,
+    pub moved_bytes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -67,6 +71,9 @@ pub struct Storage {
     pub notified: AtomicBool,
     pub recent: Latch<Recent>,
     pub pool: Pool,
+    /// The threads that read for others, and those that ask for the free space.
+    pub readers: Errands,
+    pub gauges: Errands,
     pub notify: Box<dyn Fn() + Send + Sync>,
     pub next_segment: AtomicU64,
     /// The store was dropped.
@@ -80,14 +87,54 @@ impl Storage {
         held.sum()
     }
 
-    /// Asks the file systems afresh, but for those that may not answer.
-    pub fn measure(&self) {
-        let sound = |v: &&Volume| !v.down.load(Relaxed) && !v.hung.load(Relaxed);
-        self.volumes.iter().filter(sound).for_each(Volume::measure);
+    /// Asks the file systems afresh. An answer that takes longer than `patience` counts when it comes.
+    pub fn measure(self: &Arc<Self>, patience: Duration) {
+        let (deadline, mut asked) = (Instant::now() + patience, Vec::new());
+        for (number, volume) in self.volumes.iter().enumerate().filter(|(_, it)| it.is_up()) {
+            if volume.disk.is_memory() {
+                volume.measure();
+            } else if !volume.measuring.swap(true, SeqCst) || patience >= TIDY_PERIOD {
+                let storage = self.clone();
+                asked.push(self.gauges.run(move || {
+                    storage.volumes[number].measure();
+                    storage.volumes[number].measuring.store(false, SeqCst);
+                    storage.announce();
+                }));
+            }
+        }
+        let left = || deadline.saturating_duration_since(Instant::now());
+        if (asked.iter()).any(|answer| answer.recv_timeout(left()).is_err()) {
+            self.keep_watch();
+        }
     }
 
+    /// Makes sure that the volumes' [watches](crate::watch) tick.
+    pub fn keep_watch(self: &Arc<Self>) {
+        let mut queue = self.queue.lock();
+        queue.tidy_soon();
+        crew::schedule(self, queue);
+    }
+
+    /// What `max_bytes` leaves.
+    pub fn under_cap(&self) -> u64 {
+        let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
+        cap.saturating_sub(self.held_bytes() + self.meters.moving_bytes.load(Relaxed))
+    }
+
+    /// Promised bytes fit, unless a compaction has borrowed their room.
     pub fn is_under_cap(&self) -> bool {
-        (self.options.capacity_bytes).is_none_or(|cap| self.held_bytes() < cap)
+        let buffered = self.meters.buffered_bytes.load(Relaxed) as u64;
+        self.under_cap()
+            > if self.borrowed_bytes() > 0 {
+                buffered
+            } else {
+                0
+            }
+    }
+
+    /// What compactions hold twice, and are about to give back.
+    fn borrowed_bytes(&self) -> u64 {
+        self.meters.moving_bytes.load(Relaxed) + self.meters.moved_bytes.load(Relaxed)
     }
 
     /// What a volume's file system may be promised.
@@ -119,12 +166,11 @@ impl Storage {
 
     pub fn free_bytes(&self) -> u64 {
         // With no volume left, the failure may pass. The owner knows when to give up on that.
-        let is_up = |v: &Volume| !v.down.load(Relaxed) && !v.hung.load(Relaxed);
-        let any_up = self.volumes.iter().any(is_up);
-        let counts = |v: &Volume| !v.full.load(Relaxed) && (is_up(v) || !any_up);
-        let cap = self.options.capacity_bytes.unwrap_or(u64::MAX);
-        let under_cap = cap.saturating_sub(self.held_bytes());
-        self.sum(counts, |volume| self.offer_of(volume), under_cap)
+        let any_up = self.volumes.iter().any(Volume::is_up);
+        let counts = |v: &Volume| !v.full.load(Relaxed) && (v.is_up() || !any_up);
+        let (under_cap, kept) = (self.under_cap(), self.options.compaction_bytes());
+        let room = self.sum(counts, |volume| self.offer_of(volume), under_cap);
+        room.min(under_cap.saturating_sub(kept)) + self.borrowed_bytes()
     }
 
     /// What would be free if the file systems were empty.
@@ -181,6 +227,7 @@ impl Storage {
         meters
             .segments
             .store(catalog.space.segment_count(), Relaxed);
+        (meters.moved_bytes).store(catalog.space.moved_bytes, Relaxed);
         meters.flows.store(catalog.index.flow_count(), Relaxed);
         let urgent =
             ledger.unjournaled_data_bytes > MOST_UNJOURNALED_BYTES || catalog.space.has_changed();

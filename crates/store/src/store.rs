@@ -18,14 +18,18 @@ use crate::error::Context;
 use crate::fill::Fill;
 use crate::index::Target;
 use crate::mounts::Mounts;
-use crate::queue::Queue;
+use crate::queue::{Queue, TIDY_PERIOD};
 use crate::seat::Part;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
+use crate::watch::HUNG_TICKS;
 use crate::{Error, Event, Options, Reader, Recovered, crew, faults, jobs, recover};
 
 /// How long a record or discard that nobody waits for may stay unsynced.
 const RECORD_LINGER: Duration = Duration::from_millis(100);
+
+/// How long [`Store::stats`] waits for fresh figures of the free space.
+const STATS_PATIENCE: Duration = Duration::from_millis(5);
 
 /// How long a clean stop waits for the journal's copies.
 const CLOSE_PATIENCE: Duration = Duration::from_secs(5);
@@ -45,6 +49,9 @@ pub struct Stats {
     /// Whether any piece is still to be reported, and a count that grows when one is.
     pub unsaved: bool,
     pub progress: u64,
+    /// How many records and discards it has been given, and how many are synced.
+    pub changes_queued: u64,
+    pub changes_synced: u64,
     pub segments: u64,
     pub flows: u64,
     pub bytes_written: u64,
@@ -68,7 +75,7 @@ pub struct DiskStats {
     pub bytes_written: u64,
 }
 
-/// One host's storage, for use from any thread. No call but `open`, `close` and `drop` waits for a device.
+/// One host's storage, for use from any thread. No call but `open`, `close` and `drop` waits long for a device.
 ///
 /// Records and discards reach the disk in order, and before any later piece that they
 /// [concern](Concern) is reported saved. They do not wait for earlier pieces. What fails to be
@@ -107,8 +114,7 @@ impl Store {
         mut options: Options,
         notify: impl Fn() + Send + Sync + 'static,
     ) -> Result<(Self, Recovered), Error> {
-        // Positions in a segment have 32 bits.
-        options.segment_bytes = options.segment_bytes.min(1 << 30);
+        options.limit_segments();
         let (storage, recovered) = recover::recover(disks, options, Box::new(notify))?;
         let store = Self { storage };
         crew::start(&store.storage).to("start", "a disk thread")?;
@@ -187,9 +193,10 @@ impl Store {
         outbox.map_or_else(Vec::new, |mut outbox| take(&mut outbox.events))
     }
 
-    /// Bytes of flow data that the disks can still take. It asks the file systems afresh.
+    /// Bytes of flow data that the disks can still take. It asks the file systems afresh, and waits up to a
+    /// second for them.
     pub fn free_bytes(&self) -> u64 {
-        self.storage.measure();
+        self.storage.measure(TIDY_PERIOD);
         self.storage.free_bytes()
     }
 
@@ -200,8 +207,9 @@ impl Store {
 
     pub fn stats(&self) -> Stats {
         let (storage, meters) = (&self.storage, &self.storage.meters);
-        let free_bytes = self.free_bytes();
-        let queue = storage.queue.lock();
+        storage.measure(STATS_PATIENCE);
+        let (free_bytes, queue) = (storage.free_bytes(), storage.queue.lock());
+        let (changes_queued, changes_synced) = (queue.changes.queued, queue.changes.synced);
         let faults = queue.seats.iter().map(|seat| {
             let fault = seat.fault(Part::Segments).or(seat.fault(Part::Journal));
             fault.cloned()
@@ -210,8 +218,8 @@ impl Store {
         drop(queue);
         let disks =
             (storage.volumes.iter().zip(faults).enumerate()).map(|(at, (volume, fault))| {
-                let hung = volume.hung.load(Relaxed);
-                let fault = fault.or(hung.then(|| "its writes do not end".into()));
+                let hung = volume.watch.is_hung() || volume.watch.read_ticks() >= HUNG_TICKS;
+                let fault = fault.or(hung.then(|| "it has stopped answering".into()));
                 DiskStats {
                     path: volume.disk.name(),
                     disk_bytes: volume.held_bytes.load(Relaxed),
@@ -231,6 +239,8 @@ impl Store {
             buffered_bytes: meters.buffered_bytes.load(Relaxed) as u64,
             unsaved: meters.appended.load(Relaxed) > progress,
             progress,
+            changes_queued,
+            changes_synced,
             segments: meters.segments.load(Relaxed),
             flows: meters.flows.load(Relaxed),
             bytes_written: disks.iter().map(|disk| disk.bytes_written).sum(),
@@ -245,16 +255,15 @@ impl Store {
     /// Brings every copy of the journal up to date, so that any one of them can be the only one left.
     /// Returns the directories where it could not.
     pub fn close(self) -> Vec<String> {
-        let deadline = Instant::now() + CLOSE_PATIENCE;
+        let failed = self.commit_everywhere(&[]);
         // A frame follows the last that matters, so that damage to that cannot pass for a torn write.
-        self.commit_everywhere(deadline);
-        let behind = self.commit_everywhere(deadline).into_iter();
+        let behind = self.commit_everywhere(&failed).into_iter();
         Vec::from_iter(behind.map(|volume| self.storage.volumes[volume].disk.name()))
     }
 
-    /// Returns the volumes that have failed, or have not ended a new commit by the deadline.
-    fn commit_everywhere(&self, deadline: Instant) -> Vec<VolumeId> {
-        let storage = &self.storage;
+    /// Returns the volumes that have failed, or have not ended a new commit in time.
+    fn commit_everywhere(&self, failed: &[VolumeId]) -> Vec<VolumeId> {
+        let (storage, deadline) = (&self.storage, Instant::now() + CLOSE_PATIENCE);
         storage.queue.lock().changes.barrier(Concern::Nothing);
         let ledger = jobs::apply_queued(storage, storage.ledger.lock());
         let count = ledger.catalog.version.count;
@@ -266,7 +275,7 @@ impl Store {
                 (queue.seats.iter_mut().zip(0..)).filter(|s| s.0.journaled < count)
             {
                 seat.catch_up_at = Some(now);
-                awaited |= seat.fault(Part::Journal).is_none();
+                awaited |= seat.fault(Part::Journal).is_none() && !failed.contains(&volume);
                 behind.push(volume);
             }
             if !awaited || now > deadline {
@@ -286,8 +295,11 @@ impl Drop for Store {
     /// Waits for the writes under way, since the directories may be opened again at once.
     fn drop(&mut self) {
         self.storage.stopped.store(true, Relaxed);
-        crew::dismiss(&self.storage);
-        self.storage.queue.lock().abandon();
-        (self.storage.volumes.iter()).for_each(|volume| volume.disk.detach());
+        if crew::dismiss(&self.storage) {
+            self.storage.queue.lock().abandon();
+        }
+        // One that hangs stays locked, since its write may yet land.
+        let answering = self.storage.volumes.iter().filter(|it| !it.watch.is_hung());
+        answering.for_each(|volume| volume.disk.detach());
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! `journal/room.md` has the measurements behind its numbers.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use crate::Options;
 use crate::disk::Disk;
+use crate::watch::Watch;
 
 /// A disk's place in the store's list. Nothing stored depends on it.
 pub type VolumeId = usize;
@@ -33,14 +35,16 @@ pub struct Volume {
     pub full: AtomicBool,
     /// Its segments cannot be written.
     pub down: AtomicBool,
-    /// It has stopped answering, so a read would only lose its thread.
-    pub hung: AtomicBool,
+    pub watch: Arc<Watch>,
+    /// A thread is asking its file system for these figures.
+    pub measuring: AtomicBool,
 }
 
 pub const UNSHARED: u64 = u64::MAX;
 
 impl Volume {
-    pub fn new(disk: Box<dyn Disk>) -> Self {
+    /// The `disk` is under that `watch`.
+    pub fn new(disk: Box<dyn Disk>, watch: Arc<Watch>) -> Self {
         let volume = Self {
             disk,
             available_bytes: 0.into(),
@@ -50,10 +54,15 @@ impl Volume {
             bytes_written: 0.into(),
             full: false.into(),
             down: false.into(),
-            hung: false.into(),
+            watch,
+            measuring: false.into(),
         };
         volume.measure();
         volume
+    }
+
+    pub fn is_up(&self) -> bool {
+        !self.down.load(Relaxed) && !self.watch.is_hung()
     }
 
     /// Asks the file system afresh.

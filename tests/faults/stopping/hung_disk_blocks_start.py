@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "A daemon starts as long as one directory can be read", and a disk that hangs costs only its own bytes.
 
 One of a stopped receiver's two disks stops answering. The daemon must start on the other, and serve within 70 s, which is

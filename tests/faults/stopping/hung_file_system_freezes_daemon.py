@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "When one of several disks hangs, its writes go to another after 0.5 s", and it fails no coflow.
 
 One of a receiver's two directories is on a local FUSE file system, whose server is paused. A new coflow must complete on

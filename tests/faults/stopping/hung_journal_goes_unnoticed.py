@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """If "no write ends" for `host_timeout_ms`, `/healthz` gives 503 and new coflows are refused with `no_space`.
 
 A host's only disk is frozen. It is a keeper of coflows between other hosts, so its journal's write hangs. After three host

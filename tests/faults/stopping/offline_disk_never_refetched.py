@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """One failed disk of several "costs a refetch of only its bytes".
 
 One of a receiver's two disks dies, and fails all I/O with ENODEV, as Linux does for a SCSI or SATA disk that it has taken

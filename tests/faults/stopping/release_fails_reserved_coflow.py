@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Declared bytes are reserved at admission, and "segments never pass `storage.max_bytes`".
 
 A receiver is near its `max_bytes`, with the small flows of two coflows interleaved. A third coflow declares 1 MiB, is

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A disk that was only away "loses nothing", and `data_lost` needs the copy to be gone.
 
 A receiver has two disks. The first is frozen for 20 s (`fsfreeze`, as for a snapshot), and meanwhile a release makes the

@@ -13,13 +13,33 @@ const LOOK_PERIOD: Nanos = SECOND;
 pub struct DiskHealth {
     /// Why the host takes on no flow bytes.
     fault: Option<String>,
-    /// The store's last error, and its progress, at the last look.
+    /// The store's last error.
     error: Option<String>,
-    progress: u64,
-    /// For how long it has failed, or kept pieces waiting, without any progress.
-    stuck_for: Nanos,
+    /// Either may hang while the other goes on.
+    pieces: Lane,
+    records: Lane,
     next_look: Nanos,
     watching: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    progress: u64,
+    stuck_for: Nanos,
+}
+
+impl Lane {
+    /// For how long it has failed, or kept work waiting, without any progress. Looks are counted, not
+    /// the time, so that a paused process does not blame its disks.
+    fn look(&mut self, waiting: bool, progress: u64) -> Nanos {
+        let moved = std::mem::replace(&mut self.progress, progress) != progress;
+        self.stuck_for = if waiting && !moved {
+            self.stuck_for + LOOK_PERIOD
+        } else {
+            0
+        };
+        self.stuck_for
+    }
 }
 
 impl DiskHealth {
@@ -49,20 +69,15 @@ impl DiskHealth {
         plane.handle_free_space(now, stats.free_bytes);
 
         let waiting = (stats.unsaved || stats.fault.is_some()) && !stats.full;
-        let moved = std::mem::replace(&mut self.progress, stats.progress) != stats.progress;
-        // Looks are counted, not the time, so that a paused process does not blame its disks.
-        (self.stuck_for, self.error) = match waiting && !moved {
-            true => (
-                self.stuck_for + LOOK_PERIOD,
-                stats.fault.or(self.error.take()),
-            ),
-            false => (0, None),
-        };
+        let unsynced = stats.changes_queued > stats.changes_synced;
+        let stuck_for = (self.pieces.look(waiting, stats.progress))
+            .max(self.records.look(unsynced, stats.changes_synced));
+        self.error = stats.fault.or(self.error.take()).filter(|_| stuck_for > 0);
         // A write that only takes long may still end.
         let patience = host_timeout / if self.error.is_some() { 2 } else { 1 };
-        let broken = self.stuck_for > patience.max(LOOK_PERIOD);
+        let broken = stuck_for > patience.max(LOOK_PERIOD);
         if broken != self.fault.is_some() {
-            let hung = || format!("no write has ended for {} s", self.stuck_for / SECOND);
+            let hung = || format!("no write has ended for {} s", stuck_for / SECOND);
             self.fault = broken.then(|| self.error.clone().unwrap_or_else(hung));
             match &self.fault {
                 Some(cause) => {
@@ -72,6 +87,6 @@ impl DiskHealth {
             }
             plane.handle_disk_fault(now, self.fault.clone());
         }
-        self.watching = waiting;
+        self.watching = waiting || unsynced;
     }
 }

@@ -145,7 +145,22 @@ impl Engine {
         async move {
             let answer = answer.await;
             let engine = call.end();
-            answer.unwrap_or_else(|_| Response::Error(engine.resting()))
+            match answer {
+                Ok(Response::Error(error)) => Response::Error(engine.doubt_loss(error)),
+                answer => answer.unwrap_or_else(|_| Response::Error(engine.resting())),
+            }
+        }
+    }
+
+    /// A copy that cannot be read is not lost while its disk may only have stalled.
+    fn doubt_loss(&self, error: Error) -> Error {
+        if error.code != Code::DataLost {
+            return error;
+        }
+        let reader = self.environment.reader.read().unwrap().clone();
+        match reader.and_then(|reader| reader.stalled_disk()) {
+            Some(disk) => self.unavailable(format!("the disk of {disk} has stopped answering")),
+            None => error,
         }
     }
 

@@ -1,11 +1,13 @@
 //! The threads that read saved copies again for the control plane. They exist only while there is work.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use tagflow_protocol::{Checksums, FlowKey, Nanos, SECOND};
-use tagflow_store::Reader;
+use tagflow_store::{ReadError, Reader};
 
 use super::{Mail, Mailer, clock, tuning};
 
@@ -61,7 +63,16 @@ impl Rereads {
     fn serve(&self) {
         tuning::be_prompt(false);
         while let Some(key) = self.next() {
-            let sums = self.reader.reread(key).ok().map(|found| Checksums {
+            let read = loop {
+                match self.reader.reread(key) {
+                    // The only disk hangs, so no other copy could be saved.
+                    Err(ReadError::Busy(error)) if error.kind() == ErrorKind::TimedOut => {
+                        thread::sleep(Duration::from_nanos(WHILE));
+                    }
+                    read => break read,
+                }
+            };
+            let sums = read.ok().map(|found| Checksums {
                 crc32c: found.crc32c,
                 digest: Some(found.digest),
             });

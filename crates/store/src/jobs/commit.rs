@@ -108,8 +108,8 @@ pub fn commit(storage: &Storage, volume: VolumeId, mut journal: Journal, floor: 
     drop(storage.settle(ledger));
 }
 
-/// If even the journal's own space is too small, removes the segments that discards have emptied
-/// ahead of the sync. A crash in between shows their flows as lost.
+/// If even the journal's own space is too small, removes the emptied segments ahead of the
+/// sync. A crash in between shows discarded flows as lost, and finds moved ones by their frames.
 fn write(
     storage: &Storage,
     volume: VolumeId,
@@ -121,7 +121,7 @@ fn write(
     match journal.write(update, void_draft) {
         Err(error) if error.is_full() => {
             let emptied = |(_, of, reclaim): &(u64, VolumeId, Reclaim)| match reclaim {
-                Reclaim::Remove(id, false) if *of == volume => Some(*id),
+                Reclaim::Remove(id) if *of == volume => Some(*id),
                 _ => None,
             };
             let ids = Vec::from_iter(storage.ledger.lock().reclaims.iter().filter_map(emptied));

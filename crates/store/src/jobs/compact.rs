@@ -6,15 +6,18 @@
 //! `journal/store-space.md` has the measurements behind its numbers.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::buffer::BUFFER_BYTES;
 use crate::catalog::{Change, Entry};
+use crate::errand::Errands;
 use crate::frame::HEADER_BYTES;
 use crate::index::{Extent, STEP_ITEMS, SegmentId};
 use crate::segment::Writer;
 use crate::storage::Storage;
 use crate::volume::VolumeId;
+use crate::watch::HUNG_TICKS;
 use crate::{Error, fetch, moved};
 
 /// The most that one compaction moves. Segments that it leaves unfinished are offered again.
@@ -28,11 +31,25 @@ struct Found {
     count: u64,
 }
 
-pub fn compact(storage: &Storage, volume: VolumeId) {
-    let segments = storage.ledger.lock().catalog.space.take_sparse();
+pub fn compact(storage: &Arc<Storage>, volume: VolumeId) {
+    let (meters, onto) = (&storage.meters, &storage.volumes[volume]);
+    onto.measure_free();
+    let buffered = meters.buffered_bytes.load(Relaxed) as u64;
+    // The journal, and other programs, need some of a disk that is nearly full.
+    let room = storage
+        .under_cap()
+        .min(onto.available_bytes.load(Relaxed) / 2);
+    let answers = |of: VolumeId| storage.volumes[of].watch.read_ticks() < HUNG_TICKS;
+    let mut ledger = storage.ledger.lock();
+    let (segments, bytes) =
+        (ledger.catalog.space).take_sparse(room.saturating_sub(buffered), answers);
+    drop(ledger);
+    meters.moving_bytes.fetch_add(bytes, Relaxed);
     let (found, mut writer) = (find(storage, &segments), None);
     // After an error the old places stand, and the volume's next write meets the cause.
-    let moves = copy(storage, volume, &mut writer, &found).unwrap_or_default();
+    let moves = copy(storage, volume, &mut writer, &found);
+    let is_done = moves.is_ok() && (0..storage.volumes.len()).all(answers);
+    let moves = moves.unwrap_or_default();
 
     let mut ledger = storage.ledger.lock();
     if let Some(Writer { id, end, .. }) = writer {
@@ -49,15 +66,20 @@ pub fn compact(storage: &Storage, volume: VolumeId) {
         ledger.record(Change::Segment { id, end });
         ledger.catalog.space.close(id);
     }
-    let more = ledger.catalog.space.is_worth_compacting();
+    let space = &mut ledger.catalog.space;
+    (segments.iter().filter(|_| !is_done)).for_each(|&id| space.offer(id));
+    // If it could do nothing, the next tidying has it try again.
+    let more = is_done && bytes > 0 && space.is_worth_compacting();
     let mut queue = storage.settle(ledger);
+    meters.moving_bytes.fetch_sub(bytes, Relaxed);
     queue.seats[volume].end_write();
-    (queue.compacting, queue.compaction_wanted) = (false, more);
+    queue.compacting.take_if(|onto| *onto == volume);
+    queue.compaction_wanted = more;
 }
 
 fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Found {
     let (mut found, mut bytes, mut after) = (Found::default(), 0, None);
-    loop {
+    while !segments.is_empty() {
         let (ledger, mut last) = (storage.ledger.lock_last(), None);
         found.count = ledger.catalog.version.count;
         for (key, flow) in ledger.catalog.index.flows_after(after).take(STEP_ITEMS) {
@@ -82,16 +104,18 @@ fn find(storage: &Storage, segments: &BTreeSet<SegmentId>) -> Found {
         }
         after = last;
     }
+    found
 }
 
 fn copy(
-    storage: &Storage,
+    storage: &Arc<Storage>,
     volume: VolumeId,
     writer: &mut Option<Writer>,
     found: &Found,
 ) -> Result<Vec<Change<'static>>, Error> {
     let (disk, mut extents) = (&*storage.volumes[volume].disk, &found.pieces[..]);
     let (mut buffer, mut moves) = (storage.pool.take(BUFFER_BYTES, false), Vec::new());
+    let errands = Errands::default();
     while !extents.is_empty() && !storage.stopped.load(Relaxed) {
         let mut room = BUFFER_BYTES - moved::LEAD_BYTES;
         let fits = |(_, extent): &&(Entry, Extent)| {
@@ -102,7 +126,7 @@ fn copy(
         let group = extents.split_off(..count).expect("they were counted");
         let (mut end, mut starts) = (HEADER_BYTES, Vec::new());
         // A damaged extent stays where it is, for its reader to find.
-        for (entry, from, bytes) in fetch::read_sound(storage, group) {
+        for (entry, from, bytes) in fetch::read_sound(storage, &errands, group) {
             buffer[end..][..bytes.len()].copy_from_slice(&bytes);
             starts.push((entry, from, end as u32));
             end += bytes.len();

@@ -6,7 +6,9 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use super::apply_queued;
 use crate::buffer::BUFFER_BYTES;
+use crate::catalog::Catalog;
 use crate::disk::{Access, BLOCK, Disk};
 use crate::error::Context;
 use crate::index::SegmentId;
@@ -14,7 +16,7 @@ use crate::journal::Journal;
 use crate::opening::{Files, Opened};
 use crate::pace::Pace;
 use crate::returned::Returned;
-use crate::seat::Part;
+use crate::seat::{Part, Seat};
 use crate::segment::{self, Writer};
 use crate::storage::Storage;
 use crate::volume::VolumeId;
@@ -41,6 +43,9 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
             None => Err(opened.fault.expect("it has a reason")),
         }
     });
+    if journal.as_ref().is_err_and(Error::is_full) {
+        free_ahead(storage);
+    }
     if journal.is_err() && !works && !has_any {
         disk.detach();
     }
@@ -72,8 +77,9 @@ pub fn mend(storage: &Storage, volume: VolumeId, writers: Vec<Writer>) {
     }
 }
 
-/// Opens the volume's copy of the journal, and lists the segments that have appeared.
-fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, Option<Returned>), Error> {
+/// Opens the volume's copy of the journal, and lists the segments that have appeared. Says what they
+/// hold, and whether the copy is of another life.
+fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, (Returned, bool)), Error> {
     let (disk, pool) = (&*storage.volumes[volume].disk, &storage.pool);
     let mut opened = Opened::new(disk, pool, false)?;
     if !opened.readable {
@@ -90,11 +96,16 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, Option<Re
         space.volume_of(id).is_none().then(|| space.end(id))
     };
     if opened.life() == Some(ours.life) || (found.is_some() && heard == Some(found)) {
-        let files = opened.list(disk, pool, |id| end_if_new(id).and(Some(u32::MAX)))?;
-        return Ok((opened, files, None));
+        // One that the catalog does not know is left from a removal. Another has been put back, and
+        // may have frames that came after the journal's last.
+        let is_known = |id| storage.ledger.lock().catalog.space.knows(id);
+        let start = |id| end_if_new(id).map(|end| if is_known(id) { end } else { u32::MAX });
+        let mut files = opened.list(disk, pool, start)?;
+        let returned = Returned::of(Catalog::default(), disk, &opened, &mut files)?;
+        return Ok((opened, files, (returned, false)));
     }
     let (returned, files) = Returned::read(disk, pool, &mut opened, end_if_new)?;
-    Ok((opened, files, Some(returned)))
+    Ok((opened, files, (returned, true)))
 }
 
 /// Takes up the segments that have appeared, and returns whether there were any. One that nothing
@@ -102,24 +113,25 @@ fn read(storage: &Storage, volume: VolumeId) -> Result<(Opened, Files, Option<Re
 fn take_up(
     storage: &Storage,
     volume: VolumeId,
-    (mut files, returned): (Files, Option<Returned>),
+    (mut files, (returned, is_other_life)): (Files, (Returned, bool)),
     (opened, works): (&Opened, bool),
 ) -> bool {
-    let (disk, mut spares) = (&*storage.volumes[volume].disk, Vec::new());
+    let disk = &*storage.volumes[volume].disk;
     let mut next_segment = files.keys().last().map_or(0, |last| last.saturating_add(1));
-    if let Some(returned) = returned {
+    let mut spares = {
         let is_down = |other: usize| other != volume && storage.volumes[other].down.load(Relaxed);
         let misses = (0..storage.volumes.len()).any(is_down);
         let (found, mut ledger) = (opened.found.version, storage.ledger.lock());
-        spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
+        let spares = returned.hear(&mut ledger, |id| misses || files.contains_key(&id));
         // The disk that it stands in for must not pass for one of this life, nor share its numbers.
-        if ledger.heard[volume].replace(found) != Some(found) {
+        if is_other_life && ledger.heard[volume].replace(found) != Some(found) {
             ledger.begin_life();
             next_segment = ledger.catalog.version.first_segment;
         }
         let next_piece = &mut storage.queue.lock().next_piece;
         *next_piece = ledger.catalog.unused_piece.max(*next_piece);
-    }
+        spares
+    };
     storage.next_segment.fetch_max(next_segment, Relaxed);
     files.retain(|&id, file| {
         let can_read =
@@ -154,6 +166,22 @@ fn renew_journal(
         Err(_) => storage.ledger.lock().unjournaled[volume] = None,
     }
     written.map(|()| journal)
+}
+
+/// While no copy of the journal can be written for lack of space, frees what it would say is unused.
+/// A crash in between shows the discarded flows as damaged, and finds the moved ones by their frames.
+fn free_ahead(storage: &Storage) {
+    let has_failed = |seat: &Seat| seat.fault(Part::Journal).is_some();
+    if !storage.queue.lock().seats.iter().all(has_failed) {
+        return;
+    }
+    drop(apply_queued(storage, storage.ledger.lock()));
+    while storage.ledger.lock_last().catalog.sweep() {}
+    let mut ledger = storage.ledger.lock();
+    let mut reclaims = Vec::from_iter(ledger.reclaims.drain(..).map(|(_, of, it)| (of, it)));
+    reclaims.extend(ledger.catalog.space.take_reclaims(true));
+    let mut queue = storage.settle(ledger);
+    (reclaims.into_iter()).for_each(|(of, reclaim)| queue.seats[of].reclaims.push(reclaim));
 }
 
 /// Does to a new file what is done to a segment. A full disk is not at fault.

@@ -1,8 +1,12 @@
 //! Gives back space and memory, and watches for volumes that have stopped answering.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use super::apply_queued;
+use crate::buffer::BUFFER_BYTES;
+use crate::crew;
 use crate::ledger::Ledger;
 use crate::punch::punch;
 use crate::queue::Queue;
@@ -17,10 +21,6 @@ pub const HOLE_TIDYINGS: u32 = 4;
 
 /// With less free space than this the store keeps looking, since others may free some.
 const LOW_SPACE: u64 = 64 << 20;
-
-/// A volume hangs if no write of it ends in this many tidyings. They are counted, and not the time,
-/// so that a paused process does not blame its disks.
-const HUNG_TIDYINGS: u32 = 10;
 
 /// A start may use any copy of the journal, so none that works may still point at what is freed, or
 /// lack a change that a reported piece counts on.
@@ -45,7 +45,7 @@ pub fn reclaim(storage: &Storage, volume: VolumeId, reclaims: Vec<Reclaim>) {
     {
         match reclaim {
             // If this fails, the file is found again by the next mend or start.
-            Reclaim::Remove(id, _) => drop(disk.remove(&segment::name(*id))),
+            Reclaim::Remove(id) => drop(disk.remove(&segment::name(*id))),
             Reclaim::Punch(id, holes) => {
                 let punched = punch(disk, &storage.pool, *id, holes);
                 let mut ledger = storage.ledger.lock();
@@ -65,30 +65,37 @@ pub fn sweep(storage: &Storage) {
     storage.settle(storage.ledger.lock()).sweeping = false;
 }
 
-pub fn tidy(storage: &Storage) {
-    drop(retire(storage));
-    let (mut low, any_other) = (false, storage.volumes.len() > 1);
+pub fn tidy(storage: &Arc<Storage>) {
+    let (mut low, mut busy) = (false, false);
     for (number, volume) in storage.volumes.iter().enumerate() {
         let mut queue = storage.queue.lock();
         let waiting = !queue.backlog.batches.is_empty() || !queue.flights.is_empty();
         volume.full.fetch_and(waiting, Relaxed);
-        let seat = &mut queue.seats[number];
-        seat.silent_tidyings += u32::from(seat.writing > 0);
-        if seat.silent_tidyings == HUNG_TIDYINGS && any_other {
-            volume.hung.store(true, Relaxed);
+        if volume.watch.tick() {
+            queue.compacting.take_if(|onto| *onto == number);
             storage.notice(number, format_args!("has stopped answering"));
         }
+        busy |= !volume.watch.is_idle();
         low |= volume.available_bytes.load(Relaxed) < LOW_SPACE;
     }
+    if storage.queue.lock().changes.unapplied.bytes > BUFFER_BYTES {
+        // No commit is taking them. In the catalog, later changes replace earlier ones.
+        drop(apply_queued(storage, storage.ledger.lock()));
+    }
+    let retired = retire(storage);
     if low {
-        storage.measure();
+        storage.measure(Duration::ZERO);
     }
     storage.recent.lock().expire(Instant::now());
     let has_buffers = storage.pool.trim();
     let mut queue = storage.queue.lock();
     queue.tidying = false;
-    if has_buffers || low {
+    if has_buffers || low || busy {
         queue.tidy_soon();
+    }
+    if !retired.is_empty() {
+        // Even to close a file may hang, and the next tidying must not wait for that.
+        crew::schedule(storage, queue);
     }
 }
 

@@ -44,7 +44,6 @@ pub fn write(storage: &Storage, volume: VolumeId, mut writer: Option<Writer>, ca
     storage.volumes[volume].measure_free();
     let full = outcome.as_ref().is_err_and(Error::is_full);
     storage.volumes[volume].full.store(full, Relaxed);
-    storage.volumes[volume].hung.store(false, Relaxed);
 
     let contents = outcome.is_ok().then(|| load.contents.lock().take());
     let (contents, mut places) = (contents.flatten(), Vec::new());

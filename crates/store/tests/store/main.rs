@@ -4,6 +4,7 @@ mod content;
 mod crashes;
 mod damage;
 mod directory;
+mod hangs;
 mod journals;
 mod memory;
 mod missing;

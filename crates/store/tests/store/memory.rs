@@ -60,8 +60,13 @@ pub struct State {
     /// If set, only this many more syncs are held, and how many are.
     pub holds_left: Option<u32>,
     pub holding: u32,
-    /// This thread can open no file until syncs are next held or let go.
-    pub held_reader: Option<std::thread::ThreadId>,
+    /// The next opening waits until syncs are next held or let go.
+    pub holds_opening: bool,
+    opening_is_held: bool,
+    /// Every read waits until syncs are next held or let go, and so does any question about space.
+    pub hangs: bool,
+    /// What a dead disk's calls fail with, if not `EIO`.
+    pub errno: Option<Errno>,
     /// How long each block of a segment takes to write.
     pub block_time: std::time::Duration,
 }
@@ -98,7 +103,7 @@ impl State {
 
     fn answer(&self) -> io::Result<()> {
         if self.dead || self.mounted.is_some() {
-            Err(Errno::IO.into())
+            Err(self.errno.unwrap_or(Errno::IO).into())
         } else {
             Ok(())
         }
@@ -160,7 +165,7 @@ impl MemoryDisk {
 
     pub fn hold_syncs(&self, prefix: Option<&'static str>) {
         let mut state = self.state();
-        (state.held, state.held_reader) = (prefix, None);
+        (state.held, state.opening_is_held, state.hangs) = (prefix, false, false);
         self.0.1.notify_all();
     }
 
@@ -234,9 +239,11 @@ impl Disk for MemoryDisk {
 
     fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
         let mut state = self.state();
-        while state.held_reader == Some(std::thread::current().id()) {
-            state.holding = 1;
-            self.0.1.wait(&mut state);
+        if std::mem::take(&mut state.holds_opening) {
+            (state.holding, state.opening_is_held) = (1, true);
+            self.0
+                .1
+                .wait_while(&mut state, |state| state.opening_is_held);
         }
         let state = &mut *state;
         state.answer()?;
@@ -274,7 +281,8 @@ impl Disk for MemoryDisk {
     }
 
     fn available_bytes(&self) -> io::Result<u64> {
-        let state = self.state();
+        let mut state = self.state();
+        self.0.1.wait_while(&mut state, |state| state.hangs);
         let free = state
             .capacity
             .map_or(1 << 40, |capacity| capacity.saturating_sub(state.used()));
@@ -309,6 +317,7 @@ impl File for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         assert_aligned(buffer, offset);
         let mut state = self.disk.state();
+        self.disk.0.1.wait_while(&mut state, |state| state.hangs);
         state.answer()?;
         let fails = state.failing_reads > 0;
         state.failing_reads -= u32::from(fails);

@@ -222,7 +222,7 @@ fn a_read_follows_bytes_that_are_moved_after_it_has_looked_them_up() {
     host.save(released);
     let (reader, held) = (host.store.reader(), disk.clone());
     let read = std::thread::spawn(move || {
-        held.state().held_reader = Some(std::thread::current().id());
+        held.state().holds_opening = true;
         let (key, offset, length) = (kept.key, 0, 10);
         reader.read(&[Span {
             key,
@@ -238,4 +238,63 @@ fn a_read_follows_bytes_that_are_moved_after_it_has_looked_them_up() {
     });
     disk.hold_syncs(None);
     assert_eq!(read.join().unwrap().unwrap().concat(), kept.bytes(0..10));
+}
+
+#[test]
+fn a_compaction_neither_passes_the_cap_nor_takes_promised_room() {
+    let (disk, cap) = (MemoryDisk::default(), 4 << 20);
+    let options = Options {
+        capacity_bytes: Some(cap),
+        ..Options::default()
+    };
+    let mut host = Host::on(&disk, options);
+    let kept = leave_crumbs(&mut host, 170, 8_000, 12_000);
+    let free = host.store.free_bytes();
+    eventually("they are compacted", || {
+        assert!(disk.state().used() - IDLE_BYTES <= cap as usize + IDLE_BYTES);
+        host.store.stats().disk_bytes < 2_000_000
+    });
+    host.poll();
+    let since = host.free_space.iter().skip_while(|it| **it > free + 50_000);
+    assert!(since.min().is_none_or(|least| *least + 50_000 > free));
+    kept.iter().for_each(|flow| host.assert_holds(*flow));
+}
+
+#[test]
+fn what_was_released_on_a_full_disk_is_compacted_once_there_is_room() {
+    let disk = MemoryDisk::default();
+    disk.state().cannot_punch = true;
+    let mut host = Host::on(&disk, capped());
+    let kept = Flow::new(1, 0, 10);
+    host.save(kept);
+    (0..30).for_each(|index| host.save(Flow::new(2, index, 20_000)));
+    let used = disk.state().used();
+    disk.state().capacity = Some(used);
+    host.store.discard(Flow::new(2, 0, 0).key.ticket);
+    host.store.commit();
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    disk.state().capacity = None;
+    eventually("it is compacted", || {
+        disk.state().used() < IDLE_BYTES + 50_000
+    });
+    host.assert_holds(kept);
+}
+
+#[test]
+fn a_release_frees_space_while_the_journal_cannot_be_written_for_lack_of_it() {
+    let disk = MemoryDisk::default();
+    let mut host = Host::on(&disk, Options::default());
+    let (kept, released) = (Flow::new(1, 0, 10), Flow::new(2, 0, 1_000_000));
+    host.save(kept);
+    host.save(released);
+    disk.state().journal_is_full = true;
+    host.store.persist(b"key".into(), None, Some(0));
+    host.store.commit();
+    eventually("the journal fails", || host.store.stats().fault.is_some());
+    host.store.discard(released.key.ticket);
+    host.store.commit();
+    eventually("it is freed", || disk.state().used() < IDLE_BYTES + 50_000);
+    disk.state().journal_is_full = false;
+    host.wait(|host| host.tokens == [0]);
+    host.assert_holds(kept);
 }

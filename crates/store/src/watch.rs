@@ -1,0 +1,290 @@
+//! Notes every call on a disk, so that one which hangs is known by any of them, and is known to work
+//! again as soon as it answers.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+
+use crate::Error;
+use crate::buffer::Pool;
+use crate::disk::{Access, Disk, File};
+use crate::errand::{self, Errands};
+use crate::error::Context;
+use crate::latch::Latch;
+
+/// A call hangs once it has lasted this many ticks, of about a second. They are counted, and not the
+/// time, so that a paused process does not blame its disks.
+pub const HUNG_TICKS: u32 = 10;
+
+/// Until then a disk whose reads hang may well return.
+pub const DEAD_TICKS: u32 = 60;
+
+/// A file system that is frozen can still be read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Read,
+    Write,
+    Other,
+}
+
+#[derive(Default)]
+struct Calls {
+    tick: u32,
+    /// With the tick at which each began, oldest first.
+    running: Vec<(Kind, u32)>,
+    wrote_at: u32,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    calls: Latch<Calls>,
+    /// For how many ticks its oldest read has lasted.
+    read_ticks: AtomicU32,
+    hung: AtomicBool,
+    /// Calls that hang fail instead, at the cost of a thread's wake-up and a copy for each.
+    pub impatient: AtomicBool,
+    /// Such a call has yet to end. No other starts meanwhile, which it could overtake.
+    abandoned: AtomicBool,
+    errands: Errands,
+}
+
+impl Calls {
+    fn age(&self, of: impl Fn(Kind) -> bool) -> u32 {
+        let oldest = self.running.iter().find(|(kind, _)| of(*kind));
+        oldest.map_or(0, |(_, began)| self.tick - began)
+    }
+}
+
+impl Watch {
+    /// A call hangs, and no write has ended meanwhile.
+    pub fn is_hung(&self) -> bool {
+        self.hung.load(Relaxed)
+    }
+
+    pub fn read_ticks(&self) -> u32 {
+        self.read_ticks.load(Relaxed)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.calls.lock().running.is_empty()
+    }
+
+    /// Returns whether it has just come to hang.
+    pub fn tick(&self) -> bool {
+        let (mut calls, was_hung) = (self.calls.lock(), self.is_hung());
+        calls.tick += 1;
+        self.judge(&calls);
+        self.is_hung() && !was_hung
+    }
+
+    fn judge(&self, calls: &Calls) {
+        let silence = calls.age(|_| true).min(calls.tick - calls.wrote_at);
+        self.hung.store(silence >= HUNG_TICKS, Relaxed);
+        (self.read_ticks).store(calls.age(|kind| kind == Kind::Read), Relaxed);
+    }
+
+    fn note<T>(&self, kind: Kind, call: impl FnOnce() -> T) -> T {
+        let mut calls = self.calls.lock();
+        let own = (kind, calls.tick);
+        calls.running.push(own);
+        drop(calls);
+        let result = call();
+        let mut calls = self.calls.lock();
+        let at = calls.running.iter().position(|it| *it == own);
+        calls.running.remove(at.expect("it was added"));
+        if kind == Kind::Write {
+            calls.wrote_at = calls.tick;
+        }
+        self.judge(&calls);
+        result
+    }
+
+    fn is_patient(&self) -> bool {
+        !self.impatient.load(Relaxed) && !self.abandoned.load(Relaxed)
+    }
+
+    fn call<T: Send + 'static>(
+        self: &Arc<Self>,
+        kind: Kind,
+        call: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        if self.is_patient() {
+            return self.note(kind, call);
+        }
+        // Only a start is impatient, and it makes one call at a time.
+        if self.abandoned.swap(true, Relaxed) {
+            return Err(hang());
+        }
+        let watch = self.clone();
+        let result = self.errands.run(move || {
+            let result = watch.note(kind, call);
+            watch.abandoned.store(false, Relaxed);
+            result
+        });
+        errand::wait(&result, HUNG_TICKS).unwrap_or_else(|| Err(hang()))
+    }
+}
+
+pub fn hang() -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, "the disk has stopped answering")
+}
+
+/// A disk or one of its files, under watch.
+pub struct Watched<T: ?Sized> {
+    /// Until it is dropped.
+    inner: Option<Arc<T>>,
+    closing: Kind,
+    watch: Arc<Watch>,
+}
+
+impl<T: Send + Sync + ?Sized + 'static> Watched<T> {
+    pub fn new(inner: Box<T>, watch: Arc<Watch>) -> Self {
+        Self {
+            inner: Some(inner.into()),
+            closing: Kind::Other,
+            watch,
+        }
+    }
+
+    fn inner(&self) -> &Arc<T> {
+        self.inner.as_ref().expect("it has not been dropped")
+    }
+
+    fn call<R: Send + 'static>(
+        &self,
+        kind: Kind,
+        call: impl FnOnce(&T) -> io::Result<R> + Send + 'static,
+    ) -> io::Result<R> {
+        let inner = self.inner().clone();
+        self.watch.call(kind, move || call(&inner))
+    }
+}
+
+impl<T: ?Sized> Drop for Watched<T> {
+    /// Some file systems are asked even to close a file.
+    fn drop(&mut self) {
+        self.watch.note(self.closing, || drop(self.inner.take()));
+    }
+}
+
+impl Disk for Watched<dyn Disk> {
+    fn name(&self) -> String {
+        self.inner().name()
+    }
+
+    fn attach(&self) -> Result<(), Error> {
+        let attached = self.call(Kind::Other, |disk| Ok(disk.attach()));
+        attached.to("use", &self.name())?
+    }
+
+    fn detach(&self) {
+        let detach = |disk: &(dyn Disk + 'static)| {
+            disk.detach();
+            Ok(())
+        };
+        let _ = self.call(Kind::Other, detach);
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.call(Kind::Other, |disk| disk.list())
+    }
+
+    fn open(&self, name: &str, access: Access) -> io::Result<Box<dyn File>> {
+        let kind = match access {
+            Access::Read | Access::ReadCached => Kind::Read,
+            Access::Write | Access::Create => Kind::Other,
+        };
+        let name = name.to_owned();
+        let file = self.call(kind, move |disk| disk.open(&name, access))?;
+        let mut file = Watched::new(file, self.watch.clone());
+        file.closing = kind;
+        Ok(Box::new(file))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let name = name.to_owned();
+        self.call(Kind::Other, move |disk| disk.remove(&name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.call(Kind::Other, |disk| disk.sync())
+    }
+
+    fn available_bytes(&self) -> io::Result<u64> {
+        self.call(Kind::Other, |disk| disk.available_bytes())
+    }
+
+    fn total_bytes(&self) -> io::Result<u64> {
+        self.call(Kind::Other, |disk| disk.total_bytes())
+    }
+
+    fn file_system(&self) -> Option<u64> {
+        self.inner().file_system()
+    }
+
+    fn is_direct(&self) -> bool {
+        self.inner().is_direct()
+    }
+
+    fn is_memory(&self) -> bool {
+        self.inner().is_memory()
+    }
+
+    fn writes_by_copying(&self) -> bool {
+        self.inner().writes_by_copying()
+    }
+}
+
+impl File for Watched<dyn File> {
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        if self.watch.is_patient() {
+            return (self.watch).note(Kind::Read, || self.inner().read_at(buffer, offset));
+        }
+        let (mut own, length) = (Pool::default().take(buffer.len(), false), buffer.len());
+        let read =
+            move |file: &(dyn File + 'static)| Ok((file.read_at(&mut own[..length], offset)?, own));
+        let (filled, own) = self.call(Kind::Read, read)?;
+        buffer[..filled].copy_from_slice(&own[..filled]);
+        Ok(filled)
+    }
+
+    fn prefetch(&self, offset: u64, length: u64) {
+        (self.watch).note(Kind::Read, || self.inner().prefetch(offset, length));
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        if self.watch.is_patient() {
+            return (self.watch).note(Kind::Write, || self.inner().write_at(bytes, offset));
+        }
+        let (mut own, length) = (Pool::default().take(bytes.len(), false), bytes.len());
+        own[..length].copy_from_slice(bytes);
+        self.call(Kind::Write, move |file| {
+            file.write_at(&own[..length], offset)
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.call(Kind::Write, |file| file.sync())
+    }
+
+    fn size(&self) -> io::Result<u64> {
+        self.call(Kind::Other, |file| file.size())
+    }
+
+    fn allocated(&self) -> io::Result<Vec<Range<u64>>> {
+        self.call(Kind::Other, |file| file.allocated())
+    }
+
+    fn reserve(&self, size: u64) -> io::Result<()> {
+        self.call(Kind::Other, move |file| file.reserve(size))
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.call(Kind::Other, move |file| file.truncate(size))
+    }
+
+    fn punch(&self, offset: u64, length: u64) -> io::Result<()> {
+        self.call(Kind::Other, move |file| file.punch(offset, length))
+    }
+}

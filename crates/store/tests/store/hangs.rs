@@ -1,0 +1,98 @@
+//! Disks that stop answering, and files that are away for a while.
+
+use rustix::io::Errno;
+
+use super::*;
+
+/// Two disks, and a flow on each.
+fn start() -> (Host, [MemoryDisk; 2], [Flow; 2]) {
+    let disks = [MemoryDisk::default(), MemoryDisk::default()];
+    let mut host = Host::on_all(&disks, Options::default()).unwrap();
+    let flows = [0, 1].map(|at| {
+        // The other looks full.
+        disks[1 - at].state().capacity = Some(4 << 20);
+        host.store.free_bytes();
+        host.set("measured", None);
+        let flow = Flow::new(1, at as u32, 5_000);
+        host.save(flow);
+        disks[1 - at].state().capacity = None;
+        flow
+    });
+    host.store.close();
+    let host = Host::on_all(&disks, Options::default()).unwrap();
+    (host, disks, flows)
+}
+
+fn is_damaged(host: &Host, flow: Flow) -> bool {
+    matches!(host.read(flow, 0..1), Err(ReadError::Damaged { .. }))
+}
+
+#[test]
+fn a_disk_that_hangs_holds_no_caller_and_counts_again_once_it_answers() {
+    let (mut host, disks, flows) = start();
+    disks[0].state().hangs = true;
+    assert_eq!(host.store.stats().disks[0].fault, None);
+    assert!(is_damaged(&host, flows[0]));
+    assert!(host.store.reader().stalled_disk().is_some());
+    assert!(host.store.stats().disks[0].fault.is_some());
+    host.assert_holds(flows[1]);
+    host.save(Flow::new(2, 0, 10));
+    disks[0].hold_syncs(None);
+    eventually("it works", || host.store.stats().disks[0].fault.is_none());
+    host.assert_holds(flows[0]);
+}
+
+#[test]
+fn a_disk_whose_journal_hangs_is_named_and_can_still_be_read() {
+    let (mut host, disks, flows) = start();
+    disks[0].hold_syncs(Some("journal"));
+    host.set("key", None);
+    host.wait(|host| {
+        host.notices
+            .iter()
+            .any(|it| it.contains("stopped answering"))
+    });
+    host.assert_holds(flows[0]);
+    assert_eq!(host.store.close().len(), 1);
+    disks[0].hold_syncs(None);
+}
+
+#[test]
+fn a_start_goes_on_without_a_disk_that_hangs_and_takes_it_up_later() {
+    let (host, disks, flows) = start();
+    drop(host);
+    disks[0].state().hangs = true;
+    let mut host = Host::on_all(&disks, Options::default()).unwrap();
+    host.assert_holds(flows[1]);
+    host.set("key", None);
+    assert_eq!(host.lost, [flows[0].key]);
+    disks[0].hold_syncs(None);
+    host.wait(|host| host.notices.iter().any(|it| it.contains("works again")));
+    host.assert_holds(flows[0]);
+}
+
+#[test]
+fn a_copy_on_a_disk_that_is_offline_is_to_be_fetched_again() {
+    let (host, disks, flows) = start();
+    disks[0].state().errno = Some(Errno::NODEV);
+    disks[0].state().dead = true;
+    assert!(is_damaged(&host, flows[0]));
+    disks[0].state().errno = Some(Errno::MFILE);
+    assert!(!is_damaged(&host, flows[0]));
+}
+
+#[test]
+fn a_segment_that_is_put_back_is_read_and_in_time_freed() {
+    let (host, disks, flows) = start();
+    drop(host);
+    let is_segment = |name: &String, _: &mut usize| name.starts_with("segment");
+    let away = Vec::from_iter(disks[0].state().names.extract_if(.., is_segment));
+    let mut host = Host::on_all(&disks, Options::default()).unwrap();
+    assert!(is_damaged(&host, flows[0]));
+    disks[0].state().names.extend(away);
+    host.assert_holds(flows[0]);
+    host.wait(|host| host.notices.iter().any(|it| it.contains("works again")));
+    host.store.discard(flows[0].key.ticket);
+    host.store.commit();
+    eventually("it is removed", || disks[0].state().names.len() == 2);
+}
