@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A silent host that a coflow needs fails it within the host timeout, and one with no work left fails nothing.
 
 A receiver restarts in the middle of a flow. When the flow is saved, it says so, and reads it back for its digest. It dies

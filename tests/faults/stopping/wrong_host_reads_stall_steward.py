@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """P4: one client must not stall a host. A manifest has 500,000 extents. A client asks, one call
 at a time, for a flow that another host receives, as `tagflow read` does on a local cluster. Such a refusal must cost the
 steward no more than 20 times the CPU that it does for a small manifest, since its engine does nothing else meanwhile."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A silent host that "has no work left fails nothing", and if the admitting host dies "a keeper takes over, and the
 coflow goes on". Host 0 admits a coflow and only sends in it. Seconds after all its flows are saved, it is killed. Another
 mapper is late, and delivers after the host timeout. The coflow must complete. With `--control` host 5 admits it.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """After `complete`, every read of a flow gives the verdict's bytes or an error. An old host that was only paused
 changes nothing, and answers reads with `wrong_host`. Pausing or cutting off a host never costs a right answer.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """ "An old host that was only paused changes nothing: its offers and reports are ignored", and "a pause that is taken
 for a death costs only time". Host 3 is paused in the middle of sending. Its sources are rerouted to host 5, which has the same
 bytes, and then the abandoned files on host 3 are deleted (not with `--control`). Host 3 stays a receiver. It wakes, and the

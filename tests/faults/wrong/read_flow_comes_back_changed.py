@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A flow that was saved and read must not complete with other bytes. Before the verdict, a host that sends to itself
 comes back with an empty disk, and the source has been written again (not with `--control`)."""
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A complete coflow has the stand-in's bytes in all of an entry's flows, "and no reader has had some from each".
 If a reader has asked for the old ones, the coflow fails with `source_changed`.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Every call is "safe to repeat, at the same host or another", and "429 means that nothing was admitted".
 
 Host 1 admits coflows, which complete. Host 0 then becomes the steward of `max_coflows` others. The first submissions are

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A reroute keeps "every other saved flow", and a silent host with no work left fails nothing. lost-hosts.md says that a new
 sender "needs the files even of entries whose flows are all saved; `flow` can leave those out". Host 3 has delivered one map and dies
 before its second. Only the second is rerouted, with `flow` (with `--control`, both are). All flows get saved, and the coflow must complete."""

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A status has true counts. Host 1 sends one flow and has saved another, which is rerouted to host 2 (not with `--control`).
 The complete coflow's `bytes_saved` must equal its `bytes`."""
 

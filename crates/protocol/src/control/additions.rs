@@ -47,7 +47,3 @@ pub fn append(bytes: &mut Vec<u8>, added: &impl Serialize, as_next_version: bool
 pub fn made_up() -> Additions {
     Some(Arc::new(MADE_UP.to_vec().into()))
 }
-
-pub fn append_made_up(bytes: &mut Vec<u8>) {
-    append(bytes, &(), true);
-}

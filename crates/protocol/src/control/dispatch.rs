@@ -1,11 +1,10 @@
 //! Hands each message, timer and link event to the roles that it concerns.
 
 use super::context::{Context, Timer};
-use super::message::{Answer, Ask, Findings, Message, Op, Route, ToMember};
+use super::message::{Answer, Ask, Findings, Message, Route, ToMember};
 use super::payer::Payer;
 use super::steward::{End, Steward};
-use super::{Control, additions, link};
-use crate::request::{Code, Error};
+use super::{Control, link};
 use crate::transport::Port;
 use crate::{CoflowId, HostId};
 
@@ -108,18 +107,6 @@ impl Control {
         let other = self.keeper.promised(id).filter(|&term| {
             Some(term) != avoid && term.host != cx.host() && !cx.link().is_suspect(term.host)
         });
-        let full = self.stewards.len() >= cx.config().max_coflows;
-        let admits = matches!(ask.op, Op::Submit { .. });
-        if other.is_none() && full && admits && !self.keeper.has_tombstone(id) {
-            let message = format!(
-                "host {} is steward of as many coflows as it may be",
-                cx.host()
-            );
-            let error = Error::new(Code::Overloaded, message)
-                .at(cx.host())
-                .retry_after(1_000);
-            return Some(Answer::Error(error));
-        }
         other.map(Answer::Redirect)
     }
 
@@ -184,11 +171,7 @@ impl Control {
                 bytes,
                 replayed,
             } => {
-                let message = match additions::decode(&bytes) {
-                    Some((Message::Packed(packed), _)) => packed.unpack(),
-                    plain => plain.map(|(message, _)| message),
-                };
-                if let Some(mut message) = message {
+                if let Some(mut message) = Message::decode(&bytes) {
                     if let Message::Member(_, ToMember::Join(brief, _)) = &mut message {
                         brief.replayed = replayed && !self.cx.greetings.has_heard(from);
                     }
@@ -205,8 +188,7 @@ impl Control {
                 self.keeper.greet_again(&mut self.cx, peer);
                 self.keeper
                     .check_stewards(&mut self.cx, |host| host == peer);
-                self.members
-                    .lose_stewards(&mut self.cx, net, |_, term| term.host == peer);
+                self.members.on_reset(&mut self.cx, net, peer);
                 self.with_stewards(|_, _| true, |steward, cx| steward.on_reset(cx, peer));
                 self.retry_calls(|_, host| host == peer);
             }
@@ -243,6 +225,7 @@ impl Control {
                     self.renew(id, ticket);
                 }
             }
+            Timer::Readings(ticket) => self.record_readings(ticket),
             Timer::Supply => self.keeper.continue_supply(cx),
             Timer::Recall => self.keeper.continue_recall(cx),
             Timer::Issue => self.issue_waiting(),

@@ -30,6 +30,7 @@ enum Origin {
     Reader(RequestId),
     Member(Ticket),
     Lease(Ticket),
+    Readings(Ticket),
 }
 
 struct Pending {
@@ -171,7 +172,7 @@ impl Control {
             return self.issue(request, id);
         }
         match load.and_then(|()| self.op_for(call)) {
-            Ok(Op::Locate(flow, _)) => self.read(net, request, id, caller, flow),
+            Ok(Op::Locate(flow, ..)) => self.read(net, request, id, caller, flow),
             Ok(op) => self.start_step(id, caller, op, origin, watch),
             Err(error) => self.cx.reply(request, Response::Error(error)),
         }
@@ -239,7 +240,7 @@ impl Control {
             Call::Inventory => Op::Inventory,
             Call::Cancel => Op::Cancel,
             Call::Release => Op::Release,
-            Call::Locate { flow } => Op::Locate(flow, Standing::Outside),
+            Call::Locate { flow } => Op::Locate(flow, Standing::Outside, None),
             Call::Hold
             | Call::Issue
             | Call::List(_)
@@ -278,7 +279,7 @@ impl Control {
             self.start_call(
                 id,
                 caller,
-                Op::Locate(flow, standing),
+                Op::Locate(flow, standing, None),
                 Origin::Reader(request),
             );
         }
@@ -306,6 +307,15 @@ impl Control {
 
     pub(super) fn renew(&mut self, id: CoflowId, ticket: Ticket) {
         self.start_call(id, own_caller(), Op::Renew, Origin::Lease(ticket));
+    }
+
+    /// Asks the steward to record the flows that this host's readers are waiting for.
+    pub(super) fn record_readings(&mut self, ticket: Ticket) {
+        if let Some((id, readings)) = self.members.start_readings(ticket) {
+            let (first, _) = readings.flows[0];
+            let op = Op::Locate(first, Standing::Receives, Some(readings.into()));
+            self.start_call(id, own_caller(), op, Origin::Readings(ticket));
+        }
     }
 
     fn start_call(&mut self, id: CoflowId, caller: Caller, op: Op, origin: Origin) {
@@ -507,6 +517,9 @@ impl Control {
                     .on_rejected(&mut self.cx, net, ticket, error.code)
             }
             (Origin::Member(_), _) => {}
+            (Origin::Readings(ticket), response) => {
+                (self.members).end_readings(&mut self.cx, net, ticket, response)
+            }
             (Origin::Lease(ticket), response) => {
                 let renewed = matches!(response, Response::Status(_));
                 self.members.end_renewal(&mut self.cx, ticket, renewed);
@@ -548,13 +561,13 @@ impl Control {
         let unavailable = matches!(&response, Response::Error(e) if e.code == Code::Unavailable);
         if let Response::Error(_) = response {
             self.cx.reply(request, response.clone());
-        } else if let Op::Locate(flow, _) = call.op
+        } else if let Op::Locate(flow, ..) = call.op
             && self
                 .try_read(net, request, id, &call.caller, flow)
                 .is_some()
         {
             // The steward's word did not reach the member, which follows another term.
-            (call.op, call.target) = (Op::Locate(flow, Standing::Outside), None);
+            (call.op, call.target) = (Op::Locate(flow, Standing::Outside, None), None);
             self.front.insert(number, call);
             return self.retry_call(number);
         }

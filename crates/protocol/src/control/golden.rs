@@ -30,6 +30,24 @@ fn stock() -> Stock {
     }
 }
 
+fn ask(route: Route) -> Ask {
+    Ask {
+        call: 50,
+        route,
+        again: true,
+        caller: Caller {
+            weight: BASIS.weight,
+            priority: BASIS.priority,
+            tenant: "etl".into(),
+            key: [0xee; 16],
+            operator: false,
+            label: "job".into(),
+        },
+        op: Op::Seal,
+        waits_until: 0,
+    }
+}
+
 fn calls() -> [(&'static str, String); 4] {
     let submit = Op::Submit {
         whole: Some(entry()),
@@ -44,30 +62,15 @@ fn calls() -> [(&'static str, String); 4] {
         Op::Wait,
         Op::Cancel,
         Op::Release,
-        Op::Locate(FLOW, Standing::Outside),
-        Op::Locate(FLOW, Standing::Joined),
-        Op::Locate(FLOW, Standing::Receives),
+        Op::Locate(FLOW, Standing::Outside, None),
+        Op::Locate(FLOW, Standing::Joined, None),
+        Op::Locate(FLOW, Standing::Receives, None),
         Op::Rejoin(TICKET),
         Op::Renew,
         Op::Watch(vec![(71, Trouble::Slow)]),
         Op::Reroute(Entry::pack_reroute(83, &reroute()).unwrap()),
         Op::Inventory,
     ];
-    let ask = |route| Ask {
-        call: 50,
-        route,
-        again: true,
-        caller: Caller {
-            weight: BASIS.weight,
-            priority: BASIS.priority,
-            tenant: "etl".into(),
-            key: [0xee; 16],
-            operator: false,
-            label: "job".into(),
-        },
-        op: Op::Seal,
-        waits_until: 0,
-    };
     let avoid = Some(BALLOT);
     let asks = [Route::Steward, Route::Keeper { avoid }].map(|r| Message::Ask(ID, ask(r)));
     let status = Status {
@@ -196,32 +199,39 @@ fn votes() -> [(&'static str, String); 2] {
     ]
 }
 
+fn decision() -> Decision {
+    Decision {
+        verdict: Verdict::Complete,
+        revised: Some(true),
+        content: Some(super::tally::ContentSum::Digests(63.into())),
+    }
+}
+
+fn brief() -> Brief {
+    Brief {
+        id: ID,
+        ballot: BALLOT,
+        serial: 64,
+        profile: Survey::of(&record(), Some(&batch())).profile,
+        tenant: "etl".into(),
+        label: "job".into(),
+        key: Some([0xee; 16]),
+        lease_ms: 65,
+        decision: Some(decision()),
+        again: true,
+        replayed: false,
+        read: Vec::new(),
+    }
+}
+
 fn orders() -> [(&'static str, String); 2] {
     let mut survey = Survey::of(&record(), Some(&batch()));
     let parts = shares::split(&mut survey, 60, batch(), |_| true);
     let changes = Routed::new(0, 0, batch()).apply(&Plan::new(1, reroute()), |_| true);
     let share = |parts| Share { upto: 61, parts };
-    let decision = Decision {
-        verdict: Verdict::Complete,
-        revised: Some(true),
-        content: Some(super::tally::ContentSum::Digests(63.into())),
-    };
-    let brief = Brief {
-        id: ID,
-        ballot: BALLOT,
-        serial: 64,
-        profile: survey.profile,
-        tenant: "etl".into(),
-        label: "job".into(),
-        key: Some([0xee; 16]),
-        lease_ms: 65,
-        decision: Some(decision.clone()),
-        again: true,
-        replayed: false,
-    };
     let to_member = [
-        ToMember::Join(brief.into(), share(parts.into_values().collect())),
-        ToMember::Order(66, Order::Poll),
+        ToMember::Join(brief().into(), share(parts.into_values().collect())),
+        ToMember::Order(66, Order::Poll(Vec::new())),
         ToMember::Order(66, Order::Recheck),
         ToMember::Leave,
         ToMember::Lost(vec![FLOW], error()),
@@ -231,7 +241,7 @@ fn orders() -> [(&'static str, String); 2] {
         Order::Resend(vec![FLOW], vec![(FLOW, 62.into())]),
         Order::Retell,
         Order::Confirm([0xee; 16]),
-        Order::Decided(decision),
+        Order::Decided(decision()),
         Order::TakeStock,
         Order::Add(share(changes.unwrap().into_values().collect())),
     ];
@@ -291,6 +301,42 @@ fn others() -> [(&'static str, String); 2] {
     [("others", all(messages)), ("wants", all(wants))]
 }
 
+/// Whole messages, with what this release has added to them.
+fn additions() -> [(&'static str, String); 1] {
+    let read = vec![(FLOW, 150.into())];
+    let readings = Readings {
+        ticket: TICKET,
+        brief: (BALLOT, 151),
+        flows: read.clone(),
+    };
+    let op = Op::Locate(FLOW, Standing::Receives, Some(readings.into()));
+    let (parts, poll) = (Vec::new(), Order::Poll(vec![(152, Run::cover([FLOW]))]));
+    let join = ToMember::Join(Brief { read, ..brief() }.into(), Share { upto: 153, parts });
+    let (tally, reopened) = (TALLY, true);
+    let delivered = ToSteward::Delivered(TICKET, 154, vec![(155, Delivery { tally, reopened })]);
+    let messages = [
+        Message::Ask(
+            ID,
+            Ask {
+                op,
+                ..ask(Route::Steward)
+            },
+        ),
+        Message::Member(TICKET, join),
+        Message::Member(TICKET, ToMember::Order(156, poll)),
+        Message::Steward(ID, delivered),
+    ];
+    let whole = |message: Message| {
+        let mut bytes = super::disk::encode(&message);
+        message.append_additions(&mut bytes, false);
+        let decoded = Message::decode(&bytes).unwrap();
+        assert_eq!(format!("{decoded:?}"), format!("{message:?}"));
+        hex_of(&bytes)
+    };
+    let page = hex(&Entry::pack_readings(157, &[(FLOW, 158.into())]));
+    [("additions", messages.map(whole).join(" ") + " " + &page)]
+}
+
 /// What three links send, while the first's message gets to the second only by way of the third.
 fn datagrams() -> [(&'static str, String); 1] {
     let mut links = [0, 1, 2].map(|host| {
@@ -317,6 +363,13 @@ fn datagrams() -> [(&'static str, String); 1] {
 
 #[test]
 fn messages_keep_their_bytes() {
-    let found = [&calls()[..], &votes(), &orders(), &others(), &datagrams()];
+    let found = [
+        &calls()[..],
+        &votes(),
+        &orders(),
+        &others(),
+        &datagrams(),
+        &additions(),
+    ];
     assert_golden(&found.concat(), "golden.txt");
 }

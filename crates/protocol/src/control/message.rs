@@ -2,16 +2,19 @@
 //!
 //! Messages to one peer arrive in order. They may be repeated, and if any may have been lost both
 //! ends are told (see [`super::link`]), so every handler can run twice.
+//!
+//! Fields that the release before does not know are skipped here, and travel as [additions].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::additions;
 use super::packed::Packed;
 use super::payer::Payer;
 use super::placement::Digests;
-use super::record::{Entry, Leases, Record, Tip, Value};
+use super::record::{Entry, Leases, Reading, Record, Tip, Value};
 use super::register::{Ballot, Keepers, Memory, Slot, Version};
 use super::roster::Roster;
 use super::shares::Part;
@@ -21,7 +24,7 @@ use crate::request::{
     Caller, Error, Estimate, Holdup, Inventory, Status, Stock, Troubles, Verdict,
 };
 use crate::transport::{Gait, Profile};
-use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Ticket};
+use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Run, Ticket};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -58,6 +61,52 @@ pub enum Message {
         number: u64,
         boot: u32,
     },
+}
+
+impl Message {
+    /// Ends the message's `bytes` with its additions.
+    pub fn append_additions(&self, bytes: &mut Vec<u8>, as_next_version: bool) {
+        match self {
+            Self::Ask(
+                _,
+                Ask {
+                    op: Op::Locate(_, _, Some(readings)),
+                    ..
+                },
+            ) => additions::append(bytes, readings, as_next_version),
+            Self::Member(_, ToMember::Join(brief, _)) if !brief.read.is_empty() => {
+                additions::append(bytes, &brief.read, as_next_version)
+            }
+            Self::Member(_, ToMember::Order(_, Order::Poll(senders))) if !senders.is_empty() => {
+                additions::append(bytes, senders, as_next_version)
+            }
+            _ => additions::append(bytes, &(), as_next_version),
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut message, length) = match additions::decode(bytes)? {
+            (Self::Packed(packed), length) => (packed.unpack()?, length),
+            plain => plain,
+        };
+        match &mut message {
+            Self::Ask(
+                _,
+                Ask {
+                    op: Op::Locate(_, _, readings),
+                    ..
+                },
+            ) => *readings = additions::added(bytes, length),
+            Self::Member(_, ToMember::Join(brief, _)) => {
+                brief.read = additions::added(bytes, length).unwrap_or_default()
+            }
+            Self::Member(_, ToMember::Order(_, Order::Poll(senders))) => {
+                *senders = additions::added(bytes, length).unwrap_or_default()
+            }
+            _ => {}
+        }
+        Some(message)
+    }
 }
 
 /// What a host knows of the tickets in an inquiry.
@@ -167,8 +216,9 @@ pub enum Op {
     Wait,
     Cancel,
     Release,
-    /// Checks that the asking host receives this flow, and lets it serve readers.
-    Locate(FlowId, Standing),
+    /// Checks that the asking host receives this flow, and lets it serve readers. Before the verdict
+    /// it must also have recorded what they get.
+    Locate(FlowId, Standing, #[serde(skip)] Option<Box<Readings>>),
     /// Asks for this ticket's share again.
     Rejoin(Ticket),
     /// The asking host has a reader.
@@ -176,6 +226,15 @@ pub enum Op {
     Watch(Troubles),
     Reroute(Entry),
     Inventory,
+}
+
+/// Saved flows that a receiver would give to readers, though it knows of no verdict.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Readings {
+    pub ticket: Ticket,
+    /// The term and serial of the last share that it has had.
+    pub brief: (Ballot, u32),
+    pub flows: Vec<Reading>,
 }
 
 /// How much a host knows of a flow that a reader wants.
@@ -286,6 +345,16 @@ pub enum ToSteward {
     /// Answers the order with this serial.
     Stock(u32, Stock),
     Summands(Ticket, Summands),
+    /// Answers the poll with this serial, for each of its senders whose flows are all saved.
+    Delivered(Ticket, u32, Vec<(HostId, Delivery)>),
+}
+
+/// What a receiver has of one sender's flows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Delivery {
+    pub tally: Tally,
+    /// Some came from a source that was opened twice.
+    pub reopened: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -374,7 +443,8 @@ pub enum Order {
     /// The ticket is admitted, and this is its owner's key.
     Confirm([u8; 16]),
     Decided(Decision),
-    Poll,
+    /// Asks for a report, or else about these flows of senders that are silent.
+    Poll(#[serde(skip)] Vec<(HostId, Vec<Run>)>),
     TakeStock,
     /// Open every source again, and have its receivers compare their bytes with it.
     Recheck,
@@ -399,6 +469,9 @@ pub struct Brief {
     /// Set on arrival, if an earlier boot of the member may have acted on this very message.
     #[serde(skip)]
     pub replayed: bool,
+    /// Those of its flows that readers have had, at any host, unless the coflow is complete.
+    #[serde(skip)]
+    pub read: Vec<Reading>,
 }
 
 /// The verdict, as one member is told it.

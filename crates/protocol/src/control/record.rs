@@ -19,7 +19,7 @@ use crate::request::{Caller, Code, Error, Estimate, Status, Verdict};
 use crate::reroute::Reroute;
 use crate::sparse::Sparse;
 use crate::transport::Basis;
-use crate::{HostId, Ticket};
+use crate::{Digest, FlowId, HostId, Ticket};
 
 /// A register's value. `None` says that the ID has not been admitted.
 pub type Value = Option<Arc<Record>>;
@@ -190,8 +190,14 @@ impl Tip {
 const REROUTE: u64 = 1 << 32;
 /// The same for a page of [`SourceSums`].
 const SUMS: u64 = 2 << 32;
+/// And for a page of readings. The release before takes it for one of sums, which it never asks for.
+const READINGS: u64 = 3 << 32;
 
-/// A batch, a reroute or a page of sums as it is stored and sent: encoded and compressed.
+/// A flow that was read before the verdict, with its [`content_term`](super::tally::content_term).
+/// The coflow cannot complete with other bytes in it.
+pub type Reading = (FlowId, Digest);
+
+/// A batch, a reroute, or a page of sums or readings, as it is stored and sent: encoded and compressed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     key: u64,
@@ -210,6 +216,10 @@ impl Entry {
 
     pub fn pack_sums(number: u32, page: &[SourceSum]) -> Self {
         Self::of(SUMS + u64::from(number), disk::encode(&page)).expect("a page is small")
+    }
+
+    pub fn pack_readings(number: u32, page: &[Reading]) -> Self {
+        Self::of(READINGS + u64::from(number), disk::encode(&page)).expect("a page is small")
     }
 
     fn of(key: u64, plain: Vec<u8>) -> Result<Self, Error> {
@@ -250,7 +260,20 @@ impl Entry {
         (REROUTE..SUMS).contains(&self.key)
     }
 
-    fn unpack_sums(&self) -> Option<Vec<SourceSum>> {
+    pub fn is_readings(&self) -> bool {
+        self.key >= READINGS
+    }
+
+    /// What it counts for in the limits on manifests. Readings are bounded by the flows.
+    fn manifest_bytes(&self) -> usize {
+        if self.is_readings() {
+            0
+        } else {
+            self.body.len()
+        }
+    }
+
+    pub fn unpack_page(&self) -> Option<Vec<(FlowId, Digest)>> {
         (self.key >= SUMS).then(|| self.body.unpack())?
     }
 
@@ -258,11 +281,11 @@ impl Entry {
     pub fn expanded_bytes(&self) -> Option<u64> {
         let batch = self.unpack().map(|batch| batch.expanded_bytes());
         (batch.or_else(|| Some(self.unpack_reroute()?.expanded_bytes())))
-            .or_else(|| Some(size_of_val(&self.unpack_sums()?[..]) as u64))
+            .or_else(|| Some(size_of_val(&self.unpack_page()?[..]) as u64))
     }
 }
 
-/// A coflow's batches and reroutes, in the order that they were added, and then its pages of sums.
+/// A coflow's batches, reroutes and readings, in the order that they were added, and then its pages of sums.
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     entries: SmallVec<[(Tip, Entry); 1]>,
@@ -325,7 +348,7 @@ impl Log {
     }
 
     pub fn sums(&self, page: u32) -> Option<Vec<SourceSum>> {
-        self.get(self.find(SUMS + u64::from(page))?).unpack_sums()
+        self.get(self.find(SUMS + u64::from(page))?).unpack_page()
     }
 
     pub fn since(&self, len: u32) -> Vec<Entry> {
@@ -339,8 +362,9 @@ impl Log {
     /// What the entries expand to. Each is unpacked once, and only if this is asked.
     pub fn expanded_bytes(&mut self) -> u64 {
         let (counted, sum) = self.expanded;
-        let rest = (counted..self.len()).filter_map(|at| self.get(at).expanded_bytes());
-        let sum = sum + rest.sum::<u64>();
+        let rest = (counted..self.len()).map(|at| self.get(at));
+        let rest = rest.filter(|entry| !entry.is_readings());
+        let sum = sum + rest.filter_map(Entry::expanded_bytes).sum::<u64>();
         self.expanded = (self.len(), sum);
         sum
     }
@@ -353,7 +377,7 @@ impl Log {
         if let position @ 1.. = self.len() {
             self.later.edit(|all| all.insert(entry.key, position));
         }
-        self.bytes += entry.body.len();
+        self.bytes += entry.manifest_bytes();
         self.entries.push((self.tip().after(&entry), entry));
     }
 
@@ -361,7 +385,7 @@ impl Log {
     pub fn pop(&mut self) -> Option<Tip> {
         let (tip, entry) = self.entries.pop()?;
         self.later.edit(|all| all.remove(&entry.key));
-        self.bytes -= entry.body.len();
+        self.bytes -= entry.manifest_bytes();
         self.expanded = (0, 0);
         Some(tip)
     }

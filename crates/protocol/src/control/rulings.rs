@@ -28,6 +28,7 @@ impl Record {
                 Err(released())
             }
             Op::Rejoin(ticket) if *ticket != self.ticket => Err(not_found()),
+            Op::Locate(_, _, Some(readings)) if readings.ticket != self.ticket => Err(not_found()),
             _ => Ok(()),
         }
     }

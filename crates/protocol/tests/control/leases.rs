@@ -188,3 +188,20 @@ fn a_host_lists_what_it_takes_part_in_or_is_steward_of() {
     assert_eq!(list(&mut cluster, 2, None), first);
     assert_eq!(list(&mut cluster, 2, Some(sent)), []);
 }
+
+#[test]
+fn a_wait_that_ends_in_trouble_leaves_the_whole_lease() {
+    let mut cluster = Cluster::new(6);
+    let (id, mut call) = (cluster.id(), leased(12_000));
+    if let Call::Submit { whole, .. } = &mut call {
+        cluster.files.insert("data-1".into(), None);
+        whole.as_mut().unwrap().groups[0].senders[0].late = true;
+    }
+    cluster.ok(0, id, call);
+    let watch = cluster.start(0, id, Call::Watch(Vec::new()));
+    cluster.sleep(4 * SECOND);
+    cluster.kill(1);
+    cluster.finish(watch);
+    cluster.sleep(11_900 * MILLISECOND);
+    assert!(!cluster.ok(0, id, Call::Status).released);
+}

@@ -283,3 +283,22 @@ fn fewer_bytes_than_either_end_declares_fail_the_coflow() {
         assert_eq!(error.host, Some(if sent.is_some() { 1 } else { 3 }));
     }
 }
+
+#[test]
+fn a_full_host_still_answers_a_repeat() {
+    let limits = Config {
+        max_coflows: 8,
+        ..Config::default()
+    };
+    let mut cluster = Cluster::with(40, limits);
+    let ids = [(); 4].map(|()| cluster.submit(1, shuffle(&[2], &[3])));
+    for _ in 0..8 {
+        let id = cluster.id();
+        cluster.ok(0, id, open());
+    }
+    let id = cluster.id();
+    assert_eq!(cluster.refusal(0, id, open()).code, Code::Overloaded);
+    for id in ids {
+        cluster.ok(0, id, whole(shuffle(&[2], &[3])));
+    }
+}

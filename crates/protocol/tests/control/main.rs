@@ -2,6 +2,7 @@
 
 mod accounts;
 mod ages;
+mod awaited;
 mod calls;
 mod clocks;
 mod cluster;
@@ -22,6 +23,7 @@ mod overload;
 mod portions;
 mod proof;
 mod racks;
+mod readings;
 mod reroutes;
 mod restarts;
 mod restored;

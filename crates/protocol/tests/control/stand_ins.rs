@@ -134,14 +134,14 @@ fn nor_is_it_served_by_a_host_that_comes_back_as_the_verdict_is_chosen() {
 
 #[test]
 fn before_the_verdict_a_restarted_receiver_serves_only_what_the_stand_in_has() {
-    for (old, expected) in [(false, Ok(9)), (true, Err(Code::SourceChanged))] {
+    for old in [false, true] {
         let (mut cluster, id, backup) = rerun_with_backup();
         assert_eq!(read_first(&mut cluster, id), Ok(9));
         match old {
             true => boot_from(&mut cluster, 3, backup),
             false => cluster.boot(3),
         }
-        assert_eq!(read_first(&mut cluster, id), expected);
+        assert_eq!(read_first(&mut cluster, id), Ok(9));
     }
 }
 
@@ -269,4 +269,19 @@ fn a_reader_that_waits_for_the_stand_ins_word_is_served_by_the_verdict() {
     cluster.sleep(10 * SECOND);
     let reply = cluster.take_reply(request);
     assert!(matches!(reply, Some(Response::Located { .. })), "{reply:?}");
+}
+
+#[test]
+fn declared_sizes_also_bind_the_bytes_that_replace_saved_ones() {
+    let mut cluster = Cluster::new(8);
+    let (id, mut batch) = (cluster.id(), shuffle(&[1], &[3]));
+    batch.groups[0].senders[0].bytes = None;
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(SECOND);
+    cluster.kill(1);
+    cluster.flow_bytes /= 2;
+    cluster.call(5, id, reroute(0, &[(1, 6)], &[]));
+    cluster.ok(5, id, Call::Seal);
+    assert_eq!(fails(&mut cluster, id), Code::SourceChanged);
 }

@@ -44,15 +44,6 @@ fn sent_in_two_versions() -> (Cluster, CoflowId, [Disk; 2]) {
     );
     cluster.sleep(SECOND);
     let disks = [1, 2].map(|host| cluster.disks[&host].clone());
-    assert!(matches!(
-        cluster.call(2, id, locate(0, 0)),
-        Response::Located { original: true, .. }
-    ));
-    cluster.boot(2);
-    assert!(matches!(
-        cluster.call(2, id, locate(0, 0)),
-        Response::Located { original: true, .. }
-    ));
     rewrite(&mut cluster, 1, 1);
     cluster.kill(1);
     cluster.kill(2);

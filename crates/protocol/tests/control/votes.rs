@@ -54,9 +54,9 @@ fn a_late_refusal_from_a_host_that_no_longer_has_the_call_is_not_passed_on() {
     for full in 0..5 {
         let mut cluster = Cluster::new(6);
         let mut limits = cluster.limits.clone();
-        limits.max_coflows = 0;
+        limits.default_quota.coflows = Some(0);
         cluster.on(full, |host, _| host.set_limits(limits));
-        cluster.network.cuts.extend((0..6).map(|to| (full, to)));
+        cluster.network.cuts.insert((full, 5));
         // A draining front asks a keeper to be steward, and its draft waits a second for the sender.
         cluster.on(5, |host, _| host.set_draining(true));
         let member = (full + 1) % 5;

@@ -17,15 +17,19 @@ const LARGE: usize = 24 << 20;
 
 /// An open coflow in which host 1 has sent itself a large file.
 fn unsealed(site: &Site) -> (CoflowId, String) {
-    let (id, (path, _)) = (new_id(), site.source("a", LARGE));
-    let flows = vec![Flow::file(1, 1, &path)];
+    let (path, _) = site.source("a", LARGE);
+    (send_unsealed(site, &path), path)
+}
+
+fn send_unsealed(site: &Site, path: &str) -> CoflowId {
+    let (id, flows) = (new_id(), vec![Flow::file(1, 1, path)]);
     let batch = Batch {
         flows,
         ..Batch::default()
     };
     block_on(site.client(0).submit(id, &Submission::open(None))).unwrap();
     block_on(site.client(0).add(id, 0, &batch)).unwrap();
-    (id, path)
+    id
 }
 
 fn lose_disk(site: &mut Site, host: HostId, meanwhile: impl FnOnce()) {
@@ -136,15 +140,18 @@ fn every_read_names_its_version() {
 #[test]
 fn an_offset_alone_is_refused_only_where_the_flow_was_sent_again() {
     let mut site = Site::running(4, 10.0);
-    let (id, path) = unsealed(&site);
-    let from_the_middle = |site: &Site| {
+    let (read, path) = unsealed(&site);
+    let unread = send_unsealed(&site, &path);
+    let from_the_middle = |site: &Site, id| {
         let client = site.client(1);
         block_on(async { client.read_from(id, FIRST, 4).await?.bytes().await })
     };
-    assert!(from_the_middle(&site).unwrap() == fs::read(&path).unwrap()[4..]);
+    assert!(from_the_middle(&site, read).unwrap() == fs::read(&path).unwrap()[4..]);
     lose_disk(&mut site, 1, || fs::write(&path, vec![7; LARGE]).unwrap());
-    let error = from_the_middle(&site).unwrap_err().to_string();
+    let error = from_the_middle(&site, unread).unwrap_err().to_string();
     assert!(error.contains("could join two versions"), "{error}");
+    let error = from_the_middle(&site, read).unwrap_err();
+    assert_eq!(error.code(), Some(Code::SourceChanged));
 }
 
 #[test]

@@ -72,6 +72,7 @@ fn right_bytes(history: &History) -> Breaches {
     let mut breaches = Breaches::new();
     let mut versions = BTreeMap::<Flow, Vec<Content>>::new();
     let mut complete = BTreeSet::new();
+    let (mut first_reads, mut changed) = (BTreeMap::new(), Vec::new());
     for (at, event) in history.events() {
         match event {
             Event::Written { flow, content, .. } => {
@@ -86,6 +87,11 @@ fn right_bytes(history: &History) -> Breaches {
                 flow,
                 result: Ok(content),
             } => {
+                let first = *first_reads.entry(*flow).or_insert(*content);
+                if first != *content {
+                    let detail = format!("{flow:?} read as {first:?}, and then as {content:?}");
+                    changed.push((flow.coflow, (at, detail)));
+                }
                 let sent = versions.entry(*flow).or_default();
                 if !sent.contains(content) {
                     breaches.push((at, format!("{flow:?} read as {content:?}, not {sent:?}")));
@@ -106,6 +112,8 @@ fn right_bytes(history: &History) -> Breaches {
             _ => {}
         }
     }
+    changed.retain(|(coflow, _)| complete.contains(coflow));
+    breaches.extend(changed.into_iter().map(|(_, breach)| breach));
     breaches.extend(stored_twice(history, Since::ThisBoot));
     breaches
 }

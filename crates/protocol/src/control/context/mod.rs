@@ -40,6 +40,8 @@ pub enum Timer {
     Member(Ticket),
     /// Renews the lease of a coflow that has had a reader.
     Renewal(Ticket),
+    /// Has the register record the flows that readers are waiting for.
+    Readings(Ticket),
     /// Expires the oldest released coflows.
     Expiry,
     /// Sends peers more of the registers that they should keep.
@@ -185,11 +187,9 @@ impl Context {
             if matches!(message, Message::Member(..)) && bytes.len() > PACK_OVER_BYTES {
                 bytes = disk::encode(&Message::Packed(Packed::new(&bytes)));
             }
-            if self.as_next_version {
-                additions::append_made_up(&mut bytes);
-                if matches!(message, Message::Hello(_) | Message::Final(..)) {
-                    self.link.send(self.now, to, additions::MADE_UP_MESSAGE);
-                }
+            message.append_additions(&mut bytes, self.as_next_version);
+            if self.as_next_version && matches!(message, Message::Hello(_) | Message::Final(..)) {
+                self.link.send(self.now, to, additions::MADE_UP_MESSAGE);
             }
             self.link.send(self.now, to, &bytes);
         }

@@ -32,7 +32,19 @@ pub enum Watch {
 
 impl Link {
     pub fn set_host_timeout(&mut self, host_timeout: Nanos) {
-        self.tick = (host_timeout / 30).clamp(10 * MILLISECOND, 500 * MILLISECOND);
+        let tick = (host_timeout / 30).clamp(10 * MILLISECOND, 500 * MILLISECOND);
+        let before = std::mem::replace(&mut self.tick, tick);
+        for peer in self.peers.values_mut() {
+            for ticks in [
+                &mut peer.silent,
+                &mut peer.unexcused,
+                &mut peer.path.cut_ticks,
+            ] {
+                *ticks = (u64::from(*ticks) * before / tick)
+                    .try_into()
+                    .unwrap_or(u32::MAX);
+            }
+        }
         self.strained_tick = self.tick;
         self.forget_ticks = (2 * host_timeout / self.tick) as u32;
     }

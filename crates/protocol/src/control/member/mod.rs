@@ -39,7 +39,7 @@ use self::state::{Admission, Tie};
 use self::unclaimed::Unclaimed;
 use super::context::{Clients, Context, Flows, Records, Timer};
 use super::disk::{self, Key};
-use super::message::{Brief, Report, Share, Standing, ToMember, ToSteward};
+use super::message::{Brief, Readings, Report, Share, Standing, ToMember, ToSteward};
 use super::record;
 use super::register::Ballot;
 use super::shares;
@@ -409,6 +409,12 @@ impl Members {
         self.each(cx, net, adrift, |member, cx| member.lose_steward(cx));
     }
 
+    /// The peer restarted, or messages to or from it were lost.
+    pub fn on_reset(&mut self, cx: &mut Context, net: &mut Port, peer: HostId) {
+        let is_led = |_: &Context, member: &Member| member.term().is_some_and(|it| it.host == peer);
+        self.each(cx, net, is_led, |member, cx| member.miss_orders(cx));
+    }
+
     pub fn on_vacant(&mut self, cx: &mut Context, net: &mut Port, id: CoflowId, term: Ballot) {
         let served = self.of(id).filter(|member| member.term() == Some(term));
         for ticket in served.map(|member| member.ticket).collect::<Vec<_>>() {
@@ -471,6 +477,24 @@ impl Members {
             member.note_reader(cx);
         });
         None
+    }
+
+    /// Returns the coflow's ID, if it has readings to record.
+    pub fn start_readings(&mut self, ticket: Ticket) -> Option<(CoflowId, Readings)> {
+        let member = self.members.get_mut(&ticket)?;
+        Some((member.id, member.start_readings(&self.all)?))
+    }
+
+    pub fn end_readings(
+        &mut self,
+        cx: &mut Context,
+        net: &mut Port,
+        ticket: Ticket,
+        end: Response,
+    ) {
+        self.with(cx, net, ticket, |member, cx, all, _| {
+            member.end_readings(cx, all, end)
+        });
     }
 
     pub fn abandon(&mut self, request: RequestId) {

@@ -50,11 +50,27 @@ impl Tie {
         }
     }
 
+    /// Asks for a share by then, unless one comes first.
+    pub fn seek(&mut self, by: Nanos) {
+        self.loosen(by);
+        self.postpone(self.ask_at().map_or(by, |at| at.min(by)));
+    }
+
     pub fn postpone(&mut self, until: Nanos) {
         if let Self::Unbriefed { ask_at } | Self::Adrift { ask_at, .. } = self {
             *ask_at = until;
         }
     }
+}
+
+/// What it has had of the steward's orders since its last share.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Orders {
+    Whole,
+    /// Some may have been lost, and a reroute with them.
+    Broken,
+    /// A verdict has come after that. It may be about other flows, so all waits for a new share.
+    Ignored,
 }
 
 /// Whether its ticket is known to be admitted. It serves readers only with the owner's key, and
@@ -90,13 +106,12 @@ impl Admission {
     }
 }
 
-/// How the coflow ends, as far as this host knows. Only a reroute leads back to `Open`, and only
-/// from `Blaming`.
+/// How the coflow ends, as far as this host knows. Only a reroute leads back to `Open`.
 pub enum Outcome {
     Open,
     /// It cannot complete, for what a peer has sent or failed to answer.
     Blaming(Box<Error>),
-    /// It cannot complete, for a cause on this host.
+    /// It cannot complete, for lack of room on this host.
     Doomed(Box<Error>),
     Complete,
     Failed(Box<Error>),

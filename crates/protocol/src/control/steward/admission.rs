@@ -98,7 +98,7 @@ impl Steward {
         {
             Some(error)
         } else {
-            crew.fault.as_deref().cloned()
+            crew.fault().cloned()
         };
         let (from, call) = (draft.asked.from, draft.asked.ask.call);
         if let Some(error) = refusal {
@@ -111,7 +111,7 @@ impl Steward {
             {
                 self.deny(cx, &asked, error);
             }
-        } else if (draft.until <= cx.now() || crew.checked(cx) == crew.shared)
+        } else if (crew.has_waited(cx, draft.until) || crew.checked(cx) == crew.shared)
             && let Some(draft) = self.draft.take()
         {
             assert!(self.term.value.is_none(), "an ID is admitted once");

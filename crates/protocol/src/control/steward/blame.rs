@@ -31,7 +31,9 @@ impl Steward {
             return;
         };
         let silent = crew.silent_for(cx, nearly_lost(cx)).is_some();
-        if self.vigil.is_none() && silent && self.term.hears_quorum(cx) {
+        let begins = self.vigil.is_none() && silent && self.term.hears_quorum(cx);
+        crew.ask_after_senders(cx, &self.term.log, begins);
+        if begins {
             let (since, last_write) = (cx.now(), None);
             self.vigil = Some(Box::new(Vigil { since, last_write }));
             self.term.touch();

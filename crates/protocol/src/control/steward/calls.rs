@@ -9,11 +9,11 @@ use super::quota::check_quota;
 use super::{Asked, Steward};
 use crate::control::config::{MAX_EXPANDED_BYTES, MAX_FLOWS, MAX_MANIFEST_BYTES};
 use crate::control::context::{Context, Stewardship};
-use crate::control::message::{Answer, Ask, Op, Standing};
+use crate::control::message::{Answer, Ask, Op, Readings, Standing};
 use crate::control::record::expired;
 use crate::control::record::{self, Entry, Record};
 use crate::control::shares;
-use crate::control::shares::routes::{Routed, no_flow, wrong_host};
+use crate::control::shares::routes::{no_flow, wrong_host};
 use crate::control::sizes;
 use crate::control::sums::SourceSums;
 use crate::request::{Code, Error, Status, Stock, Troubles, Verdict};
@@ -23,8 +23,8 @@ use crate::{FlowId, HostId, MILLISECOND, Nanos};
 pub struct Held {
     pub from: HostId,
     pub call: u64,
-    write: u32,
-    hold: Hold,
+    pub write: u32,
+    pub hold: Hold,
     /// The lease does not run while it waits.
     pub renews: bool,
 }
@@ -53,6 +53,10 @@ pub enum Hold {
     /// For receivers to say what they have. They are asked once the write is chosen.
     Inventory(Option<Stocktaking>),
     Locate(FlowId, Standing),
+    /// For a receiver that needs only the owner's key, and the verdict if there is one.
+    Confirm,
+    /// The same, once these are recorded.
+    Readings(Box<Readings>),
     Rejoin,
 }
 
@@ -70,6 +74,10 @@ impl Held {
 
     pub fn can_wait(&self, now: Nanos) -> bool {
         matches!(self.hold, Hold::Admission { until } if now < until)
+    }
+
+    pub fn has_readings(&self) -> bool {
+        matches!(self.hold, Hold::Readings(_))
     }
 
     pub fn awaits_checks(&self) -> bool {
@@ -99,8 +107,8 @@ impl Steward {
     /// Holds a call behind a new write, since only that shows that this term led after the call came.
     pub(super) fn hold(&mut self, cx: &Context, from: HostId, call: u64, hold: Hold) {
         let trusted_for = match (&self.term.chosen.value, &hold) {
-            // That the ticket was admitted stays true, whoever leads.
-            (Some(_), Hold::Locate(_, Standing::Receives)) => Nanos::MAX,
+            // An admission and a verdict stay true, whoever leads. Readings get a write of their own.
+            (Some(_), Hold::Confirm | Hold::Readings(_)) => Nanos::MAX,
             // The verdict's write is still to come. This one only keeps the lease with the leader.
             (Some(record), Hold::Verdict { .. }) => record.lease.ms * MILLISECOND / 4,
             (None, Hold::Verdict { .. }) => Nanos::MAX,
@@ -128,10 +136,8 @@ impl Steward {
                 let (from, call) = (asked.from, asked.ask.call);
                 let renews = renews(&record, &asked.ask);
                 let outcome = self.apply_to(cx, &record, asked.ask);
-                // A wait may outlast its client, and comes again in time if it does not.
-                let is_brief = !matches!(outcome, Ok(Hold::Verdict { .. }) | Err(_));
                 self.hold(cx, from, call, outcome.unwrap_or_else(Hold::Error));
-                (self.held).edit(|all| all.last_mut().map(|it| it.renews = renews && is_brief));
+                (self.held).edit(|all| all.last_mut().map(|it| it.renews = renews));
             }
             None if self.term.is_too_old() => self.deny(cx, &asked, expired()),
             None if matches!(asked.ask.op, Op::Submit { .. }) => self.draft(cx, asked),
@@ -142,9 +148,6 @@ impl Steward {
 
     fn apply_to(&mut self, cx: &mut Context, record: &Record, ask: Ask) -> Result<Hold, Error> {
         record.permit(&ask.caller, &ask.op)?;
-        if renews(record, &ask) {
-            self.lease.renew(cx.now());
-        }
         match ask.op {
             Op::Add(entry) | Op::Reroute(entry) => {
                 let entry = self.with_rights_of(&ask.caller, record, entry)?;
@@ -163,11 +166,9 @@ impl Steward {
                 let until = self.crew.as_mut().map_or(cx.now(), |crew| crew.poll(cx));
                 return Ok(Hold::Progress { until });
             }
-            // The host may not have heard that a reroute has taken the flow from it.
-            Op::Locate(flow, Standing::Receives) if !self.term.log.reroutes().is_empty() => {
-                return Ok(Hold::Locate(flow, Standing::Joined));
-            }
-            Op::Locate(flow, standing) => return Ok(Hold::Locate(flow, standing)),
+            Op::Locate(_, _, Some(readings)) => return Ok(Hold::Readings(readings)),
+            Op::Locate(_, Standing::Receives, None) => return Ok(Hold::Confirm),
+            Op::Locate(flow, standing, None) => return Ok(Hold::Locate(flow, standing)),
             Op::Rejoin(_) => return Ok(Hold::Rejoin),
             Op::Seal if record.verdict.is_none() => self.change(|record| record.sealed = true),
             Op::Cancel => self.fail(cx, Error::new(Code::Cancelled, "the coflow was cancelled")),
@@ -355,14 +356,20 @@ impl Steward {
             }
             (Hold::Added { position, until }, Some(crew)) if !decided => {
                 let checked = *checked.get_or_insert_with(|| crew.checked(cx));
-                let settled = *until <= cx.now() || checked > *position;
-                (settled && crew.fault.is_none()).then_some(Ok(()))?
+                let settled = checked > *position || crew.has_waited(cx, *until);
+                (settled && crew.fault().is_none()).then_some(Ok(()))?
             }
             (Hold::Added { .. }, _) => record.failure().cloned().map_or(Ok(()), Err),
-            (Hold::Locate(..) | Hold::Rejoin | Hold::Inventory(_), _) if record.released => {
-                Err(record::released())
-            }
-            (Hold::Locate(_, Standing::Receives), Some(crew)) => {
+            (
+                Hold::Locate(..)
+                | Hold::Confirm
+                | Hold::Readings(_)
+                | Hold::Rejoin
+                | Hold::Inventory(_),
+                _,
+            ) if record.released => Err(record::released()),
+            (Hold::Readings(_), _) if !decided => return None,
+            (Hold::Confirm | Hold::Readings(_), Some(crew)) => {
                 crew.confirm(cx, &record, held.from);
                 Ok(())
             }
@@ -393,11 +400,9 @@ impl Steward {
         flow: FlowId,
         standing: Standing,
     ) -> Result<(), Error> {
-        let (log, FlowId { batch, index }) = (&self.term.log, flow);
-        let found = Routed::of(log, record.tip.len, batch);
-        let ends = found.and_then(|found| shares::ends(&found, [index].into_iter()).next());
-        match (ends, &mut self.crew) {
-            (Some((_, _, receiver)), _) if receiver != reader => {
+        let (log, receivers) = (&self.term.log, self.receivers.get_or_insert_default());
+        match (receivers.find(log, record.tip.len, flow), &mut self.crew) {
+            (Some(receiver), _) if receiver != reader => {
                 return Err(wrong_host(flow, receiver));
             }
             (Some(_), Some(crew)) if standing == Standing::Joined => {
@@ -414,7 +419,7 @@ impl Steward {
 
 fn renews(record: &Record, ask: &Ask) -> bool {
     match ask.op {
-        Op::Renew | Op::Locate(..) => true,
+        Op::Renew | Op::Locate(..) => record.permit(&ask.caller, &ask.op).is_ok(),
         Op::Rejoin(_) => false,
         _ => ask.caller.is_owner(&record.tenant, &record.key),
     }

@@ -14,6 +14,8 @@ mod lease;
 mod old_formats;
 mod placing;
 mod quota;
+mod readings;
+mod receivers;
 mod reroute;
 mod rights;
 mod term;
@@ -25,12 +27,14 @@ use self::blame::Vigil;
 use self::calls::{Held, Hold};
 use self::crew::{Crew, Farewell, Phase};
 use self::lease::Lease;
+use self::readings::Recording;
+use self::receivers::Receivers;
 use self::term::{Outcome, Term};
 use super::context::{Context, Stewardship, Timer};
 use super::earlier;
 use super::message::{Answer, Ask, Final, Message, Op, ToSteward};
 use super::payer::Payer;
-use super::record::{Log, Record};
+use super::record::{Entry, Log, Record};
 use super::register::Ballot;
 use super::stewarded::Holding;
 use super::sums::SourceSums;
@@ -76,6 +80,9 @@ pub struct Steward {
     holding: Holding,
     lease: Lease,
     vigil: Option<Box<Vigil>>,
+    recording: Recording,
+    /// From the first reader that has to be told where its flow is.
+    receivers: Option<Box<Receivers>>,
     end: Option<Box<End>>,
 }
 
@@ -94,6 +101,8 @@ impl Steward {
             holding: Holding::default(),
             lease: Lease::default(),
             vigil: None,
+            recording: Recording::default(),
+            receivers: None,
             end: None,
         }
     }
@@ -160,6 +169,9 @@ impl Steward {
             }
             (ToSteward::Summands(ticket, summands), Some(crew)) => {
                 crew.on_summands(from, ticket, summands)
+            }
+            (ToSteward::Delivered(ticket, serial, senders), Some(crew)) => {
+                crew.on_delivered(from, ticket, serial, &senders)
             }
             (ToSteward::Stock(serial, stock), _) => {
                 let tell = |held: &mut Held| held.on_stock(from, serial, &stock);
@@ -283,6 +295,7 @@ impl Steward {
         if self.end.is_none() && self.term.is_prepared() {
             self.direct_crew(cx);
             self.judge(cx);
+            self.record_readings(cx);
             if !self.awaits_quick_verdict(cx) {
                 self.term.flush(cx);
             }
@@ -360,9 +373,13 @@ impl Steward {
             return;
         };
         if let Some(crew) = self.crew.as_mut().filter(|_| record.verdict.is_none()) {
-            if let Some(fault) = crew.fault.as_deref().cloned() {
+            let mut unshared = (crew.shared..record.tip.len).map(|at| self.term.log.get(at));
+            if crew.is_behind_on_reroutes(&self.term.log) {
+                // It may take from a member the very work that has failed.
+                return;
+            } else if let Some(fault) = crew.fault().cloned() {
                 return self.fail(cx, fault);
-            } else if record.sealed && crew.shared == record.tip.len {
+            } else if record.sealed && unshared.all(Entry::is_readings) {
                 match crew.is_complete(cx) {
                     true => return self.complete(cx),
                     false => crew.recheck_if_stuck(cx),
@@ -428,11 +445,12 @@ impl Steward {
         let own = [
             self.draft.as_ref().map(|draft| draft.until),
             self.next_look_at_lease(cx),
+            Some(self.recording.next_at).filter(|_| self.held.iter().any(Held::has_readings)),
             self.crew.as_ref().and_then(|crew| crew.confirm_at),
             self.crew.as_ref().and_then(|crew| crew.look_at),
             self.crew.as_ref().and_then(Crew::summands_deadline),
             (self.crew.as_ref()).and_then(|crew| crew.recheck_at.filter(|&at| at > cx.now())),
-            (self.crew.as_ref().filter(|_| checking)).and_then(|crew| crew.rumour_deadline(cx)),
+            (self.crew.as_ref().filter(|_| checking)).and_then(|crew| crew.doubt_deadline(cx)),
         ];
         let held = self
             .held

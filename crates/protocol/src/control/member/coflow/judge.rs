@@ -34,6 +34,9 @@ impl Member {
             self.room.reserves.count(flow, new.is_some());
         }
         if !self.is_decided() {
+            if new.is_none() {
+                self.declared.edit(|all| all.append(&mut self.met.take()));
+            }
             let [old, new] = [old, new].map(|copy| copy.and_then(|copy| term(flow, copy)));
             let change = new.unwrap_or_default().minus(old.unwrap_or_default());
             self.sources.untold.add_received(flow, change);
@@ -61,7 +64,7 @@ impl Member {
         if unproven {
             self.content.doubts().unproven.insert(flow);
         }
-        if !copy.fits_stamp() || self.content.aside(flow).is_some() {
+        if !copy.fits_stamp() || self.content.aside(flow).is_some() || self.was_read(flow) {
             self.content.doubts().question(flow);
         }
     }
@@ -132,7 +135,9 @@ impl Member {
             return;
         };
         if copy.digest().is_none() {
-            let must_fit = copy.meta.stamp.digest().is_some() || self.content.aside(flow).is_some();
+            let must_fit = copy.meta.stamp.digest().is_some()
+                || self.content.aside(flow).is_some()
+                || self.was_read(flow);
             let claimed = self.content.doubts().claims.contains_key(&flow);
             if must_fit || claimed || self.owes_sum() {
                 self.reread(cx, flow, copy);
@@ -140,7 +145,10 @@ impl Member {
             if must_fit {
                 return;
             }
-        } else if !copy.fits_stamp() || !self.take_place(cx, flow, copy) {
+        } else if !copy.fits_stamp()
+            || !self.fits_reading(flow, copy)
+            || !self.take_place(cx, flow, copy)
+        {
             return self.reject(cx, all, net, flow);
         } else if let Some(claim) = self.content.doubts().claims.remove(&flow) {
             self.compare_with_claim(cx, all, net, flow, claim);
@@ -172,7 +180,7 @@ impl Member {
             if !self.lacks_flows() {
                 self.report_at.get_or_insert(cx.now() + MILLISECOND);
             }
-        } else if !self.is_decided() && self.may_supersede(copy, sender) {
+        } else if !self.is_decided() && !self.was_read(flow) && self.may_supersede(copy, sender) {
             self.drop_copy(cx, all, net, flow);
             (self.fetch_at, self.report_at) = (Some(cx.now()), Some(cx.now()));
         } else if !self.is_decided() {
@@ -316,7 +324,7 @@ impl Member {
         *self.incoming.get(&flow)?
     }
 
-    fn located(&self, flow: FlowId) -> Option<Response> {
+    pub(super) fn located(&self, flow: FlowId) -> Option<Response> {
         let copy = self
             .copy_of(flow)
             .filter(|_| !self.content.withholds(flow) && !self.awaits_stand_in(flow))?;
@@ -332,9 +340,12 @@ impl Member {
     }
 
     /// Answers a flow's readers, unless it is withheld.
-    pub(super) fn serve(&self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
-        if let Some(located) = self.located(flow) {
-            all.readers.serve(cx, self.key_of(flow), &located);
+    pub(super) fn serve(&mut self, cx: &mut Context, all: &mut Resources, flow: FlowId) {
+        let key = self.key_of(flow);
+        match self.located(flow) {
+            Some(located) if self.may_be_read(flow) => all.readers.serve(cx, key, &located),
+            Some(_) if all.readers.wait_for(key) => self.want_recorded(cx, flow),
+            _ => {}
         }
     }
 
@@ -348,8 +359,13 @@ impl Member {
         flow: FlowId,
     ) {
         self.content.has_readers = true;
-        if let Some(located) = self.located(flow) {
-            return cx.reply(request, located);
+        match self.located(flow) {
+            Some(located) if self.may_be_read(flow) => return cx.reply(request, located),
+            Some(_) => {
+                all.readers.wait(request, self.key_of(flow));
+                return self.want_recorded(cx, flow);
+            }
+            None => {}
         }
         self.forget_old_rebuffs(cx);
         let needs_claim = self.may_yet_be_proved(flow) || self.awaits_stand_in(flow);

@@ -4,6 +4,7 @@ mod claims;
 mod given_up;
 mod judge;
 mod lease;
+mod readings;
 mod repair;
 mod replace;
 mod report;
@@ -12,10 +13,12 @@ mod rivals;
 mod room;
 mod shelf;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use self::given_up::GivenUp;
 use self::lease::Lease;
+use self::readings::Read;
 use self::repair::refetch_interval;
 use self::reroute::Rerouted;
 use super::content::Content;
@@ -24,7 +27,7 @@ use super::resources::Resources;
 use super::room::Room;
 use super::source::too_short;
 use super::sources::Sources;
-use super::state::{Admission, Outcome, Past, Tie};
+use super::state::{Admission, Orders, Outcome, Past, Tie};
 use crate::control::context::{Context, Flows, Records, Timer};
 use crate::control::disk::Key;
 use crate::control::link::Watch;
@@ -47,6 +50,8 @@ pub struct Member {
     pub tie: Tie,
     pub admission: Admission,
     outcome: Outcome,
+    /// Why sources cannot be sent, by first flow. Each fault goes if its source is rerouted.
+    source_faults: Sparse<BTreeMap<FlowId, Error>>,
     past: Past,
     pub tenant: Arc<str>,
     pub label: Box<str>,
@@ -56,11 +61,17 @@ pub struct Member {
     saved: Tally,
     /// By batch, the entries whose declared sizes have yet to be compared with what came.
     declared: Sparse<Vec<(u32, Receives)>>,
+    /// Those that have been, until the verdict. Shorter copies may yet take the place of theirs.
+    met: Sparse<Vec<(u32, Receives)>>,
     pub content: Content,
     pub sources: Sources,
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
+    read: Option<Box<Read>>,
+    /// Of its last order, and its last share.
     serial: u32,
+    brief_serial: u32,
+    orders: Orders,
     upto: u32,
     /// What the last report said of `checked`, unless one is owed.
     reported: Option<u32>,
@@ -87,6 +98,7 @@ impl Member {
             tie: Tie::Unbriefed { ask_at: now },
             admission: Admission::Unheard,
             outcome: Outcome::Open,
+            source_faults: Sparse::default(),
             past: Past::Settled,
             tenant: Arc::default(),
             label: Box::default(),
@@ -94,11 +106,15 @@ impl Member {
             incoming: SmallMap::default(),
             saved: Tally::default(),
             declared: Sparse::default(),
+            met: Sparse::default(),
             content: Content::default(),
             sources: Sources::new(ticket),
             room: Room::default(),
             rerouted: None,
+            read: None,
             serial: 0,
+            brief_serial: 0,
+            orders: Orders::Whole,
             upto: 0,
             reported: None,
             report_at: None,
@@ -189,7 +205,7 @@ impl Member {
             Watch::Loose,
         );
         (self.reported, self.upto) = (None, 0);
-        self.serial = brief.serial;
+        (self.serial, self.brief_serial, self.orders) = (brief.serial, brief.serial, Orders::Whole);
         if let Some(key) = self.admission.key().or(brief.key) {
             self.admission.hear(key);
         }
@@ -210,6 +226,7 @@ impl Member {
         self.content.replayed_draft = fresh && !brief.again && !restarted && brief.key.is_none();
         self.content.restarted |= restarted;
         self.take_on(cx, all, net, share, undecided.then_some(again));
+        self.take_readings(cx, brief.read);
         self.retell();
         if let Some(error) = excess.filter(|_| self.lacks_flows()) {
             self.fail(error);
@@ -242,6 +259,13 @@ impl Member {
         serial: u32,
         order: Order,
     ) {
+        if self.orders == Orders::Broken && matches!(order, Order::Decided(_)) {
+            self.orders = Orders::Ignored;
+            self.tie.seek(cx.now());
+        }
+        if self.orders == Orders::Ignored {
+            return;
+        }
         self.serial = serial;
         let soon = cx.now() + check_interval(cx);
         self.check_at = if self.check_at <= cx.now() {
@@ -279,9 +303,15 @@ impl Member {
                 self.report_at = Some(cx.now());
             }
             Order::Confirm(key) => self.admission.hear(key),
-            Order::Decided(decision) => self.learn(cx, all, net, decision),
+            Order::Decided(decision) => {
+                if self.past == Past::Replayed {
+                    self.doubt_restored(&decision);
+                }
+                self.learn(cx, all, net, decision)
+            }
             Order::TakeStock => self.report_stock(cx),
-            Order::Poll => net.ask(self.ticket, Question::Report),
+            Order::Poll(senders) if senders.is_empty() => net.ask(self.ticket, Question::Report),
+            Order::Poll(senders) => self.report_deliveries(cx, senders),
         }
     }
 
@@ -304,6 +334,7 @@ impl Member {
                 self.change(cx, all, net, (part.batch, change), send.is_some());
                 // A reader may have begun with the former receiver's copies.
                 self.content.first_hand &= part.receives.is_empty();
+                self.content.replayed_draft &= part.receives.is_empty();
             }
             net.extend(self.ticket, &part.stake);
             self.sources.untold.take_on(&part);
@@ -361,7 +392,8 @@ impl Member {
                         format!("host {host}, the receiver of flow {first} in batch {batch},");
                     return self.blame(too_short(&what, bytes, declared).at(host));
                 }
-                self.declared.edit(Vec::pop);
+                self.met
+                    .edit(|all| all.extend(self.declared.edit(Vec::pop)));
             }
         }
     }
@@ -371,11 +403,10 @@ impl Member {
         if !self.is_decided() {
             self.sources.untold.clear();
         }
-        if let Verdict::Failed(error) = &verdict {
+        if verdict != Verdict::Complete {
             // What was saved can still be read, but nothing more moves.
             net.close_and_count(self.ticket);
             self.sources.close_all(cx, (net, &mut all.tokens));
-            all.readers.refuse_all(cx, self.ticket, error);
         } else {
             self.sources.complete();
             (self.content.recorded, self.content.revised) = (decision.content, decision.revised);
@@ -386,7 +417,14 @@ impl Member {
         // The verdict has counted these copies, or else they are unproven by now.
         let awaited = Vec::from_iter(self.awaiting_stand_ins());
         self.outcome = verdict.into();
+        self.source_faults.clear();
+        self.met.clear();
         self.settle(cx, all, net);
+        (self.take_unrecorded().into_iter()).for_each(|flow| self.serve(cx, all, flow));
+        match self.failure() {
+            Some(error) => all.readers.refuse_all(cx, self.ticket, error),
+            None => self.read = None,
+        }
         (awaited.into_iter()).for_each(|flow| self.serve(cx, all, flow));
         self.recharge(cx, all, net);
     }
@@ -459,8 +497,11 @@ impl Member {
             Ok(()) if self.sources.opened() != before && self.sources.is_vouched_for() => {
                 self.report_at = Some(cx.now())
             }
-            Ok(()) => {}
-            Err(error) => self.fail(error),
+            Err(error) if !self.is_decided() => {
+                self.source_faults.edit(|all| all.insert(first, error));
+                self.report_at = Some(0);
+            }
+            _ => {}
         }
     }
 
@@ -490,6 +531,11 @@ impl Member {
     /// The steward seems to be gone. A keeper that takes over will call; if none does, ask.
     pub fn lose_steward(&mut self, cx: &Context) {
         self.tie.loosen(cx.now() + 3 * cx.link().patience());
+    }
+
+    pub fn miss_orders(&mut self, cx: &Context) {
+        self.orders = self.orders.max(Orders::Broken);
+        self.lose_steward(cx);
     }
 
     /// Returns whether it is time to ask for a steward.
@@ -557,6 +603,7 @@ impl Member {
         }
         cx.set_timer(Timer::Member(self.ticket), None);
         cx.set_timer(Timer::Renewal(self.ticket), None);
+        cx.set_timer(Timer::Readings(self.ticket), None);
     }
 
     pub fn key_of(&self, flow: FlowId) -> FlowKey {

@@ -3,10 +3,11 @@
 use super::Member;
 use crate::control::context::Context;
 use crate::control::member::content::term;
-use crate::control::message::{Pulse, Report, ToSteward};
+use crate::control::message::{Delivery, Pulse, Report, ToSteward};
+use crate::control::tally::Tally;
 use crate::request::{Holdup, Stock};
 use crate::transport::Port;
-use crate::{CoflowId, Nanos, Run};
+use crate::{CoflowId, HostId, Nanos, Run, Stamp};
 
 impl Member {
     /// Lists afresh all that it adds to the sums of the sources.
@@ -45,6 +46,7 @@ impl Member {
     }
 
     pub fn report(&mut self, cx: &mut Context, net: &Port, ahead: Option<CoflowId>) {
+        let fault = self.source_faults.values().next().or(self.outcome.fault());
         let report = Report {
             serial: self.serial,
             routed: self.routed(),
@@ -54,10 +56,10 @@ impl Member {
             content: self.sound_sum(),
             reopened: self.content.reopened,
             revised: self.content.reopened && !self.content.first_hand,
-            bytes_saved: self.room.saved.max(net.saved_bytes(self.ticket)),
+            bytes_saved: self.bytes_saved(net),
             sending: self.sources.is_busy(),
             holdup: self.holdup(net, ahead),
-            fault: self.outcome.fault().cloned().map(Box::new),
+            fault: fault.cloned().map(Box::new),
             silent: cx.link().rumours(),
             gaits: net.gaits(),
             pulse: self.polled.then(|| self.pulse(cx, net)),
@@ -66,6 +68,14 @@ impl Member {
         self.polled = false;
         if let Some(term) = self.term() {
             cx.tell_steward(term.host, self.id, ToSteward::Report(self.ticket, report));
+        }
+    }
+
+    /// The transport's count includes unfinished flows, and may include copies that no longer count.
+    fn bytes_saved(&self, net: &Port) -> u64 {
+        match self.lacks_flows() {
+            true => self.room.saved.max(net.saved_bytes(self.ticket)),
+            false => self.room.saved,
         }
     }
 
@@ -91,6 +101,26 @@ impl Member {
         if let Some(term) = self.term() {
             let stock = ToSteward::Stock(self.serial, Stock { saved, missing });
             cx.tell_steward(term.host, self.id, stock);
+        }
+    }
+
+    /// Speaks for each of these senders whose flows are all saved here.
+    pub(super) fn report_deliveries(&self, cx: &mut Context, senders: Vec<(HostId, Vec<Run>)>) {
+        let add = |sum: Delivery, flow| {
+            let meta = self.copy_of(flow)?.meta;
+            Some(Delivery {
+                tally: sum.tally.plus(Tally::of(flow, meta)),
+                reopened: sum.reopened || matches!(meta.stamp, Stamp::Again(_)),
+            })
+        };
+        let delivered = |(sender, runs): (_, Vec<Run>)| {
+            let mut flows = runs.into_iter().flat_map(Run::flows);
+            Some((sender, flows.try_fold(Delivery::default(), add)?))
+        };
+        let senders = Vec::from_iter(senders.into_iter().filter_map(delivered));
+        if let Some(term) = self.term().filter(|_| !senders.is_empty()) {
+            let answer = ToSteward::Delivered(self.ticket, self.serial, senders);
+            cx.tell_steward(term.host, self.id, answer);
         }
     }
 

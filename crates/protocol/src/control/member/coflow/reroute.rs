@@ -67,8 +67,10 @@ impl Member {
         if shares::routed(&share.parts) <= self.routed() {
             return None;
         }
-        // The steward has ignored its blame of a peer, which the reroute may explain.
-        if matches!(self.outcome, Outcome::Blaming(_)) {
+        // The steward has dropped its fault, which the reroute may explain. If not, it is found again.
+        let changes = share.parts.iter().filter(|part| !self.has(part));
+        let frees_room = (changes.flat_map(|part| &part.change)).any(|it| !it.leaving.is_empty());
+        if matches!(self.outcome, Outcome::Blaming(_)) || (frees_room && self.is_doomed()) {
             (self.outcome, self.fetch_at) = (Outcome::Open, Some(cx.now()));
         }
         let (had, mut demand) = (self.room.charge, self.demand(net, &share.parts));
@@ -104,8 +106,10 @@ impl Member {
         }
         let left = change.leaving.iter().map(|(run, _)| run.first);
         let unbound = BTreeSet::from_iter(left.chain(change.resized.iter().copied()));
-        (self.declared)
-            .edit(|all| all.retain(|(of, run)| *of != batch || !unbound.contains(&run.first)));
+        for entries in [&mut self.declared, &mut self.met] {
+            entries
+                .edit(|all| all.retain(|(of, run)| *of != batch || !unbound.contains(&run.first)));
+        }
         for &(index, sender) in &change.barred {
             net.bar(self.key_of(flow(index)), Some(sender));
             (self.rerouted.get_or_insert_default().inherited).insert(flow(index), true);
@@ -120,6 +124,7 @@ impl Member {
         }
         for &first in &change.closing {
             self.sources.remove(cx, (net, &mut all.tokens), flow(first));
+            self.source_faults.edit(|all| all.remove(&flow(first)));
         }
         for retarget in &change.retargets {
             let flows = self.sources.retarget(net, batch, retarget);

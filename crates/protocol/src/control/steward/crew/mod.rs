@@ -1,5 +1,6 @@
 //! A steward's view of the hosts that send and receive for its coflow.
 
+mod deliveries;
 mod inventory;
 mod status;
 mod stragglers;
@@ -9,6 +10,7 @@ mod verdict;
 
 use std::collections::BTreeMap;
 
+use self::deliveries::Round;
 pub use self::inventory::Stocktaking;
 use self::stragglers::Stragglers;
 use self::sums::Gathering;
@@ -16,7 +18,7 @@ use super::term::Term;
 use crate::control::context::Context;
 use crate::control::link::Watch;
 use crate::control::message::{Brief, Message, Order, Report, Share, ToMember};
-use crate::control::record::{Entry, Log, Record, Saved};
+use crate::control::record::{Entry, Log, Reading, Record, Saved};
 use crate::control::register::Ballot;
 use crate::control::shares::routes::{Plan, Routed, undecodable};
 use crate::control::shares::{self, Part};
@@ -24,7 +26,8 @@ use crate::control::sums::SourceSums;
 use crate::control::survey::Survey;
 use crate::control::tally::Tally;
 use crate::manifest::Batch;
-use crate::request::{Error, Holdup};
+use crate::request::{Error, Holdup, Verdict};
+use crate::sparse::Sparse;
 use crate::transport::Gait;
 use crate::{CoflowId, Digest, FlowId, HostId, Nanos, Ticket};
 
@@ -51,6 +54,9 @@ pub enum Farewell {
     Vacant,
 }
 
+/// A member's parts, and the readings of its flows.
+type Hand = (Vec<Part>, Vec<Reading>);
+
 /// What the steward knows of one member.
 #[derive(Default)]
 struct MemberView {
@@ -59,6 +65,8 @@ struct MemberView {
     serial: u32,
     busy_serial: u32,
     heard_serial: u32,
+    /// That of its last share, unless it may have restarted or missed something since.
+    brief_serial: Option<u32>,
     /// It has parts in the log's first `shared` batches, and has checked the first `checked`.
     shared: u32,
     checked: u32,
@@ -67,8 +75,9 @@ struct MemberView {
     /// How many flows it receives and sends, and what it last said of them.
     receives: u32,
     sends: u32,
-    /// It knows that the ticket is admitted, and so serves readers.
+    /// It knows that the ticket is admitted, and the verdict. With both it serves readers unaided.
     confirmed: bool,
+    knows_verdict: bool,
     saved: Tally,
     opened: Tally,
     content: Option<Digest>,
@@ -86,6 +95,8 @@ struct MemberView {
     gaits: [Gait; 2],
     /// When its answer to a poll was due, if it has not reported since.
     answer_by: Option<Nanos>,
+    /// When it last came to have work. Its silence before then does not count against it.
+    awaited_since: Nanos,
 }
 
 impl MemberView {
@@ -102,8 +113,24 @@ impl MemberView {
         self.receives == 0 && self.sends == 0
     }
 
+    fn has_content(&self) -> bool {
+        self.is_saved() && (self.receives == 0 || self.content.is_some())
+    }
+
+    fn has_sent(&self) -> bool {
+        self.has_opened() && !self.sending
+    }
+
+    /// Whether the verdict needs nothing more from it. Only then may it be silent for good.
     fn is_done(&self) -> bool {
-        self.is_saved() && !self.sending
+        self.has_content() && self.has_sent()
+    }
+
+    /// It is about to be given work.
+    fn rouse(&mut self, cx: &Context) {
+        if self.is_done() {
+            self.awaited_since = cx.now();
+        }
     }
 
     fn order(&mut self, cx: &mut Context, ticket: Ticket, order: Order) {
@@ -112,12 +139,17 @@ impl MemberView {
     }
 
     fn confirm(&mut self, cx: &mut Context, record: &Record) {
-        self.confirmed = true;
-        self.order(cx, record.ticket, Order::Confirm(record.key));
+        if !std::mem::replace(&mut self.confirmed, true) {
+            self.order(cx, record.ticket, Order::Confirm(record.key));
+        }
+        if !self.knows_verdict {
+            self.tell_verdict(cx, record);
+        }
     }
 
     fn tell_verdict(&mut self, cx: &mut Context, record: &Record) {
         if let Some(decision) = record.decision_for(self.host) {
+            self.knows_verdict = true;
             self.order(cx, record.ticket, Order::Decided(decision));
         }
     }
@@ -146,8 +178,10 @@ pub struct Crew {
     members: Vec<MemberView>,
     /// How much of the log has been shared out.
     pub shared: u32,
-    /// The first reason that a member gave why the coflow cannot complete.
-    pub fault: Option<Box<Error>>,
+    /// Why the coflow cannot complete, in the order heard: by each member's word, or by the log's.
+    faults: Sparse<Vec<(Option<HostId>, Error)>>,
+    /// For each silent sender, what its receivers have been asked.
+    rounds: Sparse<BTreeMap<HostId, Round>>,
     /// Until the sums are recorded.
     gathering: Option<Box<Gathering>>,
     announced: bool,
@@ -155,7 +189,7 @@ pub struct Crew {
     /// the verdict, when to record the receivers' sums that it lacks.
     rechecks: u8,
     pub recheck_at: Option<Nanos>,
-    /// When to confirm the ticket to the receivers that have not asked.
+    /// When to tell the verdict to the receivers that have not asked.
     pub confirm_at: Option<Nanos>,
     polled_at: Option<Nanos>,
     pub gathered_at: Nanos,
@@ -179,7 +213,8 @@ impl Crew {
             survey: Survey::of(record, whole),
             members: Vec::new(),
             shared: 0,
-            fault: None,
+            faults: Sparse::default(),
+            rounds: Sparse::default(),
             gathering: (record.sums == SourceSums::Unknown).then(Box::default),
             announced: false,
             rechecks: 0,
@@ -200,6 +235,8 @@ impl Crew {
         crew.shared = record.tip.len;
         crew.announced = record.verdict.is_some();
         crew.share_again(cx, &term.log, record, Phase::Admitted, |_| true);
+        // They had their work under the last term.
+        (crew.members.iter_mut()).for_each(|member| member.awaited_since = 0);
         crew
     }
 
@@ -228,6 +265,26 @@ impl Crew {
         self.find(host).is_some()
     }
 
+    /// Whether that term's share with that serial is all that the host needs to know.
+    pub fn has_briefed(&self, host: HostId, (ballot, serial): (Ballot, u32)) -> bool {
+        let last = self.find(host).and_then(|at| self.members[at].brief_serial);
+        ballot == self.ballot && last == Some(serial)
+    }
+
+    pub fn is_behind_on_reroutes(&self, log: &Log) -> bool {
+        (self.shared..log.len()).any(|at| log.get(at).is_reroute())
+    }
+
+    pub fn fault(&self) -> Option<&Error> {
+        self.faults.first().map(|(_, error)| error)
+    }
+
+    fn note_fault(&mut self, of: Option<HostId>, error: Error) {
+        if self.faults.iter().all(|fault| fault.0 != of) {
+            self.faults.edit(|all| all.push((of, error)));
+        }
+    }
+
     /// Shares out the log's next batch.
     pub fn share(
         &mut self,
@@ -245,14 +302,23 @@ impl Crew {
             .reserve_exact(parts.len().saturating_sub(self.members.len()));
         for (host, part) in parts {
             let Some(at) = self.find(host) else {
-                self.join(cx, record, phase, Sending::First, host, vec![part]);
+                self.join(
+                    cx,
+                    record,
+                    phase,
+                    Sending::First,
+                    host,
+                    (vec![part], Vec::new()),
+                );
                 continue;
             };
             let (member, parts) = (&mut self.members[at], vec![part]);
             if member.checked >= member.shared {
                 member.checked = position;
             }
+            member.rouse(cx);
             member.take_on(&parts, self.shared);
+            self.rounds.edit(|all| all.remove(&host));
             let upto = self.shared;
             member.order(cx, ticket, Order::Add(Share { upto, parts }));
         }
@@ -267,8 +333,8 @@ impl Crew {
         phase: Phase,
         wanted: impl Fn(HostId) -> bool,
     ) {
-        for (host, parts) in self.deal(log, wanted) {
-            self.join(cx, record, phase, Sending::Again, host, parts);
+        for (host, hand) in self.deal(log, record, wanted) {
+            self.join(cx, record, phase, Sending::Again, host, hand);
         }
     }
 
@@ -279,24 +345,32 @@ impl Crew {
         while self.shared < record.tip.len && log.get(self.shared).is_reroute() {
             self.shared += 1;
         }
-        for (host, parts) in self.deal(log, |_| true) {
-            if shares::routed(&parts) > before {
+        for (host, hand) in self.deal(log, record, |_| true) {
+            if shares::routed(&hand.0) > before {
+                // It reports its fault again, if that is in work that it still has.
+                self.faults
+                    .edit(|all| all.retain(|fault| fault.0 != Some(host)));
                 let sending = if self.has(host) {
                     Sending::Again
                 } else {
                     Sending::First
                 };
-                self.join(cx, record, Phase::Admitted, sending, host, parts);
+                self.join(cx, record, Phase::Admitted, sending, host, hand);
             }
         }
     }
 
     /// These hosts' parts of all that has been shared out: each batch's, and then the changes to it.
-    fn deal(&mut self, log: &Log, wanted: impl Fn(HostId) -> bool) -> BTreeMap<HostId, Vec<Part>> {
+    fn deal(
+        &mut self,
+        log: &Log,
+        record: &Record,
+        wanted: impl Fn(HostId) -> bool,
+    ) -> BTreeMap<HostId, Hand> {
         self.survey.rewind();
         let mut shares: BTreeMap<HostId, Vec<Part>> = BTreeMap::new();
         let plans = Plan::all(log, self.shared).unwrap_or_else(|error| {
-            self.fault = Some(error.into());
+            self.note_fault(None, error);
             Vec::new()
         });
         for position in 0..self.shared {
@@ -314,7 +388,7 @@ impl Crew {
                 for plan in &plans {
                     match routed.apply(plan, &wanted) {
                         Ok(changes) => parts.extend(changes),
-                        Err(error) => self.fault = Some(error.into()),
+                        Err(error) => self.note_fault(None, error),
                     }
                 }
             }
@@ -322,14 +396,38 @@ impl Crew {
                 shares.entry(host).or_default().push(part);
             }
         }
-        shares
+        let read = self.readings(log, record);
+        let hand = |(host, parts): (_, Vec<Part>)| {
+            let flows = parts.iter().filter(|_| !read.is_empty()).flat_map(|part| {
+                let batch = part.batch;
+                part.incoming().map(move |index| FlowId { batch, index })
+            });
+            let read = Vec::from_iter(flows.filter_map(|flow| Some((flow, *read.get(&flow)?))));
+            (host, (parts, read))
+        };
+        shares.into_iter().map(hand).collect()
+    }
+
+    /// A complete coflow's sums say all that its readings do.
+    fn readings(&mut self, log: &Log, record: &Record) -> BTreeMap<FlowId, Digest> {
+        let mut read = BTreeMap::new();
+        let entries = (0..self.shared).map(|at| log.get(at));
+        for page in
+            entries.filter(|it| it.is_readings() && record.verdict != Some(Verdict::Complete))
+        {
+            match page.unpack_page() {
+                Some(page) => read.extend(page),
+                None => self.note_fault(None, undecodable()),
+            }
+        }
+        read
     }
 
     /// A batch that cannot be read fails the coflow, which must never complete without it.
     pub fn unpack(&mut self, entry: &Entry) -> Option<Batch> {
         let batch = entry.unpack();
         if batch.is_none() {
-            self.fault = Some(undecodable().into());
+            self.note_fault(None, undecodable());
         }
         batch
     }
@@ -341,7 +439,7 @@ impl Crew {
         phase: Phase,
         sending: Sending,
         host: HostId,
-        parts: Vec<Part>,
+        (parts, read): Hand,
     ) {
         let again = sending == Sending::Again;
         // A member that takes a share for an earlier boot's, key and all, doubts what readers have seen.
@@ -351,21 +449,30 @@ impl Crew {
             cx.rewatch(None, Some(host), Watch::Loose);
             self.members.insert(at, MemberView::default());
         }
+        self.rounds.edit(|all| all.remove(&host));
         let member = &mut self.members[at];
+        member.rouse(cx);
+        let received = member.receives;
         *member = MemberView {
             host,
             serial: member.serial,
             progress: member.progress,
             told: member.told,
+            awaited_since: member.awaited_since,
             confirmed,
+            knows_verdict: record.verdict.is_some(),
             checked: if again { 0 } else { self.shared - 1 },
             ..MemberView::default()
         };
         member.take_on(&parts, self.shared);
         if member.is_replaced() {
-            (member.checked, member.progress) = (self.shared, Saved::default());
+            member.checked = self.shared;
+        }
+        if member.receives < received {
+            member.progress = Saved::default();
         }
         member.serial += 1;
+        member.brief_serial = Some(member.serial);
         let brief = Brief {
             id: self.id,
             ballot: self.ballot,
@@ -378,6 +485,7 @@ impl Crew {
             decision: record.decision_for(host),
             again,
             replayed: false,
+            read,
         };
         let upto = self.shared;
         cx.tell_member(
@@ -390,7 +498,7 @@ impl Crew {
     /// The host restarted, and may no longer have what it reported.
     pub fn forget_reports(&mut self, host: HostId) {
         if let Some(at) = self.find(host) {
-            self.members[at].saved = Tally::default();
+            (self.members[at].saved, self.members[at].brief_serial) = Default::default();
         }
     }
 
@@ -417,7 +525,9 @@ impl Crew {
         (member.answer_by, member.gaits) = (None, report.gaits);
         member.checked = member.checked.max(report.checked);
         member.opened = report.opened;
-        if report.serial >= member.retell_serial {
+        // Without its last share, it may have counted other bytes than were read.
+        let is_briefed = member.brief_serial.is_some_and(|it| report.serial >= it);
+        if is_briefed && report.serial >= member.retell_serial {
             member.saved = report.saved;
         }
         member.progress = Saved {
@@ -429,7 +539,10 @@ impl Crew {
         if report.serial >= member.busy_serial {
             member.sending = report.sending;
         }
-        self.fault = self.fault.take().or(report.fault);
+        self.rounds.edit(|all| all.remove(&from));
+        if let Some(fault) = report.fault {
+            self.note_fault(Some(from), *fault);
+        }
     }
 
     /// Has senders offer flows again to a receiver that lacks them.
@@ -465,7 +578,9 @@ impl Crew {
             let Some(member) = self.find(sender).map(|at| &mut self.members[at]) else {
                 continue;
             };
+            member.rouse(cx);
             member.sending = true;
+            self.rounds.edit(|all| all.remove(&sender));
             if cx.is_lost(sender) {
                 let lost = ToMember::Lost(flows.clone(), cx.host_lost(sender));
                 cx.tell_member(receiver, ticket, lost);
@@ -494,7 +609,8 @@ impl Crew {
         if cx.now() < self.gathered_at + 8 * cx.link().patience() {
             return None;
         }
-        let awaited = self.members.iter().filter(|member| !member.is_done());
+        let is_awaited = |it: &&MemberView| !it.is_done() && it.awaited_since + span <= cx.now();
+        let awaited = self.members.iter().filter(is_awaited);
         let mut hosts = awaited.map(|member| member.host);
         hosts.find(|&host| cx.link().silence(host) >= span)
     }

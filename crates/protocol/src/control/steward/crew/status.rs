@@ -35,7 +35,7 @@ impl Crew {
                     cx.probe(member.host);
                 // A second poll would only queue behind the first.
                 } else if member.answer_by.is_none() && !cx.link().is_suspect(member.host) {
-                    member.order(cx, ticket, Order::Poll);
+                    member.order(cx, ticket, Order::Poll(Vec::new()));
                     member.answer_by = Some(answer_by);
                 }
             }

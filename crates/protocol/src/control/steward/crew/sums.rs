@@ -110,6 +110,7 @@ impl Crew {
             (gathering.sums, gathering.total, gathering.until) = Default::default();
             gathering.restarted = true;
             for member in &mut self.members {
+                member.rouse(cx);
                 member.order(cx, ticket, Order::Retell);
                 // A receiver has work left until it has answered.
                 (member.told, member.saved) = Default::default();

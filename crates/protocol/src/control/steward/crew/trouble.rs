@@ -88,14 +88,24 @@ impl Crew {
         stragglers.judge(cx.now(), &busy);
     }
 
-    /// When a member that is said to be silent, and has yet to answer, may have proved to be.
-    pub fn rumour_deadline(&self, cx: &Context) -> Option<Nanos> {
+    /// Whether a member that has yet to answer seems to be silent, and has not proved to be.
+    fn has_doubts(&self, cx: &Context, seems: impl Fn(HostId) -> bool) -> bool {
+        let unchecked = self.members.iter().filter(|it| it.checked < it.shared);
+        (unchecked.map(|it| it.host)).any(|host| seems(host) && !cx.link().is_silent(host))
+    }
+
+    /// When to see if it has.
+    pub fn doubt_deadline(&self, cx: &Context) -> Option<Nanos> {
         let link = cx.link();
-        let unproved = |member: &MemberView| {
-            member.checked < member.shared
-                && link.is_rumoured(member.host)
-                && !link.is_silent(member.host)
-        };
-        (self.members.iter().any(unproved)).then(|| cx.now() + link.pace().timeout())
+        let seems = |host| link.is_rumoured(host) || link.is_doubtful(host);
+        (self.has_doubts(cx, seems)).then(|| cx.now() + link.pace().timeout())
+    }
+
+    /// Whether a call has waited long enough for the members. A dead one takes up to a tick more to
+    /// prove silent, and the answer should say so.
+    pub fn has_waited(&self, cx: &Context, until: Nanos) -> bool {
+        let link = cx.link();
+        until + link.patience() <= cx.now()
+            || (until <= cx.now() && !self.has_doubts(cx, |host| link.is_doubtful(host)))
     }
 }

@@ -11,12 +11,6 @@ use crate::control::tally::{ContentSum, Tally};
 /// behind other coflows.
 const MOST_DOUBLINGS: u8 = 6;
 
-impl MemberView {
-    fn has_content(&self) -> bool {
-        self.is_saved() && (self.receives == 0 || self.content.is_some())
-    }
-}
-
 impl Crew {
     /// Whether the flows shared out so far are all saved, under the stamps that their senders gave.
     pub fn is_complete(&self, cx: &Context) -> bool {
@@ -54,9 +48,11 @@ impl Crew {
             return;
         }
         let ticket = self.ticket();
+        self.rounds.clear();
         for member in self.members.iter_mut().filter(|member| member.sends > 0) {
             // The live ones may well explain it, and a silent one that is asked fails the coflow.
             if self.rechecks > 0 || !cx.link().is_suspect(member.host) {
+                member.rouse(cx);
                 member.order(cx, ticket, Order::Recheck);
                 (member.sending, member.busy_serial) = (true, member.serial);
             }
@@ -94,7 +90,7 @@ impl Crew {
         self.members.iter().any(|member| member.revised)
     }
 
-    /// Tells the verdict to the members that must act on it. Most of a complete coflow's need not.
+    /// Tells the verdict to the members that must act on it, and a little later to all receivers.
     pub fn announce(&mut self, cx: &mut Context, record: &Record) {
         if record.verdict.is_some() && !std::mem::replace(&mut self.announced, true) {
             let concerned =
@@ -103,13 +99,13 @@ impl Crew {
                 .iter_mut()
                 .filter(concerned)
                 .for_each(|member| member.tell_verdict(cx, record));
-            // A confirmed receiver serves readers with no quorum. This waits so as not to hold up
+            // Such a receiver serves readers with no quorum. This waits so as not to hold up
             // the verdict, and by then many have asked, or been released.
             self.confirm_at = Some(cx.now() + cx.link().patience() / 10);
         }
         if self.confirm_at.take_if(|at| *at <= cx.now()).is_some() {
-            let unaware = |member: &&mut MemberView| member.receives > 0 && !member.confirmed;
-            for member in self.members.iter_mut().filter(unaware) {
+            let receives = |member: &&mut MemberView| member.receives > 0;
+            for member in self.members.iter_mut().filter(receives) {
                 member.confirm(cx, record);
             }
         }

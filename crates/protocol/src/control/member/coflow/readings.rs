@@ -1,0 +1,151 @@
+//! Before the verdict a flow is served only once the register has recorded its bytes.
+//!
+//! This host may have been replaced without knowing, and it may lose its memory and its disk. Either
+//! way, whoever has the flow next is told what was read, and counts no other copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Member;
+use crate::control::context::{Context, Timer};
+use crate::control::member::content::term;
+use crate::control::member::resources::Resources;
+use crate::control::message::Readings;
+use crate::control::record::Reading;
+use crate::control::register::Ballot;
+use crate::io::FlowCopy;
+use crate::request::{Code, Response};
+use crate::{Digest, FlowId};
+
+#[derive(Default)]
+pub struct Read {
+    /// What each of these flows must be, and whether the register is known to say so.
+    terms: BTreeMap<FlowId, (Digest, bool)>,
+    /// Saved flows whose readers wait for the next call.
+    waiting: BTreeSet<FlowId>,
+    asked: Option<Readings>,
+}
+
+impl Member {
+    /// Takes the readings that came with a share. [`Member::settle`] must follow.
+    pub(super) fn take_readings(&mut self, cx: &mut Context, recorded: Vec<Reading>) {
+        if let Some(read) = &mut self.read {
+            read.terms.values_mut().for_each(|it| it.1 = false);
+            if !read.waiting.is_empty() {
+                cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
+            }
+        }
+        for (flow, term) in recorded {
+            self.read
+                .get_or_insert_default()
+                .terms
+                .insert(flow, (term, true));
+            if self
+                .copy_of(flow)
+                .is_some_and(|it| !self.fits_reading(flow, it))
+            {
+                self.content.doubts().question(flow);
+            }
+        }
+    }
+
+    fn reading(&self, flow: FlowId) -> Option<(Digest, bool)> {
+        let read = self.read.as_ref().filter(|_| !self.is_complete())?;
+        read.terms.get(&flow).copied()
+    }
+
+    pub(super) fn was_read(&self, flow: FlowId) -> bool {
+        self.reading(flow).is_some()
+    }
+
+    pub(super) fn fits_reading(&self, flow: FlowId, copy: FlowCopy) -> bool {
+        (self.reading(flow)).is_none_or(|(read, _)| term(flow, copy) == Some(read))
+    }
+
+    pub(super) fn may_be_read(&self, flow: FlowId) -> bool {
+        self.is_decided() || self.reading(flow).is_some_and(|(_, recorded)| recorded)
+    }
+
+    /// A saved flow has readers. Those of one moment share a call.
+    pub(super) fn want_recorded(&mut self, cx: &mut Context, flow: FlowId) {
+        self.read.get_or_insert_default().waiting.insert(flow);
+        cx.hasten_timer(Timer::Readings(self.ticket), cx.now());
+    }
+
+    /// The flows whose readers wait for the register, and need not once there is a verdict.
+    pub(super) fn take_unrecorded(&mut self) -> BTreeSet<FlowId> {
+        let Some(read) = &mut self.read else {
+            return BTreeSet::new();
+        };
+        let mut flows = std::mem::take(&mut read.waiting);
+        flows.extend(read.asked.iter().flat_map(|it| &it.flows).map(|it| it.0));
+        flows
+    }
+
+    /// What to ask the steward to record, unless a call is under way.
+    pub fn start_readings(&mut self, all: &Resources) -> Option<Readings> {
+        let brief = self.brief()?;
+        let read = self.read.as_mut().filter(|read| read.asked.is_none())?;
+        let waiting = std::mem::take(&mut read.waiting).into_iter();
+        let is_wanted = |&flow: &FlowId| {
+            self.located(flow).is_some() && all.readers.wait_for(self.key_of(flow))
+        };
+        // A flow with no digest yet comes here again once it has been read for one.
+        let reading = |flow| Some((flow, term(flow, self.copy_of(flow)?)?));
+        let flows = Vec::from_iter(waiting.filter(is_wanted).filter_map(reading));
+        let read = self.read.as_mut().filter(|_| !flows.is_empty())?;
+        read.terms
+            .extend(flows.iter().map(|&(flow, term)| (flow, (term, false))));
+        let ticket = self.ticket;
+        Some(
+            read.asked
+                .insert(Readings {
+                    ticket,
+                    brief,
+                    flows,
+                })
+                .clone(),
+        )
+    }
+
+    fn brief(&self) -> Option<(Ballot, u32)> {
+        Some((self.term()?, self.brief_serial))
+    }
+
+    pub fn end_readings(&mut self, cx: &mut Context, all: &mut Resources, response: Response) {
+        let Some(asked) = self.read.as_mut().and_then(|read| read.asked.take()) else {
+            return;
+        };
+        let mut next_at = cx.now();
+        match response {
+            _ if self.is_decided() => {}
+            Response::Status(status) if status.verdict.is_none() => {
+                for (flow, term) in asked.flows {
+                    let terms = &mut self.read.get_or_insert_default().terms;
+                    terms.entry(flow).and_modify(|it| it.1 |= it.0 == term);
+                    self.serve(cx, all, flow);
+                }
+            }
+            Response::Error(error) if !matches!(error.code, Code::Conflict | Code::WrongHost) => {
+                for (flow, _) in asked.flows {
+                    all.readers.refuse(cx, self.key_of(flow), &error);
+                }
+            }
+            // This host has missed a share or the verdict, which may have come since.
+            _ => {
+                if self.brief() == Some(asked.brief) {
+                    next_at += cx.link().patience() / 10;
+                    self.tie.seek(next_at);
+                }
+                let waiting = &mut self.read.get_or_insert_default().waiting;
+                waiting.extend(asked.flows.iter().map(|it| it.0));
+            }
+        }
+        if self
+            .read
+            .as_ref()
+            .is_some_and(|read| !read.waiting.is_empty())
+        {
+            cx.set_timer(Timer::Readings(self.ticket), next_at);
+        }
+    }
+}

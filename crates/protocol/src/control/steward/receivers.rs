@@ -1,0 +1,58 @@
+//! Which host receives a flow. A batch is unpacked for that once, and again after each reroute.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use crate::control::record::Log;
+use crate::control::shares::routes::Routed;
+use crate::control::sizes;
+use crate::{FlowId, HostId};
+
+#[derive(Default)]
+pub struct Receivers {
+    /// How many reroutes the batches have had.
+    reroutes: usize,
+    batches: BTreeMap<u32, Table>,
+}
+
+/// The receivers of all a batch's groups, one after another.
+#[derive(Default)]
+struct Table {
+    /// Each group's end among the flows, and among `hosts`.
+    ends: Vec<(u32, u32)>,
+    hosts: Vec<HostId>,
+}
+
+impl Table {
+    fn of(log: &Log, len: u32, batch: u32) -> Option<Self> {
+        let mut table = Self::default();
+        for (first, group) in sizes::groups(&Routed::of(log, len, batch)?) {
+            table.hosts.extend(group.receivers.iter().map(|it| it.host));
+            let end = first + sizes::width(group) as u32;
+            table.ends.push((end, table.hosts.len() as u32));
+        }
+        Some(table)
+    }
+
+    fn find(&self, index: u32) -> Option<HostId> {
+        let at = self.ends.partition_point(|end| end.0 <= index);
+        let (first, start) = at.checked_sub(1).map_or((0, 0), |before| self.ends[before]);
+        let count = self.ends.get(at)?.1 - start;
+        Some(self.hosts[(start + (index - first) % count) as usize])
+    }
+}
+
+impl Receivers {
+    /// As the first `len` entries of the log have it. That length never falls.
+    pub fn find(&mut self, log: &Log, len: u32, flow: FlowId) -> Option<HostId> {
+        let reroutes = log.reroutes().partition_point(|&at| at < len);
+        if std::mem::replace(&mut self.reroutes, reroutes) != reroutes {
+            self.batches.clear();
+        }
+        let table = match self.batches.entry(flow.batch) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => place.insert(Table::of(log, len, flow.batch)?),
+        };
+        table.find(flow.index)
+    }
+}

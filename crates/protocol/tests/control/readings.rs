@@ -1,0 +1,146 @@
+//! A coflow completes with the bytes that any reader was given, or fails.
+
+use tagflow_protocol::request::{Call, Code, Response, Verdict};
+use tagflow_protocol::{CoflowId, HostId, MILLISECOND, SECOND};
+
+use crate::cluster::*;
+use crate::reroutes::*;
+
+/// The version of flow 0 that a host serves.
+fn read(cluster: &mut Cluster, host: HostId, id: CoflowId) -> Result<u64, Code> {
+    match cluster.call(host, id, locate(0, 0)) {
+        Response::Located { digest, .. } => Ok(u128::from(digest.unwrap()) as u64),
+        Response::Error(error) => Err(error.code),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Host `to` stands in for both ends of flow 0, and has this version of its source.
+fn move_both_ends(cluster: &mut Cluster, id: CoflowId, (from, to): (HostId, HostId), version: u64) {
+    cluster.files.insert("rerun".into(), Some(version));
+    let (mut call, other) = (rerun(0, 0, 1, to), reroute(0, &[], &[(from, to)]));
+    if let (Call::Reroute { reroute, .. }, Call::Reroute { reroute: other, .. }) =
+        (&mut call, other)
+    {
+        reroute.receivers = other.receivers;
+    }
+    cluster.call(5, id, call);
+    cluster.ok(5, id, Call::Seal);
+}
+
+#[test]
+fn a_former_receiver_that_has_missed_the_reroute_serves_nothing() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cut_off(&mut cluster, 3);
+    move_both_ends(&mut cluster, id, (3, 6), 9);
+    completes(&mut cluster, id);
+    assert_eq!(read(&mut cluster, 3, id), Err(Code::Unavailable));
+    cluster.network.cuts.clear();
+    assert_eq!(read(&mut cluster, 3, id), Err(Code::WrongHost));
+    assert_eq!(read(&mut cluster, 6, id), Ok(9));
+}
+
+#[test]
+fn a_flow_that_was_read_on_a_dead_host_completes_only_with_the_same_bytes() {
+    for (version, steward_dies) in [(0, false), (0, true), (9, false), (9, true)] {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        assert_eq!(read(&mut cluster, 3, id), Ok(0));
+        cluster.kill(3);
+        if steward_dies {
+            cluster.kill(0);
+        }
+        move_both_ends(&mut cluster, id, (3, 6), version);
+        if version == 0 {
+            completes(&mut cluster, id);
+            assert_eq!(read(&mut cluster, 6, id), Ok(0));
+        } else {
+            assert_eq!(fails(&mut cluster, id), Code::SourceChanged);
+            assert_eq!(read(&mut cluster, 6, id), Err(Code::SourceChanged));
+        }
+    }
+}
+
+/// Host 3 sends to itself, so nobody else has seen the bytes.
+#[test]
+fn so_does_one_whose_host_loses_its_disk_at_any_moment_of_the_read() {
+    let mut served = 0;
+    for steps in 0..60 {
+        let mut cluster = Cluster::new(8);
+        let (id, batch) = (cluster.id(), shuffle(&[3], &[3]));
+        cluster.ok(0, id, open());
+        cluster.ok(0, id, Call::Add { number: 0, batch });
+        cluster.sleep(10 * MILLISECOND);
+        let request = cluster.start(3, id, locate(0, 0));
+        (0..steps).for_each(|_| _ = cluster.step(u64::MAX));
+        let was_served = cluster.take_reply(request).is_some();
+        served += u32::from(was_served);
+        cluster.files.insert("data-3".into(), Some(9));
+        cluster.replace(3);
+        cluster.sleep(10 * SECOND);
+        cluster.ok(5, id, Call::Seal);
+        match cluster.ok(5, id, Call::Wait).verdict.unwrap() {
+            Verdict::Complete => assert!(!was_served, "after {steps} steps"),
+            Verdict::Failed(error) => {
+                assert_eq!(error.code, Code::SourceChanged);
+                assert_eq!(read(&mut cluster, 3, id), Err(Code::SourceChanged));
+            }
+        }
+    }
+    assert!((1..60).contains(&served));
+}
+
+#[test]
+fn a_read_that_races_a_reroute_gets_the_verdicts_bytes_or_none() {
+    let mut ends = [0, 0];
+    for micros in (0..6_000).step_by(50) {
+        let mut cluster = Cluster::new(8);
+        let id = saved_and_open(&mut cluster);
+        let mut calls = [(3, locate(0, 0)), (5, reroute(1, &[], &[(3, 6)]))];
+        calls.rotate_left(usize::from(micros < 3_000));
+        let [first, second] = calls;
+        let first = cluster.start(first.0, id, first.1);
+        cluster.sleep(micros % 3_000 * MILLISECOND / 1_000);
+        let second = cluster.start(second.0, id, second.1);
+        let is_served = |reply| matches!(reply, Response::Located { .. });
+        let served = is_served(cluster.finish(first)) | is_served(cluster.finish(second));
+        cluster.kill(6);
+        cluster.kill(1);
+        move_both_ends(&mut cluster, id, (6, 7), 9);
+        let complete = cluster.ok(5, id, Call::Wait).verdict == Some(Verdict::Complete);
+        assert!(!(served && complete), "at {micros} us");
+        ends[0] += u32::from(served);
+        ends[1] += u32::from(complete);
+    }
+    assert!(ends[0] > 0 && ends[1] > 0, "{ends:?}");
+}
+
+#[test]
+fn a_recorded_flow_is_read_again_with_no_quorum_and_others_wait_for_one() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
+    cut_off(&mut cluster, 3);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
+    assert_eq!(cluster.refusal(3, id, locate(0, 2)).code, Code::Unavailable);
+}
+
+#[test]
+fn a_reader_of_a_saved_flow_is_served_though_the_coflow_fails_meanwhile() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    cluster.start(0, id, Call::Cancel);
+    assert_eq!(read(&mut cluster, 3, id), Ok(0));
+}
+
+#[test]
+fn a_read_before_the_verdict_can_be_resumed_after_a_restart() {
+    let mut cluster = Cluster::new(8);
+    let id = saved_and_open(&mut cluster);
+    for _ in 0..2 {
+        let found = cluster.call(3, id, locate(0, 0));
+        assert!(matches!(found, Response::Located { original: true, .. }));
+        cluster.boot(3);
+    }
+}

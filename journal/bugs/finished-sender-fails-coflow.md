@@ -1,0 +1,16 @@
+# A sender with no work left failed its coflow by dying
+
+**Found by** the testers of bytes and of verdicts. A sender died after its flows were saved, and a host timeout later the coflow failed with `host_lost`.
+
+**Cause.** Only the sender's own report showed that it had finished. That is held back for a second, and a takeover or a reroute forgets it.
+
+**Fix.** The steward asks a silent sender's receivers for the tally of its flows (`crew/deliveries.rs`): at once, after growing pauses, and before any blame.
+It takes the tally for the sender's if all are saved, and either it is what the sender last reported, or no flow is from a second opening and the sender is no stand-in.
+Keeping the old view across a reroute, or reporting at once, would each have mended one trigger of three.
+
+A dead stand-in, or a dead sender whose source was opened twice, is still awaited if its report is lost: nobody else knows that its receivers have one version. So is a dead
+receiver after a takeover. Both are reported as trouble, and can be rerouted.
+
+**Cost.** About five questions to each receiver of a silent sender. A receiver of 0.3.0 takes the question for a poll, and the sender is awaited as before.
+
+**Tests.** `finished_sender_fails_coflow.py`, and `awaited.rs` in the protocol's tests.
