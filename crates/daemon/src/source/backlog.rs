@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Waker};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::Instant;
 
 use rustc_hash::FxHashMap;
@@ -63,6 +64,16 @@ struct Job {
     attempt: Option<Attempt>,
     /// Since when its tries have met faults that may pass, on the [`Awake`] clock.
     troubled_at: Option<Nanos>,
+}
+
+/// Whether an attempt that has paused can go on at once.
+#[derive(Default)]
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
 }
 
 /// Work that may wait for a disk, and so is done with no lock held.
@@ -152,14 +163,20 @@ impl Openings {
                     this.enqueue(tokens);
                 }
                 Step::Advance(token, pins, mut attempt) => {
-                    let polled = (attempt.as_mut()).poll(&mut Context::from_waker(Waker::noop()));
+                    let woken = Arc::<Woken>::default();
+                    let waker = Waker::from(woken.clone());
+                    let polled = attempt.as_mut().poll(&mut Context::from_waker(&waker));
                     this = shared.lock().unwrap();
                     this.in_hand.remove(&token);
                     match (polled, this.jobs.get_mut(&token)) {
                         (Poll::Ready(end), _) => this.conclude(token, end, report),
                         (Poll::Pending, Some(job)) => {
                             job.attempt = Some(attempt);
-                            this.queue.push_back((token, pins));
+                            let asked_at = job.asked_at;
+                            match woken.0.load(Relaxed) {
+                                true => this.queue.push_back((token, pins)),
+                                false => this.late.retry(token, asked_at),
+                            }
                         }
                         (Poll::Pending, None) => {}
                     }
@@ -241,7 +258,7 @@ impl Openings {
 
 fn attempt(wanted: Arc<Wanted>, pins: Arc<Pins>) -> Attempt {
     Box::pin(async move {
-        let mut measure = Measure::new(pins, wanted.check, wanted.closed);
+        let mut measure = Measure::new(pins, wanted.check, wanted.closed, wanted.patience);
         let outcome = measure.open(&wanted.source, wanted.parts).await;
         (outcome, measure.path)
     })

@@ -56,7 +56,7 @@ pub(super) struct Look {
 impl Look {
     /// `None` unless a change will show. It may wait for a disk.
     pub fn take(&self) -> Option<Seen> {
-        let _visit = self.is_crowded.then(|| Visit::along(&self.name))??;
+        let _visit = self.is_crowded.then(|| Visit::along(&self.name).ok())??;
         match self.name.metadata() {
             Ok(meta) => is_old(&meta).then(|| (meta.ino(), changed_ns(&meta))),
             Err(_) => Some((0, 0)),

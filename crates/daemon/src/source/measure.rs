@@ -1,7 +1,8 @@
 //! Checks and measures one source.
 //!
 //! A small manifest can ask for any amount of reading, so this is a future that pauses between
-//! steps. It holds no descriptor or buffer while paused, and dropping it ends the work.
+//! steps. It holds no descriptor or buffer while paused, and dropping it ends the work. It wakes
+//! itself if it can go on at once, and otherwise wants to be polled a little later.
 
 use std::fs::File;
 use std::future::poll_fn;
@@ -13,9 +14,9 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use tagflow_protocol::Digest;
 use tagflow_protocol::manifest::{Extent, MAX_PATH_BYTES, MAX_SOURCE_BYTES, Source};
 use tagflow_protocol::request::Code;
+use tagflow_protocol::{Digest, Nanos};
 use tagflow_store::crc;
 use tagflow_store::digest::Partial;
 
@@ -23,8 +24,9 @@ use super::cuts::{ENTRY_BYTES, Index};
 use super::format_2::Stamper;
 use super::opened::Run;
 use super::pinned::Pinned;
-use super::visits::Visit;
-use super::{Cursor, Fault, Opened, Roots, Wait, error, unusable};
+use super::visits::{Full, Visit};
+use super::{Cursor, Fault, Opened, Roots, Wait, unanswered, unusable};
+use crate::clock::Awake;
 
 /// How long one source, and one coflow, keeps a thread while others may be waiting.
 pub(super) const STINT: Duration = Duration::from_millis(1);
@@ -54,6 +56,7 @@ pub(super) struct Measure {
     check: bool,
     /// Its files must have no writer.
     closed: bool,
+    patience: Nanos,
     opened: Opened,
     stamper: Stamper,
     /// The path that was tried last, and so the one that a fault is about.
@@ -62,11 +65,12 @@ pub(super) struct Measure {
 }
 
 impl Measure {
-    pub fn new(pins: Arc<Pins>, check: bool, closed: bool) -> Self {
+    pub fn new(pins: Arc<Pins>, check: bool, closed: bool, patience: Nanos) -> Self {
         Self {
             pins,
             check,
             closed,
+            patience,
             opened: Opened::default(),
             stamper: Stamper::new(),
             path: String::new(),
@@ -111,7 +115,7 @@ impl Measure {
         for at in 0..self.opened.runs.len() {
             let file = self.opened.runs[at].file.clone();
             if self.closed || file.is_quiet() {
-                let _visit = visit(&file)?;
+                let _visit = self.visit(&file, || ()).await?;
                 file.is_at_rest(&self.pins.roots)?;
             }
             self.pause_if_due().await;
@@ -135,10 +139,12 @@ impl Measure {
             let (mut partial, mut at) = (Partial::default(), start);
             while at < end {
                 let run = &self.opened.runs_from(at)[0];
-                let (visit, bytes) = (
-                    visit(&run.file)?,
-                    STEP_BYTES.min(run.end.min(end) - at) as usize,
-                );
+                let bytes = STEP_BYTES.min(run.end.min(end) - at) as usize;
+                let rest = || {
+                    cursor.close();
+                    buffer = Vec::new();
+                };
+                let visit = self.visit(&run.file, rest).await?;
                 buffer.resize(buffer.len().max(bytes), 0);
                 let step = &mut buffer[..bytes];
                 cursor.read_runs(&self.opened, at, &mut [IoSliceMut::new(step)], guarded)?;
@@ -175,7 +181,7 @@ impl Measure {
                     length,
                 } in extents
                 {
-                    let file = self.pin("", path)?.1;
+                    let file = self.pin("", path).await?.1;
                     let end = length.map(|length| offset.saturating_add(length));
                     let end = end.unwrap_or(file.length.max(*offset));
                     if length.is_none() && end == *offset && extents.len() > 1 {
@@ -185,13 +191,13 @@ impl Measure {
                     self.pause_if_due().await;
                 }
                 for file in spent {
-                    self.check_unread(&file)?;
+                    self.check_unread(&file).await?;
                     self.pause_if_due().await;
                 }
             }
             Source::Partitioned { path, index } => {
                 let (parts, mut bounds) = (self.opened.parts, Vec::new());
-                let (file, index) = self.pin_with("", index, self.closed)?;
+                let (file, index) = self.pin_with("", index, self.closed).await?;
                 if index.length != (u64::from(parts) + 1) * ENTRY_BYTES {
                     let cause = format!("is not an index of exactly {parts} partitions");
                     return Err(unusable(Code::BadManifest, &index.path, cause));
@@ -199,8 +205,8 @@ impl Measure {
                 let keep = |bound| bounds.push(bound);
                 self.read_index(file, &index, (0, parts), keep).await?;
                 index.stamp(&mut self.stamper, &(0..0));
-                let data = self.pin("", path)?.1;
-                self.check_unread(&index)?;
+                let data = self.pin("", path).await?.1;
+                self.check_unread(&index).await?;
                 self.push(data, 0..bounds[parts as usize], false)?;
                 (self.opened.bounds, self.opened.index) = (bounds, Some(Index::new(index)));
             }
@@ -211,12 +217,12 @@ impl Measure {
                 end,
             } => {
                 for (data, index) in files {
-                    let (file, index) = self.pin(prefix, index)?;
+                    let (file, index) = self.pin(prefix, index).await?;
                     let (mut from, mut to) = (None, 0);
                     let keep = |bound| (from, to) = (from.or(Some(bound)), bound);
                     self.read_index(file, &index, (first, end), keep).await?;
                     self.push(index, entries(first, end), false)?;
-                    let data = self.pin(prefix, data)?.1;
+                    let data = self.pin(prefix, data).await?.1;
                     self.push(data, from.unwrap_or(to)..to, true)?;
                 }
             }
@@ -236,11 +242,15 @@ impl Measure {
     }
 
     /// Also gives the file, if it had to be opened.
-    fn pin(&mut self, prefix: &str, name: &str) -> Result<(Option<File>, Arc<Pinned>), Fault> {
-        self.pin_with(prefix, name, true)
+    async fn pin(
+        &mut self,
+        prefix: &str,
+        name: &str,
+    ) -> Result<(Option<File>, Arc<Pinned>), Fault> {
+        self.pin_with(prefix, name, true).await
     }
 
-    fn pin_with(
+    async fn pin_with(
         &mut self,
         prefix: &str,
         name: &str,
@@ -251,7 +261,9 @@ impl Measure {
         let (file, pinned) = match known {
             Some(pinned) => (None, pinned),
             None => {
-                let _visit = Visit::along(Path::new(&self.path)).ok_or_else(|| hung(&self.path))?;
+                let _visit = self
+                    .await_room(&self.path, || Visit::along(Path::new(&self.path)))
+                    .await?;
                 let (file, pinned) = Pinned::open(&self.pins.roots, &self.path, guarded)?;
                 let mut files = self.pins.files.lock().unwrap();
                 if guarded && files.len() < MAX_PINS {
@@ -269,8 +281,8 @@ impl Measure {
 
     /// The files must have stood together. Reads show that of those whose bytes are sent, and this
     /// of another, once all are pinned.
-    fn check_unread(&self, pinned: &Pinned) -> Result<(), Fault> {
-        let _visit = visit(pinned)?;
+    async fn check_unread(&self, pinned: &Pinned) -> Result<(), Fault> {
+        let _visit = self.visit(pinned, || ()).await?;
         let file = pinned.reopen(&self.pins.roots, Wait::AsNeeded)?;
         pinned.has_its_length(&file).map(drop)
     }
@@ -315,7 +327,7 @@ impl Measure {
         }
         let mut previous = 0;
         for at in range.clone().step_by(STEP_BYTES as usize) {
-            let visit = visit(index)?;
+            let visit = self.visit(index, || open = None).await?;
             let file = match open.take() {
                 Some(file) => file,
                 None => index.reopen(&self.pins.roots, Wait::AsNeeded)?,
@@ -341,6 +353,36 @@ impl Measure {
         Ok(())
     }
 
+    /// If it has to wait, `rest` first gives up what may not be held meanwhile.
+    async fn visit(&self, file: &Pinned, rest: impl FnOnce()) -> Result<Visit, Fault> {
+        if let Ok(visit) = Visit::to(file.device()) {
+            return Ok(visit);
+        }
+        rest();
+        self.await_room(&file.path, || Visit::to(file.device()))
+            .await
+    }
+
+    /// A device that is only slow is waited for, for as long as its visits end.
+    async fn await_room(
+        &self,
+        path: &str,
+        enter: impl Fn() -> Result<Visit, Full>,
+    ) -> Result<Visit, Fault> {
+        let (mut clock, mut last) = (Awake::default(), None);
+        loop {
+            let (full, now) = match enter() {
+                Ok(visit) => return Ok(visit),
+                Err(full) => (full, clock.now()),
+            };
+            last.take_if(|(before, _)| *before != full);
+            if now - last.get_or_insert((full, now)).1 >= self.patience {
+                return Err(Fault::Unusable(unanswered(path, self.patience)));
+            }
+            give_way(false).await;
+        }
+    }
+
     fn is_pause_due(&self) -> bool {
         self.resumed.elapsed() > STINT
     }
@@ -352,23 +394,22 @@ impl Measure {
     }
 
     async fn pause(&mut self) {
-        let mut due = true;
-        poll_fn(|_| match std::mem::take(&mut due) {
-            true => Poll::Pending,
-            false => Poll::Ready(()),
-        })
-        .await;
+        give_way(true).await;
         self.resumed = Instant::now();
     }
 }
 
-fn visit(file: &Pinned) -> Result<Visit, Fault> {
-    Visit::to(file.device()).ok_or_else(|| hung(&file.path))
-}
-
-fn hung(path: &str) -> Fault {
-    let cause = "is on a disk or a mount that does not answer";
-    Fault::Passing(error(Code::HostLost, path, cause))
+/// Returns `Pending` once.
+async fn give_way(is_ready: bool) {
+    let mut due = true;
+    poll_fn(|cx| match std::mem::take(&mut due) {
+        true => {
+            is_ready.then(|| cx.waker().wake_by_ref());
+            Poll::Pending
+        }
+        false => Poll::Ready(()),
+    })
+    .await
 }
 
 /// The bytes of an index file's entries `first` to `last`.
