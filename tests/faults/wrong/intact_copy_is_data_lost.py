@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """`data_lost` is for a flow whose "copy and source are both gone". All hosts restart once before the verdict (not with
 `--control`), and no source ever changes. After the verdict the sources are deleted, and the receiver comes back without one of its two disks.
 The flows that lie on the other disk are intact, and must be read."""

@@ -469,7 +469,7 @@ pub struct Brief {
     /// Set on arrival, if an earlier boot of the member may have acted on this very message.
     #[serde(skip)]
     pub replayed: bool,
-    /// Those of its flows that readers have had, at any host, unless the coflow is complete.
+    /// Those of its flows that readers have had, at any host, before the verdict.
     #[serde(skip)]
     pub read: Vec<Reading>,
 }

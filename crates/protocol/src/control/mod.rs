@@ -113,9 +113,11 @@ impl Control {
             .and_then(|Lists { current, previous }| if changed { Some(current) } else { previous });
         let mut cx = Context::new(config, Placement::new(hosts, previous), &boot);
 
+        let proofs = stored::proofs(&boot.records);
         let records = stored::load(&mut cx, boot.records);
         cx.set_draining(records.iter().any(|(key, _)| *key == Key::Draining));
-        let members = Members::boot(&mut cx, &records, boot.flows);
+        let mut members = Members::boot(&mut cx, &records, boot.flows);
+        members.restore_proofs(proofs);
         let mut keeper = Keeper::boot(&mut cx, records, boot.founding);
         cx.running.end_boot();
         if empty_disk || changed {

@@ -285,3 +285,32 @@ fn declared_sizes_also_bind_the_bytes_that_replace_saved_ones() {
     cluster.ok(5, id, Call::Seal);
     assert_eq!(fails(&mut cluster, id), Code::SourceChanged);
 }
+
+/// The flow that is lost is the other sender's.
+#[test]
+fn a_copy_is_proved_alone_when_another_and_every_source_are_gone() {
+    for (was_read, old) in [(false, false), (true, false), (false, true)] {
+        let (mut cluster, id, backup) = rerun_with_backup();
+        if was_read {
+            assert_eq!(read_first(&mut cluster, id), Ok(9));
+        }
+        // A disk from before the verdict has no proofs.
+        let records = cluster.disks[&3].records.clone();
+        cluster.ok(5, id, Call::Seal);
+        completes(&mut cluster, id);
+        cluster.sleep(MILLISECOND);
+        for path in ["rerun", "data-1", "data-2"] {
+            cluster.files.insert(path.into(), None);
+        }
+        let mut disk = cluster.disks[&3].clone();
+        if was_read {
+            disk.records = records;
+        } else if old {
+            disk.flows = backup.flows;
+        }
+        disk.flows.retain(|key, _| key.with_copy(0).flow.index == 0);
+        boot_from(&mut cluster, 3, disk);
+        let expected = if old { Err(Code::DataLost) } else { Ok(9) };
+        assert_eq!(read_first(&mut cluster, id), expected);
+    }
+}

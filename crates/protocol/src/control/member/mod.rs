@@ -46,7 +46,7 @@ use super::shares;
 use crate::io::{Output, SourceInfo, StoredFlow};
 use crate::request::{Caller, Error, Listed, RequestId, Response};
 use crate::transport::{Event, Notice, Port};
-use crate::{Checksums, CoflowId, FlowId, FlowKey, HostId, Nanos, Ticket};
+use crate::{Checksums, CoflowId, Digest, FlowId, FlowKey, HostId, Nanos, Ticket};
 
 #[derive(Default)]
 pub struct Members {
@@ -109,6 +109,13 @@ impl Members {
             cx.set_timer(Timer::Inquiry, cx.now() + cx.config().host_timeout);
         }
         this
+    }
+
+    /// Takes what the disk has to prove each coflow's copies by.
+    pub fn restore_proofs(&mut self, proofs: Vec<(Ticket, Vec<Digest>)>) {
+        for (ticket, terms) in proofs {
+            (self.members.entry(ticket)).and_modify(|member| member.restore_proofs(terms));
+        }
     }
 
     fn enrol(&mut self, cx: &Context, id: CoflowId, ticket: Ticket) -> &mut Member {
@@ -197,6 +204,7 @@ impl Members {
         let before = member.deadline(cx);
         let result = event(member, cx, &mut self.all, net);
         member.note_admission(cx);
+        member.store_proofs(cx);
         member.tell_summands(cx);
         let mut after = member.deadline(cx);
         if member.is_report_due(cx.now()) {

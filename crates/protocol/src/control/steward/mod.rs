@@ -364,7 +364,7 @@ impl Steward {
                 None => crew.shared += 1,
             }
         }
-        crew.announce(cx, record);
+        crew.announce(cx, &self.term.log, record);
     }
 
     fn judge(&mut self, cx: &mut Context) {

@@ -21,8 +21,8 @@ use super::message::{Final, Mark};
 use super::record::{Entry, Value};
 use super::register::Slot;
 use super::{Lists, additions};
-use crate::CoflowId;
 use crate::request::{Code, Error};
+use crate::{CoflowId, Digest, Ticket};
 
 /// The store has checked these bytes, so a record that does not decode is not damage. Another
 /// version wrote it, and dropping it would forget a verdict or a vote.
@@ -107,6 +107,18 @@ pub fn stamps(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeMap<Key, u64> {
         Some((key, stamp(key, value)?))
     };
     records.iter().filter_map(stamped).collect()
+}
+
+/// The terms of a receiver's sum, which may follow the running time in its record.
+pub fn proofs(records: &[(Vec<u8>, Vec<u8>)]) -> Vec<(Ticket, Vec<Digest>)> {
+    let terms = |(key, value): &(Vec<u8>, Vec<u8>)| {
+        let key @ Key::Admitted(ticket) = Key::from_bytes(key)? else {
+            return None;
+        };
+        let (_, terms): (u64, _) = additions::added(value, known_length(key, value)?)?;
+        Some((ticket, terms))
+    };
+    records.iter().filter_map(terms).collect()
 }
 
 /// Names the records, and rewrites those of earlier formats. The new one is written before the old

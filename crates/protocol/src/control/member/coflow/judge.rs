@@ -139,7 +139,7 @@ impl Member {
                 || self.content.aside(flow).is_some()
                 || self.was_read(flow);
             let claimed = self.content.doubts().claims.contains_key(&flow);
-            if must_fit || claimed || self.owes_sum() {
+            if must_fit || claimed || self.owes_sum() || self.has_proof(flow) {
                 self.reread(cx, flow, copy);
             }
             if must_fit {
@@ -152,6 +152,14 @@ impl Member {
             return self.reject(cx, all, net, flow);
         } else if let Some(claim) = self.content.doubts().claims.remove(&flow) {
             self.compare_with_claim(cx, all, net, flow, claim);
+        }
+        // With a rival aside, only the verdict's sum says which of the two may go.
+        if self
+            .copy_of(flow)
+            .is_some_and(|it| self.is_proved(flow, it))
+            && self.content.aside(flow).is_none()
+        {
+            self.content.doubts().unproven.remove(&flow);
         }
         self.content.doubts().unjudged.remove(&flow);
         self.serve(cx, all, flow);

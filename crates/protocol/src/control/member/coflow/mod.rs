@@ -4,6 +4,7 @@ mod claims;
 mod given_up;
 mod judge;
 mod lease;
+mod proofs;
 mod readings;
 mod repair;
 mod replace;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use self::given_up::GivenUp;
 use self::lease::Lease;
+use self::proofs::Proofs;
 use self::readings::Read;
 use self::repair::refetch_interval;
 use self::reroute::Rerouted;
@@ -68,6 +70,7 @@ pub struct Member {
     pub room: Room,
     rerouted: Option<Box<Rerouted>>,
     read: Option<Box<Read>>,
+    proofs: Option<Box<Proofs>>,
     /// Of its last order, and its last share.
     serial: u32,
     brief_serial: u32,
@@ -112,6 +115,7 @@ impl Member {
             room: Room::default(),
             rerouted: None,
             read: None,
+            proofs: None,
             serial: 0,
             brief_serial: 0,
             orders: Orders::Whole,
@@ -419,11 +423,15 @@ impl Member {
         self.outcome = verdict.into();
         self.source_faults.clear();
         self.met.clear();
+        let unrecorded = self.take_unrecorded();
+        if self.is_complete() {
+            let read = self.read.take().map(|read| read.recorded());
+            self.take_proofs(read.unwrap_or_default());
+        }
         self.settle(cx, all, net);
-        (self.take_unrecorded().into_iter()).for_each(|flow| self.serve(cx, all, flow));
-        match self.failure() {
-            Some(error) => all.readers.refuse_all(cx, self.ticket, error),
-            None => self.read = None,
+        (unrecorded.into_iter()).for_each(|flow| self.serve(cx, all, flow));
+        if let Some(error) = self.failure() {
+            all.readers.refuse_all(cx, self.ticket, error);
         }
         (awaited.into_iter()).for_each(|flow| self.serve(cx, all, flow));
         self.recharge(cx, all, net);

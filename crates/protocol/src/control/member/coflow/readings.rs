@@ -25,6 +25,13 @@ pub struct Read {
     asked: Option<Readings>,
 }
 
+impl Read {
+    pub fn recorded(&self) -> Vec<Reading> {
+        let recorded = self.terms.iter().filter(|(_, it)| it.1);
+        Vec::from_iter(recorded.map(|(&flow, it)| (flow, it.0)))
+    }
+}
+
 impl Member {
     /// Takes the readings that came with a share. [`Member::settle`] must follow.
     pub(super) fn take_readings(&mut self, cx: &mut Context, recorded: Vec<Reading>) {

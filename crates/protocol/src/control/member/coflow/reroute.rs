@@ -184,6 +184,10 @@ impl Member {
         (self.rerouted.as_ref()).is_some_and(|it| it.inherited.contains_key(&flow))
     }
 
+    pub(super) fn has_inherited(&self) -> bool {
+        (self.rerouted.as_ref()).is_some_and(|it| !it.inherited.is_empty())
+    }
+
     pub(super) fn awaiting_stand_ins(&self) -> impl Iterator<Item = FlowId> {
         let inherited = self.rerouted.iter().flat_map(|it| it.inherited.keys());
         inherited

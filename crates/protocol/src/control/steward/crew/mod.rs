@@ -408,12 +408,15 @@ impl Crew {
         shares.into_iter().map(hand).collect()
     }
 
-    /// A complete coflow's sums say all that its readings do.
+    /// Once the coflow is complete, they matter only if a disk may have other versions.
     fn readings(&mut self, log: &Log, record: &Record) -> BTreeMap<FlowId, Digest> {
         let mut read = BTreeMap::new();
-        let entries = (0..self.shared).map(|at| log.get(at));
-        for page in
-            entries.filter(|it| it.is_readings() && record.verdict != Some(Verdict::Complete))
+        if record.verdict == Some(Verdict::Complete) && !may_have_versions(log, record) {
+            return read;
+        }
+        for page in (0..self.shared)
+            .map(|at| log.get(at))
+            .filter(|it| it.is_readings())
         {
             match page.unpack_page() {
                 Some(page) => read.extend(page),
@@ -637,4 +640,9 @@ impl Crew {
             cx.rewatch(Some(member.host), None, Watch::Loose);
         }
     }
+}
+
+/// Whether some receiver's disk may have had other bytes than a complete coflow's.
+fn may_have_versions(log: &Log, record: &Record) -> bool {
+    record.revised == Some(true) || !log.reroutes().is_empty()
 }

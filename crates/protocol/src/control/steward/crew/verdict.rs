@@ -1,10 +1,10 @@
 //! Works out a verdict and its proofs from the members' reports, and tells them once it is chosen.
 
-use super::{Crew, MemberView};
+use super::{Crew, MemberView, may_have_versions};
 use crate::HostId;
 use crate::control::context::Context;
 use crate::control::message::Order;
-use crate::control::record::Record;
+use crate::control::record::{Log, Record};
 use crate::control::tally::{ContentSum, Tally};
 
 /// The pause before senders are asked to check doubles so many times, since their offers may wait
@@ -91,7 +91,7 @@ impl Crew {
     }
 
     /// Tells the verdict to the members that must act on it, and a little later to all receivers.
-    pub fn announce(&mut self, cx: &mut Context, record: &Record) {
+    pub fn announce(&mut self, cx: &mut Context, log: &Log, record: &Record) {
         if record.verdict.is_some() && !std::mem::replace(&mut self.announced, true) {
             let concerned =
                 |member: &&mut MemberView| record.failure().is_some() || !member.is_saved();
@@ -101,7 +101,13 @@ impl Crew {
                 .for_each(|member| member.tell_verdict(cx, record));
             // Such a receiver serves readers with no quorum. This waits so as not to hold up
             // the verdict, and by then many have asked, or been released.
-            self.confirm_at = Some(cx.now() + cx.link().patience() / 10);
+            // One that must store its proofs is told at once.
+            let delay = if may_have_versions(log, record) {
+                0
+            } else {
+                cx.link().patience() / 10
+            };
+            self.confirm_at = Some(cx.now() + delay);
         }
         if self.confirm_at.take_if(|at| *at <= cx.now()).is_some() {
             let receives = |member: &&mut MemberView| member.receives > 0;
