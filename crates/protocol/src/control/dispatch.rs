@@ -143,8 +143,10 @@ impl Control {
             && let Some(steward) = self.stewards.remove(&id)
         {
             steward.close(cx, &end);
-            if let End::Expired = end {
-                self.keeper.on_expired(cx, id);
+            match end {
+                End::Expired => self.keeper.on_expired(cx, id),
+                End::Deposed(_) => self.keeper.on_deposed(cx, id),
+                _ => {}
             }
         }
     }

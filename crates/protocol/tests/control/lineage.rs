@@ -316,3 +316,28 @@ fn an_empty_disk_that_hears_nobody_is_never_done() {
         assert_eq!((stats.handovers_left, stats.coflows_kept), (0, kept));
     }
 }
+
+#[test]
+fn the_previous_list_counts_for_as_long_as_a_roll_out_is_paused() {
+    let mut cluster = brisk(8);
+    let ids = Vec::from_iter((0..200).map(|_| cluster.submit(7, shuffle(&[6], &[7]))));
+    cluster.list = (0..24).collect();
+    let list = cluster.list.clone();
+    (cluster.on(0, |host, now| host.set_hosts(now, list))).unwrap();
+    (8..24).for_each(|host| cluster.boot(host));
+    for _ in 0..2_000 {
+        // Each list has a keeper that is first to take over, and the two must not outbid each other for ever.
+        cluster.datagrams.clear();
+        cluster.sleep(SECOND / 10);
+        assert!(cluster.datagrams.len() < 10_000);
+    }
+    let complete = vec![Ok(Some(Verdict::Complete)); 200];
+    assert_eq!(ask(&mut cluster, 9, &ids, Call::Status), complete);
+
+    // Then it goes, and the old hosts are no longer needed.
+    change_list(&mut cluster, 0..24);
+    cluster.sleep(200 * SECOND);
+    (0..4).for_each(|host| cluster.kill(host));
+    let answers = ask(&mut cluster, 9, &ids, Call::Status);
+    assert!(answers.iter().filter(|it| **it == complete[0]).count() > 150);
+}

@@ -232,3 +232,24 @@ fn no_number_of_ids_that_are_dated_ahead_shuts_out_new_ones() {
         complete(&mut cluster, 1);
     }
 }
+
+#[test]
+fn a_longer_retention_revives_no_id_on_added_hosts() {
+    for tombstones_are_gone in [false, true] {
+        let mut cluster = forgetful(6);
+        let ids = complete(&mut cluster, 50);
+        ids.iter()
+            .for_each(|&id| drop(cluster.ok(0, id, Call::Release)));
+        match tombstones_are_gone {
+            true => drop_tombstones(&mut cluster),
+            false => bury(&mut cluster, TOMBSTONES / 2, 0),
+        }
+        change_list(&mut cluster, 0..18);
+        cluster.sleep(100 * SECOND);
+        cluster.limits.retention *= 1_000;
+        (0..18).for_each(|host| cluster.boot(host));
+        for id in ids {
+            assert_eq!(cluster.refusal(17, id, open()).code, Code::Expired);
+        }
+    }
+}

@@ -66,7 +66,7 @@ pub fn run(args: Args) -> Result<()> {
                 }
             }
             last = line;
-            if (empty && dead.is_empty()) || !args.wait {
+            if (draining && empty && dead.is_empty()) || !args.wait {
                 return Ok(());
             }
             anyhow::ensure!(draining, "the drain was cancelled");

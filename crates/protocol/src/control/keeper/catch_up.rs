@@ -285,7 +285,7 @@ impl Keeper {
         };
         match hello.want {
             Want::Restock | Want::Recall => {
-                self.on_peer_recalling(cx, from);
+                self.on_peer_recalling(cx, from, hello.list == cx.placement().digests().current);
                 self.supply(cx, Some(from), Some(question));
             }
             Want::Lists | Want::Receipt => self.welcome(cx, from, question),

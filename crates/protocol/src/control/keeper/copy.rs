@@ -12,7 +12,7 @@ use crate::control::context::{Context, Records};
 use crate::control::disk::{self, Key};
 use crate::control::record::{Entry, Log, Tip, Value};
 use crate::control::register::{Ballot, Slot};
-use crate::{CoflowId, Ticket};
+use crate::{CoflowId, Nanos, Ticket};
 
 /// A copy that more terms than this are racing for is left to expire.
 const MAX_BIDDERS: usize = 16;
@@ -52,6 +52,8 @@ pub struct RegisterCopy {
     pub watched: Option<Ballot>,
     /// That term is over, and this keeper will take over unless another does first.
     pub vacant: bool,
+    /// Its own host's term was outbid, so it leaves the winner until then.
+    pub yields_until: Nanos,
     /// The terms that have been promised, if nothing else has ever happened to this copy. Once all
     /// have withdrawn, it is as if their requests had been lost, and the copy can go.
     pub bidders: Option<Box<SmallVec<[Ballot; 1]>>>,
@@ -68,6 +70,7 @@ impl RegisterCopy {
             charge: None,
             watched: None,
             vacant: false,
+            yields_until: 0,
             bidders: None,
         }
     }

@@ -86,15 +86,16 @@ impl Keeper {
         }
     }
 
-    /// A host that missed a change, or restarted since, need not wait out a list that the others have
-    /// left. One peer's word is too little: it may have missed a change that was then undone.
+    /// A host that missed a change, or restarted since, need not wait out the time of a list that the
+    /// others have left. One peer's word is too little: it may have missed a change that was then undone.
     fn on_peer_done(&mut self, cx: &mut Context, peer: HostId) {
         let lineage = &mut self.catch_up.lineage;
         lineage.done.insert(peer);
         if 2 * lineage.done.len() > cx.placement().current().len() {
             (lineage.done, lineage.most_are_done) = (BTreeSet::new(), true);
-            self.set_previous_list(cx, None);
-            self.catch_up.lineage.set_gap(cx, false);
+            if cx.placement().previous().is_some() {
+                cx.hasten_timer(Timer::PreviousList, cx.now());
+            }
         }
     }
 
@@ -105,9 +106,12 @@ impl Keeper {
         self.start_recall(cx);
     }
 
-    pub(super) fn on_passed_on(&mut self, peer: HostId, whole: bool) {
-        if let Some(recall) = &mut self.catch_up.lineage.leaving {
-            recall.on_answer(peer, whole);
+    /// A peer that has yet to take up this list has passed on nothing that it gives to this host.
+    pub(super) fn on_passed_on(&mut self, cx: &Context, peer: HostId, welcome: &Welcome) {
+        let has_list = [welcome.lists.current, welcome.lists.previous]
+            .contains(&cx.placement().digests().current);
+        if let Some(recall) = self.catch_up.lineage.leaving.as_mut().filter(|_| has_list) {
+            recall.on_answer(peer, welcome.whole);
         }
     }
 
@@ -122,7 +126,11 @@ impl Keeper {
         if !cx.placement().all_keepers().all(covers) {
             return;
         }
-        if self.handovers.is_empty() {
+        if self.catch_up.lineage.most_are_done {
+            // What it has yet to hand over is stale.
+            self.set_previous_list(cx, None);
+            self.catch_up.lineage.set_gap(cx, false);
+        } else if self.handovers.is_empty() {
             self.forget_previous_list(cx);
         } else {
             cx.hasten_timer(Timer::PreviousList, cx.now() + cx.config().host_timeout);

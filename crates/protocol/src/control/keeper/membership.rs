@@ -2,6 +2,7 @@
 
 use super::Keeper;
 use super::catch_up::FEW_HOSTS;
+use super::supply::Pass;
 use crate::control::Roster;
 use crate::control::context::{Context, Records, Settings, Timer};
 use crate::control::disk::{self, Key};
@@ -67,6 +68,7 @@ impl Keeper {
     pub(super) fn on_new_lists(&mut self, cx: &mut Context) {
         self.store_lists(cx);
         self.catch_up.lineage.stop_leaving();
+        self.passes.values_mut().for_each(Pass::restart);
         let wait = cx.config().retention.max(10 * cx.config().host_timeout);
         let at = cx.placement().previous().map(|_| cx.now() + wait);
         cx.set_timer(Timer::PreviousList, at);

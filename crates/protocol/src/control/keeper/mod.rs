@@ -522,12 +522,20 @@ impl Keeper {
         }
     }
 
+    /// Under two host lists, two keepers are each the first to take over, and could outbid each other for ever.
+    pub fn on_deposed(&mut self, cx: &mut Context, id: CoflowId) {
+        if let Some(copy) = self.copies.get_mut(&id) {
+            let patience = cx.link().patience();
+            copy.yields_until = cx.now() + cx.rng().u64(patience / 4..=patience);
+        }
+    }
+
     pub fn on_vacant(&mut self, cx: &mut Context, id: CoflowId, term: Ballot) {
         if let Some(copy) = self.copies.get_mut(&id)
             && copy.watched == Some(term)
         {
             copy.vacant = true;
-            let at = cx.now() + takeover_delay(cx, id);
+            let at = copy.yields_until.max(cx.now() + takeover_delay(cx, id));
             cx.hasten_timer(Timer::Keeper(id), at);
         }
     }

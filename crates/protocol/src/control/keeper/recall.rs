@@ -138,16 +138,27 @@ impl Keeper {
     }
 
     /// The peer has started. What was known of its boot must go before it is answered.
-    pub(super) fn on_peer_recalling(&mut self, cx: &mut Context, peer: HostId) {
+    pub(super) fn on_peer_recalling(
+        &mut self,
+        cx: &mut Context,
+        peer: HostId,
+        has_same_list: bool,
+    ) {
         self.boot.ask(cx, peer);
-        self.ask_to_recall(cx, peer);
+        // Two hosts whose answers do not count for each other's lists would ask for ever.
+        if has_same_list
+            || self.boot.recall.lacks_answer(peer)
+            || self.catch_up.unasked.contains(&peer)
+        {
+            self.ask_to_recall(cx, peer);
+        }
     }
 
     pub(super) fn on_recalled(&mut self, cx: &mut Context, peer: HostId, welcome: &Welcome) {
         let is_alone = welcome.vouches
             && (welcome.want == Want::Restock || self.boot.recall.lacks_answer(peer));
         self.boot.recall.on_answer(peer, welcome.vouches);
-        self.on_passed_on(peer, welcome.whole);
+        self.on_passed_on(cx, peer, welcome);
         self.boot.doubt_before(welcome.held_back_ms);
         if self.round.left.is_empty() {
             self.review_recall(cx);

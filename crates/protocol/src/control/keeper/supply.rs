@@ -39,6 +39,12 @@ pub struct Pass {
     questions: VecDeque<Question>,
 }
 
+impl Pass {
+    pub fn restart(&mut self) {
+        (self.after, self.after_tombstone) = (None, self.held_back);
+    }
+}
+
 /// The passes under way: for one peer, or with `None` the handover of released coflows.
 pub type Passes = BTreeMap<Option<HostId>, Pass>;
 
@@ -56,7 +62,7 @@ impl Keeper {
             ..Pass::default()
         });
         pass.held_back = pass.held_back.min(held_back);
-        (pass.after, pass.after_tombstone) = (None, pass.held_back);
+        pass.restart();
         pass.questions.extend(question);
         if pass.questions.len() > MAX_QUESTIONS {
             pass.questions.pop_front();

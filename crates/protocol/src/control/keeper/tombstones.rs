@@ -53,7 +53,7 @@ impl Tombstones {
 
     /// Whether most of them, and no few, have later dates. That shows an ID to be old with no clock.
     pub fn is_before_most(&self, cx: &Context, id: CoflowId) -> bool {
-        let most = latest(cx).max(self.len() / 2);
+        let most = page_size(cx).max(self.len() / 2);
         self.after(Some(id)).nth(most).is_some()
     }
 
@@ -82,7 +82,7 @@ impl Tombstones {
     }
 
     fn store(&mut self, cx: &mut Context, mut ids: &[CoflowId]) {
-        let size = cx.config().max_tombstones.div_ceil(PAGES);
+        let size = page_size(cx);
         while !ids.is_empty() {
             let next = |(&last, page): (&u32, &Vec<_>)| last + u32::from(page.len() >= size);
             let number = self.pages.last_key_value().map_or(0, next);
@@ -108,6 +108,10 @@ impl Tombstones {
         self.store(cx, kept);
         Some((number, gone.last().map_or(0, |id| id.created_ms() + 1)))
     }
+}
+
+fn page_size(cx: &Context) -> usize {
+    cx.config().max_tombstones.div_ceil(PAGES)
 }
 
 fn latest(cx: &Context) -> usize {
