@@ -189,9 +189,20 @@ async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> 
     app.engine.set_draining(draining);
     // The engine takes commands in order, so its answer to this one shows that it took the last.
     let mut stats = app.engine.snapshot(0).await?.control;
+    let patience = Duration::from_millis(app.engine.config().limits.call_timeout_ms);
+    let began = tokio::time::Instant::now();
     while !stats.settings_synced {
         tokio::time::sleep(Duration::from_millis(2)).await;
-        stats = app.engine.snapshot(0).await?.control;
+        let now = app.engine.snapshot(0).await?;
+        stats = now.control;
+        if !stats.settings_synced && (now.disk_fault.is_some() || began.elapsed() > patience) {
+            let cause = now.disk_fault.as_deref().unwrap_or("no write has ended");
+            let message = format!(
+                "the change is in force, but a restart would undo it: the disk does not take it ({cause}). \
+                 If the disk is dead, release this host's coflows, and remove it as a dead host"
+            );
+            return Err(Refusal::new(Code::Unavailable, message));
+        }
     }
     if stats.draining != draining {
         let message = "the disk failed, or another call changed the drain meanwhile";
