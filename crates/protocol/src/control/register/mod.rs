@@ -5,11 +5,13 @@
 
 #[cfg(test)]
 mod model;
+mod placing;
 mod proposer;
 mod recall;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::placing::Placing;
 pub use self::proposer::Proposer;
 pub use self::recall::{Recall, view};
 use crate::HostId;

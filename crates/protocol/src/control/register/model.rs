@@ -36,6 +36,10 @@ struct Rules {
     replaced: u16,
     /// The new keepers have let later IDs expire, and cannot tell that this one has not.
     old_id: bool,
+    /// The last term, and at first its keepers, know only the new list. Each keeper has a gap until it learns the old.
+    gaps: bool,
+    /// Once a value is chosen, keepers that lack it may turn blank. Nobody may then call it expired.
+    blanks: bool,
     /// A keeper that restarts with no trace of the register asks its peers for theirs.
     recall: bool,
     /// Keepers restart, and the second term runs, only once the first has had a write chosen and is over.
@@ -56,6 +60,10 @@ enum Safeguard {
     Views,
     Floor,
     OldKeepers,
+    /// The promises of keepers with a gap do not count by themselves.
+    Gap,
+    /// A blank quorum shows no expiry, unless enough of it has forgotten nothing.
+    Clearance,
 }
 
 #[derive(Clone, Hash)]
@@ -67,6 +75,7 @@ struct Node {
     /// Neither its disk nor a peer has shown it a trace of the register.
     unseen: bool,
     recall: Recall,
+    gap: bool,
     /// The boots that it knows the keepers to be in.
     boots: [u8; 8],
 }
@@ -83,6 +92,7 @@ impl Node {
 #[derive(Clone)]
 struct Term {
     proposer: Proposer<History>,
+    placing: Placing,
     writes: Vec<History>,
 }
 
@@ -142,10 +152,12 @@ impl Rules {
             });
             let moved = n + 1 == self.terms && self.replaced > 0;
             let new = moved.then(|| set(self.replaced));
-            let old = (!moved || self.without != Some(Safeguard::OldKeepers)).then(|| set(0));
+            let knows_old = !self.gaps && self.without != Some(Safeguard::OldKeepers);
+            let old = (!moved || knows_old).then(|| set(0));
             proposer.require(new.into_iter().chain(old).collect());
             Term {
                 proposer,
+                placing: Placing::new(),
                 writes: Vec::new(),
             }
         };
@@ -156,6 +168,7 @@ impl Rules {
             sure: !self.power_cut && (k < self.keepers || !self.old_id),
             unseen: true,
             recall: Recall::whole(),
+            gap: self.gaps,
             boots: [0; 8],
         };
         State {
@@ -177,8 +190,26 @@ impl Rules {
                 .wrapping_sub((request == Request::Old).into());
             let boots = (0..).zip(node.boots.map(|boot| Some(boot.into())));
             let viewed = self.recall && self.without != Some(Safeguard::Views);
-            let standing = (node.memory(), if viewed { view(boots) } else { 0 });
+            if self.gaps && t + 1 == self.terms {
+                if !node.gap {
+                    let sets = [self.replaced, 0].map(|first| self.keepers_from(first));
+                    term.proposer.require(sets.into());
+                }
+                let placed = !node.gap || self.without == Some(Safeguard::Gap);
+                let hosts = Vec::from_iter(0..self.keepers + self.replaced);
+                let standing = (k as HostId, poll, placed);
+                if !term.placing.admits(&mut term.proposer, &hosts, standing) {
+                    return;
+                }
+            }
+            let memory = match self.blanks && node.slot.blank && node.slot.accepted.is_none() {
+                true if node.recall.is_whole() => Memory::Sure,
+                _ => node.memory(),
+            };
+            let standing = (memory, if viewed { view(boots) } else { 0 });
             (term.proposer).on_promise(k as HostId, poll, node.slot.clone(), standing);
+            let is_hasty = self.without == Some(Safeguard::Clearance) && term.proposer.is_spent();
+            state.broken |= self.blanks && (is_hasty || term.proposer.is_expired());
         }
     }
 
@@ -255,6 +286,7 @@ impl Rules {
                 boot: node.boot + 1,
                 sure: self.without == Some(Safeguard::Doubt),
                 recall: Recall::default(),
+                gap: self.gaps,
                 boots: if self.recall { boots } else { [0; 8] },
             };
         };
@@ -270,6 +302,12 @@ impl Rules {
             }
         }
         self.recall_steps(state, k, step);
+        if node.gap {
+            step(&|next| next.nodes[k].gap = false);
+        }
+        if self.blanks && state.chosen > 0 && node.slot.accepted.is_none() {
+            step(&|next| (next.nodes[k].slot.blank, next.nodes[k].sure) = (true, false));
+        }
         if let Some(round) = state.released_in {
             let floor = (self.without != Some(Safeguard::Floor)).then_some(round);
             step(&|next| next.nodes[k].slot = Slot::new(floor));
@@ -312,7 +350,8 @@ impl Rules {
                 let doubt = doubt.map(|doubt| (doubt.boot, doubt.write));
                 // Promises no longer matter once a term writes.
                 let promise = vote.promised.filter(|_| term.writes.is_empty());
-                Some((promise, vote.accepted, vote.sure, doubt))
+                let gapped = matches!(&term.placing, Placing::Unknown(all) if all.contains(&host));
+                Some((promise, gapped, vote.accepted, vote.sure, doubt))
             };
             let lists = (host < self.keepers, host >= self.replaced);
             let votes = Vec::from_iter(state.terms.iter().map(vote));
@@ -325,7 +364,18 @@ impl Rules {
         };
         let term = |t: &Term| {
             let mixed = t.proposer.mixed && t.writes.is_empty();
-            hash((mixed, &t.writes, &t.proposer.latest, &t.proposer.sets))
+            let placing = match t.placing {
+                Placing::Unknown(_) => 0,
+                Placing::Known => 1,
+                Placing::Since(poll) => 2 + u8::from(t.proposer.poll() > poll),
+            };
+            hash((
+                mixed,
+                placing,
+                &t.writes,
+                &t.proposer.latest,
+                &t.proposer.sets,
+            ))
         };
         let keepers = (state.nodes.iter().enumerate())
             .map(keeper)
@@ -449,6 +499,33 @@ fn keepers_can_be_replaced_while_old_terms_run() {
     assert!(!moving.without(Safeguard::OldKeepers).holds());
 }
 
+#[test]
+fn keepers_that_do_not_know_the_old_list_decide_nothing_by_themselves() {
+    let moving = rules(3, 0).with(|r| (r.replaced, r.gaps) = (1, true));
+    assert!(moving.holds());
+    assert!(!moving.without(Safeguard::Gap).holds());
+}
+
+#[test]
+fn blank_keepers_call_no_live_register_expired() {
+    let blank = |r: &mut Rules| (r.blanks, r.in_turn) = (true, true);
+    assert!(rules(4, 0b11).with(blank).holds());
+    assert!(rules(3, 0b1).with(blank).with(|r| r.recall = true).holds());
+    assert!(
+        !rules(4, 0b11)
+            .with(blank)
+            .without(Safeguard::Clearance)
+            .holds()
+    );
+}
+
+#[test]
+fn three_of_six_may_forget_between_two_terms() {
+    let in_turn = |r: &mut Rules| r.in_turn = true;
+    assert!(rules(6, 0b111).with(in_turn).holds());
+    assert!(!rules(6, 0b1111).with(in_turn).holds());
+}
+
 /// Each takes from a minute to half an hour.
 macro_rules! longer_races {
     ($($name:ident: $rules:expr,)*) => {
@@ -464,6 +541,9 @@ longer_races! {
     six_of_which_one_is_wrongly_sure: rules(6, 0b1).without(Safeguard::Doubt),
     six_of_which_one_forgets: rules(6, 0b1),
     six_of_which_two_forget: rules(6, 0b11),
+    six_of_which_three_forget: rules(6, 0b111),
+    six_that_turn_blank: rules(6, 0b111).with(|r| (r.blanks, r.in_turn) = (true, true)),
+    four_that_move_with_gaps: rules(4, 0).with(|r| (r.replaced, r.gaps) = (2, true)),
     four_after_a_power_cut: rules(4, 0b11).with(|r| r.power_cut = true),
     four_with_backups: rules(4, 0b11).with(|r| r.backups = true),
     four_with_three_restarts: rules(4, 0b1).with(|r| (r.restarts, r.backups) = (3, true)),

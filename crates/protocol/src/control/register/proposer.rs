@@ -125,7 +125,7 @@ impl<V> Proposer<V> {
     }
 
     /// There is news, so no promise so far is informed.
-    pub fn next_poll(&mut self) {
+    pub(super) fn next_poll(&mut self) {
         self.poll += 1;
         for promised in self.votes.iter_mut().flat_map(|vote| &mut vote.promised) {
             promised.informed = false;
@@ -218,7 +218,7 @@ impl<V> Proposer<V> {
             || (self.latest.is_none() && self.is_at_impasse())
     }
 
-    fn is_spent(&self) -> bool {
+    pub(super) fn is_spent(&self) -> bool {
         self.sets.iter().all(|set| set.spent)
     }
 

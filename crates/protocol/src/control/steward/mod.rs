@@ -12,7 +12,6 @@ mod crew;
 mod dispute;
 mod lease;
 mod old_formats;
-mod placing;
 mod quota;
 mod readings;
 mod receivers;

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::placing::{Placing, Standing};
 use crate::control::context::Context;
 use crate::control::earlier;
 use crate::control::keeper;
@@ -12,7 +11,7 @@ use crate::control::message::{Age, Full, Message, Prepare, Promise, ToKeeper, To
 use crate::control::payer::Payer;
 use crate::control::placement::Digests;
 use crate::control::record::{Entry, Log, Record, Tip, Value};
-use crate::control::register::{Ballot, Keepers, Proposer, Slot, Version};
+use crate::control::register::{Ballot, Keepers, Placing, Proposer, Slot, Version};
 use crate::sparse::Sparse;
 use crate::{CoflowId, HostId, Nanos};
 
@@ -318,17 +317,18 @@ impl Term {
     }
 
     fn on_promise(&mut self, cx: &mut Context, from: HostId, promise: Promise) -> Option<Outcome> {
-        let standing = (self.placing).on_promise(cx, from, &promise, self.proposer.poll());
         let mut sets = promise.sets;
         for set in &mut sets {
             set.hosts.retain(|&host| !cx.placement().has_left(host));
         }
         self.require(cx, sets);
-        if let Standing::News = standing {
-            self.proposer.next_poll();
+        let (poll, hosts) = (self.proposer.poll(), cx.placement().current());
+        let standing = (from, promise.poll, promise.placed);
+        let counts = self.placing.admits(&mut self.proposer, hosts, standing);
+        if self.proposer.poll() != poll {
             self.repeat_to_all(cx);
         }
-        if !promise.placed && !matches!(standing, Standing::Counts) {
+        if !counts {
             return None;
         }
         self.full = self.full.max(promise.full);
