@@ -61,6 +61,7 @@ with Cluster(6) as c:
             said = subprocess.run(
                 [BINARY, "drain", "--wait", "--socket", c.home(1) + "/api.sock"],
                 timeout=45,
+                check=False,
                 text=True,
                 stdout=subprocess.PIPE,
                 stderr=subprocess.STDOUT,

@@ -49,6 +49,7 @@ with Cluster(4) as c:
         subprocess.run(
             [BINARY, "check", "--config", c.home(1) + "/tagflow.toml", *flags],
             capture_output=True,
+            check=False,
             text=True,
         )
         for flags in ([], ["--peers"])
@@ -58,7 +59,7 @@ with Cluster(4) as c:
         for line in checks[0].stdout.splitlines()
         if line.split()[1] in ("disk", "daemon")
     ]
-    subprocess.run(["umount", point], capture_output=True)
+    subprocess.run(["umount", point], capture_output=True, check=False)
 codes = [check.returncode for check in checks]
 finish(
     all(codes),

@@ -201,7 +201,7 @@ async fn set_draining(app: &App, draining: bool) -> Result<StatusCode, Refusal> 
                 "the change is in force, but a restart would undo it: the disk does not take it ({cause}). \
                  If the disk is dead, release this host's coflows, and remove it as a dead host"
             );
-            return Err(Refusal::new(Code::Unavailable, message));
+            return Err(Refusal::new(Code::NoSpace, message));
         }
     }
     if stats.draining != draining {

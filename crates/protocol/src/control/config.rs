@@ -112,8 +112,8 @@ pub struct Stats {
     pub coflows_kept: u64,
     /// Unreleased coflows that this host is steward of.
     pub coflows_stewarded: u64,
-    /// Registers that must move because the host list changed, and peers that this host has yet to
-    /// catch up from.
+    /// Registers that must move because the host list changed, peers that this host has yet to
+    /// catch up from, and saved flows that it has yet to read back.
     pub handovers_left: u64,
     pub calls_in_progress: u64,
     /// Disk space promised to coflows and not yet written.

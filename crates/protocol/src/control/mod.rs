@@ -98,6 +98,8 @@ pub(crate) struct Control {
     stewards: BTreeMap<CoflowId, Box<Steward>>,
     keeper: Keeper,
     members: Members,
+    /// Saved flows that are being read back. After an upgrade, nothing else could yet prove a replacement.
+    rereads: u64,
     /// Events until the next audit.
     audit_in: usize,
 }
@@ -135,6 +137,7 @@ impl Control {
             stewards: BTreeMap::new(),
             keeper,
             members,
+            rereads: 0,
             audit_in: 0,
         }
     }
@@ -163,6 +166,7 @@ impl Control {
     }
 
     pub fn handle_reread(&mut self, net: &mut Port, key: FlowKey, sums: Option<Checksums>) {
+        self.rereads = self.rereads.saturating_sub(1);
         self.members.on_reread(&mut self.cx, net, key, sums);
     }
 
@@ -228,7 +232,9 @@ impl Control {
 
     #[inline]
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.cx.poll_output()
+        let output = self.cx.poll_output();
+        self.rereads += u64::from(matches!(output, Some(Output::Reread(_))));
+        output
     }
 
     #[inline]
@@ -286,7 +292,7 @@ impl Control {
             coflows_joined: self.members.len() as u64,
             coflows_kept: self.keeper.kept() as u64,
             coflows_stewarded: self.stewards.len() as u64,
-            handovers_left: self.keeper.handovers(&self.cx) as u64,
+            handovers_left: self.keeper.handovers(&self.cx) as u64 + self.rereads,
             joining: self.keeper.is_joining(),
             bytes_reserved: self.members.reserved(),
             settings_synced: self.keeper.settings_synced(),

@@ -121,3 +121,13 @@ fn a_copy_that_was_lost_before_that_is_not_replaced_by_one_with_its_crc() {
         assert!(loses_disk || read(&mut cluster, id, 0) == Ok(0));
     }
 }
+
+#[test]
+fn a_receiver_is_not_done_until_it_has_read_its_flows() {
+    let (mut cluster, _) = left_by(2);
+    cluster.reread_time = 15 * SECOND;
+    upgrade(&mut cluster);
+    assert!(cluster.hosts[&2].stats().handovers_left > 0);
+    cluster.sleep(10 * SECOND);
+    assert_eq!(cluster.total(|stats| stats.handovers_left), 0);
+}

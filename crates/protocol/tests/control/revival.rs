@@ -253,3 +253,16 @@ fn a_longer_retention_revives_no_id_on_added_hosts() {
         }
     }
 }
+
+#[test]
+fn neither_a_slow_keeper_nor_a_wild_client_makes_records_pile_up() {
+    for (slow_ms, ahead_ms) in [(10 * HOUR_MS, 0), (0, 9_000 * HOUR_MS)] {
+        let mut cluster = forgetful(3);
+        cluster.clock_jumps.insert(2, -slow_ms * MILLISECOND as i64);
+        for _ in 0..3 {
+            bury(&mut cluster, TOMBSTONES, ahead_ms);
+            assert_eq!(cluster.total(|stats| stats.coflows_kept), 0);
+        }
+        complete(&mut cluster, 1);
+    }
+}

@@ -14,6 +14,7 @@ use crate::control::register::Slot;
 use crate::{CoflowId, MILLISECOND, SECOND, Ticket};
 
 const MAX_ID_LEAD_MS: u64 = 24 * 3_600 * 1_000;
+const DATING_TICKETS: usize = 255;
 
 struct Queued {
     /// By the host's running time.
@@ -144,30 +145,45 @@ impl Archive {
     pub fn expire(&mut self, cx: &mut Context, usage: &mut Usage) {
         let (now_ms, retention_ms) = (cx.running_ms(), cx.config().retention / MILLISECOND);
         let (mut gone, mut room_ahead) = (Vec::new(), None);
+        let date_ms = self.date_ms(cx);
         while let Some(queued) = (self.queue).pop_front_if(|q| q.came_ms + retention_ms <= now_ms) {
             let last = self.get(queued.id).expect("what is queued is kept");
+            let lead_ms = queued.id.created_ms().saturating_sub(date_ms);
             let mut fits = true;
-            if queued.id.created_ms() > cx.wall_ms() {
-                let room = room_ahead.get_or_insert_with(|| self.tombstones.room_ahead(cx));
+            if lead_ms >= retention_ms {
+                let room = || self.tombstones.room_ahead(cx, date_ms);
+                let room = room_ahead.get_or_insert_with(room);
                 (fits, *room) = (*room > 0, room.saturating_sub(1));
             }
-            if fits && self.retire(cx, queued.id, last.round) {
+            // To hold it for days would let one wild clock fill the keepers for as long.
+            if (fits || lead_ms > MAX_ID_LEAD_MS) && self.retire(cx, queued.id, last.round) {
                 self.records.remove(&queued.id);
                 usage.replace(Some(charge(&last)), None);
-                gone.push((queued.id, queued.ticket));
+                gone.push((queued.id, queued.ticket, fits));
             } else {
                 let came_ms = now_ms + 1;
                 self.queue.push_back(Queued { came_ms, ..queued });
             }
         }
-        self.bury(cx, &gone);
-        for (id, _) in gone {
+        let buried = gone.iter().filter(|it| it.2).map(|it| (it.0, it.1));
+        self.bury(cx, &Vec::from_iter(buried));
+        for (id, ..) in gone {
             cx.erase(Key::Final(id));
         }
         if self.queue.len() < self.queue.capacity() / 4 {
             self.queue.shrink_to_fit();
         }
         self.schedule(cx);
+    }
+
+    /// The time by this host's clock, or by most of the latest tickets if that is later. A slow clock
+    /// would find every ID ahead.
+    fn date_ms(&self, cx: &Context) -> u64 {
+        let latest = self.queue.iter().rev().take(DATING_TICKETS);
+        let mut times = Vec::from_iter(latest.map(|queued| queued.ticket.micros / 1_000));
+        times.sort_unstable();
+        cx.wall_ms()
+            .max(times.get(times.len() / 2).copied().unwrap_or(0))
     }
 
     /// Adds tombstones, and drops the oldest once the mark says so.

@@ -70,8 +70,8 @@ impl Tombstones {
 
     /// How many more may be of IDs that are dated ahead. Past half, one of those could be dropped,
     /// and the mark that stands for it would shut out new IDs.
-    pub fn room_ahead(&self, cx: &Context) -> usize {
-        let ahead = self.after(last_id_before(cx.wall_ms())).count();
+    pub fn room_ahead(&self, cx: &Context, date_ms: u64) -> usize {
+        let ahead = self.after(last_id_before(date_ms)).count();
         (cx.config().max_tombstones / 2).saturating_sub(ahead)
     }
 

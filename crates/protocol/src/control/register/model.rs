@@ -521,9 +521,13 @@ fn blank_keepers_call_no_live_register_expired() {
 
 #[test]
 fn three_of_six_may_forget_between_two_terms() {
-    let in_turn = |r: &mut Rules| r.in_turn = true;
-    assert!(rules(6, 0b111).with(in_turn).holds());
-    assert!(!rules(6, 0b1111).with(in_turn).holds());
+    assert!(rules(6, 0b111).with(|r| r.in_turn = true).holds());
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn four_of_six_may_not() {
+    assert!(!rules(6, 0b1111).with(|r| r.in_turn = true).holds());
 }
 
 /// Each takes from a minute to half an hour.

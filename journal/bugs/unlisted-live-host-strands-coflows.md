@@ -1,0 +1,12 @@
+# A live host that is taken off the list strands its coflows
+
+**Found by** the tester of the operator's tools; it was a known limit.
+
+**How it shows.** A receiver is unlisted with no drain, and goes on running. Calls through it answer `unavailable`, and it keeps the bytes of a coflow that is released elsewhere.
+
+**Why the wait stays.** The list is what shuts a machine out, a stolen one too, so no host may answer it. To that machine this is the same as a cut, in which it must neither answer for the keepers nor delete saved bytes.
+Listing it again, or emptying its disk, ends that.
+
+**What was fixed.** The error names the silent hosts, and says that this host may be cut off or off their list.
+
+**Test.** `tests/faults/stopping/unlisted_live_host_strands_coflows.py`, which is expected to fail.
