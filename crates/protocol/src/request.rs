@@ -90,6 +90,8 @@ pub enum Call {
     },
     /// Keeps the lease alive for a read on this host, until it is abandoned.
     Hold,
+    /// Answered at once, by this host alone. It is a hint of which flows are worth locating.
+    AreSaved(Vec<FlowId>),
     /// Answered at once, by this host alone. The request's coflow and caller are not looked at.
     List(Selection),
     /// Likewise.
@@ -154,6 +156,7 @@ pub struct Estimate {
 #[derive(Clone, Debug)]
 pub enum Response {
     Issued,
+    AreSaved(Vec<bool>),
     Status(Status),
     Located {
         key: FlowKey,

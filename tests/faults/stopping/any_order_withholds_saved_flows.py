@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A read of many, up to 1,048,576 flows, gives them "as saved" with `any_order`. A reducer asks for the flows of 2,000 maps.
 The first 1,100 are late (with `--control`, the first 1,000), and all the others are saved. It must get those at once."""
 

@@ -150,6 +150,10 @@ impl Control {
         let waiter = |wait_ms| Origin::Waiter(request, now + wait_ms * MILLISECOND);
         let (call, origin, watch) = match call {
             Call::Hold => return self.members.hold(&mut self.cx, request, &caller, id),
+            Call::AreSaved(flows) => {
+                let saved = self.members.are_saved(&caller, id, &flows);
+                return self.cx.reply(request, saved);
+            }
             Call::List(selection) => {
                 let found = self.list(selection);
                 return self.cx.reply(request, Response::Listed(found));
@@ -242,6 +246,7 @@ impl Control {
             Call::Release => Op::Release,
             Call::Locate { flow } => Op::Locate(flow, Standing::Outside, None),
             Call::Hold
+            | Call::AreSaved(_)
             | Call::Issue
             | Call::List(_)
             | Call::Accounts

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use tagflow_api::frame::Header;
-use tagflow_api::{Client, CoflowId, Flow, FlowId, FlowRange, Submission, new_id};
+use tagflow_api::{Client, CoflowId, Flow, FlowId, FlowRange, ReadRequest, Submission, new_id};
 
 use crate::site::{Site, block_on, until};
 
@@ -109,5 +109,49 @@ fn a_reader_that_fails_or_is_dropped_loses_no_byte() {
         assert!(reader.bytes().await.is_err() && reader.position().offset == 0);
         assert_eq!(reader.chunk().await.unwrap().unwrap(), b"half"[..]);
         assert_eq!(reader.position().offset, 4);
+    });
+}
+
+#[test]
+fn any_order_gives_each_flow_once_as_it_is_saved() {
+    const LATE: u32 = 1_100;
+    const ALL: u32 = 3_000;
+    let site = Site::running(2, 10.0);
+    let (client, id) = (site.client(1), new_id());
+    let (path, _) = site.source("a", 10);
+    let late_path = format!("{path}-late");
+    let flow = |n| Flow {
+        late: n < LATE,
+        ..Flow::file(0, 1, if n < LATE { &late_path } else { &path })
+    };
+    let submission = Submission {
+        flows: (0..ALL).map(flow).collect(),
+        ..Submission::default()
+    };
+    block_on(async {
+        client.submit(id, &submission).await.unwrap();
+        let request = ReadRequest {
+            flows: vec![FlowRange {
+                count: ALL,
+                ..FlowRange::single(FIRST)
+            }],
+            any_order: true,
+            ..ReadRequest::default()
+        };
+        let read = async {
+            let mut reader = client.read_request(id, &request).await.unwrap();
+            let mut seen = Vec::new();
+            while let Some((flow, _)) = reader.next_flow().await.unwrap() {
+                seen.push(flow.index);
+                if seen.len() == (ALL - LATE) as usize {
+                    fs::rename(site.source("b", 10).0, &late_path).unwrap();
+                }
+            }
+            seen
+        };
+        let seen = tokio::time::timeout(Duration::from_secs(120), read).await;
+        let mut seen = seen.expect("saved flows are withheld");
+        seen.sort_unstable();
+        assert!(seen.into_iter().eq(0..ALL));
     });
 }

@@ -247,6 +247,7 @@ final class ExecutorAgent implements ExecutorPlugin {
   @Override
   public void onTaskStart() {
     TaskContext task = TaskContext.get();
+    room.noteStart(task);
     var stage = new Membership();
     Site site = own;
     if (site != null

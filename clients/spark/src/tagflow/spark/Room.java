@@ -6,14 +6,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.TaskCompletionListener;
 
 /**
  * On an executor: keeps saved flows from taking disk space that Spark needs. They stay until their
  * coflow is released, and nobody knows how much a stage will write meanwhile.
  */
 final class Room {
-  /** A read is admitted if it leaves this many times the host's saved bytes free. */
+  /** A read is admitted if it leaves this many times {@link #saved} free. */
   private static final int FREE_PER_SAVED = 2;
 
   /** One of Spark's directories on each of its file systems. */
@@ -22,18 +25,32 @@ final class Room {
   /** A daemon that has always had more free space than Spark keeps its flows elsewhere. */
   private volatile boolean mayShareDisks;
 
+  private final AtomicInteger tasks = new AtomicInteger();
+  private volatile long stored;
+
+  /** The least that the host has stored since this executor was last idle. That is not its own. */
+  private long others;
+
+  /** What it has stored beyond that. */
   private volatile long saved;
 
-  /** Takes the answer to a probe. */
-  void note(JsonNode host) {
-    saved = host == null ? 0 : host.path("stored_bytes").asLong();
-    if (host != null && !mayShareDisks) {
-      mayShareDisks = host.path("free_bytes").asLong() <= free();
+  void noteStart(TaskContext task) {
+    tasks.incrementAndGet();
+    task.addTaskCompletionListener((TaskCompletionListener) ended -> tasks.decrementAndGet());
+  }
+
+  /** Takes the answer to a probe, or null. */
+  synchronized void note(JsonNode host) {
+    if (host != null) {
+      stored = host.path("stored_bytes").asLong();
+      others = tasks.get() == 0 ? stored : Math.min(others, stored);
+      saved = stored - others;
+      mayShareDisks = mayShareDisks || host.path("free_bytes").asLong() <= free();
     }
   }
 
   boolean holdsFlows() {
-    return saved > 0;
+    return stored > 0;
   }
 
   /** Whether there is room for what this executor has {@code asked} of a coflow, in all. */

@@ -1,5 +1,6 @@
 //! The calls that stream saved bytes to clients.
 
+mod any_order;
 mod part;
 mod reading;
 
@@ -110,8 +111,10 @@ pub async fn read_flows(
 ) -> Result<Response, Refusal> {
     let request = app.bodies.json(body, Code::BadRequest, checked).await?;
     let client = connection.client();
-    let ranges = app.bodies.keep(client, size_of_val(&request.flows[..]))?;
-    let (window, locates) = app.read_ahead.window(client, flow_count(&request));
+    let count = flow_count(&request);
+    let kept = size_of_val(&request.flows[..]) + any_order::bytes_for(count as usize);
+    let ranges = app.bodies.keep(client, kept)?;
+    let (window, locates) = app.read_ahead.window(client, count);
     let shares = (ranges, locates);
     let framing = Framing {
         headers: true,
@@ -120,20 +123,18 @@ pub async fn read_flows(
     };
     let reading = Reading::start(app, id, caller, framing, &connection);
     let locator = reading.clone();
-    let flows = request
-        .flows
-        .into_iter()
-        .filter_map(FlowRange::flows)
-        .flatten();
-    let locates = stream::iter(flows).map(move |flow| {
-        // They last as long as the answer.
-        let (locator, _) = (locator.clone(), &shares);
-        async move { locator.locate(flow).await }
-    });
-    let parts = match request.any_order {
-        true => locates.buffer_unordered(window).left_stream(),
-        false => locates.buffered(window).right_stream(),
+    let parts = if request.any_order {
+        any_order::located(locator, request.flows, count as usize, window).left_stream()
+    } else {
+        let flows = request.flows.into_iter().filter_map(FlowRange::flows);
+        let locates = stream::iter(flows.flatten()).map(move |flow| {
+            let locator = locator.clone();
+            async move { locator.locate(flow).await }
+        });
+        locates.buffered(window).right_stream()
     };
+    // They last as long as the answer.
+    let parts = parts.map(move |part| (&shares, part).1);
     Ok(([OCTETS], reading.body(parts, window, connection).await?.0).into_response())
 }
 

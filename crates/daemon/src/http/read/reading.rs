@@ -103,6 +103,16 @@ impl Reading {
         }
     }
 
+    /// For each flow, whether this host has saved it. A refusal is left for [`Self::locate`] to find.
+    pub async fn are_saved(&self, flows: impl Iterator<Item = FlowId>) -> Vec<bool> {
+        let flows = flows.map(|FlowId { batch, index }| tagflow_protocol::FlowId { batch, index });
+        let call = Call::AreSaved(flows.collect());
+        match self.app.call(self.id, &self.caller, call).await {
+            Ok(request::Response::AreSaved(saved)) => saved,
+            _ => Vec::new(),
+        }
+    }
+
     async fn locate_once(&self, flow: FlowId) -> Result<Part, Failure> {
         let call = Call::Locate {
             flow: tagflow_protocol::FlowId {

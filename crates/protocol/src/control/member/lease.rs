@@ -1,4 +1,5 @@
-//! Readers keep a coflow's lease alive, for as long as they wait or read.
+//! Readers keep a coflow's lease alive, for as long as they wait or read, and can ask which flows
+//! would not make them wait.
 
 use super::Members;
 use super::coflow::Member;
@@ -14,13 +15,24 @@ const NO_FLOW: FlowId = FlowId {
 };
 
 impl Members {
-    /// Counts a request as a reader until it is abandoned, or the coflow fails or is released.
-    pub fn hold(&mut self, cx: &mut Context, request: RequestId, caller: &Caller, id: CoflowId) {
-        let permits = |member: &&Member| {
+    fn read_by(&self, caller: &Caller, id: CoflowId) -> Option<&Member> {
+        self.of(id).find(|member| {
             let permit = |key| record::permit_owner(caller, &member.tenant, &key).is_ok();
             member.admission.key().is_some_and(permit)
+        })
+    }
+
+    pub fn are_saved(&self, caller: &Caller, id: CoflowId, flows: &[FlowId]) -> Response {
+        let Some(member) = self.read_by(caller, id) else {
+            return Response::Error(record::not_found());
         };
-        let Some(member) = self.of(id).find(permits) else {
+        let is_saved = |flow| member.incoming.get(flow).is_some_and(Option::is_some);
+        Response::AreSaved(flows.iter().map(is_saved).collect())
+    }
+
+    /// Counts a request as a reader until it is abandoned, or the coflow fails or is released.
+    pub fn hold(&mut self, cx: &mut Context, request: RequestId, caller: &Caller, id: CoflowId) {
+        let Some(member) = self.read_by(caller, id) else {
             return cx.reply(request, Response::Error(record::not_found()));
         };
         member.note_reader(cx);
