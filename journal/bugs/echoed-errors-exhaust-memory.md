@@ -8,6 +8,6 @@
 
 **Fix.** `Refusal::new` cuts every message. The same twelve calls now leave the daemon at 18 MiB. The answer to `GET /flows`, which can be long too, now counts against its client as other long answers do.
 
-The parser's quotation still exists for a moment. Only 64 MiB of bodies are parsed at once, which bounds it.
+The parser's quotation still exists for a moment. Only 64 MiB of bodies are parsed at once, which bounds it. The worst body of 63 MiB took the daemon to 834 MiB while that quotation was also copied, and now takes it to 457 MiB.
 
 **Tests.** The script `echoed_errors_exhaust_memory.py`, and `a_refusal_holds_little_of_what_it_quotes`.

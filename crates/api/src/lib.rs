@@ -14,6 +14,8 @@ mod read;
 mod reroute;
 mod status;
 
+use std::fmt::{self, Write};
+
 pub use client::Client;
 pub use digest::Digest;
 pub use endpoint::Endpoint;
@@ -59,5 +61,24 @@ pub fn new_id() -> CoflowId {
 pub fn parse_json<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, String> {
     let text =
         std::str::from_utf8(text).map_err(|error| format!("the JSON is not UTF-8: {error}"))?;
-    serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| error.to_string())
+    serde_json::from_str(text.trim_start_matches('\u{feff}')).map_err(|error| {
+        let mut text = Brief(String::new());
+        let _ = write!(text, "{error}");
+        text.0
+    })
+}
+
+/// Keeps only the ends of a long piece. The parser quotes its input, at up to six times its size.
+struct Brief(String);
+
+impl Write for Brief {
+    fn write_str(&mut self, piece: &str) -> fmt::Result {
+        const END_BYTES: usize = 400;
+        if piece.len() <= 2 * END_BYTES {
+            return self.0.write_str(piece);
+        }
+        let start = &piece[..piece.floor_char_boundary(END_BYTES)];
+        let end = &piece[piece.ceil_char_boundary(piece.len() - END_BYTES)..];
+        write!(self.0, "{start} ... {end}")
+    }
 }
