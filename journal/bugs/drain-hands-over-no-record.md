@@ -7,7 +7,7 @@
 **Cause.** Keepers follow from the host list alone, so a drain hands nothing over, and it did not look at the other hosts.
 
 **Fix.** `drain` asks the fleet. If an ID could lack a quorum without this host and the silent ones, it names those, and `--wait` goes on waiting. To count only the registers that the host keeps would have missed new coflows.
-Among thousands of hosts a few are always dead, so it lets pass a share of IDs under one in ten million: about ten dead hosts of 4,000. Such an ID would wait, and get no wrong answer. `--wait` also no longer exits with 0 once the drain is cancelled.
+Among thousands of hosts a few are always dead, so it lets pass a share of IDs under one in a million: about thirty dead hosts of 4,000. Such an ID would wait, and get no wrong answer. `--wait` also no longer exits with 0 once the drain is cancelled.
 
 **Cost.** The last step takes up to 2 s more beside a silent host.
 

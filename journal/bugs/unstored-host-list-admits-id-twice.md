@@ -15,6 +15,6 @@ It then closed its peers' gaps, and one promise without a gap made older, empty 
 - A complete recall stands in for a closed gap only on a present keeper of the ID, and a peer that has left the previous list closes no gap. We found both when the test of [restored hosts](restored-hosts-deny-coflow.md) gave a second verdict under the first three rules.
 
 **Cost.** If every host starts with a changed list and one stays down, all older coflows wait until it is back or removed. Before, only those that it keeps did. A reload has no such cost.
-So it is in a cluster that loses power before all its hosts have ever been up. A term with a gapped keeper takes one more round trip.
+A term with a gapped keeper takes one more round trip.
 
 **Tests.** `tests/faults/wrong/unstored_host_list_admits_id_twice.py`, `lineage::a_keeper_that_has_voted_knows_its_list_though_its_repair_never_ended`, `model::keepers_that_do_not_know_the_old_list_decide_nothing_by_themselves`.

@@ -262,6 +262,7 @@ fn others() -> [(&'static str, String); 2] {
             number,
             list: 68,
             lacks_list: true,
+            old_until_ms: None,
         }),
         Message::Welcome(Welcome {
             want,

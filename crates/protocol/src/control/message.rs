@@ -80,6 +80,10 @@ impl Message {
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) if !senders.is_empty() => {
                 additions::append(bytes, senders, as_next_version)
             }
+            Self::Hello(Hello {
+                old_until_ms: Some(ms),
+                ..
+            }) => additions::append(bytes, ms, as_next_version),
             _ => additions::append(bytes, &(), as_next_version),
         }
     }
@@ -103,6 +107,7 @@ impl Message {
             Self::Member(_, ToMember::Order(_, Order::Poll(senders))) => {
                 *senders = additions::added(bytes, length).unwrap_or_default()
             }
+            Self::Hello(hello) => hello.old_until_ms = additions::added(bytes, length),
             _ => {}
         }
         Some(message)
@@ -127,6 +132,9 @@ pub struct Hello {
     pub list: u32,
     /// It knows of no other, and there may be one.
     pub lacks_list: bool,
+    /// For a recall: by its clock, no later ID is old. An addition.
+    #[serde(skip)]
+    pub old_until_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -116,12 +116,14 @@ impl Control {
         let mut cx = Context::new(config, Placement::new(hosts, previous), &boot);
 
         let proofs = stored::proofs(&boot.records);
+        let placed = stored::placed(&boot.records);
         let records = stored::load(&mut cx, boot.records);
         cx.set_draining(records.iter().any(|(key, _)| *key == Key::Draining));
         let mut members = Members::boot(&mut cx, &records, boot.flows);
         members.restore_proofs(proofs);
         let mut keeper = Keeper::boot(&mut cx, records, boot.founding);
         cx.running.end_boot();
+        keeper.restore_placed(&mut cx, placed, changed);
         if empty_disk || changed {
             keeper.open_gap(&mut cx);
         }

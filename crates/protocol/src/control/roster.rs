@@ -105,15 +105,15 @@ impl Roster {
     /// At most this share of all IDs have `host` as a keeper, and too few others that are not `down`.
     pub fn share_that_needs(&self, host: HostId, down: &[HostId]) -> f64 {
         let spare = self.spare_keepers();
-        let gone = down.iter().copied().chain([host]);
-        if self.survives_a_rack() && self.keepers_in(gone) <= spare {
-            return 0.0;
-        }
         let ratio = |a: usize, b: usize, i: usize| a.saturating_sub(i) as f64 / (b - i) as f64;
-        let choices = (0..spare).map(|i| ratio(down.len(), spare, i));
+        let ways = |hosts: usize| (0..spare).map(|i| ratio(hosts, spare, i)).product::<f64>();
+        // No ID has more than its share of keepers in one rack.
+        let is_mate =
+            |&&it: &&HostId| self.survives_a_rack() && self.rack_of(it) == self.rack_of(host);
+        let choices = ways(down.len()) - ways(down.iter().filter(is_mate).count());
         let (keepers, hosts) = (self.keeper_count(), self.hosts.len().max(spare + 1));
         let chances = (0..=spare).map(|i| ratio(keepers, hosts, i));
-        choices.chain(chances).product::<f64>().min(1.0)
+        (choices * chances.product::<f64>()).min(1.0)
     }
 
     /// Refuses a new list that could leave a coflow too few keepers to remember its verdict.
@@ -195,6 +195,8 @@ mod tests {
         assert_eq!(share(&[4, 4, 4], &[1, 2, 3]), 0.0);
         assert!(share(&[4, 4, 4], &[4, 5]) > 0.05);
         assert!(share(&[40; 100], &[50, 100, 150]) < 1e-8);
+        assert!(share(&[3, 3, 3], &[1, 2, 5]) > 0.1);
+        assert!(share(&[40; 100], &Vec::from_iter((1..40).chain([50, 100, 150]))) < 1e-6);
     }
 
     /// Registers on disk are found by this.

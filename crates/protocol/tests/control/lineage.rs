@@ -341,3 +341,28 @@ fn the_previous_list_counts_for_as_long_as_a_roll_out_is_paused() {
     let answers = ask(&mut cluster, 9, &ids, Call::Status);
     assert!(answers.iter().filter(|it| **it == complete[0]).count() > 150);
 }
+
+#[test]
+fn a_host_that_has_never_started_holds_up_only_the_coflows_that_it_keeps() {
+    let mut cluster = Cluster::starting(0, control::Config::default(), Cluster::new(1).transport);
+    cluster.list = (0..18).collect();
+    (0..17).for_each(|host| cluster.boot(host));
+    cluster.sleep(70 * SECOND);
+    let ids = Vec::from_iter((0..40).map(|_| issue(&mut cluster, 0)));
+    assert_eq!(ask(&mut cluster, 0, &ids, open()), vec![Ok(None); 40]);
+    cluster.sleep(SECOND);
+    let keepers = |id: &CoflowId| {
+        let has_it = |disk: &&Disk| (disk.records.keys()).any(|key| key.ends_with(&id.0));
+        cluster.disks.values().filter(has_it).count()
+    };
+    let whole = Vec::from_iter(ids.into_iter().filter(|id| keepers(id) == 6));
+    assert!(whole.len() > 20);
+    for _ in 0..2 {
+        power_cut(&mut cluster, 17);
+        assert!(
+            ask(&mut cluster, 0, &whole, Call::Status)
+                .iter()
+                .all(Result::is_ok)
+        );
+    }
+}

@@ -266,3 +266,40 @@ fn neither_a_slow_keeper_nor_a_wild_client_makes_records_pile_up() {
         complete(&mut cluster, 1);
     }
 }
+
+#[test]
+fn a_clock_that_was_fast_leaves_no_keeper_unsure_of_new_ids() {
+    let mut cluster = forgetful(6);
+    cluster
+        .clock_jumps
+        .insert(0, 3 * HOUR_MS * MILLISECOND as i64);
+    bury(&mut cluster, TOMBSTONES / 4, 3 * HOUR_MS);
+    for host in [1, 2, 3, 4, 5, 0, 1] {
+        cluster.boot(host);
+        cluster.sleep(2 * SECOND);
+        cluster.clock_jumps.clear();
+    }
+    cluster.kill(5);
+    complete(&mut cluster, 1);
+}
+
+#[test]
+fn a_keeper_whose_clock_went_back_with_its_disk_recalls_every_tombstone_since() {
+    let mut cluster = forgetful(4);
+    let (backup, made, id) = (cluster.disks.clone(), cluster.now, cluster.id());
+    cluster.kill(3);
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Release);
+    bury(&mut cluster, TOMBSTONES / 2, 0);
+    for host in 1..4 {
+        cluster.kill(host);
+        cluster.disks.insert(host, backup[&host].clone());
+        cluster
+            .clock_jumps
+            .insert(host, made as i64 - cluster.now as i64);
+    }
+    (1..4).for_each(|host| cluster.boot(host));
+    cluster.sleep(SECOND);
+    cluster.kill(0);
+    assert_eq!(cluster.refusal(1, id, open()).code, Code::Expired);
+}

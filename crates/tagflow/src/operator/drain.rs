@@ -13,8 +13,8 @@ use crate::client::connect::Connect;
 /// How many of the coflows that hold up a drain are named, oldest first.
 const SHOWN: usize = 5;
 /// A few of thousands of hosts are always dead. Below this share of IDs, it is likely that no coflow at
-/// all depends on the host: among 4,000 that takes about ten dead ones.
-const NEGLIGIBLE_SHARE: f64 = 1e-7;
+/// all depends on the host: among 4,000 that takes about thirty dead ones.
+const NEGLIGIBLE_SHARE: f64 = 1e-6;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,14 +75,20 @@ pub fn run(args: Args) -> Result<()> {
     })
 }
 
-/// The silent hosts, if coflows would lack a quorum without this one too. Keepers follow from the host
+/// The silent hosts, if coflows would lack a quorum without this one too, and any others that
+/// are draining and may go with it. Keepers follow from the host
 /// list alone, so no drain can give its records to another.
 fn dead_in_the_way(host: HostId, fleet: &[FleetHost]) -> Vec<HostId> {
     let is_dead = |peer: &&FleetHost| peer.condition == Condition::Silent && peer.host != host;
     let dead = Vec::from_iter(fleet.iter().filter(is_dead).map(|peer| peer.host));
+    let is_leaving = |peer: &&FleetHost| {
+        peer.host != host && peer.vitals.as_ref().is_some_and(|vitals| vitals.draining)
+    };
+    let leaving = fleet.iter().filter(is_leaving).map(|peer| peer.host);
+    let gone = Vec::from_iter(leaving.chain(dead.iter().copied()));
     let racks = (fleet.iter()).filter_map(|peer| Some((peer.host, peer.rack.clone()?)));
     let hosts = fleet.iter().map(|peer| peer.host).collect();
-    let share = Roster::new(hosts, &Arc::new(racks.collect())).share_that_needs(host, &dead);
+    let share = Roster::new(hosts, &Arc::new(racks.collect())).share_that_needs(host, &gone);
     if share < NEGLIGIBLE_SHARE {
         Vec::new()
     } else {

@@ -110,6 +110,7 @@ pub fn check(config_path: &Path, all_peers: bool, mut report: impl FnMut(Finding
         client: tagflow_api::Client::unix(&config.api.socket),
         own: config.host,
         max_lease_ms: config.limits.max_lease_ms,
+        most_coflows: config.limits.tenant_coflows.unwrap_or(u64::MAX).max(1),
     };
     runtime.block_on(async {
         match daemon::check(&prober.client, disk::is_in_use(&config), &mut report).await {

@@ -66,7 +66,8 @@ pub async fn sample(prober: &Prober, own: &HostInfo, hosts: &HostList, joins: bo
         tried.push(own.host);
     }
     let probes = stream::iter(tried).map(async |peer| (peer, prober.probe(peer).await));
-    judge_own(own.host, &asked, probes.buffered(TRIED).collect().await)
+    let at_once = prober.most_coflows.min(TRIED as u64) as usize;
+    judge_own(own.host, &asked, probes.buffered(at_once).collect().await)
 }
 
 fn judge_own(own: HostId, asked: &str, outcomes: Vec<(HostId, Outcome)>) -> Finding {
@@ -122,7 +123,7 @@ pub async fn survey(prober: &Prober, own: &HostInfo, report: &mut impl FnMut(Fin
         ));
     }
     let fitting = own.link_bytes_per_s as f64 * LINK_TIME.as_secs_f64() / FILLER_BYTES as f64;
-    let at_once = (fitting as u64).clamp(1, MOST_AT_ONCE) as usize;
+    let at_once = (fitting as u64).clamp(1, MOST_AT_ONCE.min(prober.most_coflows)) as usize;
     let willing = peers
         .iter()
         .filter(|peer| takes_flows(peer) && !own.draining);

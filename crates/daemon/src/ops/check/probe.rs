@@ -24,6 +24,8 @@ pub struct Prober {
     pub client: Client,
     pub own: HostId,
     pub max_lease_ms: u64,
+    /// The most probes at once that the quota allows.
+    pub most_coflows: u64,
 }
 
 impl Prober {

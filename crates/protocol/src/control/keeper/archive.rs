@@ -209,6 +209,11 @@ impl Archive {
     }
 }
 
+/// The latest date of an ID that is [old](Age::Old).
+pub fn old_until_ms(cx: &Context) -> u64 {
+    (cx.wall_ms()).saturating_sub(cx.config().retention / MILLISECOND)
+}
+
 pub fn age_of(cx: &Context, id: CoflowId) -> Age {
     if id.created_ms() + cx.config().retention / MILLISECOND <= cx.wall_ms() {
         Age::Old

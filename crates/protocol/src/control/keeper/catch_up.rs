@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Keeper;
+use super::archive::old_until_ms;
 use super::lineage::Lineage;
 use super::supply::Question;
 use crate::control::context::{Context, Records, Timer};
@@ -107,6 +108,7 @@ impl CatchUp {
                     list: cx.placement().digests().current,
                     lacks_list: (want == Want::Lists || self.lineage.gap)
                         && cx.placement().previous().is_none(),
+                    old_until_ms: (want == Want::Recall).then(|| old_until_ms(cx)),
                 };
                 cx.send(host, Message::Hello(hello));
             }
@@ -279,7 +281,10 @@ impl Keeper {
             vouches: self.boot.recall.vouches_to(from),
             whole: self.boot.recall.is_whole(),
             held_back_ms: match hello.want {
-                Want::Recall => self.archive.tombstones.latest_start_ms(cx),
+                Want::Recall => self
+                    .archive
+                    .tombstones
+                    .latest_start_ms(cx, hello.old_until_ms),
                 _ => 0,
             },
         };

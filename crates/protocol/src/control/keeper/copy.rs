@@ -42,7 +42,7 @@ pub struct RegisterCopy {
     pub slot: Slot<Value>,
     pub log: Log,
     pub past: Past,
-    /// A term has written here in this boot, so that term had heard of every host list that counts.
+    /// A term has written here, and so had heard of every host list that counts. The host has missed none since.
     pub placed: bool,
     /// The ticket that it holds, and the host's running time when it got that.
     pub since: Option<(Ticket, u64)>,
@@ -146,12 +146,15 @@ impl RegisterCopy {
         if ticket != self.since.map(|since| since.0) {
             self.since = ticket.map(|ticket| (ticket, cx.start_ageing()));
         }
-        let since_ms = self.since.map_or(0, |since| since.1);
-        let slot = Some(disk::encode(&self.slot));
-        cx.persist_with(Key::Slot(id), slot, &since_ms, Some(token));
+        self.store_slot(cx, id, Some(token));
         for tip in stale {
             cx.erase(Key::Batch(id, tip.chain));
         }
+    }
+
+    pub fn store_slot(&self, cx: &mut Context, id: CoflowId, token: Option<u64>) {
+        let added = (self.since.map_or(0, |since| since.1), self.placed);
+        cx.persist_with(Key::Slot(id), Some(disk::encode(&self.slot)), &added, token);
     }
 
     pub fn erase(&mut self, cx: &mut Context, id: CoflowId) {

@@ -55,6 +55,23 @@ impl Keeper {
             .set_gap(cx, !self.boot.recall.is_whole());
     }
 
+    /// A disk that was empty has a gap only before its first start, so what was placed stays so. One
+    /// that starts with another list may have missed a later one. Call it before the lists are stored.
+    pub fn restore_placed(
+        &mut self,
+        cx: &mut Context,
+        ids: BTreeSet<CoflowId>,
+        has_new_list: bool,
+    ) {
+        for id in ids {
+            match self.copies.get_mut(&id) {
+                Some(copy) if has_new_list => copy.store_slot(cx, id, None),
+                Some(copy) => copy.placed = true,
+                None => {}
+            }
+        }
+    }
+
     /// Whether the ID can have been admitted only under a list that this keeper knows, or else it has a trace of it.
     pub(super) fn can_place(&self, cx: &Context, id: CoflowId) -> bool {
         // Peers with other lists have passed the register only to those that keep it now.

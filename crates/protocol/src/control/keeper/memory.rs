@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Keeper;
-use super::archive::{Archive, age_of};
+use super::archive::{age_of, old_until_ms};
 use super::copy::{Past, RegisterCopy};
 use crate::control::context::Context;
 use crate::control::message::{Age, Message};
@@ -34,6 +34,8 @@ pub struct Boot {
     pub recall: Recall,
     /// Peers may have kept back their tombstones of IDs made before this time.
     pub held_back_ms: u64,
+    /// The part of that which was old by this host's clock when it heard so. A fast peer may claim more.
+    surely_held_back_ms: u64,
     /// IDs that were issued during this boot, and the same oldest first.
     issued: BTreeSet<CoflowId>,
     issued_order: VecDeque<CoflowId>,
@@ -53,29 +55,16 @@ impl Boot {
         }
     }
 
-    pub fn memory(
-        &self,
-        cx: &Context,
-        archive: &Archive,
-        id: CoflowId,
-        copy: &mut RegisterCopy,
-    ) -> Memory {
-        self.review_past(cx, archive, id, copy);
+    pub fn memory(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) -> Memory {
+        self.review_past(cx, id, copy);
         match copy.past {
             Past::Known => Memory::Sure,
             Past::Unseen | Past::Hearsay | Past::Doubtful => Memory::Unsure { boot: self.name },
         }
     }
 
-    pub fn review_past(
-        &self,
-        cx: &Context,
-        archive: &Archive,
-        id: CoflowId,
-        copy: &mut RegisterCopy,
-    ) {
-        if copy.past == Past::Unseen && (self.has_issued(id) || self.has_recalled(cx, archive, id))
-        {
+    pub fn review_past(&self, cx: &Context, id: CoflowId, copy: &mut RegisterCopy) {
+        if copy.past == Past::Unseen && (self.has_issued(id) || self.has_recalled(cx, id)) {
             copy.past = Past::Known;
         }
     }
@@ -85,9 +74,9 @@ impl Boot {
     }
 
     /// Whether it would have a trace of the ID, had it ever voted on it.
-    fn has_recalled(&self, cx: &Context, archive: &Archive, id: CoflowId) -> bool {
-        let hidden = id.created_ms() < self.held_back_ms
-            && (age_of(cx, id) == Age::Old || archive.tombstones.is_before_latest(cx, id));
+    fn has_recalled(&self, cx: &Context, id: CoflowId) -> bool {
+        let hidden = id.created_ms() < self.surely_held_back_ms
+            || (id.created_ms() < self.held_back_ms && age_of(cx, id) == Age::Old);
         !hidden && self.has_all_traces(cx, id)
     }
 
@@ -104,7 +93,9 @@ impl Boot {
         }
     }
 
-    pub fn doubt_before(&mut self, held_back_ms: u64) {
+    pub fn doubt_before(&mut self, cx: &Context, held_back_ms: u64) {
+        let old_ms = held_back_ms.min(old_until_ms(cx) + 1);
+        self.surely_held_back_ms = self.surely_held_back_ms.max(old_ms);
         self.held_back_ms = self.held_back_ms.max(held_back_ms);
     }
 
@@ -171,7 +162,7 @@ impl Keeper {
             copy.slot.blank = false;
         }
         let is_news = self.archive.is_blank(cx, id)
-            || !(self.can_place(cx, id) && self.boot.has_recalled(cx, &self.archive, id));
+            || !(self.can_place(cx, id) && self.boot.has_recalled(cx, id));
         let this = &mut self.boot;
         if boot == this.name && is_news && this.issued.insert(id) {
             this.issued_order.push_back(id);

@@ -310,7 +310,7 @@ impl Keeper {
             memory: match copy.slot.blank && copy.slot.accepted.is_none() {
                 // It has either never had the register, or has dropped its release.
                 true if self.boot.has_all_traces(cx, id) => Memory::Sure,
-                _ => self.boot.memory(cx, &self.archive, id, copy),
+                _ => self.boot.memory(cx, id, copy),
             },
             // Under another list it may speak of other hosts than the steward counts.
             view: match same_lists {
@@ -365,7 +365,10 @@ impl Keeper {
         if let Err(promised) = copy.slot.accept(version, value) {
             return ToSteward::Refused { ballot, promised };
         }
-        (copy.bidders, copy.placed) = (None, true);
+        copy.bidders = None;
+        if !std::mem::replace(&mut copy.placed, true) && repeat && self.catch_up.lineage.gap {
+            copy.store_slot(cx, id, None);
+        }
         self.catch_up.end_novitiate(cx);
         // A peer's copy of this term's write may have come first, so `same_term` does not tell.
         if self
@@ -384,7 +387,7 @@ impl Keeper {
             !copy.slot.is_behind(version),
             "a keeper holds what it votes for, or later"
         );
-        let memory = self.boot.memory(cx, &self.archive, id, copy);
+        let memory = self.boot.memory(cx, id, copy);
         ToSteward::Accepted { version, memory }
     }
 
@@ -401,7 +404,7 @@ impl Keeper {
         copy.slot.merge(slot);
         // The peer may have missed a release that this keeper has dropped. An empty disk has dropped none.
         copy.slot.blank |= before.blank && !self.catch_up.owes(Want::Restock, from);
-        self.boot.review_past(cx, &self.archive, id, copy);
+        self.boot.review_past(cx, id, copy);
         // Even a bare promise is a trace, as a write that this keeper accepted may be on its way to the peer.
         copy.past = match copy.past {
             Past::Unseen | Past::Hearsay if copy.slot.accepted.is_none() => Past::Hearsay,
@@ -473,7 +476,7 @@ impl Keeper {
         let Some(copy) = self.copies.get_mut(&id) else {
             return;
         };
-        self.boot.review_past(cx, &self.archive, id, copy);
+        self.boot.review_past(cx, id, copy);
         let charge = match copy.value() {
             Some(record) => Charge {
                 payer: Payer::of(&record.tenant),

@@ -159,7 +159,7 @@ impl Keeper {
             && (welcome.want == Want::Restock || self.boot.recall.lacks_answer(peer));
         self.boot.recall.on_answer(peer, welcome.vouches);
         self.on_passed_on(cx, peer, welcome);
-        self.boot.doubt_before(welcome.held_back_ms);
+        self.boot.doubt_before(cx, welcome.held_back_ms);
         if self.round.left.is_empty() {
             self.review_recall(cx);
         } else {

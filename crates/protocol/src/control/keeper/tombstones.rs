@@ -6,9 +6,10 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
+use super::archive::old_until_ms;
 use crate::control::context::{Context, Records};
 use crate::control::disk::Key;
-use crate::{CoflowId, MILLISECOND, Ticket};
+use crate::{CoflowId, Ticket};
 
 /// They are stored in about so many records.
 const PAGES: usize = 1_024;
@@ -57,15 +58,11 @@ impl Tombstones {
         self.after(Some(id)).nth(most).is_some()
     }
 
-    /// Whether so many have later dates that a peer may have held back its tombstone of this ID.
-    pub fn is_before_latest(&self, cx: &Context, id: CoflowId) -> bool {
-        self.after(Some(id)).nth(latest(cx) / 2).is_some()
-    }
-
-    /// The date from which they go to a keeper that recalls. No other proof stands for one that is not yet old.
-    pub fn latest_start_ms(&self, cx: &Context) -> u64 {
+    /// The date from which they go to a keeper that recalls. No other proof stands for one that is not old by both clocks.
+    pub fn latest_start_ms(&self, cx: &Context, askers_old_until_ms: Option<u64>) -> u64 {
+        let old_ms = old_until_ms(cx).min(askers_old_until_ms.unwrap_or(u64::MAX));
         let held_back = self.all.keys().nth_back(latest(cx));
-        held_back.map_or(0, |id| id.created_ms().min(old_until_ms(cx)) + 1)
+        held_back.map_or(0, |id| id.created_ms().min(old_ms) + 1)
     }
 
     /// How many more may be of IDs that are dated ahead. Past half, one of those could be dropped,
@@ -116,10 +113,6 @@ fn page_size(cx: &Context) -> usize {
 
 fn latest(cx: &Context) -> usize {
     cx.config().max_tombstones.div_ceil(LATEST_DIVISOR)
-}
-
-fn old_until_ms(cx: &Context) -> u64 {
-    (cx.wall_ms()).saturating_sub(cx.config().retention / MILLISECOND)
 }
 
 /// The highest ID with an earlier date.

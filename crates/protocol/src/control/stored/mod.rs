@@ -9,7 +9,7 @@ mod v1;
 mod v2;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::de::DeserializeOwned;
 
@@ -94,6 +94,18 @@ pub fn is_under_repair(records: &[(Vec<u8>, Vec<u8>)]) -> bool {
 fn stamp(key: Key, value: &[u8]) -> Option<u64> {
     let is_stamped = is_listed(key) || matches!(key, Key::Mark | Key::Final(_));
     additions::added(value, is_stamped.then(|| known_length(key, value))??)
+}
+
+/// The registers that a term had written to this keeper, while it knew the lists that the disk has now.
+pub fn placed(records: &[(Vec<u8>, Vec<u8>)]) -> BTreeSet<CoflowId> {
+    let placed = |(key, value): &(Vec<u8>, Vec<u8>)| match Key::from_bytes(key)? {
+        key @ Key::Slot(id) => {
+            let (_, placed): (u64, bool) = additions::added(value, known_length(key, value)?)?;
+            placed.then_some(id)
+        }
+        _ => None,
+    };
+    records.iter().filter_map(placed).collect()
 }
 
 /// Whether operators are told the age of this record's coflow.

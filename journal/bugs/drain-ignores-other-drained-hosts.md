@@ -1,0 +1,11 @@
+# Every drain of a rack passed, though the rack could not go
+
+**Found by** the tester who tried to break [the fix for drains](drain-hands-over-no-record.md).
+
+**How it showed.** With one host of nine dead, each host of another rack was told that it could be removed. After the rack's removal, most coflows had no quorum.
+
+**Cause.** The gate took other draining hosts to be staying.
+
+**Fix.** While any host is silent, they count as gone too. With none silent the gate is open, as a reload refuses to remove too many at once.
+
+**Test.** `tests/faults/wrong/drain_ignores_other_drained_hosts.py`.
