@@ -6,6 +6,6 @@
 
 **Cause.** The command staged whatever was a regular file, and where it could not resolve the path, took the link's own name. A link to a file that did not exist yet was replaced too.
 
-**Fix.** `Destination` follows links by itself. One in `/proc` names an open file, which is written in place, through the command's own descriptor if it is standard output, so `>>` keeps what was there. Any other leads to the name that is staged. A file that is replaced passes on its mode and owners. Every directory that gains a name is synced.
+**Fix.** `Destination` follows links by itself. One in `/proc` names an open file, which is written in place, through the command's own descriptor if it is standard output, and else at its end, so `>>` keeps what was there. Any other leads to the name that is staged. A file that is replaced passes on its mode, owners and ACL. Every directory that gains a name is synced.
 
-**Tests.** The script `read_to_dev_stdout_loses_output.py`, and `read_writes_through_links_and_keeps_a_files_mode`. The syncs have no test.
+**Tests.** The script `read_to_dev_stdout_loses_output.py`, and `read_writes_through_links_and_keeps_a_files_mode`. The syncs and the ACL have no test.

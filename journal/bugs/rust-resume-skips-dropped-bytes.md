@@ -4,7 +4,7 @@
 
 **How it showed.** `FlowsReader::bytes` failed as the daemon restarted. A resume from `position()` succeeded, and the program had 31.5 of 33.6 MB.
 
-**Cause.** `bytes` moved the position as it gathered, and dropped what it had gathered on an error. A call that was cancelled, as by a timeout, lost bytes in the same way, and so did a cancelled `next_flow` inside a header.
+**Cause.** `bytes` moved the position as it gathered, and dropped what it had gathered on an error. A call that was cancelled, as by a timeout, lost bytes in the same way, and so did a cancelled `next_flow` inside a header or an error.
 
 **Fix.** What is gathered stays in the reader until all of it has come, and the position moves only for bytes that were returned.
 

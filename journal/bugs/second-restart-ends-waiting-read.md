@@ -6,6 +6,6 @@
 
 **Cause.** Both clients counted their patience from a call's first failure, however long it had since waited at a working daemon.
 
-**Fix.** An attempt that connected and lasted over a second starts the patience afresh. Two cases must not: a slow failure to connect, and a daemon with no quorum, which holds each attempt and then answers `unavailable`. So the second such answer in a row does not. The first must, because a daemon that is stopping gives the same code.
+**Fix.** An attempt that lasted over a second, [at a daemon that had just answered](patience-never-ends-behind-proxy.md), starts the patience afresh. A daemon with no quorum must not do that, and it holds each attempt and then answers `unavailable`. So the second such answer in a row does not. The first must, because a daemon that is stopping gives the same code.
 
 **Tests.** The script `second_restart_ends_waiting_read.py`, and `test_patience_starts_afresh_after_a_wait_at_a_working_daemon`.

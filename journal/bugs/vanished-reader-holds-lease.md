@@ -6,7 +6,7 @@
 
 **Cause.** A call that waits sends nothing, and accepted sockets had no keepalive, so the connection stayed half open.
 
-**Fix.** The daemon probes an idle TCP connection every 10 s, and closes it after five probes with no answer. One with bytes in flight is left to the kernel's retransmission limit, about 15 minutes: `TCP_USER_TIMEOUT` would also cut off a live reader that stalls.
+**Fix.** The daemon probes an idle TCP connection every 10 s, and closes it after five probes with no answer. One with bytes in flight needs [more](reader-dies-in-mid-flow-holds-lease.md).
 
 **Cost.** A TCP call that waits through a cut of over a minute breaks, and must be repeated.
 

@@ -207,7 +207,14 @@ def test_patience_starts_afresh_after_a_wait_at_a_working_daemon(
         server.settimeout(10)
         call = thread.submit(Client(tmp_path / "s", patience=1).host)
         answer = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}"
-        for seconds, sent in [(0, b""), (1.5, b""), (0, answer)]:
+        # Each broken call is followed by a probe.
+        for seconds, sent in [
+            (0, b""),
+            (0, answer),
+            (1.5, b""),
+            (0, answer),
+            (0, answer),
+        ]:
             with server.accept()[0] as connection:
                 connection.recv(4096)
                 time.sleep(seconds)

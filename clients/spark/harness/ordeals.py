@@ -29,6 +29,10 @@ HANG_SECONDS = 100
 STALL_SECONDS = 25
 
 
+class Skipped(Exception):
+    pass
+
+
 @dataclass
 class Ordeal:
     bed: Testbed
@@ -79,7 +83,7 @@ def out_of_order(ordeal: Ordeal, act: Callable[[Application, int], object]) -> N
     for number in range(GATED_ROUNDS):
         if is_held(bed.folder / f"gate-{number}"):
             return
-    print("no flow overtook another, so there was no fault")
+    raise Skipped("no flow overtook another, so there was no fault")
 
 
 def daemon_dies_out_of_order(ordeal: Ordeal) -> None:
@@ -221,8 +225,7 @@ def on_shared_disks(ordeal: Ordeal, job: Job, rows: int) -> None:
         scratch.mkdir()
         mount = ["mount", "-t", "tmpfs", "-o", "size=240m", "none", str(scratch)]
         if subprocess.run(mount, capture_output=True, check=False).returncode:
-            print("skipped: shared disks need the right to mount")
-            return
+            raise Skipped("it needs the right to mount")
         ordeal.cleanup.callback(subprocess.call, ["umount", "--lazy", str(scratch)])
         bed.daemon("kill", host)
         shutil.copytree(bed.disk(host), scratch / "tagflow")
@@ -274,16 +277,18 @@ def passes(
     name, start = scenario.__name__, time.monotonic()
     title = f"Spark {spark.version} {name}"
     count, gbps = ORDEALS[scenario], CAPPED_GBPS.get(scenario)
-    if gbps and (os.geteuid() or not shutil.which("nft")):
-        print(f"{title} skipped: it needs root and nft", flush=True)
-        return True
     try:
+        if gbps and (os.geteuid() or not shutil.which("nft")):
+            raise Skipped("it needs root and nft")
         with ExitStack() as cleanup:
             hosts = network.loopback(count)
             if gbps:
                 hosts = cleanup.enter_context(network.capped(count, gbps, 1500))
             bed = cleanup.enter_context(testbed(spark, tagflow, hosts, name=name))
             scenario(Ordeal(bed, tpch, cleanup))
+    except Skipped as reason:
+        print(f"{title} SKIPPED: {reason}", flush=True)
+        return True
     except Failure as failure:
         print(f"{title} FAILED: {failure}", flush=True)
         return False

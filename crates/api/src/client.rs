@@ -14,21 +14,8 @@ use crate::*;
 /// Short enough to renew any sensible lease, since each poll is a call by the owner.
 const POLL: Duration = Duration::from_secs(5);
 
-/// An attempt that lasted this long had reached a working daemon, and was waiting there.
+/// An attempt that lasted this long, at a daemon that had just answered, was waiting there.
 const WORKING_ATTEMPT: Duration = Duration::from_secs(1);
-
-/// Why one attempt at a call failed.
-struct Setback {
-    error: Error,
-    connected: bool,
-}
-
-impl From<Error> for Setback {
-    fn from(error: Error) -> Self {
-        let connected = true;
-        Self { error, connected }
-    }
-}
 
 /// Making a client opens nothing, and clones share their connections, so one process can hold
 /// thousands. Calls need a Tokio runtime with I/O and time enabled.
@@ -300,13 +287,6 @@ impl Client {
         ))
     }
 
-    /// Renews the lease throughout `length`, as a read does. The host must take part in the coflow.
-    /// It is for a reader that may spend longer than the lease on bytes that it already has.
-    pub async fn hold(&self, id: CoflowId, length: Duration) -> Result<(), Error> {
-        let path = format!("/v1/coflows/{id}/hold?wait_ms={}", length.as_millis());
-        self.send(Method::POST, &path, None).await.map(drop)
-    }
-
     /// The host's settings and counters, without its queues.
     pub async fn host(&self) -> Result<HostInfo, Error> {
         self.host_with_queues(0).await
@@ -396,7 +376,7 @@ impl Client {
                 response
                     .bytes()
                     .await
-                    .map_err(|error| self.endpoint.unreachable(&error).into())
+                    .map_err(|error| self.endpoint.unreachable(&error))
             })
             .await?;
         serde_json::from_slice(&answer).map_err(|error| Error::Garbled(error.to_string()))
@@ -414,23 +394,34 @@ impl Client {
 
     async fn repeat<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
     where
-        F: Future<Output = Result<T, Setback>>,
+        F: Future<Output = Result<T, Error>>,
     {
-        let (mut first_failure, mut was_held_in_vain) = (None, false);
+        let (mut first_failure, mut was_held_in_vain, mut absent) = (None, false, false);
         let mut pause = Duration::from_millis(5);
         loop {
             let began = Instant::now();
-            let Setback { error, connected } = match attempt().await {
-                Ok(answer) => return Ok(answer),
-                Err(setback) => setback,
+            let error = if absent {
+                // Only an answer shows that it is back: a proxy can hold a call for a dead daemon.
+                match self.send_once(Method::GET, "/healthz", None).await {
+                    Err(error @ Error::Unreachable { .. }) => error,
+                    _ => {
+                        absent = false;
+                        continue;
+                    }
+                }
+            } else {
+                match attempt().await {
+                    Ok(answer) => return Ok(answer),
+                    Err(error) => error,
+                }
             };
             // This is a new outage, unless the daemon has twice held the call only to refuse it.
-            let held = connected && began.elapsed() > WORKING_ATTEMPT;
+            let held = !absent && began.elapsed() > WORKING_ATTEMPT;
             let in_vain = held && error.code().is_some();
             if held && !(in_vain && was_held_in_vain) {
                 first_failure = None;
             }
-            was_held_in_vain = in_vain;
+            (was_held_in_vain, absent) = (in_vain, matches!(error, Error::Unreachable { .. }));
             let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
             if !error.is_transient() || waited >= self.patience {
                 return Err(error);
@@ -445,7 +436,7 @@ impl Client {
         method: Method,
         path: &str,
         body: Option<Bytes>,
-    ) -> Result<reqwest::Response, Setback> {
+    ) -> Result<reqwest::Response, Error> {
         let authority = match &self.endpoint {
             Endpoint::Unix(_) => "localhost",
             Endpoint::Tcp(address) => address,
@@ -467,12 +458,9 @@ impl Client {
         let response = request.send().await.map_err(|error| {
             if error.is_builder() {
                 let message = "the address, key or token has characters that HTTP cannot carry";
-                return Error::from(Problem::new(Code::BadRequest, message)).into();
+                return Problem::new(Code::BadRequest, message).into();
             }
-            Setback {
-                connected: !error.is_connect(),
-                error: self.endpoint.unreachable(&error),
-            }
+            self.endpoint.unreachable(&error)
         })?;
         let status = response.status();
         if status.is_success() {
@@ -482,11 +470,10 @@ impl Client {
             .bytes()
             .await
             .map_err(|error| self.endpoint.unreachable(&error))?;
-        let error = match serde_json::from_slice::<Problem>(&body) {
+        Err(match serde_json::from_slice::<Problem>(&body) {
             Ok(problem) => problem.into(),
             Err(_) => Error::Garbled(format!("HTTP status {status} from {}", self.endpoint)),
-        };
-        Err(error.into())
+        })
     }
 }
 

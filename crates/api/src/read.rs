@@ -12,7 +12,7 @@ const SUMS_BYTES: usize = 20;
 pub(crate) struct Body {
     response: reqwest::Response,
     endpoint: Endpoint,
-    /// What an unfinished [`exactly`](Self::exactly) has so far. It goes before `pending`.
+    /// What an unfinished call has so far. It goes before `pending`.
     gathered: Vec<u8>,
     pending: Bytes,
 }
@@ -73,11 +73,11 @@ impl Body {
     }
 
     async fn rest(&mut self) -> Result<Vec<u8>, Error> {
-        let mut bytes = Vec::new();
         while self.fill().await? {
-            bytes.extend_from_slice(&std::mem::take(&mut self.pending));
+            self.gathered.extend_from_slice(&self.pending);
+            self.pending.clear();
         }
-        Ok(bytes)
+        Ok(std::mem::take(&mut self.gathered))
     }
 }
 
@@ -149,6 +149,8 @@ impl FlowReader {
 pub struct FlowsReader {
     body: Body,
     flows_left: u64,
+    /// The rest of the body is an error.
+    failed: bool,
     left: u64,
     length: u64,
     checksums: bool,
@@ -161,6 +163,7 @@ impl FlowsReader {
         Self {
             body,
             flows_left: flows,
+            failed: false,
             left: 0,
             length: 0,
             checksums,
@@ -181,7 +184,9 @@ impl FlowsReader {
     /// Skips what is left of the current flow, and returns the next one's name and length.
     pub async fn next_flow(&mut self) -> Result<Option<(FlowId, u64)>, Error> {
         while self.chunk().await?.is_some() {}
-        if self.flows_left == 0 {
+        if self.failed {
+            return Err(self.failure().await);
+        } else if self.flows_left == 0 {
             // Reaching the end of the body lets the connection be used again.
             self.body.rest().await?;
             return Ok(None);
@@ -192,12 +197,8 @@ impl FlowsReader {
         let (header, sums) = head.split_first_chunk().expect("read exactly");
         let header = Header::decode(*header);
         if header.length == Header::FAILED {
-            return Err(
-                match serde_json::from_slice::<Problem>(&self.body.rest().await?) {
-                    Ok(problem) => problem.into(),
-                    Err(error) => Error::Garbled(error.to_string()),
-                },
-            );
+            self.failed = true;
+            return Err(self.failure().await);
         }
         self.flows_left -= 1;
         (self.left, self.length) = (header.length, header.length);
@@ -205,6 +206,19 @@ impl FlowsReader {
         self.crc32c = u32::from_be_bytes(*crc32c);
         self.digest = Digest(digest.try_into().expect("read exactly"));
         Ok(Some((header.flow, header.length)))
+    }
+
+    async fn failure(&mut self) -> Error {
+        match self
+            .body
+            .rest()
+            .await
+            .map(|json| serde_json::from_slice::<Problem>(&json))
+        {
+            Ok(Ok(problem)) => problem.into(),
+            Ok(Err(error)) => Error::Garbled(error.to_string()),
+            Err(error) => error,
+        }
     }
 
     /// The current flow's next bytes, or `None` once all have come.

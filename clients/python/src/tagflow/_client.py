@@ -7,7 +7,7 @@ import secrets
 import struct
 import time
 import uuid
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager
 from http.client import HTTPResponse
 from typing import Any
@@ -41,7 +41,7 @@ _POLL_SECONDS = 5.0
 _LONGEST_WAIT_SECONDS = 600.0
 # How long after a wait's timeout its last answer may come.
 _GRACE_SECONDS = 1.0
-# An attempt that lasted this long had reached a working daemon, and was waiting there.
+# An attempt that lasted this long, at a daemon that had just answered, was waiting there.
 _WORKING_SECONDS = 1.0
 
 
@@ -230,7 +230,7 @@ class Client:
 
         Should the flow have other bytes by then, it is refused with `source_changed`.
         """
-        offset, version, retry = 0, "", _Retry(self._patience)
+        offset, version, retry = 0, "", _Retry(self._patience, self._probe)
         while True:
             path = _path(coflow, f"/flows/{batch}/{index}?offset={offset}{version}")
             try:
@@ -248,7 +248,7 @@ class Client:
 
     def read_many(self, coflow: str, *ranges: FlowRange) -> Iterator[bytes]:
         """Many flows that this host receives, each whole, in order and in one call."""
-        done, retry = 0, _Retry(self._patience)
+        done, retry = 0, _Retry(self._patience, self._probe)
         total = sum(flows.count for flows in ranges)
         while done < total:
             body = _encode({"flows": list(_after(ranges, done))})
@@ -274,15 +274,19 @@ class Client:
         body: bytes | None = None,
         deadline: float = math.inf,
     ) -> bytes:
-        retry = _Retry(self._patience)
+        retry = _Retry(self._patience, self._probe)
         while (left := deadline - time.monotonic()) > 0:
             try:
                 with self._exchange(method, path, body, left) as response:
                     return response.read()
             except TagflowError as error:
                 if time.monotonic() < deadline:
-                    retry.pause_or_raise(error)
+                    retry.pause_or_raise(error, deadline)
         raise TimeoutError(f"the daemon at {self._endpoint} did not answer in time")
+
+    def _probe(self, timeout: float) -> None:
+        with self._exchange("GET", "/healthz", None, timeout):
+            pass
 
     def _exchange(
         self,
@@ -296,8 +300,9 @@ class Client:
 
 
 class _Retry:
-    def __init__(self, patience: float) -> None:
+    def __init__(self, patience: float, probe: Callable[[float], None]) -> None:
         self._patience = patience
+        self._probe = probe
         self._first_failure: float | None = None
         self._attempt_began = time.monotonic()
         self._was_held_in_vain = False
@@ -305,23 +310,37 @@ class _Retry:
     def reset(self) -> None:
         self._first_failure = None
 
-    def pause_or_raise(self, error: TagflowError) -> None:
-        unknown = isinstance(error, UnreachableError) or (
-            isinstance(error, RefusedError) and error.problem.code == "unavailable"
-        )
-        connected = not isinstance(error, _http.NotConnectedError)
-        held = connected and time.monotonic() - self._attempt_began > _WORKING_SECONDS
+    def pause_or_raise(self, error: TagflowError, deadline: float = math.inf) -> None:
+        """Returns once the call is worth repeating, or at the deadline."""
         # This is a new outage, unless the daemon has twice held the call only to refuse it.
+        held = time.monotonic() - self._attempt_began > _WORKING_SECONDS
         in_vain = held and isinstance(error, RefusedError)
         if held and not (in_vain and self._was_held_in_vain):
             self.reset()
         self._was_held_in_vain = in_vain
+        self._pause(error)
+        # Only an answer shows that it is back: a proxy can hold a call for a dead daemon.
+        absent = isinstance(error, UnreachableError)
+        while absent and (left := deadline - time.monotonic()) > 0:
+            try:
+                self._probe(left)
+                absent = False
+            except UnreachableError as again:
+                if time.monotonic() < deadline:
+                    self._pause(again)
+            except TagflowError:
+                absent = False
+        self._attempt_began = time.monotonic()
+
+    def _pause(self, error: TagflowError) -> None:
+        unknown = isinstance(error, UnreachableError) or (
+            isinstance(error, RefusedError) and error.problem.code == "unavailable"
+        )
         self._first_failure = self._first_failure or time.monotonic()
         waited = time.monotonic() - self._first_failure
         if not unknown or waited >= self._patience:
             raise error
         time.sleep(min(max(waited, 0.005), 0.2))
-        self._attempt_began = time.monotonic()
 
 
 def _path(coflow: str, rest: str) -> str:

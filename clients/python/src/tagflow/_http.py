@@ -21,10 +21,6 @@ _TCP_OPTIONS = {
 }
 
 
-class NotConnectedError(UnreachableError):
-    """The call reached no daemon."""
-
-
 class _Connection(http.client.HTTPConnection):
     def __init__(self, endpoint: str, timeout: float | None) -> None:
         self.endpoint = endpoint
@@ -65,11 +61,9 @@ def exchange(
     body: bytes | None,
 ) -> Iterator[http.client.HTTPResponse]:
     """Makes one call, gives the successful response, and closes the connection."""
-    kind: type[UnreachableError] = NotConnectedError
     try:
         with closing(connection):
             connection.connect()
-            kind = UnreachableError
             # The daemon may refuse a call, and close, before it has read the body.
             with suppress(ConnectionError):
                 connection.request(method, path, body, headers)
@@ -82,7 +76,7 @@ def exchange(
             yield response
     except (OSError, http.client.HTTPException) as error:
         message = f"no answer from the daemon at {connection.endpoint}: {error}"
-        raise kind(message) from error
+        raise UnreachableError(message) from error
 
 
 def refusal(body: bytes) -> TagflowError:

@@ -2,22 +2,16 @@
 
 use std::time::Duration;
 
-use axum::extract::State;
-use axum::http::StatusCode;
-use serde::Deserialize;
-use tagflow_api::{CoflowId, limits};
+use tagflow_api::CoflowId;
 use tagflow_protocol::request::{Call, Caller, Request};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
-use utoipa::IntoParams;
+use tokio::time::sleep;
 
-use super::auth::Known;
+use super::App;
 use super::connections::Connection;
-use super::extract::{Path, Query};
 use super::stream::drained;
 use super::threads::rationed;
-use super::{App, Refusal};
 
 /// Most reads end sooner than this, and cost the engine nothing. It is a fifth of the least lease.
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
@@ -70,28 +64,4 @@ impl Drop for Renewal {
     fn drop(&mut self) {
         self.0.abort();
     }
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-pub struct Length {
-    /// How long the call lasts.
-    wait_ms: u64,
-}
-
-/// Renew the lease for as long as this call lasts, as a read at this host does
-#[utoipa::path(post, path = "/v1/coflows/{id}/hold", params(("id" = Uuid, Path), Length),
-    responses((status = 204, description = "The time has passed")))]
-pub async fn hold(
-    State(app): State<App>,
-    Known(caller): Known,
-    Path(id): Path<CoflowId>,
-    Query(Length { wait_ms }): Query<Length>,
-) -> Result<StatusCode, Refusal> {
-    let length = Duration::from_millis(wait_ms.min(limits::WAIT_MS));
-    if let Ok(ended) = timeout(length, app.call(id, &caller, Call::Hold)).await {
-        ended?;
-    }
-    Ok(StatusCode::NO_CONTENT)
 }

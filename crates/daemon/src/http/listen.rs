@@ -25,7 +25,7 @@ use tokio::task::JoinHandle;
 use super::auth::tenant_of;
 use super::connections::{ApiThread, Connections};
 use super::origin::Origin;
-use super::stream::{Stream, watch_for};
+use super::stream::{Stream, vanished, watch_for};
 use super::{App, Refusal, Service, socket};
 use crate::Engine;
 
@@ -194,6 +194,7 @@ async fn serve(
         };
         let stream = Stream::new(socket, connection.clone());
         let (ending, stream) = (stream.ending(), TokioIo::new(stream));
+        let gone = vanished(connection.socket());
         let (router, served) = (TowerToHyperService::new(router.clone()), connection.clone());
         let service = service_fn(move |mut request: hyper::Request<hyper::body::Incoming>| {
             let call = connection.begin_call();
@@ -212,6 +213,9 @@ async fn serve(
         let serving = Box::pin(async move {
             tokio::select! {
                 _ = closed => tracing::debug!(?origin, "closed a connection to make room"),
+                () = gone, if matches!(origin, Origin::Tcp(_)) => {
+                    tracing::debug!(?origin, "a client's machine has stopped answering");
+                }
                 result = serving => if let Err(error) = result {
                     tracing::debug!(%error, "a client's connection broke");
                 }

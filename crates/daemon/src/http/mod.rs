@@ -111,7 +111,6 @@ fn routes() -> OpenApiRouter<App> {
         .routes(routes!(coflows::ready))
         .routes(routes!(read::read_flow))
         .routes(routes!(read::read_flows))
-        .routes(routes!(lease::hold))
         .routes(routes!(fleet::fleet))
         .routes(routes!(fleet::search))
         .routes(routes!(host::host))

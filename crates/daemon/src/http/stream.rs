@@ -26,6 +26,10 @@ const SEND_BUFFER_BYTES: usize = 64 << 10;
 const BULK_SEND_BUFFER_BYTES: usize = 1 << 20;
 /// No event tells that a send buffer is empty.
 const DRAIN_POLL: Duration = Duration::from_millis(100);
+/// A client has vanished once it has been silent for this long, and was asked so many times. A full
+/// window is probed as seldom as every two minutes.
+const SILENCE: Duration = Duration::from_secs(60);
+const UNANSWERED: u8 = 3;
 /// How long a closing connection takes what its client still sends: in all, and with nothing coming.
 const DISCARD_TIME: Duration = Duration::from_secs(30);
 const DISCARD_SILENCE: Duration = Duration::from_secs(1);
@@ -139,6 +143,35 @@ fn awaits_client(socket: &OwnedFd) -> bool {
     // A TCP socket that was reset still counts its bytes. Its hang-up is told unasked.
     let mut broken = [PollFd::new(socket, PollFlags::empty())];
     bytes > 0 && !matches!(poll(&mut broken, Some(&Timespec::default())), Ok(1))
+}
+
+/// Returns once a TCP client's machine has stopped answering. Keepalive runs only on a socket with
+/// nothing to send, and the kernel's other limit, `TCP_USER_TIMEOUT`, cuts off a reader that stalls.
+pub async fn vanished(socket: Weak<OwnedFd>) {
+    while !socket.upgrade().is_some_and(|socket| is_silent(&socket)) {
+        sleep(SILENCE / 6).await;
+    }
+}
+
+fn is_silent(socket: &OwnedFd) -> bool {
+    // SAFETY: it holds only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let (place, mut length) = (
+        (&raw mut info).cast(),
+        size_of_val(&info) as libc::socklen_t,
+    );
+    // SAFETY: the kernel writes at most `length` bytes there, and both outlive the call.
+    unsafe {
+        libc::getsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            libc::TCP_INFO,
+            place,
+            &mut length,
+        )
+    };
+    info.tcpi_retransmits.max(info.tcpi_probes) >= UNANSWERED
+        && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= SILENCE
 }
 
 /// Has the calling thread's runtime watch a descriptor.

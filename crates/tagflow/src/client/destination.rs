@@ -8,11 +8,14 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rustix::fs::{PROC_SUPER_MAGIC, statfs};
+use rustix::fs::{PROC_SUPER_MAGIC, XattrFlags, fremovexattr, fsetxattr, getxattr, statfs};
+use rustix::io::Errno;
 use tempfile::NamedTempFile;
 
 /// As many as the kernel follows.
 const LINKS_MAX: usize = 40;
+const ACL: &str = "system.posix_acl_access";
+const ACL_BYTES_MAX: usize = 64 << 10;
 
 pub enum Destination {
     /// A device, a pipe, or a file that some process has open, as /dev/stdout names one.
@@ -35,7 +38,7 @@ impl Destination {
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(parent(&name))?;
         if let Some(old) = found {
-            take_rights(staged.as_file(), &old);
+            take_rights(staged.as_file(), &name, &old);
         }
         Ok(Self::Staged(staged, name))
     }
@@ -73,23 +76,35 @@ fn own_name(path: &Path) -> io::Result<Option<PathBuf>> {
         }
         name = parent(&name).join(target);
     }
-    Err(rustix::io::Errno::LOOP.into())
+    Err(Errno::LOOP.into())
 }
 
-/// Standard output is not opened again, which would lose what it holds and its place in that.
+/// An open file keeps what it holds. Standard output also keeps its place in that.
 fn in_place(path: &Path, found: Option<Metadata>) -> io::Result<File> {
     let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-    let identity = |file: Metadata| (file.dev(), file.ino());
-    match found.map(identity) == Some(identity(output.metadata()?)) {
-        true => Ok(output),
-        false => File::create(path),
+    let identity = |file: &Metadata| (file.dev(), file.ino());
+    if found.as_ref().map(identity) == Some(identity(&output.metadata()?)) {
+        return Ok(output);
     }
+    let append = found.is_some_and(|found| found.is_file());
+    File::options().write(true).append(append).open(path)
 }
 
-/// Gives a file the owners and mode of the one that it replaces, and never opens it to more users.
-fn take_rights(file: &File, old: &Metadata) {
+/// Gives a file the owners, mode and ACL of the one that it replaces, and never opens it to more users.
+fn take_rights(file: &File, name: &Path, old: &Metadata) {
     let same_group = fchown(file, None, Some(old.gid())).is_ok();
-    let mode = old.mode() & if same_group { 0o777 } else { 0o707 };
+    let mut acl = vec![0; ACL_BYTES_MAX];
+    // With an ACL, the group's bits are a mask, which may allow more than the group had.
+    let same_acl = match getxattr(name, ACL, &mut acl[..]) {
+        Ok(length) => {
+            same_group && fsetxattr(file, ACL, &acl[..length], XattrFlags::empty()).is_ok()
+        }
+        Err(_) => matches!(
+            fremovexattr(file, ACL),
+            Ok(()) | Err(Errno::NODATA | Errno::NOTSUP)
+        ),
+    };
+    let mode = old.mode() & if same_group && same_acl { 0o777 } else { 0o707 };
     // Only root may give a file away, and some file systems have no modes.
     let _ = file.set_permissions(Permissions::from_mode(mode));
     let _ = fchown(file, Some(old.uid()), None);

@@ -1,48 +1,64 @@
-//! Keeps a coflow's lease while a command is blocked on its output, and so has no read in progress.
+//! Keeps a coflow's lease while a command is busy with its output, and so may have no read in progress.
 
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
-use tagflow_api::{Client, CoflowId};
-use tokio::sync::watch;
-use tokio::time::sleep;
+use tagflow_api::{Client, CoflowId, FlowId};
+use tokio::time::{sleep, timeout};
 
-/// Before each call. It is a fifth of the least lease, and most commands have ended by then.
-const PAUSE: Duration = Duration::from_millis(20);
-const CALL: Duration = Duration::from_secs(60);
+/// The command does not know the lease, so this is under half of the least.
+const PAUSE: Duration = Duration::from_millis(40);
+/// Then the command may have gone on to another host.
+const LONGEST_READ: Duration = Duration::from_secs(10);
 
-/// It holds from a thread of its own, until it is dropped.
-pub struct Holder(watch::Sender<Client>);
+/// It reads from a thread of its own, until it is dropped.
+pub struct Holder(Arc<Shared>);
+
+struct Shared {
+    /// It must share no connection with another thread's.
+    client: Mutex<Client>,
+    /// `None` while the command's own read renews the lease.
+    flow: Mutex<Option<FlowId>>,
+}
 
 impl Holder {
-    /// No client that it is given may share its connections with another thread's.
     pub fn start(client: Client, id: CoflowId) -> Result<Self> {
-        let (sender, mut clients) = watch::channel(client);
+        let shared = Arc::new(Shared {
+            client: Mutex::new(client),
+            flow: Mutex::default(),
+        });
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
-        let holding = async move {
-            loop {
-                let client = clients.borrow_and_update().clone();
-                let hold = async {
-                    sleep(PAUSE).await;
-                    // What has gone wrong is for the next read to report.
-                    if client.hold(id, CALL).await.is_err() {
-                        sleep(PAUSE).await;
-                    }
-                };
-                tokio::select! {
-                    () = hold => {}
-                    changed = clients.changed() => if changed.is_err() { return },
-                }
-            }
-        };
+        let holding = hold(Arc::downgrade(&shared), id);
         std::thread::Builder::new().spawn(move || runtime.block_on(holding))?;
-        Ok(Self(sender))
+        Ok(Self(shared))
     }
 
-    /// Only a host that takes part in the coflow can hold it.
     pub fn move_to(&self, client: Client) {
-        self.0.send_replace(client);
+        *self.0.client.lock().unwrap() = client;
+    }
+
+    /// The command has bytes of this flow, and is not waiting for more.
+    pub fn hold(&self, flow: FlowId) {
+        *self.0.flow.lock().unwrap() = Some(flow);
+    }
+
+    pub fn rest(&self) {
+        *self.0.flow.lock().unwrap() = None;
+    }
+}
+
+async fn hold(shared: Weak<Shared>, id: CoflowId) {
+    while let Some(shared) = shared.upgrade() {
+        sleep(PAUSE).await;
+        let flow = *shared.flow.lock().unwrap();
+        if let Some(flow) = flow {
+            let client = shared.client.lock().unwrap().clone();
+            // A read past the end is refused once it has found the flow, and so renewed the lease.
+            // Unlike a status, it seldom leaves the host, and counts for an operator too.
+            let _ = timeout(LONGEST_READ, client.read_from(id, flow, u64::MAX)).await;
+        }
     }
 }

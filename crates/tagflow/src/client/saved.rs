@@ -41,7 +41,19 @@ impl Source {
 
     /// Writes one flow. The caller must then ask for the batch's flows up to `last`, in order.
     pub async fn copy(&mut self, flow: FlowId, last: u32, output: &mut impl Write) -> Result<()> {
-        let mut write = |chunk: &[u8]| output.write_all(chunk).map_err(crate::output::failed);
+        self.holder.rest();
+        self.fetch(flow, last, output).await?;
+        self.holder.hold(flow);
+        Ok(())
+    }
+
+    async fn fetch(&mut self, flow: FlowId, last: u32, output: &mut impl Write) -> Result<()> {
+        let mut write = |holder: &Holder, chunk: &[u8]| {
+            holder.hold(flow);
+            let written = output.write_all(chunk);
+            holder.rest();
+            written.map_err(crate::output::failed)
+        };
         let mut broke_at = None;
         if let Some(mut reader) = self.ahead_at(flow, last).await {
             while let Ok(chunk) = reader.chunk().await {
@@ -49,7 +61,7 @@ impl Source {
                     (self.ahead, self.streak) = (Some(reader), self.streak.saturating_add(1));
                     return Ok(());
                 };
-                write(&chunk)?;
+                write(&self.holder, &chunk)?;
             }
             broke_at = Some(reader.position());
         }
@@ -59,7 +71,7 @@ impl Source {
         loop {
             match reader.chunk().await {
                 Ok(None) => return Ok(()),
-                Ok(Some(chunk)) => stalls = write(&chunk).map(|()| 0)?,
+                Ok(Some(chunk)) => stalls = write(&self.holder, &chunk).map(|()| 0)?,
                 Err(error) if error.is_transient() && stalls < STALLED_ATTEMPTS => {
                     reader = self.open(flow, Some(reader.position())).await?;
                     stalls += 1;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 
 use anyhow::Result;
 use tagflow_api::{Client, Endpoint, Estimate, Extent, HostId, Sender, Shuffle, Submission};
@@ -11,7 +11,7 @@ use tagflow_api::{Client, Endpoint, Estimate, Extent, HostId, Sender, Shuffle, S
 /// A command that is repeated at another host must send the same flows, with the same sizes. So
 /// they are declared only if the whole cluster is on this machine, and else make an estimate.
 pub async fn declare(client: &Client, manifest: &mut Submission) -> Result<()> {
-    if !is_local(client.endpoint()) {
+    if !matches!(client.endpoint(), Endpoint::Unix(_)) {
         return Ok(());
     }
     let (here, hosts) = hosts_here(client).await?;
@@ -23,15 +23,6 @@ pub async fn declare(client: &Client, manifest: &mut Submission) -> Result<()> {
         manifest.estimate = estimate(&measured);
     }
     Ok(())
-}
-
-fn is_local(endpoint: &Endpoint) -> bool {
-    match endpoint {
-        Endpoint::Unix(_) => true,
-        Endpoint::Tcp(address) => address
-            .to_socket_addrs()
-            .is_ok_and(|mut found| found.all(|address| address.ip().is_loopback())),
-    }
 }
 
 /// `None` unless every size is known.

@@ -66,14 +66,19 @@ fn read_writes_through_links_and_keeps_a_files_mode() {
     let site = Site::running(2, 1.0);
     let (id, bytes) = saved(&site, 1, 1_000, None);
     let read = |to: &str| site.command(1, &format!("read {id} 0 -o {to}"));
-    for (link, target) in [("stdout", "/proc/self/fd/1"), ("link", "new")] {
+    for (link, target) in [
+        ("stdout", "/proc/self/fd/1"),
+        ("stderr", "/proc/self/fd/2"),
+        ("link", "new"),
+    ] {
         symlink(target, site.path(link)).unwrap();
     }
 
     fs::write(site.path("log"), "before").unwrap();
-    let log = File::options().append(true).open(site.path("log")).unwrap();
-    assert!(read("stdout").stdout(log).status().unwrap().success());
-    assert!(fs::read(site.path("log")).unwrap() == [b"before", &bytes[..]].concat());
+    let log = || File::options().append(true).open(site.path("log")).unwrap();
+    assert!(read("stdout").stdout(log()).status().unwrap().success());
+    assert!(read("stderr").stderr(log()).status().unwrap().success());
+    assert!(fs::read(site.path("log")).unwrap() == [b"before", &bytes[..], &bytes].concat());
 
     assert!(read("link").status().unwrap().success());
     assert!(fs::read(site.path("new")).unwrap() == bytes);
