@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
+# Needs a quiet machine
 """A host that only has more to move, or whose peers are busy with other coflows, is not reported slow. 4:1 racks are normal.
 
 Three hosts of one rack send a stage of low priority to host 4, in another rack. Their neighbour then sends to a third rack, and goes first

@@ -175,6 +175,7 @@ fn votes() -> [(&'static str, String); 2] {
             link_bytes_per_s: 77,
             left: [78, 79],
             carried: [80, 81],
+            rack_bound: [false; 2],
         }),
     };
     let (memory, promised) = (Memory::Sure, Default::default());
@@ -315,6 +316,17 @@ fn additions() -> [(&'static str, String); 1] {
     let join = ToMember::Join(Brief { read, ..brief() }.into(), Share { upto: 153, parts });
     let (tally, reopened) = (TALLY, true);
     let delivered = ToSteward::Delivered(TICKET, 154, vec![(155, Delivery { tally, reopened })]);
+    let pulse = Some(Pulse {
+        at: 159,
+        link_bytes_per_s: 160,
+        left: [161, 162],
+        carried: [163, 164],
+        rack_bound: [true, false],
+    });
+    let report = Report {
+        pulse,
+        ..Report::default()
+    };
     let messages = [
         Message::Ask(
             ID,
@@ -326,6 +338,7 @@ fn additions() -> [(&'static str, String); 1] {
         Message::Member(TICKET, join),
         Message::Member(TICKET, ToMember::Order(156, poll)),
         Message::Steward(ID, delivered),
+        Message::Steward(ID, ToSteward::Report(TICKET, report)),
     ];
     let whole = |message: Message| {
         let mut bytes = super::disk::encode(&message);

@@ -84,6 +84,17 @@ impl Message {
                 old_until_ms: Some(ms),
                 ..
             }) => additions::append(bytes, ms, as_next_version),
+            Self::Steward(
+                _,
+                ToSteward::Report(
+                    _,
+                    Report {
+                        pulse: Some(pulse), ..
+                    },
+                ),
+            ) if pulse.rack_bound.contains(&true) => {
+                additions::append(bytes, &pulse.rack_bound, as_next_version)
+            }
             _ => additions::append(bytes, &(), as_next_version),
         }
     }
@@ -108,6 +119,15 @@ impl Message {
                 *senders = additions::added(bytes, length).unwrap_or_default()
             }
             Self::Hello(hello) => hello.old_until_ms = additions::added(bytes, length),
+            Self::Steward(
+                _,
+                ToSteward::Report(
+                    _,
+                    Report {
+                        pulse: Some(pulse), ..
+                    },
+                ),
+            ) => pulse.rack_bound = additions::added(bytes, length).unwrap_or_default(),
             _ => {}
         }
         Some(message)
@@ -429,6 +449,9 @@ pub struct Pulse {
     pub left: [u32; 2],
     /// Bytes of all coflows, since it started.
     pub carried: [u64; 2],
+    /// It waits for its rack's link.
+    #[serde(skip)]
+    pub rack_bound: [bool; 2],
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

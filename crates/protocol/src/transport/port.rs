@@ -127,6 +127,7 @@ struct Links {
     places: FxHashMap<Ticket, (Option<Ticket>, bool)>,
     counters: Counters,
     loss_bound: bool,
+    rack_bound: [bool; 2],
     suspects: Vec<HostId>,
     unheard: FxHashMap<HostId, Nanos>,
     stalled: Vec<u64>,
@@ -328,7 +329,7 @@ impl Port {
         self.gaits
     }
 
-    /// The better-ranked coflow that is served instead. This and the next six need an answer.
+    /// The better-ranked coflow that is served instead. This and the next seven need an answer.
     pub fn ahead_of(&self, ticket: Ticket) -> Option<Ticket> {
         self.links.places.get(&ticket)?.0
     }
@@ -343,6 +344,11 @@ impl Port {
 
     pub fn loss_bound(&self) -> bool {
         self.links.loss_bound
+    }
+
+    /// Whether it waits for its rack's link, in sending and in receiving.
+    pub fn rack_bound(&self) -> [bool; 2] {
+        self.links.rack_bound
     }
 
     pub fn suspects(&self, peer: HostId) -> bool {
@@ -533,6 +539,7 @@ impl Port {
         }
         self.links.counters = net.counters();
         self.links.loss_bound = net.loss_bound();
+        self.links.rack_bound = net.common.rack.holds_back();
         self.links.stalled = net.sender.stalled_sources().collect();
         self.links.unheard = net.common.paths.unheard(now).collect();
         self.links.suspects = net.common.paths.suspects().collect();

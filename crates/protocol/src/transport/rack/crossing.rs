@@ -120,6 +120,11 @@ impl Crossing {
         now < self.engaged_until
     }
 
+    /// Whether this host's coflows wait for their part of the link.
+    pub fn holds_back(&self) -> bool {
+        self.shares.is_passed_over()
+    }
+
     pub fn is_at_rest(&self) -> bool {
         self.shares.is_empty() && self.told.is_none() && self.lost + self.blamed <= 0.0
     }

@@ -65,6 +65,11 @@ impl Rack {
         self.links[side as usize].is_engaged(now)
     }
 
+    /// By [`Side`], whether this host waits for the rack's link.
+    pub fn holds_back(&self) -> [bool; 2] {
+        self.links.each_ref().map(Crossing::holds_back)
+    }
+
     /// A coflow has nothing left for one of the links.
     pub fn remove(&mut self, side: Side, slot: Slot) {
         self.links[side as usize].remove(slot);

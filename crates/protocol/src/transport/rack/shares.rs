@@ -108,6 +108,10 @@ impl Shares {
         self.all.iter().any(|share| share.held_back)
     }
 
+    pub fn is_passed_over(&self) -> bool {
+        self.all.iter().any(|share| share.passed_over)
+    }
+
     fn earn(&mut self, now: Nanos) {
         let time = now.saturating_sub(self.earned_at) as f32;
         self.earned_at = self.earned_at.max(now);

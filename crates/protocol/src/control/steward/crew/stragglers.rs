@@ -110,7 +110,7 @@ impl Stragglers {
         let gauge = self.gauges.get(&member.host).ok_or(member.flows[way])?;
         let limit = (gauge.pulse.link_bytes_per_s / IDLE_BELOW).min(self.best_rate / 2);
         let (left, idle) = (gauge.pulse.left[way], |rates: [u64; 2]| rates[way] < limit);
-        match gauge.rates.is_some_and(idle) && !member.excused {
+        match gauge.rates.is_some_and(idle) && !member.excused && !gauge.pulse.rack_bound[way] {
             true => Ok(left),
             false => Err(left),
         }
@@ -127,6 +127,16 @@ mod tests {
 
     /// Who is slow after `looks`, in a shuffle among eight hosts whose best rate was `best` percent.
     fn slow(first: Host, others: Host, best: u64, excused: bool, looks: u64) -> Vec<HostId> {
+        slow_in_racks((first, others), best, (excused, false), looks)
+    }
+
+    /// The same, where the others may wait for their rack's link to send.
+    fn slow_in_racks(
+        (first, others): (Host, Host),
+        best: u64,
+        (excused, rack_bound): (bool, bool),
+        looks: u64,
+    ) -> Vec<HostId> {
         let mut stragglers = Stragglers::default();
         stragglers.on_progress(LINK * best / 100, SECOND);
         let standing = |host| Contestant {
@@ -142,6 +152,7 @@ mod tests {
                     link_bytes_per_s: LINK,
                     left,
                     carried: percent.map(|percent| LINK * percent / 100 * at / SECOND),
+                    rack_bound: [rack_bound && host > 0, false],
                 };
                 stragglers.on_pulse(host, pulse);
             }
@@ -156,6 +167,13 @@ mod tests {
         assert_eq!((both(4), both(5)), (vec![], vec![0]));
         assert_eq!(slow(([7, 0], [10, 0]), ([0, 1], [0, 1]), 90, false, 5), [0]);
         assert_eq!(slow(([0, 7], [0, 10]), ([1, 0], [1, 0]), 90, false, 5), [0]);
+    }
+
+    #[test]
+    fn a_receiver_is_not_slow_while_its_senders_wait_for_their_rack() {
+        let hosts = (([0, 7], [0, 0]), ([1, 0], [0, 0]));
+        assert_eq!(slow_in_racks(hosts, 90, (false, false), 9), [0]);
+        assert_eq!(slow_in_racks(hosts, 90, (false, true), 9), []);
     }
 
     #[test]
