@@ -143,7 +143,8 @@ class Coflow:
         )
 
     def may_have_two_versions(self, read: Call) -> bool:
-        """By docs/api.md: a source was opened twice before the verdict, and a receiver has restarted or joined late."""
+        """By docs/api.md: a source was opened twice before the verdict, and a receiver has restarted or joined late.
+        Or the coflow has failed, and one has restarted."""
         if self.tried(read.end, "reroute"):
             return True
         verdict, start = min(read.end, self.completed_at), self.born - NOTICE_S
@@ -164,7 +165,8 @@ class Coflow:
             self.suffered(host, read.end, "down", "disk", "machine")
             for host in receivers
         )
-        return twice and (late or restarted)
+        failed = any(call.answer["state"] == "failed" for call in self.statuses)
+        return (twice and (late or restarted)) or (failed and restarted)
 
     def members(self) -> set[int]:
         return {flow[end] for flow in self.named() for end in ("from", "to")}
@@ -232,7 +234,11 @@ class Coflow:
         return at - renewed >= lease
 
     def may_be_released(self, at: float) -> bool:
-        return self.tried(at, "release") or self.lease_may_be_over(at)
+        """A lease that nobody chose releases only a coflow with no flows."""
+        chosen = any("lease_ms" in call.request for call in self.tries("submit"))
+        empty = not any(call.answer["flows"] for call in self.statuses)
+        lapsed = (chosen or empty) and self.lease_may_be_over(at)
+        return self.tried(at, "release") or lapsed
 
     def may_have_expired(self, at: float) -> bool:
         return self.may_be_released(at - self.record.retention)

@@ -314,3 +314,22 @@ fn a_copy_is_proved_alone_when_another_and_every_source_are_gone() {
         assert_eq!(read_first(&mut cluster, id), expected);
     }
 }
+
+#[test]
+fn an_old_disk_of_a_failed_coflow_does_not_vouch_that_a_reader_began_with_its_copy() {
+    let (mut cluster, id, backup) = rerun_with_backup();
+    cluster.ok(5, id, Call::Cancel);
+    assert_eq!(read_first(&mut cluster, id), Ok(9));
+    boot_from(&mut cluster, 3, backup);
+    let read = cluster.call(3, id, locate(0, 0));
+    assert!(
+        matches!(
+            read,
+            Response::Located {
+                original: false,
+                ..
+            }
+        ),
+        "{read:?}"
+    );
+}

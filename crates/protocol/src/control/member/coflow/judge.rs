@@ -336,11 +336,13 @@ impl Member {
         let copy = self
             .copy_of(flow)
             .filter(|_| !self.content.withholds(flow) && !self.awaits_stand_in(flow))?;
+        // After a failure reads are not recorded, and a disk may be from before the copy that they had.
+        let may_be_old = self.failure().is_some() && copy.sender.is_none() && !self.was_read(flow);
         Some(Response::Located {
             key: self.key_of(flow).with_copy(copy.number),
             length: copy.meta.length,
             digest: copy.digest(),
-            original: copy.original
+            original: (copy.original && !may_be_old)
                 || self.content.first_hand
                 || self.content.replayed_draft
                 || self.content.revised == Some(false),
