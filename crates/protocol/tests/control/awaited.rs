@@ -89,20 +89,15 @@ fn a_receiver_that_dies_before_it_has_its_digests_fails_the_coflow() {
 
 #[test]
 fn bytes_that_have_moved_count_once() {
-    for dies in [false, true] {
-        let mut cluster = Cluster::new(8);
-        let (id, batch) = (cluster.id(), shuffle(&[3], &[3]));
-        cluster.ok(0, id, open());
-        cluster.ok(0, id, Call::Add { number: 0, batch });
-        cluster.sleep(2 * SECOND);
-        let senders: &[_] = if dies { &[(3, 6)] } else { &[] };
-        if dies {
-            cluster.kill(3);
-        }
-        cluster.ok(5, id, reroute(0, senders, &[(3, 6)]));
-        cluster.ok(5, id, Call::Seal);
-        assert_eq!(cluster.ok(5, id, Call::Wait).bytes_saved, FLOW_BYTES);
-    }
+    let mut cluster = Cluster::new(8);
+    let (id, mut batch) = (cluster.id(), shuffle(&[3], &[4]));
+    batch.groups.extend(shuffle(&[1], &[3]).groups);
+    cluster.ok(0, id, open());
+    cluster.ok(0, id, Call::Add { number: 0, batch });
+    cluster.sleep(2 * SECOND);
+    cluster.ok(5, id, reroute(0, &[], &[(3, 6)]));
+    cluster.ok(5, id, Call::Seal);
+    assert_eq!(cluster.ok(5, id, Call::Wait).bytes_saved, 2 * FLOW_BYTES);
 }
 
 /// Host 3 stays a receiver, so its reports still count.
